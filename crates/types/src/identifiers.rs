@@ -1,0 +1,98 @@
+//! Numeric newtypes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_number {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(derive_more::Display, derive_more::FromStr)]
+        $(#[$attribute])*
+        pub struct $name(pub $inner);
+    };
+}
+
+macro_rules! define_counter {
+    ($(#[$attribute:meta])* $name:ident) => {
+        define_number!($(#[$attribute])* $name(u64));
+
+        impl $name {
+            /// The successor. Saturates, because the value may come from a peer.
+            #[must_use]
+            pub fn next(self) -> Self {
+                self + 1
+            }
+
+            /// The predecessor. Saturates at zero.
+            #[must_use]
+            pub fn previous(self) -> Self {
+                Self(self.0.saturating_sub(1))
+            }
+        }
+
+        impl std::ops::Add<u64> for $name {
+            type Output = Self;
+
+            fn add(self, count: u64) -> Self {
+                Self(self.0.saturating_add(count))
+            }
+        }
+    };
+}
+
+define_counter!(
+    /// Position of a batch in the ledger. Genesis is height 0.
+    Height
+);
+define_counter!(
+    /// Ordering round. Genesis is round 0.
+    Round
+);
+define_counter!(
+    /// A run of rounds under one leader.
+    Term
+);
+define_number!(
+    /// Dense account identifier.
+    AccountId(u32)
+);
+define_number!(
+    /// Index of a member in genesis. Member `i` runs validator `i`.
+    MemberIndex(u16)
+);
+define_number!(
+    /// Index of a validator in genesis.
+    ValidatorIndex(u16)
+);
+define_number!(
+    /// A number of credits. JSON carries it as a decimal string.
+    #[serde(into = "String", try_from = "String")]
+    Amount(u64)
+);
+
+impl ValidatorIndex {
+    pub fn as_usize(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl MemberIndex {
+    pub fn as_usize(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl From<Amount> for String {
+    fn from(amount: Amount) -> Self {
+        amount.to_string()
+    }
+}
+
+impl TryFrom<String> for Amount {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}

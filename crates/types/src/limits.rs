@@ -1,0 +1,22 @@
+//! Protocol limits. Changing one changes the rules version.
+
+/// Version of every signed or stored format.
+pub const FORMAT_VERSION: u16 = 1;
+/// Version of the ledger rules.
+pub const RULES_VERSION: u16 = 1;
+/// Membership epoch. Membership is fixed at genesis, so there is one.
+pub const EPOCH: u32 = 0;
+
+pub const MAX_MEMBERS: usize = 1024;
+/// Bound on the genesis account count plus the sum of all quotas.
+pub const MAX_ACCOUNTS: u32 = 1 << 28;
+pub const MAX_SUPPLY: u64 = (1 << 63) - 1;
+/// Heights are below this bound: 3,400 years at 10 batches a second.
+pub const MAX_HEIGHT: u64 = 1 << 40;
+
+pub const MAX_REQUEST_OPERATIONS: usize = 1024;
+pub const MAX_BATCH_OPERATIONS: usize = 16_384;
+/// A request expires at most this long after the timestamp of the batch that includes it.
+pub const MAX_EXPIRY_MS: u64 = 120_000;
+/// A validator does not vote for a timestamp further ahead of its own clock.
+pub const MAX_CLOCK_DRIFT_MS: u64 = 2_000;

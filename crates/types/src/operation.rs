@@ -1,0 +1,80 @@
+//! Ledger operations, their outcomes and the statement that a batch proof establishes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, GenesisRoot, Height, MemberIndex, StateRoot};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    pub owner: MemberIndex,
+    pub balance: Amount,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    /// The caller's own identifier. No rule reads it.
+    pub reference: u64,
+    /// Joins this transfer and the next operation, which must be a transfer of the same request,
+    /// into one group that applies together or not at all.
+    pub linked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    Transfer(Transfer),
+    /// Gives the signer the next account id, with balance zero.
+    OpenAccount,
+}
+
+/// An operation with the member that signed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberOperation {
+    pub member: MemberIndex,
+    pub operation: Operation,
+}
+
+/// The proved result of an operation. A transfer gets the first rejection that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Applied,
+    /// Zero amount, or `from == to`.
+    Invalid,
+    UnknownAccount,
+    NotOwner,
+    InsufficientFunds,
+    /// Another transfer of the linked group failed first.
+    LinkedFailed,
+    Opened(AccountId),
+    QuotaExceeded,
+}
+
+/// A batch proof shows that the batch's operations, executed in order on `previous_root`, have
+/// exactly the given outcomes and yield `new_root`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transition {
+    pub genesis_root: GenesisRoot,
+    pub height: Height,
+    pub previous_root: StateRoot,
+    pub new_root: StateRoot,
+}
+
+impl Outcome {
+    /// The name in CSV and JSON output. An opened account is `applied`.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Applied | Self::Opened(_) => "applied",
+            Self::Invalid => "invalid",
+            Self::UnknownAccount => "unknown_account",
+            Self::NotOwner => "not_owner",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::LinkedFailed => "linked_failed",
+            Self::QuotaExceeded => "quota_exceeded",
+        }
+    }
+}
