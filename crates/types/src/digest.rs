@@ -39,6 +39,8 @@ macro_rules! define_bytes {
     };
 }
 
+pub(crate) use define_bytes;
+
 define_bytes!(
     /// A BLAKE3 digest.
     Digest[32]

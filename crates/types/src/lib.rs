@@ -3,11 +3,34 @@
 //! Invariants: every signature covers a namespace, the format version, the epoch and the genesis
 //! root; a `Verified<T>` comes only from a verifier in this crate; nothing here performs I/O.
 
+mod batch;
+mod block;
+mod certificate;
+mod committee;
 mod digest;
+mod finality;
+mod genesis;
 mod identifiers;
+mod keys;
 pub mod limits;
+pub mod merkle;
 mod operation;
+mod receipt;
+mod record;
+mod request;
+mod signature;
 
+pub use batch::*;
+pub use block::*;
+pub use certificate::*;
+pub use committee::*;
 pub use digest::*;
+pub use finality::*;
+pub use genesis::*;
 pub use identifiers::*;
+pub use keys::*;
 pub use operation::*;
+pub use receipt::*;
+pub use record::*;
+pub use request::*;
+pub use signature::*;

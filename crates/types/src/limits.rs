@@ -20,3 +20,9 @@ pub const MAX_BATCH_OPERATIONS: usize = 16_384;
 pub const MAX_EXPIRY_MS: u64 = 120_000;
 /// A validator does not vote for a timestamp further ahead of its own clock.
 pub const MAX_CLOCK_DRIFT_MS: u64 = 2_000;
+/// Bound on the bytes of a batch proof, checked before any other work on it.
+pub const MAX_PROOF_BYTES: usize = 1 << 20;
+/// Bound on the encoding of a signed request: 1,024 transfers of 26 bytes and the envelope.
+pub const MAX_REQUEST_BYTES: usize = 28 << 10;
+/// Bound on one peer message. The largest holds a batch of one-transfer requests and its proof.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;

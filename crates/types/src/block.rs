@@ -1,0 +1,164 @@
+//! Blocks of the ordering protocol, and the statements that validators sign about them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::digest::define_bytes;
+use crate::{
+    BlsSignature, Certifiable, Certificate, Committee, Digest, Height, Round, Signable, Signed,
+    SignerSet, Term, ValidatorIndex, VerificationError, Verified,
+};
+
+define_bytes!(
+    /// Digest of a [`Block`]. The genesis block's id is the genesis root.
+    BlockId[32]
+);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub round: Round,
+    pub term: Term,
+    /// Certifies the parent block.
+    pub parent: QuorumCertificate,
+    /// Unix time. Strictly greater than the parent's.
+    pub timestamp_ms: u64,
+    /// The number of batches up to and including this block.
+    pub height: Height,
+    /// `None` in a block that only drives the commit of its ancestors.
+    pub payload: Option<Payload>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payload {
+    pub batch_digest: Digest,
+    /// Provers in rank order. The first `primary_count` start at once, the others on deadlines.
+    pub provers: Vec<ValidatorIndex>,
+    pub primary_count: u8,
+}
+
+/// A block signed by the leader of its term.
+pub type Proposal = Signed<Block>;
+
+/// "This block is a safe and valid extension of its parent."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockStatement {
+    pub block_id: BlockId,
+    pub round: Round,
+    pub parent_id: BlockId,
+    pub parent_round: Round,
+}
+
+pub type QuorumCertificate = Certificate<BlockStatement>;
+
+/// "I vote no more in `round`, and the highest block that I know as certified has `high_round`."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeoutStatement {
+    pub round: Round,
+    pub high_round: Round,
+}
+
+/// Timeouts of a quorum in one round, grouped by increasing `high_round`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeoutCertificate {
+    pub round: Round,
+    pub groups: Vec<(Round, SignerSet)>,
+    pub signature: BlsSignature,
+}
+
+/// "The leader of `term` should be replaced." It binds the signer to nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Complaint {
+    pub term: Term,
+}
+
+/// Complaints of enough validators that one is honest. It starts the next term.
+pub type TermCertificate = Certificate<Complaint>;
+
+impl Signable for Block {
+    const NAMESPACE: &'static str = "proposal";
+}
+
+impl Signable for BlockStatement {
+    const NAMESPACE: &'static str = "ordering vote";
+}
+
+impl Signable for TimeoutStatement {
+    const NAMESPACE: &'static str = "timeout";
+}
+
+impl Signable for Complaint {
+    const NAMESPACE: &'static str = "complaint";
+}
+
+impl Certifiable for BlockStatement {
+    fn is_genesis(&self, committee: &Committee) -> bool {
+        *self == QuorumCertificate::genesis(committee).statement
+    }
+}
+
+impl Certifiable for Complaint {
+    fn get_threshold(committee: &Committee) -> usize {
+        committee.max_faulty() + 1
+    }
+}
+
+impl Block {
+    pub fn compute_id(&self) -> BlockId {
+        BlockId(Digest::compute("block", self).0)
+    }
+
+    pub fn compute_statement(&self) -> BlockStatement {
+        BlockStatement {
+            block_id: self.compute_id(),
+            round: self.round,
+            parent_id: self.parent.statement.block_id,
+            parent_round: self.parent.statement.round,
+        }
+    }
+}
+
+impl QuorumCertificate {
+    pub fn genesis(committee: &Committee) -> Verified<Self> {
+        let block_id = BlockId(committee.genesis_root().0);
+        let round = Round(0);
+        Self::without_signers(BlockStatement {
+            block_id,
+            round,
+            parent_id: block_id,
+            parent_round: round,
+        })
+    }
+}
+
+impl TimeoutCertificate {
+    /// The highest certified round that any signer reported.
+    pub fn get_high_round(&self) -> Round {
+        self.groups.last().map_or(Round(0), |(high_round, _)| *high_round)
+    }
+
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, VerificationError> {
+        let malformed = VerificationError::Malformed("timeout certificate");
+        if self.groups.len() > committee.size()
+            || !self.groups.is_sorted_by(|left, right| left.0 < right.0)
+            || self.get_high_round() >= self.round
+        {
+            return Err(malformed);
+        }
+        let mut groups = Vec::new();
+        for (high_round, signers) in &self.groups {
+            let statement = TimeoutStatement { round: self.round, high_round: *high_round };
+            let message = statement.get_signing_digest(committee.genesis_root());
+            groups.push((message, signers.decode(committee)?));
+        }
+        let signers = || groups.iter().flat_map(|(_, signers)| signers.iter().copied());
+        let (actual, expected) = (signers().count(), committee.quorum());
+        if signers().collect::<SignerSet>().count_signers() != actual {
+            Err(malformed)
+        } else if actual < expected {
+            Err(VerificationError::TooFewSigners { actual, expected })
+        } else if !committee.scheme().verify_votes(&groups, &self.signature) {
+            Err(VerificationError::Signature(TimeoutStatement::NAMESPACE))
+        } else {
+            Ok(Verified(self))
+        }
+    }
+}

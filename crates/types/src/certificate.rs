@@ -1,0 +1,89 @@
+//! Aggregated signatures of one statement by a set of validators.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BlsSignature, Committee, Signable, ValidatorIndex, VerificationError, Verified};
+
+/// A statement that validators vote on.
+pub trait Certifiable: Signable + Clone + Eq {
+    /// The number of signers that a certificate needs.
+    fn get_threshold(committee: &Committee) -> usize {
+        committee.quorum()
+    }
+
+    /// Whether the statement holds by definition, so that its certificate has no signers.
+    fn is_genesis(&self, _committee: &Committee) -> bool {
+        false
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate<T> {
+    pub statement: T,
+    pub signers: SignerSet,
+    pub signature: BlsSignature,
+}
+
+/// One validator's share of a [`Certificate`]. The authenticated link identifies the signer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote<T> {
+    pub statement: T,
+    pub signature: BlsSignature,
+}
+
+/// A bitmap of validators, least significant bit first, without trailing zero bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignerSet(Vec<u8>);
+
+impl<T: Certifiable> Certificate<T> {
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, VerificationError> {
+        if self.statement.is_genesis(committee) {
+            return Ok(Self::without_signers(self.statement));
+        }
+        let signers = self.signers.decode(committee)?;
+        let expected = T::get_threshold(committee);
+        if signers.len() < expected {
+            return Err(VerificationError::TooFewSigners { actual: signers.len(), expected });
+        }
+        let message = self.statement.get_signing_digest(committee.genesis_root());
+        if !committee.scheme().verify_votes(&[(message, signers)], &self.signature) {
+            return Err(VerificationError::Signature(T::NAMESPACE));
+        }
+        Ok(Verified(self))
+    }
+
+    pub(crate) fn without_signers(statement: T) -> Verified<Self> {
+        Verified(Self { statement, signers: SignerSet::default(), signature: Default::default() })
+    }
+}
+
+impl SignerSet {
+    pub fn insert(&mut self, validator: ValidatorIndex) {
+        let byte_index = validator.as_usize() / 8;
+        self.0.resize(self.0.len().max(byte_index + 1), 0);
+        self.0[byte_index] |= 1 << (validator.0 % 8);
+    }
+
+    pub fn contains(&self, validator: ValidatorIndex) -> bool {
+        self.0.get(validator.as_usize() / 8).is_some_and(|byte| byte >> (validator.0 % 8) & 1 == 1)
+    }
+
+    pub fn count_signers(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    /// Lists the validators, refusing a second encoding and bits outside `committee`.
+    pub fn decode(&self, committee: &Committee) -> Result<Vec<ValidatorIndex>, VerificationError> {
+        let signers: Vec<_> = committee.validators().filter(|&v| self.contains(v)).collect();
+        let is_canonical = signers.iter().copied().collect::<Self>() == *self;
+        is_canonical.then_some(signers).ok_or(VerificationError::SignerSet(committee.size()))
+    }
+}
+
+impl FromIterator<ValidatorIndex> for SignerSet {
+    fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(validators: I) -> Self {
+        let mut set = Self::default();
+        validators.into_iter().for_each(|validator| set.insert(validator));
+        set
+    }
+}

@@ -1,0 +1,82 @@
+//! The genesis descriptor, whose digest is the genesis root.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{FORMAT_VERSION, MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY, RULES_VERSION};
+use crate::{Amount, BlsPublicKey, Digest, Ed25519PublicKey, GenesisRoot, StateRoot};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisDescriptor {
+    pub format_version: u16,
+    pub rules_version: u16,
+    /// Digest of the proof parameters and verifying keys.
+    pub proof_parameters: Digest,
+    /// Poseidon2 root of the account tree, encoded like a state root.
+    pub account_root: Digest,
+    /// The state root at height 0, which follows from `account_root`, the count and the quotas.
+    pub state_root: StateRoot,
+    pub account_count: u32,
+    pub total_supply: Amount,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    /// Signs the member's requests.
+    pub transfer_key: Ed25519PublicKey,
+    /// Authenticates the validator's links, proposals and proofs.
+    pub identity_key: Ed25519PublicKey,
+    /// Signs the validator's votes.
+    pub voting_key: BlsPublicKey,
+    /// Number of accounts that the member may open.
+    pub account_quota: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis has format version {0}, but this release reads version {FORMAT_VERSION}")]
+    FormatVersion(u16),
+    #[error("genesis has rules version {0}, but this release implements version {RULES_VERSION}")]
+    RulesVersion(u16),
+    #[error("genesis has {0} members, expected 1 to {MAX_MEMBERS}")]
+    MemberCount(usize),
+    #[error("total supply {0} exceeds the limit of {MAX_SUPPLY}")]
+    Supply(Amount),
+    #[error("accounts and quotas sum to {0}, which exceeds the limit of {MAX_ACCOUNTS}")]
+    AccountCapacity(u64),
+    #[error("the voting key of member {0} is not a BLS12-381 point")]
+    VotingKey(usize),
+}
+
+impl GenesisDescriptor {
+    pub fn compute_root(&self) -> GenesisRoot {
+        GenesisRoot(Digest::compute("genesis", self).0)
+    }
+
+    pub fn get_quotas(&self) -> Vec<u32> {
+        self.members.iter().map(|member| member.account_quota).collect()
+    }
+
+    /// Checks versions and limits.
+    pub fn validate(&self) -> Result<(), GenesisError> {
+        let quota_sum: u64 = self.get_quotas().into_iter().map(u64::from).sum();
+        let capacity = quota_sum + u64::from(self.account_count);
+        if self.format_version != FORMAT_VERSION {
+            Err(GenesisError::FormatVersion(self.format_version))
+        } else if self.rules_version != RULES_VERSION {
+            Err(GenesisError::RulesVersion(self.rules_version))
+        } else if !(1..=MAX_MEMBERS).contains(&self.members.len()) {
+            Err(GenesisError::MemberCount(self.members.len()))
+        } else if self.total_supply.0 > MAX_SUPPLY {
+            Err(GenesisError::Supply(self.total_supply))
+        } else if capacity > MAX_ACCOUNTS.into() {
+            Err(GenesisError::AccountCapacity(capacity))
+        } else {
+            Ok(())
+        }
+    }
+}

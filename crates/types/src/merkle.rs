@@ -1,0 +1,63 @@
+//! A binary BLAKE3 Merkle tree, for receipts and erasure-coded shards.
+//!
+//! Leaves are digests from [`Digest::compute`]. Inner nodes use keyed BLAKE3, so that no inner node
+//! equals a leaf. A missing right sibling is the zero digest.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Digest;
+
+#[derive(Clone, Debug)]
+pub struct MerkleTree {
+    levels: Vec<Vec<Digest>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MerklePath {
+    pub index: u32,
+    pub siblings: Vec<Digest>,
+}
+
+impl MerkleTree {
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        let levels = std::iter::successors(Some(leaves), |level| {
+            let hash_pair = |pair: &[Digest]| hash_node(pair[0], get_node(pair, 1));
+            (level.len() > 1).then(|| level.chunks(2).map(hash_pair).collect())
+        });
+        Self { levels: levels.collect() }
+    }
+
+    /// The zero digest for a tree without leaves.
+    pub fn root(&self) -> Digest {
+        get_node(&self.levels[self.levels.len() - 1], 0)
+    }
+
+    pub fn get_path(&self, index: usize) -> MerklePath {
+        let levels = self.levels[..self.levels.len() - 1].iter().enumerate();
+        let siblings = levels.map(|(depth, level)| get_node(level, (index >> depth) ^ 1));
+        MerklePath { index: index as u32, siblings: siblings.collect() }
+    }
+}
+
+impl MerklePath {
+    /// Whether `leaf` is at `self.index` under `root`.
+    pub fn verify(&self, leaf: Digest, root: Digest) -> bool {
+        if self.siblings.len() >= 32 || self.index >> self.siblings.len() != 0 {
+            return false;
+        }
+        let hash_level = |node, (depth, &sibling)| match self.index >> depth & 1u32 {
+            0 => hash_node(node, sibling),
+            _ => hash_node(sibling, node),
+        };
+        self.siblings.iter().enumerate().fold(leaf, hash_level) == root
+    }
+}
+
+fn get_node(level: &[Digest], index: usize) -> Digest {
+    level.get(index).copied().unwrap_or_default()
+}
+
+fn hash_node(left: Digest, right: Digest) -> Digest {
+    const KEY: &[u8; 32] = b"silverbrook merkle inner node v1";
+    Digest(blake3::keyed_hash(KEY, [left.0, right.0].as_flattened()).into())
+}

@@ -1,0 +1,61 @@
+//! What a validator persists, and what it reads back at start.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Batch, FinalityCertificate, FinalityHeader, FinalizedBatch, Outcome, Proposal,
+    QuorumCertificate, RequestKey, Round, SignedProof, TermCertificate, TimeoutCertificate,
+};
+
+/// The state that keeps a validator from contradicting its own ordering votes and timeouts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SafetyRecord {
+    /// The validator votes only in later rounds.
+    pub last_voted_round: Round,
+    /// The validator proposes only in later rounds.
+    pub last_proposed_round: Round,
+    /// `None` stands for the genesis certificate.
+    pub high_certificate: Option<QuorumCertificate>,
+    pub high_timeout: Option<TimeoutCertificate>,
+    pub term_certificate: Option<TermCertificate>,
+    /// The validator lost an earlier record, and signs nothing until it has rejoined.
+    pub is_recovering: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredBlock {
+    pub proposal: Proposal,
+    /// Present exactly if the block has a payload.
+    pub batch: Option<Arc<Batch>>,
+}
+
+/// One write. Writes take effect in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// Replaces the previous safety record.
+    Safety(Box<SafetyRecord>),
+    /// Needed until a header with the same or a later round is finalized.
+    Block(Arc<StoredBlock>),
+    /// A header that the validator is about to sign. Needed until its height is finalized.
+    Proved { header: FinalityHeader, outcomes: Vec<Outcome> },
+    /// The next height of the history, with the verified proof of its batch.
+    Finalized { batch: Arc<FinalizedBatch>, proof: Arc<SignedProof> },
+}
+
+/// The durable state from which a validator starts.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveredState {
+    /// `None` if the record is missing or damaged.
+    pub safety: Option<SafetyRecord>,
+    /// The certificate of the last finalized height. `None` at genesis.
+    pub finalized: Option<FinalityCertificate>,
+    /// Blocks with rounds after the last finalized one, in any order.
+    pub blocks: Vec<Arc<StoredBlock>>,
+    /// Headers of `Record::Proved` above the last finalized height.
+    pub proved: Vec<FinalityHeader>,
+    /// Every finalized request whose expiry is not before the last finalized timestamp, with that
+    /// expiry.
+    pub recent_requests: Vec<(RequestKey, u64)>,
+}

@@ -1,0 +1,130 @@
+//! A member's signed request, and the checks on it that need no balances.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::digest::define_bytes;
+use crate::limits::{MAX_EXPIRY_MS, MAX_REQUEST_OPERATIONS};
+use crate::{
+    Committee, Digest, Ed25519Signature, GenesisRoot, MemberIndex, Operation, Signable, Transfer,
+    TransferKey, Verified,
+};
+
+define_bytes!(
+    /// Chosen by the member. A ledger executes at most one unexpired request per [`RequestKey`].
+    RequestId[16]
+);
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct RequestKey {
+    pub member: MemberIndex,
+    pub id: RequestId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub key: RequestKey,
+    /// Unix time after which no batch may include the request.
+    pub expiry_ms: u64,
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRequest {
+    pub request: Request,
+    pub signature: Ed25519Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("request has {0} operations, expected 1 to {MAX_REQUEST_OPERATIONS}")]
+    OperationCount(usize),
+    #[error("operation {0} is linked, but the next operation is not a transfer")]
+    DanglingLink(usize),
+    #[error("member {0} is not in genesis")]
+    UnknownMember(MemberIndex),
+    #[error("the signature does not match the transfer key of member {0} and this genesis root")]
+    Signature(MemberIndex),
+    #[error("request expired at {expiry_ms}; the time is {now_ms}")]
+    Expired { expiry_ms: u64, now_ms: u64 },
+    #[error("expiry {expiry_ms} is more than {MAX_EXPIRY_MS} ms after the time {now_ms}")]
+    ExpiryTooLate { expiry_ms: u64, now_ms: u64 },
+}
+
+impl Signable for Request {
+    const NAMESPACE: &'static str = "request";
+}
+
+impl Request {
+    pub fn sign(self, genesis_root: GenesisRoot, key: &TransferKey) -> SignedRequest {
+        let signature = key.sign_digest(self.get_signing_digest(genesis_root));
+        SignedRequest { request: self, signature }
+    }
+
+    /// Checks the size, the links and the member.
+    pub fn check_form(&self, committee: &Committee) -> Result<(), RequestError> {
+        if !(1..=MAX_REQUEST_OPERATIONS).contains(&self.operations.len()) {
+            return Err(RequestError::OperationCount(self.operations.len()));
+        }
+        if self.key.member.as_usize() >= committee.size() {
+            return Err(RequestError::UnknownMember(self.key.member));
+        }
+        for (index, operation) in self.operations.iter().enumerate() {
+            if matches!(operation, Operation::Transfer(Transfer { linked: true, .. }))
+                && !matches!(self.operations.get(index + 1), Some(Operation::Transfer(_)))
+            {
+                return Err(RequestError::DanglingLink(index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a batch with the timestamp `now_ms` may include the request.
+    pub fn check_expiry(&self, now_ms: u64) -> Result<(), RequestError> {
+        let expiry_ms = self.expiry_ms;
+        match expiry_ms.checked_sub(now_ms) {
+            None => Err(RequestError::Expired { expiry_ms, now_ms }),
+            Some(..=MAX_EXPIRY_MS) => Ok(()),
+            Some(_) => Err(RequestError::ExpiryTooLate { expiry_ms, now_ms }),
+        }
+    }
+}
+
+impl SignedRequest {
+    /// Checks the form and the signature.
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, RequestError> {
+        verify_requests(std::slice::from_ref(&self), committee)?;
+        Ok(Verified(self))
+    }
+
+    /// Like [`Self::verify`] for all of `requests`, at about half the cost per signature.
+    pub fn verify_all(
+        requests: Vec<Self>,
+        committee: &Committee,
+    ) -> Result<Vec<Verified<Self>>, RequestError> {
+        verify_requests(&requests, committee)?;
+        Ok(requests.into_iter().map(Verified).collect())
+    }
+}
+
+pub(crate) fn verify_requests(
+    requests: &[SignedRequest],
+    committee: &Committee,
+) -> Result<(), RequestError> {
+    let mut items: Vec<(MemberIndex, Digest, Ed25519Signature)> = Vec::new();
+    for SignedRequest { request, signature } in requests {
+        request.check_form(committee)?;
+        let digest = request.get_signing_digest(committee.genesis_root());
+        items.push((request.key.member, digest, *signature));
+    }
+    let mut suspects = &items[..];
+    if suspects.is_empty() || committee.scheme().verify_requests(suspects) {
+        return Ok(());
+    }
+    while suspects.len() > 1 {
+        let (left, right) = suspects.split_at(suspects.len() / 2);
+        suspects = if committee.scheme().verify_requests(left) { right } else { left };
+    }
+    Err(RequestError::Signature(suspects[0].0))
+}
