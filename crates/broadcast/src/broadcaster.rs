@@ -1,0 +1,272 @@
+//! Sending, relaying and collecting shards.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use silverbrook_types::limits::MAX_MESSAGE_BYTES;
+use silverbrook_types::{Committee, Signed, ValidatorIndex, ValidatorSigner};
+
+use crate::coding::{Code, hash_shard};
+use crate::{BroadcastMessage, Shard, ShardHeader, Topic};
+
+/// A payload goes directly if its copies sum to at most this: 17 ms at 1 Gbit/s, about one hop.
+const MAX_DIRECT_BYTES: usize = 2 << 20;
+/// Further topics of an origin are ignored until `retain` drops some.
+const MAX_INSTANCES_PER_ORIGIN: usize = 256;
+const MAX_BUFFERED_BYTES_PER_ORIGIN: usize = 4 * MAX_MESSAGE_BYTES;
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BroadcastOutput {
+    Send { to: Vec<ValidatorIndex>, message: BroadcastMessage },
+    Deliver { origin: ValidatorIndex, topic: Topic, payload: Vec<u8> },
+    Misbehaved { validator: ValidatorIndex, reason: &'static str },
+}
+
+pub struct Broadcaster {
+    committee: Committee,
+    index: ValidatorIndex,
+    signer: Arc<dyn ValidatorSigner>,
+    rng: StdRng,
+    code: Option<Code>,
+    origins: BTreeMap<ValidatorIndex, BTreeMap<Topic, Instance>>,
+    /// Shards of unfinished instances, by increasing id and therefore oldest first.
+    buffers: BTreeMap<u64, Buffer>,
+    next_buffer_id: u64,
+    outputs: VecDeque<BroadcastOutput>,
+}
+
+enum Instance {
+    Direct,
+    /// Once `buffer_id` has left `buffers`, the instance collects no more shards.
+    Coded {
+        header: Signed<ShardHeader>,
+        buffer_id: u64,
+        has_relayed: bool,
+    },
+}
+
+struct Buffer {
+    origin: ValidatorIndex,
+    shards: BTreeMap<usize, Vec<u8>>,
+    byte_count: usize,
+}
+
+/// The reason for which the sender of a message is blamed.
+type Fault = &'static str;
+
+impl Broadcaster {
+    /// The outputs are a function of `seed` and the inputs.
+    pub fn new(
+        committee: Committee,
+        index: ValidatorIndex,
+        signer: Arc<dyn ValidatorSigner>,
+        seed: u64,
+    ) -> Self {
+        Self {
+            code: Code::for_committee(&committee),
+            committee,
+            index,
+            signer,
+            rng: StdRng::seed_from_u64(seed),
+            origins: BTreeMap::new(),
+            buffers: BTreeMap::new(),
+            next_buffer_id: 0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Sends `payload` to every other validator. Relays are sampled from `relay_candidates`, the
+    /// connected and unbanned peers, and from the other peers only if those are too few.
+    pub fn broadcast(&mut self, topic: Topic, payload: &[u8], relay_candidates: &[ValidatorIndex]) {
+        let peers = self.list_peers_except(self.index);
+        if peers.is_empty() {
+            return;
+        }
+        let Some(code) = self.code.filter(|_| payload.len() * peers.len() > MAX_DIRECT_BYTES)
+        else {
+            let message = BroadcastMessage::Direct { topic, payload: payload.to_vec() };
+            return self.outputs.push_back(BroadcastOutput::Send { to: peers, message });
+        };
+        let mut relays = peers;
+        relays.shuffle(&mut self.rng);
+        relays.sort_by_cached_key(|peer| !relay_candidates.contains(peer));
+        relays.truncate(code.shard_count);
+        relays.sort();
+
+        let (shards, tree) = code.encode_payload(payload);
+        let payload_length = payload.len() as u32;
+        let header = ShardHeader { topic, payload_length, root: tree.root(), relays };
+        let header = Signed::new(header, self.committee.genesis_root(), self.index, &*self.signer);
+        for (index, data) in shards.into_iter().enumerate() {
+            let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
+            self.outputs.push_back(BroadcastOutput::Send {
+                to: vec![header.value.relays[index]],
+                message: BroadcastMessage::Shard(shard),
+            });
+        }
+    }
+
+    /// The caller has already decided that the message's (origin, topic) is admissible.
+    pub fn handle_message(&mut self, from: ValidatorIndex, message: BroadcastMessage) {
+        let result = match message {
+            BroadcastMessage::Direct { topic, payload } => self.handle_direct(from, topic, payload),
+            BroadcastMessage::Shard(shard) => self.handle_shard(from, shard),
+        };
+        if let Err(reason) = result {
+            self.outputs.push_back(BroadcastOutput::Misbehaved { validator: from, reason });
+        }
+    }
+
+    /// Drops the state of every (origin, topic) that is not needed. The caller must not admit it
+    /// again, or it may be relayed and delivered again.
+    pub fn retain(&mut self, mut is_needed: impl FnMut(ValidatorIndex, Topic) -> bool) {
+        self.origins.retain(|&origin, instances| {
+            for (_, instance) in instances.extract_if(.., |&topic, _| !is_needed(origin, topic)) {
+                if let Instance::Coded { buffer_id, .. } = instance {
+                    self.buffers.remove(&buffer_id);
+                }
+            }
+            !instances.is_empty()
+        });
+    }
+
+    pub fn poll_output(&mut self) -> Option<BroadcastOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// Bytes of shards held for unfinished instances.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffers.values().map(|buffer| buffer.byte_count).sum()
+    }
+
+    fn handle_direct(
+        &mut self,
+        origin: ValidatorIndex,
+        topic: Topic,
+        payload: Vec<u8>,
+    ) -> Result<(), Fault> {
+        if payload.len() > topic.get_max_payload_bytes() {
+            return Err("direct payload exceeds its topic's size limit");
+        }
+        let instances = self.origins.entry(origin).or_default();
+        if !instances.contains_key(&topic) && instances.len() < MAX_INSTANCES_PER_ORIGIN {
+            instances.insert(topic, Instance::Direct);
+            self.outputs.push_back(BroadcastOutput::Deliver { origin, topic, payload });
+        }
+        Ok(())
+    }
+
+    fn handle_shard(&mut self, from: ValidatorIndex, shard: Shard) -> Result<(), Fault> {
+        let code = self.code.ok_or("shard in a committee that does not use coding")?;
+        let (origin, topic) = (shard.header.signer, shard.header.value.topic);
+        let shard_index = shard.path.index as usize;
+        let relay = shard.header.value.relays.get(shard_index);
+        let is_own_shard = from == origin && relay == Some(&self.index);
+        if origin == self.index || !(is_own_shard || relay == Some(&from)) {
+            return Err("shard from a validator that is not its relay");
+        }
+        self.open_instance(code, &shard.header)?;
+        let instance = self.origins.get_mut(&origin).and_then(|topics| topics.get_mut(&topic));
+        let Some(Instance::Coded { header, buffer_id, has_relayed }) = instance else {
+            return Ok(());
+        };
+        // A second header blames no one: an honest origin that restarts may sign one, and an
+        // honest relay may have seen it first.
+        if *header != shard.header {
+            return Ok(());
+        }
+        let buffer_id = *buffer_id;
+        let must_relay = is_own_shard && !*has_relayed;
+        let buffer = self.buffers.get(&buffer_id);
+        let must_store = buffer.is_some_and(|buffer| !buffer.shards.contains_key(&shard_index));
+        if !must_relay && !must_store {
+            return Ok(());
+        }
+        if shard.data.len() != code.get_shard_length(header.value.payload_length as usize)
+            || shard.path.siblings.len() != code.shard_count.next_power_of_two().ilog2() as usize
+            || !shard.path.verify(hash_shard(&shard.data), header.value.root)
+        {
+            return Err("shard does not match its header");
+        }
+        if must_relay {
+            *has_relayed = true;
+            let message = BroadcastMessage::Shard(shard.clone());
+            let to = self.list_peers_except(origin);
+            self.outputs.push_back(BroadcastOutput::Send { to, message });
+        }
+        if must_store {
+            self.store_shard(code, buffer_id, shard);
+        }
+        Ok(())
+    }
+
+    /// Checks `header` and opens its instance, unless one exists or the origin has too many.
+    fn open_instance(&mut self, code: Code, header: &Signed<ShardHeader>) -> Result<(), Fault> {
+        let (origin, ShardHeader { topic, payload_length, relays, .. }) =
+            (header.signer, &header.value);
+        if self.origins.get(&origin).is_some_and(|instances| {
+            instances.contains_key(topic) || instances.len() >= MAX_INSTANCES_PER_ORIGIN
+        }) {
+            return Ok(());
+        }
+        let is_peer = |relay: &ValidatorIndex| relay.as_usize() < self.committee.size();
+        if *payload_length as usize > topic.get_max_payload_bytes()
+            || relays.len() != code.shard_count
+            || !relays.is_sorted_by(|left, right| left < right)
+            || !relays.iter().all(|relay| is_peer(relay) && *relay != origin)
+        {
+            return Err("malformed shard header");
+        }
+        header.verify_signature(&self.committee).map_err(|_| "invalid shard header signature")?;
+        let buffer_id = self.next_buffer_id;
+        self.next_buffer_id += 1;
+        self.buffers.insert(buffer_id, Buffer { origin, shards: BTreeMap::new(), byte_count: 0 });
+        let instance = Instance::Coded { header: header.clone(), buffer_id, has_relayed: false };
+        self.origins.entry(origin).or_default().insert(*topic, instance);
+        Ok(())
+    }
+
+    fn store_shard(&mut self, code: Code, buffer_id: u64, shard: Shard) {
+        let Some(mut buffer) = self.buffers.remove(&buffer_id) else { return };
+        let origin = buffer.origin;
+        buffer.byte_count += shard.data.len();
+        buffer.shards.insert(shard.path.index as usize, shard.data);
+        if buffer.shards.len() < code.original_count {
+            self.buffers.insert(buffer_id, buffer);
+            self.evict_buffers(MAX_BUFFERED_BYTES_PER_ORIGIN, |buffer| buffer.origin == origin);
+            return self.evict_buffers(MAX_BUFFERED_BYTES, |_| true);
+        }
+        let ShardHeader { topic, payload_length, root, .. } = shard.header.value;
+        let output = match code.decode_payload(buffer.shards, payload_length as usize, root) {
+            Some(payload) => BroadcastOutput::Deliver { origin, topic, payload },
+            None => BroadcastOutput::Misbehaved {
+                validator: origin,
+                reason: "shards are not the encoding of one payload",
+            },
+        };
+        self.outputs.push_back(output);
+    }
+
+    /// Keeps the newest selected buffers that fit in `max_bytes`. An honest instance completes
+    /// within two hops, before a link can carry enough other shards to make it the oldest.
+    fn evict_buffers(&mut self, max_bytes: usize, is_selected: impl Fn(&Buffer) -> bool) {
+        let selected = self.buffers.values().filter(|buffer| is_selected(buffer));
+        let mut byte_count: usize = selected.map(|buffer| buffer.byte_count).sum();
+        if byte_count <= max_bytes {
+            return;
+        }
+        self.buffers.retain(|_, buffer| {
+            let must_evict = byte_count > max_bytes && is_selected(buffer);
+            byte_count -= if must_evict { buffer.byte_count } else { 0 };
+            !must_evict
+        });
+    }
+
+    fn list_peers_except(&self, excluded: ValidatorIndex) -> Vec<ValidatorIndex> {
+        self.committee.validators().filter(|&peer| peer != self.index && peer != excluded).collect()
+    }
+}

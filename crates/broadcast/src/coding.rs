@@ -1,0 +1,84 @@
+//! Reed-Solomon coding under a Merkle root.
+
+use std::collections::BTreeMap;
+
+use silverbrook_types::merkle::MerkleTree;
+use silverbrook_types::{Committee, Digest};
+
+/// Shards per payload in a large committee. With 133 of 400 validators silent, fewer than half of
+/// 64 sampled relays are honest with probability below 0.1%.
+const MAX_SHARD_COUNT: usize = 64;
+/// With at most this many peers, coding saves too little of the origin's bandwidth to pay for a hop.
+const MAX_UNCODED_PEERS: usize = 6;
+
+/// The erasure code of a committee. It depends on the committee's size alone, so that an origin
+/// cannot choose a code that makes relays send large shards.
+#[derive(Clone, Copy)]
+pub(crate) struct Code {
+    pub shard_count: usize,
+    /// Any this many shards restore the payload.
+    pub original_count: usize,
+}
+
+impl Code {
+    /// Returns `None` for a committee that always sends directly.
+    pub fn for_committee(committee: &Committee) -> Option<Self> {
+        let peer_count = committee.size() - 1;
+        if peer_count <= MAX_UNCODED_PEERS {
+            None
+        } else if peer_count <= MAX_SHARD_COUNT {
+            // Every peer relays, so the honest ones always suffice.
+            let original_count = peer_count - committee.max_faulty();
+            Some(Self { shard_count: peer_count, original_count })
+        } else {
+            Some(Self { shard_count: MAX_SHARD_COUNT, original_count: MAX_SHARD_COUNT / 2 })
+        }
+    }
+
+    /// Even and non-zero, as the coder requires.
+    pub fn get_shard_length(self, payload_length: usize) -> usize {
+        payload_length.div_ceil(self.original_count).max(1).next_multiple_of(2)
+    }
+
+    pub fn encode_payload(self, payload: &[u8]) -> (Vec<Vec<u8>>, MerkleTree) {
+        let shard_length = self.get_shard_length(payload.len());
+        let mut shards: Vec<_> = payload.chunks(shard_length).map(<[u8]>::to_vec).collect();
+        shards.resize(self.original_count, Vec::new());
+        shards.iter_mut().for_each(|shard| shard.resize(shard_length, 0));
+        let recovery =
+            reed_solomon_simd::encode(self.original_count, self.recovery_count(), &shards)
+                .expect("shard counts are within 1..=64, and lengths are equal, even and non-zero");
+        shards.extend(recovery);
+        let tree = MerkleTree::new(shards.iter().map(|shard| hash_shard(shard)).collect());
+        (shards, tree)
+    }
+
+    /// Restores the payload from `original_count` shards by index. Returns `None` unless `root`
+    /// commits to exactly that payload's encoding, so every subset of shards gives one result.
+    pub fn decode_payload(
+        self,
+        mut shards: BTreeMap<usize, Vec<u8>>,
+        payload_length: usize,
+        root: Digest,
+    ) -> Option<Vec<u8>> {
+        let recovery = shards.split_off(&self.original_count);
+        let restored = reed_solomon_simd::decode(
+            self.original_count,
+            self.recovery_count(),
+            shards.iter().map(|(&index, shard)| (index, shard)),
+            recovery.iter().map(|(&index, shard)| (index - self.original_count, shard)),
+        );
+        shards.extend(restored.ok()?);
+        let mut payload = shards.into_values().collect::<Vec<_>>().concat();
+        payload.truncate(payload_length);
+        (self.encode_payload(&payload).1.root() == root).then_some(payload)
+    }
+
+    fn recovery_count(self) -> usize {
+        self.shard_count - self.original_count
+    }
+}
+
+pub(crate) fn hash_shard(data: &[u8]) -> Digest {
+    Digest::compute("shard", &data)
+}

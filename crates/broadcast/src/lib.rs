@@ -1,0 +1,16 @@
+//! Two-hop erasure-coded broadcast, as a state machine without I/O.
+//!
+//! The origin signs a Merkle root over Reed-Solomon shards and gives each relay one shard, which
+//! the relay sends to everyone. Small payloads go directly. Delivery is best effort: the caller
+//! pulls what does not arrive.
+//!
+//! Invariants, for each (origin, topic): a validator relays at most one shard and delivers at most
+//! one payload, and all validators that decode under one header deliver the same payload. A sender
+//! is blamed only for what it could have checked. Memory is bounded per origin and in total.
+
+mod broadcaster;
+mod coding;
+mod message;
+
+pub use broadcaster::{BroadcastOutput, Broadcaster};
+pub use message::{BroadcastMessage, Shard, ShardHeader, Topic};

@@ -1,0 +1,231 @@
+//! Broadcasts among in-memory validators, with silent and dishonest origins and relays.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use silverbrook_broadcast::*;
+use silverbrook_types::limits::{FORMAT_VERSION, MAX_MESSAGE_BYTES, RULES_VERSION};
+use silverbrook_types::merkle::MerkleTree;
+use silverbrook_types::*;
+
+const TOPIC: Topic = Topic::Batch(Round(1));
+const ORIGIN: ValidatorIndex = ValidatorIndex(0);
+
+struct Cluster {
+    committee: Committee,
+    keys: Vec<Arc<ValidatorKeys>>,
+    nodes: Vec<Broadcaster>,
+    is_silent: fn(usize) -> bool,
+    delivered: BTreeMap<usize, Vec<u8>>,
+    blamed: Vec<ValidatorIndex>,
+}
+
+impl Cluster {
+    fn new(size: usize) -> Self {
+        let create_keys = |index| ValidatorKeys::from_seed(&Digest::compute("seed", &index).0);
+        let keys: Vec<_> = (0..size).map(create_keys).map(Arc::new).collect();
+        let members = keys.iter().map(|keys| Member {
+            name: String::new(),
+            transfer_key: keys.get_identity_key(),
+            identity_key: keys.get_identity_key(),
+            voting_key: keys.get_voting_key(),
+            account_quota: 0,
+        });
+        let committee = Committee::new(&GenesisDescriptor {
+            format_version: FORMAT_VERSION,
+            rules_version: RULES_VERSION,
+            proof_parameters: Digest::default(),
+            account_root: Digest::default(),
+            state_root: StateRoot::default(),
+            account_count: 0,
+            total_supply: Amount(0),
+            members: members.collect(),
+        })
+        .unwrap();
+        let create_node = |index: ValidatorIndex| {
+            Broadcaster::new(committee.clone(), index, keys[index.as_usize()].clone(), 7)
+        };
+        let nodes = committee.validators().map(create_node).collect();
+        let (delivered, blamed) = Default::default();
+        Self { committee, keys, nodes, is_silent: |_| false, delivered, blamed }
+    }
+
+    /// Returns what `origin` sends for `payload`, without delivering it.
+    fn encode(&mut self, origin: usize, topic: Topic, payload: &[u8]) -> Vec<BroadcastOutput> {
+        let candidates: Vec<_> = self.committee.validators().collect();
+        self.nodes[origin].broadcast(topic, payload, &candidates);
+        std::iter::from_fn(|| self.nodes[origin].poll_output()).collect()
+    }
+
+    fn encode_shards(&mut self, origin: usize, topic: Topic, payload: &[u8]) -> Vec<Shard> {
+        self.encode(origin, topic, payload).into_iter().map(get_shard).collect()
+    }
+
+    /// Processes `outputs` of `sender` and everything that follows from them.
+    fn run(&mut self, sender: ValidatorIndex, outputs: Vec<BroadcastOutput>) {
+        let mut queue: VecDeque<_> = outputs.into_iter().map(|output| (sender, output)).collect();
+        while let Some((from, output)) = queue.pop_front() {
+            match output {
+                BroadcastOutput::Send { to, message } => {
+                    for peer in to.into_iter().filter(|peer| !(self.is_silent)(peer.as_usize())) {
+                        assert_ne!(peer, from);
+                        let node = &mut self.nodes[peer.as_usize()];
+                        node.handle_message(from, message.clone());
+                        queue.extend(std::iter::from_fn(|| Some((peer, node.poll_output()?))));
+                    }
+                }
+                BroadcastOutput::Deliver { payload, .. } => {
+                    assert!(self.delivered.insert(from.as_usize(), payload).is_none());
+                }
+                BroadcastOutput::Misbehaved { validator, .. } => self.blamed.push(validator),
+            }
+        }
+    }
+}
+
+fn create_payload(length: usize) -> Vec<u8> {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+fn get_shard(output: BroadcastOutput) -> Shard {
+    match output {
+        BroadcastOutput::Send { message: BroadcastMessage::Shard(shard), .. } => shard,
+        other => panic!("expected a shard, got {other:?}"),
+    }
+}
+
+fn get_relay(shard: &Shard) -> ValidatorIndex {
+    shard.header.value.relays[shard.path.index as usize]
+}
+
+fn send_shard(to: ValidatorIndex, shard: Shard) -> BroadcastOutput {
+    BroadcastOutput::Send { to: vec![to], message: BroadcastMessage::Shard(shard) }
+}
+
+#[test]
+fn honest_validators_deliver_once_with_a_third_silent() {
+    let cases = [(1, 9), (4, 0), (4, 900_001), (8, 400_001), (16, 150_003), (65, 40_000)];
+    for (size, length) in cases.into_iter().chain([(66, 40_001), (400, 100), (400, 30_001)]) {
+        let mut cluster = Cluster::new(size);
+        cluster.is_silent = |index| index % 3 == 0 && index > 0;
+        let payload = create_payload(length);
+        let outputs = cluster.encode(0, TOPIC, &payload);
+        cluster.run(ORIGIN, [outputs.clone(), outputs].concat());
+        assert_eq!(cluster.delivered.len(), cluster.committee.quorum() - 1, "size {size}");
+        assert!(cluster.delivered.values().all(|delivered| *delivered == payload));
+        assert_eq!(cluster.blamed, []);
+    }
+}
+
+#[test]
+fn relays_come_from_the_candidates_and_depend_only_on_the_seed() {
+    let candidates: Vec<_> = (30..100).map(ValidatorIndex).collect();
+    let sample_relays = || {
+        let node = &mut Cluster::new(100).nodes[0];
+        node.broadcast(TOPIC, &create_payload(50_000), &candidates);
+        get_shard(node.poll_output().unwrap()).header.value.relays
+    };
+    assert!(sample_relays().iter().all(|relay| candidates.contains(relay)));
+    assert_eq!(sample_relays(), sample_relays());
+}
+
+#[test]
+fn relay_forwards_its_shard_once_even_after_delivery() {
+    let mut cluster = Cluster::new(10);
+    let mut outputs = cluster.encode(0, TOPIC, &create_payload(300_000));
+    let late_shard = get_shard(outputs.remove(0));
+    cluster.run(ORIGIN, outputs);
+    assert!(cluster.delivered.contains_key(&1));
+    let node = &mut cluster.nodes[1];
+    for _ in 0..2 {
+        node.handle_message(ORIGIN, BroadcastMessage::Shard(late_shard.clone()));
+    }
+    assert_eq!(get_shard(node.poll_output().unwrap()), late_shard);
+    assert_eq!(node.poll_output(), None);
+}
+
+#[test]
+fn altered_shard_blames_its_sender_and_does_not_block_delivery() {
+    let alterations: [fn(&mut Shard); 9] = [
+        |shard| shard.data[0] ^= 1,
+        |shard| shard.data.clear(),
+        |shard| shard.path.index = 1,
+        |shard| shard.path.index = u32::MAX,
+        |shard| shard.path.siblings.clear(),
+        |shard| shard.header.value.root.0[0] ^= 1,
+        |shard| shard.header.value.payload_length = u32::MAX,
+        |shard| shard.header.value.relays.truncate(1),
+        |shard| shard.header.signer = ValidatorIndex(u16::MAX),
+    ];
+    for alter_shard in alterations {
+        let mut cluster = Cluster::new(10);
+        let outputs = cluster.encode(0, TOPIC, &create_payload(300_000));
+        let mut shard = get_shard(outputs[0].clone());
+        let relay = get_relay(&shard);
+        alter_shard(&mut shard);
+        cluster.run(relay, vec![send_shard(ValidatorIndex(5), shard)]);
+        cluster.run(ORIGIN, outputs);
+        assert_eq!((cluster.blamed, cluster.delivered.len()), (vec![relay], 9));
+    }
+}
+
+#[test]
+fn inconsistent_encoding_blames_only_the_origin() {
+    let mut cluster = Cluster::new(10);
+    let mut shards = cluster.encode_shards(0, TOPIC, &create_payload(300_000));
+    shards[8].data[0] ^= 1;
+    let leaves = shards.iter().map(|shard| Digest::compute("shard", &shard.data));
+    let tree = MerkleTree::new(leaves.collect());
+    let header = ShardHeader { root: tree.root(), ..shards[0].header.value.clone() };
+    let header = Signed::new(header, cluster.committee.genesis_root(), ORIGIN, &*cluster.keys[0]);
+    let outputs = shards.into_iter().enumerate().map(|(index, shard)| {
+        let shard = Shard { header: header.clone(), path: tree.get_path(index), ..shard };
+        send_shard(get_relay(&shard), shard)
+    });
+    cluster.run(ORIGIN, outputs.collect());
+    assert_eq!((cluster.blamed, cluster.delivered.len()), (vec![ORIGIN; 9], 0));
+}
+
+#[test]
+fn equivocating_origin_gets_no_relay_blamed() {
+    let mut cluster = Cluster::new(10);
+    let first = cluster.encode(0, TOPIC, &create_payload(300_000));
+    let second = cluster.encode(0, TOPIC, &create_payload(300_001));
+    cluster.run(ORIGIN, [&first[..7], &second[..]].concat());
+    assert_eq!((cluster.blamed, cluster.delivered.len()), (vec![], 7));
+}
+
+#[test]
+fn unfinished_instances_use_bounded_memory_and_do_not_block_an_honest_origin() {
+    let mut cluster = Cluster::new(10);
+    let payload = create_payload(MAX_MESSAGE_BYTES);
+    for origin in 1..7 {
+        for round in 0..6 {
+            let shards = cluster.encode_shards(origin, Topic::Batch(Round(round)), &payload);
+            for shard in shards.into_iter().take(5) {
+                cluster.nodes[9].handle_message(get_relay(&shard), BroadcastMessage::Shard(shard));
+            }
+        }
+        let buffered_bytes = cluster.nodes[9].get_buffered_bytes();
+        assert!((8 << 20..=(origin * 16).min(64) << 20).contains(&buffered_bytes));
+    }
+    let outputs = cluster.encode(0, TOPIC, &payload);
+    cluster.run(ORIGIN, outputs);
+    assert!(cluster.delivered[&9] == payload);
+    cluster.nodes[9].retain(|_, _| false);
+    assert_eq!(cluster.nodes[9].get_buffered_bytes(), 0);
+}
+
+#[test]
+fn origin_has_a_bounded_number_of_instances_until_some_are_dropped() {
+    let node = &mut Cluster::new(4).nodes[1];
+    let count_deliveries = |node: &mut Broadcaster, rounds: std::ops::Range<u64>| {
+        for topic in rounds.map(Round).map(Topic::Batch) {
+            node.handle_message(ORIGIN, BroadcastMessage::Direct { topic, payload: vec![1] });
+        }
+        std::iter::from_fn(|| node.poll_output()).count()
+    };
+    assert_eq!(count_deliveries(node, 0..1000), 256);
+    node.retain(|_, topic| topic >= Topic::Batch(Round(10)));
+    assert_eq!(count_deliveries(node, 1000..2000), 10);
+}
