@@ -1,0 +1,123 @@
+//! Native Poseidon2 hashing, for one input ([`Val`]) or one input per SIMD lane ([`PackedVal`]).
+
+use std::array;
+use std::sync::LazyLock;
+
+use p3_field::integers::QuotientMap;
+use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
+use p3_koala_bear::default_koalabear_poseidon2_16;
+use p3_symmetric::Permutation as _;
+use silverbrook_types::{GenesisRoot, StateRoot};
+
+use crate::config::{PackedVal, Permutation, Val};
+
+/// Field elements in the permutation's state.
+pub const WIDTH: usize = 16;
+/// Field elements that the sponge absorbs per permutation.
+pub const RATE: usize = 8;
+pub const DIGEST_LENGTH: usize = 8;
+/// Field elements in an encoded [`GenesisRoot`].
+pub const GENESIS_ROOT_LIMB_COUNT: usize = 9;
+const GENESIS_ROOT_LIMB_BITS: usize = 29;
+
+pub type Digest<T = Val> = [T; DIGEST_LENGTH];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("state root limb {index} is {value}, expected a value below {}", Val::ORDER_U32)]
+pub struct NonCanonicalLimb {
+    pub index: usize,
+    pub value: u32,
+}
+
+/// Returns the library's Poseidon2 instance, for use with its traits.
+pub fn get_permutation() -> &'static Permutation {
+    static PERMUTATION: LazyLock<Permutation> = LazyLock::new(default_koalabear_poseidon2_16);
+    &PERMUTATION
+}
+
+pub fn permute(state: [Val; WIDTH]) -> [Val; WIDTH] {
+    get_permutation().permute(state)
+}
+
+pub fn permute_packed(state: [PackedVal; WIDTH]) -> [PackedVal; WIDTH] {
+    get_permutation().permute(state)
+}
+
+/// Permutes every state in place, with SIMD, on the calling thread.
+pub fn permute_many(states: &mut [[Val; WIDTH]]) {
+    for chunk in states.chunks_mut(PackedVal::WIDTH) {
+        let last = chunk.len() - 1;
+        let packed = permute_packed(array::from_fn(|index| {
+            PackedVal::from_fn(|lane| chunk[lane.min(last)][index])
+        }));
+        for (lane, state) in chunk.iter_mut().enumerate() {
+            *state = array::from_fn(|index| packed[index].as_slice()[lane]);
+        }
+    }
+}
+
+/// Returns the first half of the permutation of `left || right`.
+///
+/// The permutation is invertible, so this is collision resistant only in a tree of fixed depth
+/// whose leaves are sponge outputs.
+pub fn compress(left: Digest, right: Digest) -> Digest {
+    truncate(permute(concatenate(left, right)))
+}
+
+/// [`compress`] in every lane.
+pub fn compress_packed(left: Digest<PackedVal>, right: Digest<PackedVal>) -> Digest<PackedVal> {
+    truncate(permute_packed(concatenate(left, right)))
+}
+
+/// Hashes `values` with an overwrite-mode sponge that starts from the zero state.
+///
+/// There is no padding: every input of one use must have the same length.
+pub fn hash_values(values: &[Val]) -> Digest {
+    absorb(values, permute)
+}
+
+/// [`hash_values`] in every lane.
+pub fn hash_values_packed(values: &[PackedVal]) -> Digest<PackedVal> {
+    absorb(values, permute_packed)
+}
+
+pub fn encode_state_root(digest: Digest) -> StateRoot {
+    let limbs = digest.map(|limb| limb.as_canonical_u32().to_le_bytes());
+    StateRoot(array::from_fn(|index| limbs.as_flattened()[index]))
+}
+
+/// Inverts [`encode_state_root`]. Reducing a limb instead would give one digest several encodings.
+pub fn decode_state_root(root: &StateRoot) -> Result<Digest, NonCanonicalLimb> {
+    let mut digest = Digest::default();
+    for (index, bytes) in root.0.as_chunks().0.iter().enumerate() {
+        let value = u32::from_le_bytes(*bytes);
+        digest[index] =
+            Val::from_canonical_checked(value).ok_or(NonCanonicalLimb { index, value })?;
+    }
+    Ok(digest)
+}
+
+/// Splits the 256 bits of `root` into 29-bit limbs, least significant first. This is injective.
+pub fn split_genesis_root(root: &GenesisRoot) -> [Val; GENESIS_ROOT_LIMB_COUNT] {
+    let mut limbs = [0_u32; GENESIS_ROOT_LIMB_COUNT];
+    for index in 0..8 * root.0.len() {
+        let bit = u32::from(root.0[index / 8] >> (index % 8) & 1);
+        limbs[index / GENESIS_ROOT_LIMB_BITS] |= bit << (index % GENESIS_ROOT_LIMB_BITS);
+    }
+    limbs.map(Val::from_u32)
+}
+
+pub(crate) fn concatenate<T: Copy>(left: Digest<T>, right: Digest<T>) -> [T; WIDTH] {
+    array::from_fn(|index| [&left, &right][index / DIGEST_LENGTH][index % DIGEST_LENGTH])
+}
+
+pub(crate) fn truncate<T: Copy>(state: [T; WIDTH]) -> Digest<T> {
+    array::from_fn(|index| state[index])
+}
+
+fn absorb<T: Copy + Default>(values: &[T], permute: fn([T; WIDTH]) -> [T; WIDTH]) -> Digest<T> {
+    truncate(values.chunks(RATE).fold([T::default(); WIDTH], |mut state, chunk| {
+        state[..chunk.len()].copy_from_slice(chunk);
+        permute(state)
+    }))
+}

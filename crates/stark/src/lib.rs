@@ -1,0 +1,21 @@
+//! The proof system shared by the batch circuit and the recursive verifier: a multi-table STARK
+//! with LogUp buses over KoalaBear, committed with Poseidon2 and FRI.
+//!
+//! Invariants:
+//! - There is one parameter set, in [`config`]. A proof cannot select parameters or table heights.
+//! - The verifier takes public values from its caller, never from the proof.
+//! - No byte string makes the verifier panic, and a proof has exactly one accepted encoding.
+
+mod columns;
+pub mod config;
+mod error;
+pub mod hash;
+mod key;
+pub mod poseidon2;
+mod table;
+pub mod testing;
+
+pub use config::{Challenge, PackedVal, Proof, Val, get_packing_width};
+pub use error::{KeyError, ProveError, VerifyError};
+pub use key::{ProvingKey, VerifyingKey};
+pub use table::{Table, TableBuilder, Trace};
