@@ -1,0 +1,60 @@
+//! Query parameters, and the Borsh bodies that a client verifies.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use silverbrook_types::{AbsenceStatement, Account, FinalityCertificate, Height, Receipt, Signed};
+use utoipa::IntoParams;
+
+pub const BORSH_CONTENT_TYPE: &str = "application/octet-stream";
+/// The value of `wait_ms` in a query that omits it.
+pub const DEFAULT_WAIT_MS: u64 = 10_000;
+/// A validator reduces a larger `wait_ms` to this value.
+pub const MAX_WAIT_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct WaitQuery {
+    /// How long to wait for a final result. Default 10,000, at most 60,000.
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ReadQuery {
+    /// The response is for a finalized height of at least this value.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Height,
+    /// How long to wait for `min_height`. Default 10,000, at most 60,000.
+    pub wait_ms: Option<u64>,
+}
+
+/// A value with the certificate of the header that commits to it. The certificate has 334 bytes at
+/// 400 validators, so it is always sent; a client verifies each distinct one once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certified<T> {
+    pub certificate: FinalityCertificate,
+    pub value: T,
+}
+
+/// The result of submitting a request. Submitting the same bytes again is always safe.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestStatus {
+    /// The receipt of the request's only execution.
+    Saved(Box<Certified<Receipt>>),
+    /// This validator's statement that the request expired without executing.
+    Absent(Signed<AbsenceStatement>),
+    /// `wait_ms` elapsed first. The request may still execute.
+    Pending,
+}
+
+/// The whole state at one height, from which a client recomputes the state root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountTable {
+    /// Indexed by account id.
+    pub accounts: Vec<Account>,
+    /// The number of accounts that each member may still open.
+    pub quotas: Vec<u32>,
+}

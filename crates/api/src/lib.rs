@@ -1,0 +1,16 @@
+//! Paths, bodies and error codes of a validator's HTTP API, shared by the node and its clients.
+//!
+//! Invariants: a body that a client can verify is Borsh and carries its finality certificate; a
+//! body that is one validator's unproved claim is JSON, with amounts as decimal strings; every
+//! error is a [`Problem`] with a stable [`ErrorCode`]. Nothing here performs I/O.
+
+mod bodies;
+mod history;
+pub mod paths;
+mod problem;
+mod status;
+
+pub use bodies::*;
+pub use history::*;
+pub use problem::*;
+pub use status::*;

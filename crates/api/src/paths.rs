@@ -1,0 +1,58 @@
+//! URL paths. A constant is the route template, and a `format_*` function fills it in.
+
+use silverbrook_types::{AccountId, MemberIndex, RequestKey};
+
+/// `POST` a Borsh `SignedRequest`, with `WaitQuery`. Returns a Borsh `RequestStatus`.
+pub const REQUESTS: &str = "/v1/requests";
+/// `GET` with `WaitQuery`. Returns a Borsh `Certified<Receipt>`.
+pub const RECEIPT: &str = "/v1/members/{member}/requests/{id}/receipt";
+/// `GET`. Returns a JSON `RequestRecord`.
+pub const REQUEST: &str = "/v1/members/{member}/requests/{id}";
+/// `GET` with `FeedQuery`. Returns a JSON `FeedPage`.
+pub const FEED: &str = "/v1/members/{member}/feed";
+/// `GET` with `ReadQuery`. Returns a JSON `AccountRecord`.
+pub const ACCOUNT: &str = "/v1/accounts/{account}";
+/// `GET` with `ReadQuery`. Returns a Borsh `Certified<AccountProof>`.
+pub const ACCOUNT_PROOF: &str = "/v1/accounts/{account}/proof";
+/// `GET` with `StatementQuery`. Returns a JSON `StatementPage`, or CSV.
+pub const STATEMENT: &str = "/v1/accounts/{account}/statement";
+/// `GET` with `ReadQuery`. Returns a Borsh `Certified<AccountTable>`.
+pub const ACCOUNTS: &str = "/v1/accounts";
+/// `GET` with `ReadQuery`. Returns the Borsh `FinalityCertificate` of the last finalized height.
+pub const CERTIFICATE: &str = "/v1/certificate";
+/// `GET`. Returns the JSON `GenesisDescriptor`.
+pub const GENESIS: &str = "/v1/genesis";
+/// `GET` with `ReadQuery`. Returns the bytes of an audit bundle.
+pub const AUDIT_BUNDLE: &str = "/v1/audit-bundle";
+/// `GET`. Returns a JSON `NodeStatus`.
+pub const STATUS: &str = "/v1/status";
+pub const OPENAPI: &str = "/openapi.json";
+pub const METRICS: &str = "/metrics";
+/// `GET`. Status 200 while the process serves HTTP.
+pub const HEALTH: &str = "/health";
+/// `GET`. Status 200 if the validator has caught up and serves reads, otherwise 503.
+pub const READY: &str = "/ready";
+
+pub fn format_receipt(key: RequestKey) -> String {
+    format!("{}/receipt", format_request(key))
+}
+
+pub fn format_request(key: RequestKey) -> String {
+    format!("/v1/members/{}/requests/{}", key.member, key.id)
+}
+
+pub fn format_feed(member: MemberIndex) -> String {
+    format!("/v1/members/{member}/feed")
+}
+
+pub fn format_account(account: AccountId) -> String {
+    format!("{ACCOUNTS}/{account}")
+}
+
+pub fn format_account_proof(account: AccountId) -> String {
+    format!("{ACCOUNTS}/{account}/proof")
+}
+
+pub fn format_statement(account: AccountId) -> String {
+    format!("{ACCOUNTS}/{account}/statement")
+}

@@ -1,0 +1,114 @@
+//! Errors, as RFC 9457 problem details.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+
+/// An error response. It is one validator's claim: a request that it refuses may still execute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{detail}")]
+pub struct Problem {
+    /// The HTTP status code.
+    pub status: u16,
+    pub code: ErrorCode,
+    pub detail: String,
+    /// Present if the same call may succeed after this delay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+/// Stable across releases. A later release may add codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The path parameters, query or body do not parse.
+    Malformed,
+    /// The operation count, a link or the member is invalid.
+    InvalidRequest,
+    /// The signature does not match the member's transfer key and this genesis root.
+    InvalidSignature,
+    /// The expiry is more than 120 s ahead of the validator's clock.
+    ExpiryTooLate,
+    /// No such path.
+    NotFound,
+    UnknownAccount,
+    UnknownMember,
+    /// No finalized batch that this validator stores holds the request.
+    UnknownRequest,
+    MethodNotAllowed,
+    /// The request body did not arrive in time.
+    BodyTimeout,
+    /// A request with this member and id, but other contents, is saved.
+    RequestConflict,
+    /// The answer depends on history that this validator does not store.
+    HistoryPruned,
+    BodyTooLarge,
+    /// The client address exceeded its rate limit.
+    RateLimited,
+    /// A queue, or the limit on connections or waiters, is full.
+    Overloaded,
+    /// The validator is starting, catching up or stopping.
+    NotReady,
+    /// `wait_ms` elapsed before `min_height` was reached.
+    HeightNotReached,
+    /// No aggregate proof covers `min_height` yet.
+    BundleNotReady,
+    Internal,
+    /// A code from a later release.
+    #[serde(other)]
+    Unrecognized,
+}
+
+impl ErrorCode {
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::Malformed => 400,
+            Self::NotFound | Self::UnknownAccount | Self::UnknownMember | Self::UnknownRequest => {
+                404
+            }
+            Self::MethodNotAllowed => 405,
+            Self::BodyTimeout => 408,
+            Self::RequestConflict => 409,
+            Self::HistoryPruned => 410,
+            Self::BodyTooLarge => 413,
+            Self::InvalidRequest | Self::InvalidSignature | Self::ExpiryTooLate => 422,
+            Self::RateLimited => 429,
+            Self::Overloaded | Self::NotReady | Self::HeightNotReached | Self::BundleNotReady => {
+                503
+            }
+            Self::Internal | Self::Unrecognized => 500,
+        }
+    }
+}
+
+impl Problem {
+    pub fn new(code: ErrorCode, detail: impl ToString) -> Self {
+        let status = code.get_http_status();
+        Self { status, code, detail: detail.to_string(), retry_after_ms: None }
+    }
+
+    #[must_use]
+    pub fn with_retry_after(self, delay_ms: u64) -> Self {
+        Self { retry_after_ms: Some(delay_ms), ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn problem_has_a_stable_json_form() {
+        let problem = Problem::new(ErrorCode::RateLimited, "limit is 5").with_retry_after(20);
+        let expected =
+            r#"{"status":429,"code":"rate_limited","detail":"limit is 5","retry_after_ms":20}"#;
+        assert_eq!(serde_json::to_string(&problem).unwrap(), expected);
+    }
+
+    #[test]
+    fn code_from_a_later_release_still_parses() {
+        let text = r#"{"status":418,"code":"added_later","detail":"text"}"#;
+        assert_eq!(serde_json::from_str::<Problem>(text).unwrap().code, ErrorCode::Unrecognized);
+    }
+}

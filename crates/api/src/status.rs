@@ -1,0 +1,73 @@
+//! What a validator reports about itself.
+
+use serde::{Deserialize, Serialize};
+use silverbrook_types::{GenesisRoot, Height, ValidatorIndex};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub version: String,
+    #[schema(value_type = String)]
+    pub genesis_root: GenesisRoot,
+    #[schema(value_type = u16)]
+    pub validator: ValidatorIndex,
+    /// `booting`, `recovering` or `active`.
+    pub phase: String,
+    /// Whether the validator serves reads and accepts requests.
+    pub is_ready: bool,
+    /// What delays finality or endangers it, most important first. Empty on a healthy validator.
+    pub diagnoses: Vec<String>,
+    pub heights: Heights,
+    pub term: u64,
+    pub round: u64,
+    #[schema(value_type = u16)]
+    pub leader: ValidatorIndex,
+    /// Operations that this validator accepted and that are not yet ordered.
+    pub pending_operations: u64,
+    /// Timestamp of the last finalized batch, in Unix time.
+    pub finalized_timestamp_ms: u64,
+    pub account_count: u32,
+    pub validators: ValidatorHealth,
+    pub disk: DiskUsage,
+    pub uptime_ms: u64,
+}
+
+/// How far each stage of the pipeline has advanced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Heights {
+    #[schema(value_type = u64)]
+    pub ordered: Height,
+    #[schema(value_type = u64)]
+    pub committed: Height,
+    #[schema(value_type = u64)]
+    pub proved: Height,
+    #[schema(value_type = u64)]
+    pub finalized: Height,
+    /// The height that reads return.
+    #[schema(value_type = u64)]
+    pub applied: Height,
+    #[schema(value_type = u64)]
+    pub aggregated: Height,
+    /// The highest finalized height for which a peer has shown a certificate.
+    #[schema(value_type = u64)]
+    pub highest_certified: Height,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorHealth {
+    pub count: usize,
+    pub quorum: usize,
+    #[schema(value_type = Vec<u16>)]
+    pub missing: Vec<ValidatorIndex>,
+    #[schema(value_type = Vec<u16>)]
+    pub banned: Vec<ValidatorIndex>,
+    /// How many more validators may stop before finality does. Negative without a quorum.
+    pub quorum_margin: i64,
+}
+
+/// The file system that holds `data_dir`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskUsage {
+    pub available_bytes: u64,
+    pub total_bytes: u64,
+}
