@@ -1,0 +1,106 @@
+//! Evaluates the ledger rules on a [`State`] and collects the witness for the batch proof.
+//!
+//! Invariants: a batch has exactly one valid list of outcomes; [`execute_batch`] changes nothing
+//! when it returns an error; the finality path does not link this crate.
+
+mod rules;
+
+use std::array;
+
+use silverbrook_stark::hash::Digest;
+use silverbrook_state::layout::{SLOTS_PER_LEAF, Slot, collect_leaf_indices, get_addresses};
+use silverbrook_state::{State, StateError, Undo};
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
+use silverbrook_types::{GenesisRoot, Height, MemberIndex, MemberOperation, Outcome, Transition};
+
+/// Everything that the prover needs for one batch. It does not borrow the state.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    pub transition: Transition,
+    pub operations: Vec<MemberOperation>,
+    pub outcomes: Vec<Outcome>,
+    /// The account count before the batch.
+    pub account_count: u32,
+    /// The leaves that the batch accesses, before the batch, in order of index.
+    pub leaves: Vec<Leaf>,
+    /// The result of [`State::collect_siblings`] for `leaves`.
+    pub siblings: Vec<Digest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leaf {
+    pub index: u32,
+    pub slots: [Slot; SLOTS_PER_LEAF],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecutionError {
+    #[error("height {height} is not below the limit of {MAX_HEIGHT}")]
+    HeightTooLarge { height: Height },
+    #[error("batch has {count} operations, over the limit of {MAX_BATCH_OPERATIONS}")]
+    TooManyOperations { count: usize },
+    #[error("operation {index} has member {member}, expected an index below {member_count}")]
+    UnknownMember { index: usize, member: MemberIndex, member_count: usize },
+    #[error("transfer {index} is linked, but is not followed by a transfer of the same member")]
+    MalformedLink { index: usize },
+    #[error(transparent)]
+    State(#[from] StateError),
+}
+
+/// Executes `operations` in order and updates `state`.
+///
+/// The outcomes and the new root are in the witness. [`State::revert`] takes the [`Undo`].
+pub fn execute_batch(
+    state: &mut State,
+    genesis_root: GenesisRoot,
+    height: Height,
+    operations: &[MemberOperation],
+) -> Result<(Witness, Undo), ExecutionError> {
+    if height.0 >= MAX_HEIGHT {
+        return Err(ExecutionError::HeightTooLarge { height });
+    }
+    let outcomes = compute_outcomes(state, operations)?;
+    let mut witness = collect_witness(state, genesis_root, height, operations, outcomes);
+    let undo = state.apply_outcomes(operations, &witness.outcomes)?;
+    witness.transition.new_root = state.root();
+    Ok((witness, undo))
+}
+
+/// Returns the outcomes of `operations` without changing `state`.
+pub fn compute_outcomes(
+    state: &State,
+    operations: &[MemberOperation],
+) -> Result<Vec<Outcome>, ExecutionError> {
+    rules::check_batch(operations, state.quotas().len())?;
+    Ok(rules::evaluate_batch(state, operations))
+}
+
+/// Reads the part of `state` that `operations` access. The transition's new root is left equal to
+/// its previous root.
+pub fn collect_witness(
+    state: &State,
+    genesis_root: GenesisRoot,
+    height: Height,
+    operations: &[MemberOperation],
+    outcomes: Vec<Outcome>,
+) -> Witness {
+    let results = operations.iter().zip(&outcomes);
+    let leaf_indices = collect_leaf_indices(
+        results.flat_map(|(operation, &outcome)| get_addresses(operation, outcome)),
+    );
+    let read_leaf = |&index: &u32| Leaf {
+        index,
+        slots: array::from_fn(|offset| {
+            state.get_slot(index * SLOTS_PER_LEAF as u32 + offset as u32)
+        }),
+    };
+    let root = state.root();
+    Witness {
+        transition: Transition { genesis_root, height, previous_root: root, new_root: root },
+        operations: operations.to_vec(),
+        outcomes,
+        account_count: state.account_count(),
+        leaves: leaf_indices.iter().map(read_leaf).collect(),
+        siblings: state.collect_siblings(&leaf_indices),
+    }
+}

@@ -1,0 +1,122 @@
+//! The ledger rules: which outcome each operation gets.
+
+use std::collections::HashMap;
+
+use silverbrook_state::State;
+use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
+use silverbrook_types::{
+    Account, AccountId, Amount, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+};
+
+use crate::ExecutionError;
+
+/// Checks the properties that ordering guarantees.
+pub(crate) fn check_batch(
+    operations: &[MemberOperation],
+    member_count: usize,
+) -> Result<(), ExecutionError> {
+    if operations.len() > MAX_BATCH_OPERATIONS {
+        return Err(ExecutionError::TooManyOperations { count: operations.len() });
+    }
+    for (index, operation) in operations.iter().enumerate() {
+        let member = operation.member;
+        if member.as_usize() >= member_count {
+            return Err(ExecutionError::UnknownMember { index, member, member_count });
+        }
+        let continues_group = |next: &MemberOperation| {
+            next.member == member && matches!(next.operation, Operation::Transfer(_))
+        };
+        if is_linked(operation) && !operations.get(index + 1).is_some_and(continues_group) {
+            return Err(ExecutionError::MalformedLink { index });
+        }
+    }
+    Ok(())
+}
+
+/// Returns the outcomes of a batch that passed [`check_batch`].
+pub(crate) fn evaluate_batch(state: &State, operations: &[MemberOperation]) -> Vec<Outcome> {
+    let mut overlay = Overlay {
+        state,
+        accounts: HashMap::with_capacity(2 * operations.len()),
+        quotas: state.quotas().to_vec(),
+        account_count: state.account_count(),
+        group_undo: Vec::new(),
+    };
+    let mut outcomes = Vec::with_capacity(operations.len());
+    for group in operations.split_inclusive(|operation| !is_linked(operation)) {
+        overlay.evaluate_group(group, &mut outcomes);
+    }
+    outcomes
+}
+
+fn is_linked(operation: &MemberOperation) -> bool {
+    matches!(operation.operation, Operation::Transfer(Transfer { linked: true, .. }))
+}
+
+/// The changes of the batch so far, over the state before it.
+struct Overlay<'a> {
+    state: &'a State,
+    accounts: HashMap<AccountId, Account>,
+    quotas: Vec<u32>,
+    account_count: u32,
+    /// The previous content of each account that the current group wrote.
+    group_undo: Vec<(AccountId, Account)>,
+}
+
+impl Overlay<'_> {
+    fn evaluate_group(&mut self, group: &[MemberOperation], outcomes: &mut Vec<Outcome>) {
+        let start = outcomes.len();
+        self.group_undo.clear();
+        for (index, &MemberOperation { member, operation }) in group.iter().enumerate() {
+            let result = match operation {
+                Operation::Transfer(transfer) => self.apply_transfer(member, transfer),
+                Operation::OpenAccount => self.open_account(member),
+            };
+            match result {
+                Ok(outcome) => outcomes.push(outcome),
+                Err(rejection) => {
+                    self.accounts.extend(self.group_undo.drain(..).rev());
+                    outcomes.truncate(start);
+                    outcomes.resize(start + group.len(), Outcome::LinkedFailed);
+                    outcomes[start + index] = rejection;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn apply_transfer(
+        &mut self,
+        member: MemberIndex,
+        transfer: Transfer,
+    ) -> Result<Outcome, Outcome> {
+        let amount = transfer.amount.0;
+        if amount == 0 || transfer.from == transfer.to {
+            return Err(Outcome::Invalid);
+        }
+        let accounts = self.get_account(transfer.from).zip(self.get_account(transfer.to));
+        let (from, to) = accounts.ok_or(Outcome::UnknownAccount)?;
+        if from.owner != member {
+            return Err(Outcome::NotOwner);
+        }
+        let remainder = from.balance.0.checked_sub(amount).ok_or(Outcome::InsufficientFunds)?;
+        self.group_undo.extend([(transfer.from, from), (transfer.to, to)]);
+        self.accounts.insert(transfer.from, Account { balance: Amount(remainder), ..from });
+        // The sum of all balances is below 2^63, so this cannot overflow.
+        self.accounts.insert(transfer.to, Account { balance: Amount(to.balance.0 + amount), ..to });
+        Ok(Outcome::Applied)
+    }
+
+    fn open_account(&mut self, member: MemberIndex) -> Result<Outcome, Outcome> {
+        let quota = &mut self.quotas[member.as_usize()];
+        *quota = quota.checked_sub(1).ok_or(Outcome::QuotaExceeded)?;
+        let id = AccountId(self.account_count);
+        self.account_count += 1;
+        self.accounts.insert(id, Account { owner: member, balance: Amount(0) });
+        Ok(Outcome::Opened(id))
+    }
+
+    fn get_account(&self, id: AccountId) -> Option<Account> {
+        self.accounts.get(&id).or_else(|| self.state.accounts().get(id.0 as usize)).copied()
+    }
+}

@@ -1,0 +1,60 @@
+//! Merkle proofs of one account's content or absence.
+
+use std::array;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_stark::hash::{decode_state_root, encode_state_root};
+use silverbrook_types::limits::MAX_ACCOUNTS;
+use silverbrook_types::{Account, AccountId, StateRoot};
+
+use crate::layout::{SLOTS_PER_LEAF, STATE_ROOT_LEVEL, Slot, encode_leaf, hash_pair};
+use crate::{AccountProofError, State};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountProof {
+    leaf: [Option<Account>; SLOTS_PER_LEAF],
+    /// The sibling at each level from the leaf up, encoded like a [`StateRoot`].
+    siblings: [[u8; 32]; STATE_ROOT_LEVEL],
+}
+
+impl State {
+    /// Proves the content of account `id`, or that it does not exist.
+    pub fn prove_account(&self, id: AccountId) -> AccountProof {
+        let leaf_index = get_leaf_index(id);
+        let first_id = leaf_index as usize * SLOTS_PER_LEAF;
+        AccountProof {
+            leaf: array::from_fn(|offset| self.accounts().get(first_id + offset).copied()),
+            siblings: array::from_fn(|level| {
+                encode_state_root(self.get_node(level, (leaf_index >> level) ^ 1)).0
+            }),
+        }
+    }
+}
+
+impl AccountProof {
+    /// Returns account `id` in the state with `state_root`, or `None` if it does not exist.
+    pub fn verify(
+        &self,
+        state_root: StateRoot,
+        id: AccountId,
+    ) -> Result<Option<Account>, AccountProofError> {
+        let leaf_index = get_leaf_index(id);
+        let slots = self.leaf.map(|account| account.map(Slot::from_account).unwrap_or_default());
+        let mut node = encode_leaf(slots);
+        for (level, &sibling) in self.siblings.iter().enumerate() {
+            let sibling = decode_state_root(&StateRoot(sibling))?;
+            let is_left = leaf_index >> level & 1 == 0;
+            node = hash_pair(if is_left { [node, sibling] } else { [sibling, node] });
+        }
+        let actual = encode_state_root(node);
+        if actual != state_root {
+            return Err(AccountProofError::RootMismatch { id, expected: state_root, actual });
+        }
+        Ok(self.leaf[id.0 as usize % SLOTS_PER_LEAF].filter(|_| id.0 < MAX_ACCOUNTS))
+    }
+}
+
+/// No state has an account past [`MAX_ACCOUNTS`], so the proof for such an id opens the last leaf.
+fn get_leaf_index(id: AccountId) -> u32 {
+    id.0.min(MAX_ACCOUNTS - 1) / SLOTS_PER_LEAF as u32
+}

@@ -1,0 +1,15 @@
+//! Accounts, quotas and the Poseidon2 tree that commits to them. No ledger rule is evaluated here.
+//!
+//! Invariants of a [`State`]: its tree matches its accounts and quotas; balances sum to at most
+//! `MAX_SUPPLY`; the account count plus all remaining quotas is at most `MAX_ACCOUNTS`; a method
+//! that returns an error has changed nothing.
+
+mod account_proof;
+mod error;
+pub mod layout;
+mod state;
+mod tree;
+
+pub use account_proof::AccountProof;
+pub use error::{AccountProofError, StateError};
+pub use state::{State, Undo, compute_state_root};

@@ -1,0 +1,255 @@
+//! The ledger state and the application of proved outcomes to it.
+
+use std::fmt;
+
+use p3_field::PrimeCharacteristicRing;
+use silverbrook_stark::Val;
+use silverbrook_stark::hash::{Digest, decode_state_root, encode_state_root};
+use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
+use silverbrook_types::{
+    Account, AccountId, Amount, MemberIndex, MemberOperation, Operation, Outcome, StateRoot,
+};
+
+use crate::StateError;
+use crate::layout::{
+    ACCOUNT_ROOT_LEVEL, COUNT_NODE_INDEX, COUNT_NODE_LEVEL, FIRST_QUOTA_ADDRESS, SLOTS_PER_LEAF,
+    STATE_ROOT_LEVEL, Slot, collect_leaf_indices, encode_account_count, hash_pair,
+};
+use crate::tree::{SlotValue, Tree};
+
+/// All accounts and remaining quotas with their tree: 32 bytes per account.
+///
+/// Hashing runs on the current rayon pool.
+#[derive(Clone)]
+pub struct State {
+    accounts: Tree<Account>,
+    quotas: Tree<u32>,
+    root: StateRoot,
+}
+
+/// The changes of one batch, for [`State::revert`].
+#[derive(Clone, Debug, Default)]
+pub struct Undo {
+    /// Each written account with its previous balance, in order of writing.
+    balances: Vec<(AccountId, Amount)>,
+    /// The member of each applied open.
+    openers: Vec<MemberIndex>,
+}
+
+/// Returns the state root from the account root alone, without the accounts.
+pub fn compute_state_root(
+    account_root: [u8; 32],
+    account_count: u32,
+    quotas: &[u32],
+) -> Result<StateRoot, StateError> {
+    check_capacity(account_count as usize, quotas)?;
+    let account_root = decode_state_root(&StateRoot(account_root))?;
+    let quota_root = Tree::new(quotas.to_vec(), COUNT_NODE_LEVEL).get_root();
+    Ok(hash_state_root(account_root, quota_root, account_count))
+}
+
+impl State {
+    /// `quotas[i]` is the number of accounts that member `i` may still open. Its length is the
+    /// member count.
+    pub fn new(accounts: Vec<Account>, quotas: Vec<u32>) -> Result<Self, StateError> {
+        check_capacity(accounts.len(), &quotas)?;
+        let member_count = quotas.len();
+        if let Some(index) = accounts.iter().position(|a| a.owner.as_usize() >= member_count) {
+            let (id, owner) = (AccountId(index as u32), accounts[index].owner);
+            return Err(StateError::UnknownOwner { id, owner, member_count });
+        }
+        let supply = accounts.iter().map(|account| u128::from(account.balance.0)).sum();
+        if supply > u128::from(MAX_SUPPLY) {
+            return Err(StateError::SupplyTooLarge { supply });
+        }
+        let mut state = Self {
+            accounts: Tree::new(accounts, ACCOUNT_ROOT_LEVEL),
+            quotas: Tree::new(quotas, COUNT_NODE_LEVEL),
+            root: StateRoot::default(),
+        };
+        state.update_root();
+        Ok(state)
+    }
+
+    pub fn root(&self) -> StateRoot {
+        self.root
+    }
+
+    /// The root of the account subtree, encoded like a [`StateRoot`].
+    pub fn account_root(&self) -> [u8; 32] {
+        encode_state_root(self.accounts.get_root()).0
+    }
+
+    pub fn accounts(&self) -> &[Account] {
+        &self.accounts.values
+    }
+
+    pub fn account_count(&self) -> u32 {
+        self.accounts().len() as u32
+    }
+
+    /// The remaining quota of each member.
+    pub fn quotas(&self) -> &[u32] {
+        &self.quotas.values
+    }
+
+    /// Applies the effects of a batch whose `outcomes` are already known, and updates the root.
+    ///
+    /// Evaluates no rule. It fails only if an effect is impossible, such as a negative balance.
+    pub fn apply_outcomes(
+        &mut self,
+        operations: &[MemberOperation],
+        outcomes: &[Outcome],
+    ) -> Result<Undo, StateError> {
+        let (operation_count, outcome_count) = (operations.len(), outcomes.len());
+        if operation_count != outcome_count {
+            return Err(StateError::OutcomeCount { operation_count, outcome_count });
+        }
+        let mut undo = Undo::default();
+        for (index, (operation, &outcome)) in operations.iter().zip(outcomes).enumerate() {
+            if self.apply_outcome(operation, outcome, &mut undo).is_none() {
+                self.restore_values(&undo);
+                return Err(StateError::InapplicableOutcome { index, outcome });
+            }
+        }
+        self.rehash(&undo, self.account_count() - undo.openers.len() as u32);
+        Ok(undo)
+    }
+
+    /// Reverts the most recent batch that has not been reverted, at the cost of applying it.
+    ///
+    /// # Panics
+    /// May panic if `undo` belongs to another batch.
+    pub fn revert(&mut self, undo: Undo) {
+        self.restore_values(&undo);
+        self.rehash(&undo, self.account_count());
+    }
+
+    pub fn get_slot(&self, address: u32) -> Slot {
+        match address.checked_sub(FIRST_QUOTA_ADDRESS) {
+            None => self.accounts.get_slot(address),
+            Some(member) => self.quotas.get_slot(member),
+        }
+    }
+
+    /// Returns the digests that, with the leaves at the sorted and distinct `leaf_indices` and the
+    /// account count, determine the state root. They are ordered by level, then by index.
+    pub fn collect_siblings(&self, leaf_indices: &[u32]) -> Vec<Digest> {
+        let mut indices = leaf_indices.to_vec();
+        let mut siblings = Vec::new();
+        for level in 0..STATE_ROOT_LEVEL {
+            if level == COUNT_NODE_LEVEL {
+                indices.push(COUNT_NODE_INDEX);
+            }
+            let families = indices.chunk_by(|left, right| left / 2 == right / 2);
+            let missing = families.filter(|family| family.len() == 1).map(|family| family[0] ^ 1);
+            // Collecting the indices first lets the cache misses of the loads overlap.
+            let missing: Vec<u32> = missing.collect();
+            siblings.extend(missing.iter().map(|&index| self.get_node(level, index)));
+            indices.iter_mut().for_each(|index| *index /= 2);
+            indices.dedup();
+        }
+        siblings
+    }
+
+    /// Returns any node below the state root, except the account count node.
+    pub(crate) fn get_node(&self, level: usize, index: u32) -> Digest {
+        let first_quota_index = (FIRST_QUOTA_ADDRESS / SLOTS_PER_LEAF as u32) >> level;
+        match index.checked_sub(first_quota_index) {
+            None => self.accounts.get_node(level, index),
+            Some(_) if level == ACCOUNT_ROOT_LEVEL => {
+                hash_quotas_and_count(self.quotas.get_root(), self.account_count())
+            }
+            Some(quota_index) => self.quotas.get_node(level, quota_index),
+        }
+    }
+
+    fn apply_outcome(
+        &mut self,
+        operation: &MemberOperation,
+        outcome: Outcome,
+        undo: &mut Undo,
+    ) -> Option<()> {
+        match (operation.operation, outcome) {
+            (Operation::Transfer(transfer), Outcome::Applied) => {
+                let indices = [transfer.from, transfer.to].map(|id| id.0 as usize);
+                let [from, to] = self.accounts.values.get_disjoint_mut(indices).ok()?;
+                let remainder = from.balance.0.checked_sub(transfer.amount.0)?;
+                undo.balances.extend([(transfer.from, from.balance), (transfer.to, to.balance)]);
+                from.balance.0 = remainder;
+                // The sum of all balances is below 2^63, so this cannot overflow.
+                to.balance.0 += transfer.amount.0;
+            }
+            (Operation::OpenAccount, Outcome::Opened(id)) if id.0 == self.account_count() => {
+                let quota = self.quotas.values.get_mut(operation.member.as_usize())?;
+                *quota = quota.checked_sub(1)?;
+                self.accounts.values.push(Account { owner: operation.member, balance: Amount(0) });
+                undo.openers.push(operation.member);
+            }
+            (_, Outcome::Applied | Outcome::Opened(_)) => return None,
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn restore_values(&mut self, undo: &Undo) {
+        for &(id, balance) in undo.balances.iter().rev() {
+            self.accounts.values[id.0 as usize].balance = balance;
+        }
+        for member in &undo.openers {
+            self.accounts.values.pop();
+            self.quotas.values[member.as_usize()] += 1;
+        }
+    }
+
+    fn rehash(&mut self, undo: &Undo, first_opened_id: u32) {
+        let opened_ids = (first_opened_id..).take(undo.openers.len());
+        let written_ids = undo.balances.iter().map(|(id, _)| id.0);
+        self.accounts.rehash(collect_leaf_indices(written_ids.chain(opened_ids)));
+        self.quotas.rehash(collect_leaf_indices(undo.openers.iter().map(|member| member.0.into())));
+        self.update_root();
+    }
+
+    fn update_root(&mut self) {
+        self.root =
+            hash_state_root(self.accounts.get_root(), self.quotas.get_root(), self.account_count());
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "State({}, {} accounts)", self.root, self.account_count())
+    }
+}
+
+impl SlotValue for Account {
+    fn to_slot(self) -> Slot {
+        Slot::from_account(self)
+    }
+}
+
+/// A quota has no owner tag, so a transfer cannot use it as an account.
+impl SlotValue for u32 {
+    fn to_slot(self) -> Slot {
+        Slot { owner_tag: 0, value: self.into() }
+    }
+}
+
+fn check_capacity(account_count: usize, quotas: &[u32]) -> Result<(), StateError> {
+    if quotas.len() > MAX_MEMBERS {
+        return Err(StateError::TooManyMembers { count: quotas.len() });
+    }
+    let count = account_count as u64 + quotas.iter().copied().map(u64::from).sum::<u64>();
+    if count > u64::from(MAX_ACCOUNTS) {
+        return Err(StateError::TooManyAccounts { count });
+    }
+    Ok(())
+}
+
+fn hash_quotas_and_count(quota_root: Digest, account_count: u32) -> Digest {
+    hash_pair([quota_root, encode_account_count(Val::from_u32(account_count))])
+}
+
+fn hash_state_root(account_root: Digest, quota_root: Digest, account_count: u32) -> StateRoot {
+    encode_state_root(hash_pair([account_root, hash_quotas_and_count(quota_root, account_count)]))
+}
