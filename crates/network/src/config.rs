@@ -1,0 +1,60 @@
+//! Configuration and its validation.
+
+use std::time::Duration;
+
+use silverbrook_types::limits::MAX_MEMBERS;
+use silverbrook_types::{Ed25519PublicKey, GenesisRoot, ValidatorIndex};
+
+pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct NetworkConfig {
+    pub genesis_root: GenesisRoot,
+    pub index: ValidatorIndex,
+    pub identity_secret: [u8; 32],
+    /// Every validator by index, this one included.
+    pub peers: Vec<PeerConfig>,
+    /// A link that carries nothing for this long is closed. An idle link carries a keepalive every
+    /// third of it, so all validators should use the same value.
+    pub silence_timeout: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct PeerConfig {
+    /// `host:port`. The host is resolved at every connection attempt.
+    pub address: String,
+    pub identity_key: Ed25519PublicKey,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error("the peer list has {0} entries, but the limit is {MAX_MEMBERS}")]
+    PeerCount(usize),
+    #[error("the address {address:?} of validator {index} is not of the form host:port")]
+    Address { index: usize, address: String },
+    #[error("the identity secret is not that of validator {0}: check the key file and genesis")]
+    IdentityKey(ValidatorIndex),
+    #[error("silence_timeout is {0:?}, but must be at least {MIN_SILENCE_TIMEOUT:?}")]
+    SilenceTimeout(Duration),
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+impl NetworkConfig {
+    pub(crate) fn validate(&self) -> Result<(), NetworkError> {
+        let is_address = |address: &str| {
+            let parts = address.rsplit_once(':');
+            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        };
+        if self.peers.len() > MAX_MEMBERS {
+            Err(NetworkError::PeerCount(self.peers.len()))
+        } else if let Some(index) = self.peers.iter().position(|peer| !is_address(&peer.address)) {
+            Err(NetworkError::Address { index, address: self.peers[index].address.clone() })
+        } else if self.silence_timeout < MIN_SILENCE_TIMEOUT {
+            Err(NetworkError::SilenceTimeout(self.silence_timeout))
+        } else {
+            Ok(())
+        }
+    }
+}

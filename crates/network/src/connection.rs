@@ -1,0 +1,166 @@
+//! Reads, writes and monitors one authenticated connection.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use silverbrook_types::ValidatorIndex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use crate::chunk::{ChunkHeader, FRAME_OVERHEAD_BYTES, HEADER_BYTES, KEEPALIVE};
+use crate::network::Mesh;
+use crate::outbox::Outbox;
+use crate::rate_limiter::RateLimiter;
+use crate::tls::Stream;
+
+/// Time is counted in this process's own ticks, so that pausing it does not time out its peers.
+const TICKS_PER_SILENCE_TIMEOUT: u32 = 3;
+/// A peer that accepts no write for five silence timeouts is disconnected, which frees its queues.
+const MAX_BLOCKED_WRITE_TICKS: u32 = 5 * TICKS_PER_SILENCE_TIMEOUT;
+/// Each peer may send an equal share of this per second, or `MIN_PEER_BYTES_PER_SECOND`.
+const SHARED_BYTES_PER_SECOND: usize = 1 << 30;
+const MIN_PEER_BYTES_PER_SECOND: usize = 16 << 20;
+
+struct Connection<'a> {
+    mesh: &'a Mesh,
+    peer: ValidatorIndex,
+    /// Since the last tick.
+    has_read: AtomicBool,
+    /// Since the last tick, keepalives included.
+    has_written: AtomicBool,
+    /// Since the last tick, keepalives excluded.
+    has_written_frame: AtomicBool,
+    /// The reader applies back-pressure, so the silence is not the peer's.
+    is_reader_blocked: AtomicBool,
+    is_keepalive_due: AtomicBool,
+}
+
+pub(crate) fn create_rate_limiter(mesh: &Mesh) -> RateLimiter {
+    RateLimiter::new((SHARED_BYTES_PER_SECOND / mesh.peers.len()).max(MIN_PEER_BYTES_PER_SECOND))
+}
+
+/// Runs until the connection fails.
+pub(crate) async fn run_connection(
+    mesh: &Mesh,
+    peer: ValidatorIndex,
+    stream: Box<Stream>,
+    rate_limiter: &mut RateLimiter,
+) -> io::Result<Infallible> {
+    let connection = Connection {
+        mesh,
+        peer,
+        has_read: true.into(),
+        has_written: true.into(),
+        has_written_frame: false.into(),
+        is_reader_blocked: false.into(),
+        is_keepalive_due: false.into(),
+    };
+    let (reader, writer) = tokio::io::split(stream);
+    tokio::select! {
+        result = connection.read_chunks(reader, rate_limiter) => result,
+        result = connection.write_chunks(writer) => result,
+        result = connection.monitor_progress() => result,
+    }
+}
+
+impl Connection<'_> {
+    async fn read_chunks(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        rate_limiter: &mut RateLimiter,
+    ) -> io::Result<Infallible> {
+        loop {
+            let mut header_bytes = [0; HEADER_BYTES];
+            reader.read_exact(&mut header_bytes).await?;
+            let header = ChunkHeader::decode(header_bytes).ok_or_else(|| {
+                io::Error::other(format!("invalid chunk header {header_bytes:02x?}"))
+            })?;
+            let mut chunk = vec![0; header.length];
+            reader.read_exact(&mut chunk).await?;
+            self.mesh.counters.received_bytes.add(HEADER_BYTES + header.length);
+
+            self.is_reader_blocked.store(true, Relaxed);
+            rate_limiter.acquire(header.length + FRAME_OVERHEAD_BYTES).await;
+            if header_bytes != KEEPALIVE {
+                self.handle_chunk(header, chunk).await?;
+            }
+            self.is_reader_blocked.store(false, Relaxed);
+            self.has_read.store(true, Relaxed);
+        }
+    }
+
+    async fn handle_chunk(&self, header: ChunkHeader, chunk: Vec<u8>) -> io::Result<()> {
+        let (mesh, peer) = (self.mesh, self.peer);
+        let inbox = mesh.get_inbox(header.lane);
+        let is_single_chunk = header.is_first && header.is_last;
+        if !header.lane.is_background() {
+            poll_fn(|context| inbox.lock().poll_capacity(peer, is_single_chunk, context.waker()))
+                .await;
+        }
+        let Some(frame) = mesh.reassembly.lock().push_chunk(peer, header, chunk)? else {
+            return Ok(());
+        };
+        let is_muted = *mesh.get_peer(peer).muted_until.lock() > Instant::now();
+        let mut inbox = inbox.lock();
+        if is_muted || (header.lane.is_background() && !inbox.has_capacity(peer, is_single_chunk)) {
+            mesh.counters.dropped_inbound_frames.add(1);
+        } else {
+            mesh.counters.received_frames.add(1);
+            inbox.push_frame(peer, frame.into());
+        }
+        Ok(())
+    }
+
+    async fn write_chunks(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let peer = self.mesh.get_peer(self.peer);
+        loop {
+            let chunks = peer.outbox.lock().as_mut().map(Outbox::take_chunks);
+            let (mut buffer, frame_count) = chunks.unwrap_or_default();
+            let is_keepalive_due = self.is_keepalive_due.swap(false, Relaxed);
+            if !buffer.is_empty() {
+                self.has_written_frame.store(true, Relaxed);
+            } else if is_keepalive_due {
+                buffer.extend(KEEPALIVE);
+            } else {
+                peer.writer_wakeup.notified().await;
+                continue;
+            }
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+            self.has_written.store(true, Relaxed);
+            self.mesh.counters.sent_bytes.add(buffer.len());
+            self.mesh.counters.sent_frames.add(frame_count);
+        }
+    }
+
+    async fn monitor_progress(&self) -> io::Result<Infallible> {
+        // All connections tick together, so that an idle process wakes once for all keepalives.
+        let period = self.mesh.silence_timeout / TICKS_PER_SILENCE_TIMEOUT;
+        let mut ticks = interval_at(self.mesh.start_time, period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (mut silent_ticks, mut blocked_write_ticks) = (0, 0);
+        loop {
+            ticks.tick().await;
+            let is_live =
+                self.has_read.swap(false, Relaxed) || self.is_reader_blocked.load(Relaxed);
+            silent_ticks = if is_live { 0 } else { silent_ticks + 1 };
+            let has_written = self.has_written.swap(false, Relaxed);
+            blocked_write_ticks = if has_written { 0 } else { blocked_write_ticks + 1 };
+            if silent_ticks >= TICKS_PER_SILENCE_TIMEOUT {
+                let silence = period * silent_ticks;
+                return Err(io::Error::other(format!("the peer sent nothing for {silence:.1?}")));
+            }
+            if blocked_write_ticks >= MAX_BLOCKED_WRITE_TICKS {
+                let delay = period * blocked_write_ticks;
+                return Err(io::Error::other(format!("the peer read nothing for {delay:.1?}")));
+            }
+            if !self.has_written_frame.swap(false, Relaxed) {
+                self.is_keepalive_due.store(true, Relaxed);
+                self.mesh.get_peer(self.peer).writer_wakeup.notify_one();
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Keeps one connection to each peer: accepting, dialing and backoff.
+//!
+//! Both sides dial, so that a restarted validator does not wait for its peers' backoff. The side
+//! with the lower index selects the connection, by writing one byte on it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silverbrook_types::ValidatorIndex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::connection::{create_rate_limiter, run_connection};
+use crate::network::Mesh;
+use crate::rate_limiter::RateLimiter;
+use crate::tls::Stream;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The higher index waits this much longer before it dials, which avoids most double handshakes.
+const SECOND_DIALER_DELAY: Duration = Duration::from_millis(150);
+/// A connection offered this soon after the current one is a simultaneous dial, not a restart.
+const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(1);
+/// Covers name resolution and the kernel's first retransmission of a SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Over this, the oldest is aborted, so that idle connections cannot exclude a validator.
+const MAX_INBOUND_HANDSHAKES: usize = 256;
+/// Bounds the CPU time of unauthenticated handshakes to about a quarter of a core.
+const MAX_ACCEPTS_PER_SECOND: usize = 1024;
+
+pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
+    let mut rate_limiter = RateLimiter::new(MAX_ACCEPTS_PER_SECOND);
+    let mut tasks = JoinSet::new();
+    let mut handshakes = VecDeque::<AbortHandle>::new();
+    loop {
+        rate_limiter.acquire(1).await;
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                sleep(10 * MIN_BACKOFF).await;
+                continue;
+            }
+        };
+        while tasks.try_join_next().is_some() {}
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= MAX_INBOUND_HANDSHAKES
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+            mesh.counters.failed_handshakes.add(1);
+        }
+        let mesh = mesh.clone();
+        handshakes.push_back(tasks.spawn(async move {
+            match perform_handshake(&mesh, socket, None).await {
+                // A full channel already holds a connection from this peer.
+                Ok((peer, stream)) => drop(mesh.get_peer(peer).accepted_streams.try_send(stream)),
+                Err(error) => {
+                    tracing::debug!(%address, %error, "inbound handshake failed");
+                    mesh.counters.failed_handshakes.add(1);
+                }
+            }
+        }));
+    }
+}
+
+pub(crate) async fn maintain_link(
+    mesh: Arc<Mesh>,
+    peer: ValidatorIndex,
+    mut accepted_streams: mpsc::Receiver<Box<Stream>>,
+) {
+    let is_selector = mesh.index < peer;
+    let mut backoff = MIN_BACKOFF;
+    // A peer gains no budget by reconnecting.
+    let mut rate_limiter = create_rate_limiter(&mesh);
+    loop {
+        let mut stream = tokio::select! {
+            stream = Box::pin(dial_until_connected(&mesh, peer, &mut backoff)) => stream,
+            Some(stream) = accepted_streams.recv() => stream,
+        };
+        let error = loop {
+            if is_selector && let Err(error) = select_stream(&mut stream).await {
+                break error;
+            }
+            tracing::debug!(%peer, "link is up");
+            mesh.reset_link(peer, true);
+            let start_time = Instant::now();
+            let receive_replacement = async {
+                loop {
+                    let stream = accepted_streams.recv().await?;
+                    if !is_selector || start_time.elapsed() >= MIN_REPLACEMENT_AGE {
+                        return Some(stream);
+                    }
+                }
+            };
+            stream = tokio::select! {
+                Err(error) = run_connection(&mesh, peer, stream, &mut rate_limiter) => {
+                    if start_time.elapsed() >= MAX_BACKOFF {
+                        backoff = MIN_BACKOFF;
+                    }
+                    break error;
+                }
+                Some(replacement) = receive_replacement => replacement,
+            };
+        };
+        tracing::info!(%peer, %error, "link is down");
+        mesh.reset_link(peer, false);
+    }
+}
+
+async fn dial_until_connected(
+    mesh: &Mesh,
+    peer: ValidatorIndex,
+    backoff: &mut Duration,
+) -> Box<Stream> {
+    let address = &mesh.get_peer(peer).address;
+    let extra_delay = if mesh.index < peer { Duration::ZERO } else { SECOND_DIALER_DELAY };
+    let mut has_warned = false;
+    loop {
+        sleep(extra_delay + backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        *backoff = (2 * *backoff).min(MAX_BACKOFF);
+        let dial_peer = async {
+            let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+            perform_handshake(mesh, socket, Some(peer)).await
+        };
+        match dial_peer.await {
+            Ok((_, stream)) => return stream,
+            Err(error) if *backoff == MAX_BACKOFF && !has_warned => {
+                tracing::warn!(%peer, address, %error, "cannot connect to a peer; still retrying");
+                has_warned = true;
+            }
+            Err(error) => tracing::debug!(%peer, address, %error, "cannot connect to a peer"),
+        }
+    }
+}
+
+/// Authenticates the other side and, if it has the lower index, waits until it selects `socket`.
+async fn perform_handshake(
+    mesh: &Mesh,
+    socket: TcpStream,
+    dialed_peer: Option<ValidatorIndex>,
+) -> io::Result<(ValidatorIndex, Box<Stream>)> {
+    socket.set_nodelay(true)?;
+    // Otherwise the kernel accepts megabytes of bulk data, behind which a vote would wait.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(32 << 10)?;
+    let handshake = async {
+        let (peer, mut stream) = match dialed_peer {
+            Some(_) => mesh.authenticator.connect(socket).await?,
+            None => mesh.authenticator.accept(socket).await?,
+        };
+        if peer == mesh.index || dialed_peer.is_some_and(|expected| expected != peer) {
+            return Err(io::Error::other(format!("reached validator {peer}: check the peer list")));
+        }
+        if peer < mesh.index {
+            stream.read_u8().await?;
+        }
+        Ok((peer, Box::new(stream)))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+async fn select_stream(stream: &mut Stream) -> io::Result<()> {
+    let write_selection = async {
+        stream.write_u8(1).await?;
+        stream.flush().await
+    };
+    timeout(HANDSHAKE_TIMEOUT, write_selection).await?
+}
