@@ -1,0 +1,53 @@
+//! The statement of a batch proof as field elements.
+
+use p3_field::PrimeCharacteristicRing;
+use silverbrook_stark::hash::{
+    Digest, GENESIS_ROOT_LIMB_COUNT, decode_state_root, split_genesis_root,
+};
+use silverbrook_stark::{Val, impl_columns};
+use silverbrook_types::Transition;
+use silverbrook_types::limits::MAX_HEIGHT;
+
+use crate::{BatchError, BatchTable, OperationsDigest};
+
+pub const HEIGHT_LIMB_BITS: u32 = MAX_HEIGHT.ilog2() / 2;
+
+/// The public values of the operation table. The other tables have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
+pub struct PublicValues<T> {
+    /// Bound by the transcript only, like `height`: both prevent the replay of a proof.
+    pub genesis_root: [T; GENESIS_ROOT_LIMB_COUNT],
+    /// Limbs of [`HEIGHT_LIMB_BITS`] bits, least significant first.
+    pub height: [T; 2],
+    pub previous_root: Digest<T>,
+    pub new_root: Digest<T>,
+    pub operations_digest: [Digest<T>; 2],
+}
+impl_columns!(PublicValues);
+
+impl PublicValues<Val> {
+    pub fn new(transition: &Transition, digest: &OperationsDigest) -> Result<Self, BatchError> {
+        let height = transition.height;
+        if height.0 >= MAX_HEIGHT {
+            return Err(BatchError::HeightTooLarge { height });
+        }
+        Ok(Self {
+            genesis_root: split_genesis_root(&transition.genesis_root),
+            height: [height.0 % (1 << HEIGHT_LIMB_BITS), height.0 >> HEIGHT_LIMB_BITS]
+                .map(Val::from_u64),
+            previous_root: decode_state_root(&transition.previous_root)?,
+            new_root: decode_state_root(&transition.new_root)?,
+            operations_digest: digest.decode_roots()?,
+        })
+    }
+
+    /// Returns the public values of each table, in the order of [`BatchTable::ALL`].
+    pub fn to_table_values(&self) -> Vec<Vec<Val>> {
+        let get_values = |table| match table {
+            BatchTable::Operation => self.as_cells().to_vec(),
+            _ => Vec::new(),
+        };
+        BatchTable::ALL.map(get_values).into()
+    }
+}

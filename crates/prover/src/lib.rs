@@ -1,0 +1,129 @@
+//! Turns an executed batch into the traces of the batch circuit, and proves them.
+//!
+//! Invariants: every witness from the executor is provable; all work runs on the caller's rayon
+//! pool; nothing here checks a constraint, because only the verifier is trusted.
+
+mod memory;
+mod tree;
+
+use std::sync::OnceLock;
+
+use p3_air::BaseAir;
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use silverbrook_circuit::tables::{LeafColumns, OperationColumns, RangeColumns};
+use silverbrook_circuit::{BatchTable, OperationsDigest, PublicValues, SizeClass, join_proof};
+use silverbrook_executor::Witness;
+use silverbrook_stark::hash::{Digest, encode_state_root};
+use silverbrook_stark::{ProvingKey, Trace, Val};
+use silverbrook_types::Transition;
+
+/// Returns the proof that `silverbrook_circuit::verify_batch` accepts for `witness`.
+///
+/// # Panics
+/// May panic if `witness` was changed after the executor returned it.
+pub fn prove_batch(witness: &Witness) -> Vec<u8> {
+    let class = SizeClass::select(&witness.operations, witness.account_count);
+    MemoryTraces::generate(witness, class).complete(&witness.transition, &witness.siblings).prove()
+}
+
+/// The operation and leaf tables. With the siblings, they determine the other two tables.
+pub struct MemoryTraces {
+    class: SizeClass,
+    operations: Trace,
+    leaves: Trace,
+}
+
+/// All tables of one batch, with the statement that their hashes yield.
+pub struct BatchTraces {
+    pub class: SizeClass,
+    /// In the order of [`BatchTable::ALL`].
+    pub traces: [Trace; BatchTable::ALL.len()],
+    pub transition: Transition,
+    pub operations_digest: OperationsDigest,
+}
+
+impl MemoryTraces {
+    /// `class` must hold the witness's operations.
+    pub fn generate(witness: &Witness, class: SizeClass) -> Self {
+        let mut traces = Self {
+            class,
+            operations: allocate_trace(class, BatchTable::Operation),
+            leaves: allocate_trace(class, BatchTable::Leaf),
+        };
+        let (operation_rows, leaf_rows) = traces.get_rows_mut();
+        memory::fill_tables(witness, operation_rows, leaf_rows);
+        traces
+    }
+
+    pub fn get_rows_mut(&mut self) -> (&mut [OperationColumns<Val>], &mut [LeafColumns<Val>]) {
+        (
+            OperationColumns::from_rows_mut(&mut self.operations.values),
+            LeafColumns::from_rows_mut(&mut self.leaves.values),
+        )
+    }
+
+    /// Adds the tree and range tables. Only the genesis root and the height of `transition` are
+    /// read: the roots are computed.
+    pub fn complete(self, transition: &Transition, siblings: &[Digest]) -> BatchTraces {
+        let operation_rows = OperationColumns::from_rows(&self.operations.values);
+        let leaf_rows = LeafColumns::from_rows(&self.leaves.values);
+        let mut tree = allocate_trace(self.class, BatchTable::Tree);
+        let roots = tree::fill_table(&mut tree, operation_rows, leaf_rows, siblings);
+        let range = generate_range_trace(self.class, operation_rows);
+        let [previous_root, new_root] = roots.state.map(encode_state_root);
+        BatchTraces {
+            class: self.class,
+            traces: [tree, self.operations, self.leaves, range],
+            transition: Transition { previous_root, new_root, ..*transition },
+            operations_digest: OperationsDigest::from_roots(roots.operations),
+        }
+    }
+}
+
+impl BatchTraces {
+    /// Returns the public values of each table.
+    pub fn encode_public_values(&self) -> Vec<Vec<Val>> {
+        PublicValues::new(&self.transition, &self.operations_digest)
+            .expect("the executor checked the height, and computed roots are canonical")
+            .to_table_values()
+    }
+
+    pub fn prove(&self) -> Vec<u8> {
+        let key = get_proving_key(self.class);
+        let proof = key
+            .prove(&self.traces, &self.encode_public_values())
+            .expect("the traces were allocated with the heights of the key");
+        join_proof(self.class, &key.verifying_key().encode_proof(&proof))
+    }
+}
+
+fn get_proving_key(class: SizeClass) -> &'static ProvingKey<BatchTable> {
+    static KEYS: [OnceLock<ProvingKey<BatchTable>>; SizeClass::ALL.len()] =
+        [const { OnceLock::new() }; SizeClass::ALL.len()];
+    let cell = &KEYS[class.index()];
+    cell.get().unwrap_or_else(|| {
+        // Built outside the cell's lock: a rayon worker that waits in key generation can steal
+        // another proof of the same class, which would deadlock on that lock.
+        let key = ProvingKey::new(BatchTable::ALL.into(), &class.log_heights())
+            .expect("the tables and heights are constants that a test checks");
+        cell.get_or_init(|| key)
+    })
+}
+
+fn allocate_trace(class: SizeClass, table: BatchTable) -> Trace {
+    Trace::new(Val::zero_vec(class.get_table_height(table) * table.width()), table.width())
+}
+
+fn generate_range_trace(class: SizeClass, operation_rows: &[OperationColumns<Val>]) -> Trace {
+    let mut trace = allocate_trace(class, BatchTable::Range);
+    let rows = RangeColumns::from_rows_mut(&mut trace.values);
+    for (index, row) in rows.iter_mut().enumerate() {
+        row.value = Val::from_usize(index);
+    }
+    for cell in operation_rows.iter().flat_map(OperationColumns::get_range_checked_cells) {
+        if let Some(row) = rows.get_mut(cell.as_canonical_u32() as usize) {
+            row.lookup_count += Val::ONE;
+        }
+    }
+    trace
+}

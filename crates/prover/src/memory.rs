@@ -1,0 +1,169 @@
+//! Fills the operation and leaf tables by replaying the batch on the witness's leaves.
+
+use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
+use rayon::prelude::*;
+use silverbrook_circuit::operations_digest::{OperationFields, get_debit};
+use silverbrook_circuit::tables::{
+    AccessColumns, InitialSlotColumns, LeafColumns, OperationColumns, SlotColumns, join_pieces,
+    split_pieces,
+};
+use silverbrook_executor::{Leaf, Witness};
+use silverbrook_stark::Val;
+use silverbrook_state::layout::{LIMB_BITS, LIMB_COUNT, SLOTS_PER_LEAF, split_limbs};
+use silverbrook_types::{MemberOperation, Outcome};
+
+type Row = OperationColumns<Val>;
+
+/// Both tables must be zero on entry.
+pub(crate) fn fill_tables(witness: &Witness, rows: &mut [Row], leaf_rows: &mut [LeafColumns<Val>]) {
+    for (row, leaf) in leaf_rows.iter_mut().zip(&witness.leaves) {
+        load_leaf(row, leaf);
+    }
+    let leaf_indices = witness.leaves.iter().map(|leaf| leaf.index).collect();
+    let mut memory = Memory { leaf_indices, leaf_rows };
+    let last_index = rows.len() - 1;
+    let mut account_count = Val::from_u32(witness.account_count);
+    let (mut group, mut earlier_passed) = (Val::ONE, Val::ONE);
+    for (index, row) in rows.iter_mut().enumerate() {
+        row.index = Val::from_usize(index);
+        row.is_even = Val::from_bool(index % 2 == 0);
+        row.is_last = Val::from_bool(index == last_index);
+        (row.group, row.earlier_passed, row.account_count) = (group, earlier_passed, account_count);
+        if let Some(operation) = witness.operations.get(index) {
+            replay_operation(row, operation, witness.outcomes[index], &mut memory);
+        }
+        fill_flags(row);
+        account_count += row.is_open * row.is_applied;
+        row.new_account_count = account_count;
+        group += Val::ONE - row.is_linked;
+        earlier_passed = if row.is_linked.is_one() { row.has_passed } else { Val::ONE };
+    }
+    rows.par_iter_mut().with_min_len(256).for_each(invert_hints);
+}
+
+/// The current content of each slot, kept in the final columns of the leaf table.
+struct Memory<'a> {
+    leaf_indices: Vec<u32>,
+    leaf_rows: &'a mut [LeafColumns<Val>],
+}
+
+/// What an operation does to one slot.
+struct Update {
+    address: Val,
+    time: Val,
+    /// Negative for a debit.
+    change: [i32; LIMB_COUNT],
+    owner_tag_increment: Val,
+}
+
+impl Memory<'_> {
+    fn access_slot(&mut self, row: &Row, update: Update) -> AccessColumns<Val> {
+        let address = update.address.as_canonical_u32();
+        let row_index = self
+            .leaf_indices
+            .binary_search(&(address / SLOTS_PER_LEAF as u32))
+            .expect("the witness has a leaf for every address");
+        let (leaf, offset) = (&mut self.leaf_rows[row_index], address as usize % SLOTS_PER_LEAF);
+        let previous = leaf.final_slots[offset];
+        let time_gap = update.time - leaf.final_times[offset] - Val::ONE;
+        let mut access = AccessColumns {
+            address: update.address,
+            previous,
+            time_gap: split_pieces(time_gap.as_canonical_u32()),
+            ..AccessColumns::default()
+        };
+        let value =
+            if previous.group == row.group { previous.tentative } else { previous.committed };
+        let mut carry = 0;
+        for (index, limb) in value.into_iter().enumerate() {
+            let sum = limb.as_canonical_u32() as i32 + update.change[index] + carry;
+            carry = sum >> LIMB_BITS;
+            access.carries[index] = Val::from_bool(carry != 0);
+            access.result[index] = split_pieces(sum.rem_euclid(1 << LIMB_BITS) as u32);
+        }
+        let tentative = access.result.map(join_pieces);
+        access.new_committed = if row.is_applied.is_one() { tentative } else { previous.committed };
+        leaf.final_times[offset] = update.time;
+        leaf.final_slots[offset] = SlotColumns {
+            owner_tag: previous.owner_tag + update.owner_tag_increment,
+            committed: access.new_committed,
+            tentative,
+            group: row.group,
+        };
+        access
+    }
+}
+
+fn load_leaf(row: &mut LeafColumns<Val>, leaf: &Leaf) {
+    row.is_active = Val::ONE;
+    row.index = Val::from_u32(leaf.index);
+    row.initial_slots = leaf.slots.map(|slot| InitialSlotColumns {
+        owner_tag: Val::from_u32(slot.owner_tag),
+        value: split_limbs(slot.value).map(Val::from_u32),
+    });
+    row.final_slots = row.initial_slots.map(InitialSlotColumns::to_slot);
+}
+
+fn replay_operation(
+    row: &mut Row,
+    operation: &MemberOperation,
+    outcome: Outcome,
+    memory: &mut Memory,
+) {
+    let fields = OperationFields::new(operation, outcome);
+    let amount = split_limbs(get_debit(operation));
+    row.is_transfer = fields.is_transfer;
+    row.is_open = fields.is_open;
+    row.is_linked = fields.is_linked;
+    row.member = fields.member;
+    row.outcome = fields.outcome;
+    row.amount = amount.map(split_pieces);
+    row.is_applied = Val::from_bool(matches!(outcome, Outcome::Applied | Outcome::Opened(_)));
+
+    let debit = Update {
+        address: fields.addresses[0],
+        time: row.index.double() + Val::ONE,
+        change: amount.map(|limb| -(limb as i32)),
+        owner_tag_increment: Val::ZERO,
+    };
+    row.from = memory.access_slot(row, debit);
+    let owner_tag_increment = row.is_open * row.is_applied * (row.member + Val::ONE);
+    let credit = Update {
+        address: fields.addresses[1],
+        time: row.index.double() + Val::TWO,
+        change: amount.map(|limb| if row.is_transfer.is_one() { limb as i32 } else { 0 }),
+        owner_tag_increment,
+    };
+    row.to = memory.access_slot(row, credit);
+    row.new_to_owner_tag = row.to.previous.owner_tag + owner_tag_increment;
+}
+
+/// Sets the flags of the checks, and leaves in each inverse column the value to be inverted.
+fn fill_flags(row: &mut Row) {
+    let test_nonzero = |value: Val| (Val::from_bool(!value.is_zero()), value);
+    for access in [&mut row.from, &mut row.to] {
+        (access.is_first_in_group, access.group_difference_inverse) =
+            test_nonzero(row.group - access.previous.group);
+    }
+    let (from_tag, to_tag) = (row.from.previous.owner_tag, row.to.previous.owner_tag);
+    let piece_sum: Val = row.amount.into_iter().flatten().sum();
+    (row.is_valid, row.validity_inverse) =
+        test_nonzero(piece_sum * (row.from.address - row.to.address));
+    (row.are_accounts, row.owner_tags_inverse) = test_nonzero(from_tag * to_tag);
+    (row.is_foreign, row.owner_difference_inverse) = test_nonzero(from_tag - row.member - Val::ONE);
+    row.is_known = row.is_valid * row.are_accounts;
+    row.is_authorized = row.is_known * (Val::ONE - row.is_foreign) + row.is_open;
+    row.has_passed = row.earlier_passed * row.is_authorized * (Val::ONE - row.from.get_overflow());
+}
+
+fn invert_hints(row: &mut Row) {
+    for cell in [
+        &mut row.from.group_difference_inverse,
+        &mut row.to.group_difference_inverse,
+        &mut row.validity_inverse,
+        &mut row.owner_tags_inverse,
+        &mut row.owner_difference_inverse,
+    ] {
+        *cell = cell.try_inverse().unwrap_or_default();
+    }
+}
