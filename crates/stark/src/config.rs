@@ -7,11 +7,11 @@ use p3_field::extension::QuinticTrinomialExtensionField;
 use p3_field::{ExtensionField, Field, PackedValue};
 use p3_fri::{FriParameters, TwoAdicFriPcs};
 use p3_koala_bear::{KoalaBear, Poseidon2KoalaBear};
-use p3_merkle_tree::MerkleTreeMmcs;
 use p3_symmetric::{PaddingFreeSponge, TruncatedPermutation};
 use p3_uni_stark::StarkConfig;
 
 use crate::hash::{DIGEST_LENGTH, RATE, WIDTH, get_permutation};
+use crate::mmcs::PackedMmcs;
 
 /// The base field, of order 2^31 - 2^24 + 1.
 pub type Val = KoalaBear;
@@ -25,7 +25,7 @@ pub type Permutation = Poseidon2KoalaBear<WIDTH>;
 pub type Sponge = PaddingFreeSponge<Permutation, WIDTH, RATE, DIGEST_LENGTH>;
 pub type Compression = TruncatedPermutation<Permutation, 2, DIGEST_LENGTH, WIDTH>;
 pub type Challenger = DuplexChallenger<Val, Permutation, WIDTH, RATE>;
-pub type ValMmcs = MerkleTreeMmcs<PackedVal, PackedVal, Sponge, Compression, 2, DIGEST_LENGTH>;
+pub type ValMmcs = PackedMmcs;
 pub type ChallengeMmcs = ExtensionMmcs<Val, Challenge, ValMmcs>;
 pub type Pcs = TwoAdicFriPcs<Val, Radix2DitParallel<Val>, ValMmcs, ChallengeMmcs>;
 pub type Config = StarkConfig<Pcs, Challenge, Challenger>;
@@ -56,8 +56,7 @@ pub const fn get_packing_width() -> usize {
 }
 
 pub fn create_mmcs() -> ValMmcs {
-    let permutation = get_permutation();
-    ValMmcs::new(Sponge::new(permutation.clone()), Compression::new(permutation.clone()), 0)
+    PackedMmcs::new(None)
 }
 
 pub const fn create_fri_parameters<M>(mmcs: M) -> FriParameters<M> {
@@ -79,7 +78,10 @@ pub fn create_challenger() -> Challenger {
 }
 
 pub fn create_config() -> Config {
-    let fri_parameters = create_fri_parameters(ChallengeMmcs::new(create_mmcs()));
-    let pcs = Pcs::new(Radix2DitParallel::default(), create_mmcs(), fri_parameters);
-    Config::new(pcs, create_challenger())
+    create_config_with(create_mmcs())
+}
+
+pub(crate) fn create_config_with(mmcs: ValMmcs) -> Config {
+    let fri_parameters = create_fri_parameters(ChallengeMmcs::new(mmcs.clone()));
+    Config::new(Pcs::new(Radix2DitParallel::default(), mmcs, fri_parameters), create_challenger())
 }

@@ -6,16 +6,25 @@
 //! - The verifier takes public values from its caller, never from the proof.
 //! - No byte string makes the verifier panic, and a proof has exactly one accepted encoding.
 
+mod codec;
 mod columns;
 pub mod config;
 mod error;
 pub mod hash;
-mod key;
+pub mod mmcs;
 pub mod poseidon2;
+mod program;
+mod prover;
+mod security;
+mod shape;
 mod table;
 pub mod testing;
+mod verifier;
 
 pub use config::{Challenge, PackedVal, Proof, Val, get_packing_width};
 pub use error::{KeyError, ProveError, VerifyError};
-pub use key::{ProvingKey, VerifyingKey};
+pub use mmcs::TreeOpening;
+pub use prover::ProvingKey;
+pub use security::MIN_SECURITY_BITS;
 pub use table::{Table, TableBuilder, Trace};
+pub use verifier::VerifyingKey;
