@@ -37,8 +37,10 @@ pub struct SignerSet(Vec<u8>);
 
 impl<T: Certifiable> Certificate<T> {
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, VerificationError> {
-        if self.statement.is_genesis(committee) {
-            return Ok(Self::without_signers(self.statement));
+        if self.statement.is_genesis(committee)
+            && self == *Self::without_signers(self.statement.clone())
+        {
+            return Ok(Verified(self));
         }
         let signers = self.signers.decode(committee)?;
         let expected = T::get_threshold(committee);

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::keys::GenesisKeys;
 use crate::{
-    Ed25519Signature, GenesisDescriptor, GenesisError, GenesisRoot, Signable, SignatureScheme,
-    StateRoot, ValidatorIndex, ValidatorSigner,
+    Digest, Ed25519Signature, GenesisDescriptor, GenesisError, GenesisRoot, Signable,
+    SignatureScheme, StateRoot, ValidatorIndex, ValidatorSigner,
 };
 
 /// Cheap to clone.
@@ -89,6 +89,13 @@ impl Committee {
 
     pub fn validators(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
         (0..self.size).map(ValidatorIndex)
+    }
+
+    /// All validators in a pseudorandom order that depends only on genesis and `domain`.
+    pub fn shuffle_validators(&self, domain: &str) -> Vec<ValidatorIndex> {
+        let mut validators: Vec<_> = self.validators().collect();
+        validators.sort_by_cached_key(|index| Digest::compute(domain, &(self.genesis_root, index)));
+        validators
     }
 }
 

@@ -26,3 +26,7 @@ pub const MAX_PROOF_BYTES: usize = 1 << 20;
 pub const MAX_REQUEST_BYTES: usize = 28 << 10;
 /// Bound on one peer message. The largest holds a batch of one-transfer requests and its proof.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// A validator does not vote for a batch further above its finalized height.
+pub const MAX_UNFINALIZED_BATCHES: u64 = 64;
+/// Bound on the provers that a block names.
+pub const MAX_NAMED_PROVERS: usize = 5;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, FinalityCertificate, FinalityHeader, FinalizedBatch, Outcome, Proposal,
+    Batch, Block, BlockId, FinalityCertificate, FinalityHeader, FinalizedBatch, Outcome, Proposal,
     QuorumCertificate, RequestKey, Round, SignedProof, TermCertificate, TimeoutCertificate,
 };
 
@@ -29,6 +29,23 @@ pub struct StoredBlock {
     pub proposal: Proposal,
     /// Present exactly if the block has a payload.
     pub batch: Option<Arc<Batch>>,
+}
+
+/// A complete block with its id.
+#[derive(Clone, Debug)]
+pub struct ChainBlock {
+    pub id: BlockId,
+    pub stored: Arc<StoredBlock>,
+}
+
+impl ChainBlock {
+    pub fn block(&self) -> &Block {
+        &self.stored.proposal.value
+    }
+
+    pub fn batch(&self) -> Option<&Arc<Batch>> {
+        self.stored.batch.as_ref()
+    }
 }
 
 /// One write. Writes take effect in order.

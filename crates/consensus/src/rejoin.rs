@@ -1,0 +1,140 @@
+//! Start-up: hear from a quorum before signing, and recover from a lost or stale safety record.
+
+use std::sync::Arc;
+
+use rand::{Rng, RngExt};
+use silverbrook_types::{
+    Committee, QuorumCertificate, Round, SignerSet, Time, ValidatorIndex, Verified,
+};
+
+use crate::{Consensus, Fault, RejoinReport};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Waiting for the reports of a quorum.
+    Booting,
+    /// The safety record was lost or stale. The validator counts as faulty until it has rejoined.
+    Recovering,
+    Active,
+}
+
+pub struct Rejoin {
+    /// Ties reports to this start, so that old ones cannot be replayed.
+    nonce: u64,
+    reporters: SignerSet,
+    intact_reporters: SignerSet,
+    rejoin_round: Option<Round>,
+    /// For each validator, the newest certificate that carries its vote.
+    witnesses: Vec<Option<Arc<QuorumCertificate>>>,
+}
+
+impl Rejoin {
+    pub fn new(committee: &Committee, rng: &mut impl Rng) -> Self {
+        Self {
+            nonce: rng.random(),
+            reporters: SignerSet::default(),
+            intact_reporters: SignerSet::default(),
+            rejoin_round: None,
+            witnesses: vec![None; committee.size()],
+        }
+    }
+
+    pub fn record_witness(&mut self, certificate: &Verified<QuorumCertificate>) {
+        let shared = Arc::new((**certificate).clone());
+        for (index, witness) in self.witnesses.iter_mut().enumerate() {
+            if shared.signers.contains(ValidatorIndex(index as u16))
+                && witness.as_ref().is_none_or(|old| old.statement.round < shared.statement.round)
+            {
+                *witness = Some(shared.clone());
+            }
+        }
+    }
+}
+
+impl Consensus {
+    pub fn get_phase(&self) -> Phase {
+        if self.safety.record().is_recovering {
+            Phase::Recovering
+        } else if self.needs_reports() {
+            Phase::Booting
+        } else {
+            Phase::Active
+        }
+    }
+
+    /// Whether fewer than a quorum have reported. A recovering validator counts neither itself nor
+    /// other recovering validators.
+    pub fn needs_reports(&self) -> bool {
+        let count = match self.safety.record().is_recovering {
+            true => self.rejoin.intact_reporters.count_signers(),
+            false => self.rejoin.reporters.count_signers() + 1,
+        };
+        count < self.committee.quorum()
+    }
+
+    /// The nonce with which to query `peer`, if its report is still needed.
+    pub fn get_query_nonce(&self, peer: ValidatorIndex) -> Option<u64> {
+        let is_needed = self.needs_reports() && !self.rejoin.intact_reporters.contains(peer);
+        is_needed.then_some(self.rejoin.nonce)
+    }
+
+    pub fn create_report(&self, peer: ValidatorIndex) -> RejoinReport {
+        let witness = self.rejoin.witnesses.get(peer.as_usize()).and_then(Option::as_deref);
+        RejoinReport {
+            is_recovering: self.safety.record().is_recovering,
+            certificates: self.get_certificates(),
+            witness: witness.cloned(),
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        nonce: u64,
+        report: RejoinReport,
+    ) -> Result<(), Fault> {
+        if nonce != self.rejoin.nonce || self.rejoin.intact_reporters.contains(from) {
+            return Ok(());
+        }
+        if let Some(witness) = report.witness
+            && self.is_unrecorded_vote(witness.statement.round, &witness.signers)
+        {
+            self.observe_quorum(witness.verify(&self.committee)?);
+        }
+        self.absorb(now, from, report.certificates)?;
+        // Detecting a stale record starts a new query, for which this report is too old.
+        if nonce == self.rejoin.nonce {
+            self.rejoin.reporters.insert(from);
+            if !report.is_recovering {
+                self.rejoin.intact_reporters.insert(from);
+            }
+        }
+        self.advance_rejoin();
+        Ok(())
+    }
+
+    pub(crate) fn advance_rejoin(&mut self) {
+        if self.get_phase() == Phase::Recovering && !self.needs_reports() {
+            let round = *self.rejoin.rejoin_round.get_or_insert(self.safety.get_rejoin_round());
+            if self.safety.try_finish_recovery(round) {
+                self.store_safety_record();
+            }
+        }
+    }
+
+    /// Starts recovery if a verified certificate holds a vote that the record has forgotten.
+    pub(crate) fn check_own_signature(&mut self, round: Round, signers: &SignerSet) {
+        if self.is_unrecorded_vote(round, signers) {
+            self.safety.start_recovery();
+            self.store_safety_record();
+            let witnesses = std::mem::take(&mut self.rejoin.witnesses);
+            self.rejoin = Rejoin { witnesses, ..Rejoin::new(&self.committee, &mut self.rng) };
+        }
+    }
+
+    fn is_unrecorded_vote(&self, round: Round, signers: &SignerSet) -> bool {
+        let record = self.safety.record();
+        !record.is_recovering && round > record.last_voted_round && signers.contains(self.index)
+    }
+}

@@ -1,0 +1,145 @@
+//! Fetches finalized heights that this validator missed, each with its certificate and proof.
+//!
+//! Only verified certificates move the target, so a peer's claim cannot stall it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use silverbrook_types::{FinalityCertificate, Height, Throttle, ValidatorIndex, Verified};
+
+use crate::{Finality, HistoryResponse, Output, VerifiedHistory, View};
+
+/// Heights that are requested at once.
+const REQUEST_WINDOW: u64 = 12;
+/// Beyond this lag a snapshot is faster than verifying every proof.
+const STATE_SYNC_LAG: u64 = 2000;
+const STATE_SYNC_INTERVAL_MS: u64 = 10_000;
+
+pub struct CatchUp {
+    /// The highest verified certificate.
+    target: FinalityCertificate,
+    /// The tip's height, and the time since which it has been both unchanged and below the target.
+    progress: (Height, u64),
+    is_active: bool,
+    requests: BTreeMap<Height, Request>,
+    /// Peers that no longer hold the next height.
+    refusals: BTreeSet<ValidatorIndex>,
+    state_sync: Throttle,
+}
+
+#[derive(Default)]
+struct Request {
+    asked: BTreeSet<ValidatorIndex>,
+    retry: Throttle,
+    is_verifying: bool,
+    verified: Option<(ValidatorIndex, VerifiedHistory)>,
+}
+
+impl CatchUp {
+    pub fn new(finalized: FinalityCertificate) -> Self {
+        Self {
+            progress: (Height(u64::MAX), 0),
+            target: finalized,
+            is_active: false,
+            requests: BTreeMap::new(),
+            refusals: BTreeSet::new(),
+            state_sync: Throttle::default(),
+        }
+    }
+
+    pub fn observe_certificate(&mut self, certificate: &Verified<FinalityCertificate>) {
+        if certificate.statement.height > self.target.statement.height {
+            self.target = (**certificate).clone();
+        }
+    }
+}
+
+impl Finality {
+    /// The highest verified finality certificate, which may be above the tip.
+    pub fn highest_certificate(&self) -> &FinalityCertificate {
+        &self.catch_up.target
+    }
+
+    pub fn get_certified_height(&self) -> Height {
+        self.catch_up.target.statement.height
+    }
+
+    pub fn handle_history(&mut self, from: ValidatorIndex, response: HistoryResponse) {
+        let Some(request) = self.catch_up.requests.get_mut(&response.height) else { return };
+        if request.is_verifying || request.verified.is_some() || !request.asked.remove(&from) {
+            return;
+        }
+        match response.entry {
+            Some((batch, _)) if batch.header().height != response.height => {
+                let reason = "history of another height";
+                self.outputs.push_back(Output::Misbehaved { validator: from, reason });
+            }
+            Some((batch, proof)) => {
+                request.is_verifying = true;
+                self.outputs.push_back(Output::VerifyHistory { sender: from, batch, proof });
+            }
+            None => drop(self.catch_up.refusals.insert(from)),
+        }
+    }
+
+    /// `verified` is `None` if the response failed; the caller deals with the `sender`.
+    pub fn handle_history_verdict(
+        &mut self,
+        sender: ValidatorIndex,
+        height: Height,
+        verified: Option<VerifiedHistory>,
+    ) {
+        if let Some(request) = self.catch_up.requests.get_mut(&height) {
+            *request = Request { verified: verified.map(|it| (sender, it)), ..Request::default() };
+        }
+    }
+
+    pub(crate) fn advance_catch_up(&mut self, view: &View) {
+        self.apply_history();
+        let (tip_height, target_height) = (self.tip.height, self.get_certified_height());
+        let state = &mut self.catch_up;
+        state.requests.retain(|height, _| *height > tip_height);
+        if tip_height >= target_height || state.progress.0 != tip_height {
+            state.progress = (tip_height, view.now.monotonic_ms);
+            state.refusals.clear();
+        }
+        let lag = target_height.0.saturating_sub(tip_height.0);
+        let is_stalled = view.now.since(state.progress.1) >= self.config.timeout_ms / 4;
+        state.is_active = lag > 0 && (state.is_active || is_stalled || lag > REQUEST_WINDOW);
+        if !state.is_active {
+            return;
+        }
+        for height in (1..=lag.min(REQUEST_WINDOW)).map(|offset| tip_height + offset) {
+            let request = state.requests.entry(height).or_default();
+            if !request.is_verifying
+                && request.verified.is_none()
+                && request.retry.try_acquire(view.now, self.config.timeout_ms / 3)
+                && let Some(from) = view.peers.sample(&mut self.rng, 1).pop()
+            {
+                request.asked.insert(from);
+                self.outputs.push_back(Output::RequestHistory { from, height });
+            }
+        }
+        let is_pruned = state.refusals.len() > self.committee.max_faulty().min(8);
+        if (is_pruned || lag > STATE_SYNC_LAG)
+            && state.state_sync.try_acquire(view.now, STATE_SYNC_INTERVAL_MS)
+        {
+            self.outputs.push_back(Output::NeedStateSync);
+        }
+    }
+
+    fn apply_history(&mut self) {
+        while let Some(request) = self.catch_up.requests.get_mut(&self.tip.height.next())
+            && let Some((sender, history)) = request.verified.take()
+        {
+            let (tip, header) = (self.tip, history.certificate.statement);
+            if header.parent != tip.compute_digest() {
+                return self.halt_on_conflict(&tip, &header);
+            }
+            if history.proof.transition().previous_root != tip.state_root {
+                let reason = "history with a proof from another state";
+                return self.outputs.push_back(Output::Misbehaved { validator: sender, reason });
+            }
+            self.finalize(history.certificate, history.batch, &history.proof);
+        }
+    }
+}

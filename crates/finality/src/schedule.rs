@@ -1,0 +1,92 @@
+//! When this validator proves. Stage 0 is the block's primaries, stage 1 its named backups, and
+//! each later stage doubles the number of other validators, until all are eligible.
+
+use silverbrook_types::{Payload, Time, ValidatorIndex};
+
+use crate::state::Slot;
+use crate::{Finality, FinalityMessage, Output, ProveTask, View};
+
+/// Unnamed validators help only with this many of the lowest unproved heights. Later heights are
+/// probably late because they queue behind those.
+const OPEN_SLOT_COUNT: usize = 2;
+
+impl Finality {
+    /// The leader's choice of provers for the next batch: the list and the number of primaries.
+    pub fn choose_provers(&mut self, view: &View) -> (Vec<ValidatorIndex>, u8) {
+        let unproved = self.slots.iter().filter(|slot| slot.proof.is_none());
+        let busy: Vec<_> =
+            unproved.flat_map(|slot| get_primaries(&slot.payload)).copied().collect();
+        self.provers.choose_provers(view.now, view.peers, &busy)
+    }
+
+    pub(crate) fn get_stage(&self, slot: &Slot, validator: ValidatorIndex) -> u64 {
+        if get_primaries(&slot.payload).contains(&validator) {
+            0
+        } else if slot.payload.provers.contains(&validator) {
+            1
+        } else {
+            let rank = self.provers.get_rank(validator, slot.entry.height);
+            2 + u64::from((rank / 2 + 1).ilog2())
+        }
+    }
+
+    pub(crate) fn schedule_provers(&mut self, view: &View) {
+        self.provers.record_misses(view.now);
+        let unproved: Vec<_> =
+            (0..self.slots.len()).filter(|&index| self.slots[index].proof.is_none()).collect();
+        for (position, index) in unproved.into_iter().enumerate() {
+            let slot = &self.slots[index];
+            let stage = self.get_stage(slot, self.index);
+            let is_awaited = !slot.is_verifying && !self.inbox.has_unverified(slot.entry.block_id);
+            let current_stage = get_current_stage(slot, view);
+            let is_due = stage <= current_stage && (stage < 2 || position < OPEN_SLOT_COUNT);
+            let is_certified = slot.entry.height <= self.get_certified_height();
+            if is_due && !slot.is_proving && !is_certified && (is_awaited || stage == 0) {
+                self.start_proving(index);
+            }
+            if is_awaited && position < OPEN_SLOT_COUNT {
+                self.pull_proof(view, index);
+            }
+            self.report_late_provers(view.now, index);
+        }
+    }
+
+    fn start_proving(&mut self, index: usize) {
+        self.slots[index].is_proving = true;
+        self.outputs.push_back(Output::Prove(ProveTask {
+            base_height: self.tip.height,
+            base_root: self.tip.state_root,
+            chain: self.slots.iter().take(index + 1).map(|slot| slot.entry.clone()).collect(),
+        }));
+    }
+
+    /// A faulty prover may have sent its proof to only some validators.
+    fn pull_proof(&mut self, view: &View, index: usize) {
+        let slot = &mut self.slots[index];
+        if slot.pull.try_acquire(view.now, self.config.timeout_ms / 4)
+            && let Some(target) = view.peers.sample(&mut self.rng, 1).pop()
+        {
+            slot.pull_target = Some(target);
+            let message = FinalityMessage::ProofRequest(slot.entry.block_id);
+            self.send(target, message);
+        }
+    }
+
+    fn report_late_provers(&mut self, now: Time, index: usize) {
+        let slot = &mut self.slots[index];
+        if now.since(slot.start_ms) >= slot.deadline_ms && !slot.is_reported_late {
+            slot.is_reported_late = true;
+            self.outputs.push_back(Output::LeaderLate("its provers missed their deadline"));
+        }
+    }
+}
+
+pub fn get_primaries(payload: &Payload) -> &[ValidatorIndex] {
+    payload.provers.get(..payload.primary_count.into()).unwrap_or(&payload.provers)
+}
+
+/// Backups do not wait for primaries that are unreachable or banned.
+fn get_current_stage(slot: &Slot, view: &View) -> u64 {
+    let has_primary = get_primaries(&slot.payload).iter().any(|&it| view.peers.contains(it));
+    (view.now.since(slot.start_ms) / slot.deadline_ms).max(u64::from(!has_primary))
+}

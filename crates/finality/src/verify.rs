@@ -1,0 +1,114 @@
+//! The only source of [`VerifiedProof`] and [`VerifiedHistory`]. Runs off the state machine's thread.
+
+use std::sync::Arc;
+
+use silverbrook_types::{
+    Batch, Committee, Digest, FinalityCertificate, FinalizedBatch, MemberOperation, Outcome,
+    ReceiptTree, SignedProof, Transition, VerificationError, Verified,
+};
+
+/// The batch circuit, as the protocol sees it. The simulator substitutes a cheap one.
+pub trait ProofSystem: Send + Sync {
+    fn verify_batch(
+        &self,
+        transition: &Transition,
+        operations: &[MemberOperation],
+        outcomes: &[Outcome],
+        stark: &[u8],
+    ) -> Result<(), String>;
+
+    /// How many of a backlog's `operations` the leader should put in one batch, so that it fills a
+    /// size class.
+    fn choose_batch_length(&self, operations: &[MemberOperation]) -> usize {
+        operations.len()
+    }
+}
+
+/// A proof that holds for the batch and the roots that it names.
+#[derive(Clone, Debug)]
+pub struct VerifiedProof {
+    proof: Arc<SignedProof>,
+    receipt_root: Digest,
+}
+
+/// A height whose certificate, batch, outcomes and proof all verify and agree.
+#[derive(Clone, Debug)]
+pub struct VerifiedHistory {
+    pub(crate) certificate: Verified<FinalityCertificate>,
+    pub(crate) batch: Arc<Batch>,
+    pub(crate) proof: VerifiedProof,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The fault of whoever sent the bytes.
+    #[error(transparent)]
+    Signature(#[from] VerificationError),
+    /// The fault of whoever paired the proof with the batch or the certificate.
+    #[error("the proof is for another {0}")]
+    Mismatch(&'static str),
+    /// The fault of the proof's signer, which anyone who holds the batch can check.
+    #[error("the proof fails its own statement: {0}")]
+    Unsound(String),
+}
+
+impl VerifiedProof {
+    pub fn verify(
+        committee: &Committee,
+        system: &dyn ProofSystem,
+        batch: &Batch,
+        proof: Arc<SignedProof>,
+    ) -> Result<Self, ProofError> {
+        proof.verify_signature(committee)?;
+        let claim = &proof.value;
+        if claim.batch_digest != batch.compute_digest() {
+            return Err(ProofError::Mismatch("batch"));
+        }
+        if claim.transition.genesis_root != committee.genesis_root() {
+            return Err(ProofError::Unsound("it names another genesis root".into()));
+        }
+        let receipts = ReceiptTree::new(committee.genesis_root(), batch, &claim.outcomes)
+            .ok_or_else(|| ProofError::Unsound("it needs one outcome per operation".into()))?;
+        let operations = batch.collect_operations();
+        (system.verify_batch(&claim.transition, &operations, &claim.outcomes, &claim.stark))
+            .map_err(ProofError::Unsound)?;
+        Ok(Self { receipt_root: receipts.root(), proof })
+    }
+
+    pub fn signed(&self) -> &Arc<SignedProof> {
+        &self.proof
+    }
+
+    pub fn transition(&self) -> &Transition {
+        &self.proof.value.transition
+    }
+
+    pub fn receipt_root(&self) -> Digest {
+        self.receipt_root
+    }
+}
+
+impl VerifiedHistory {
+    pub fn verify(
+        committee: &Committee,
+        system: &dyn ProofSystem,
+        finalized: &FinalizedBatch,
+        proof: Arc<SignedProof>,
+    ) -> Result<Self, ProofError> {
+        let certificate = finalized.certificate.clone().verify(committee)?;
+        let (header, claim) = (&certificate.statement, &proof.value);
+        if (claim.block_id, claim.batch_digest) != (header.block_id, header.batch_digest) {
+            return Err(ProofError::Mismatch("block"));
+        }
+        if (claim.transition.height, claim.transition.new_root)
+            != (header.height, header.state_root)
+        {
+            return Err(ProofError::Mismatch("state"));
+        }
+        let proof = VerifiedProof::verify(committee, system, &finalized.batch, proof)?;
+        if proof.receipt_root != header.receipt_root {
+            return Err(ProofError::Mismatch("list of outcomes"));
+        }
+        Ok(Self { certificate, batch: finalized.batch.clone(), proof })
+    }
+}

@@ -1,0 +1,13 @@
+//! Requests that wait for a batch, and the deduplication of those that have one.
+//!
+//! Invariants: no pending request is in the current chain; a request that a client of this
+//! validator submitted stays until it is finalized or expires, also across abandoned branches;
+//! memory is bounded, and no member can use up another member's share.
+
+#![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
+
+mod ordered;
+mod pool;
+mod queue;
+
+pub use pool::{Mempool, Overloaded, Source, WatchedRequest};

@@ -1,0 +1,283 @@
+//! Admission, forwarding order and batch selection.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::{
+    Batch, BlockId, ChainBlock, FinalizedBatch, MemberIndex, RequestKey, SignedRequest, Time,
+    ValidatorIndex, Verified,
+};
+
+use crate::ordered::{OrderedRequests, iterate_expiries};
+use crate::queue::{Entry, Queue};
+
+pub struct Mempool {
+    queue: Queue,
+    ordered: OrderedRequests,
+    /// The unfinalized batches, each with the local requests that it took from the queue.
+    chain: Vec<(BlockId, Vec<Entry>)>,
+    /// At most one overdue request per validator, which goes first in the next batch.
+    urgent: BTreeMap<ValidatorIndex, (RequestKey, u64)>,
+    /// Local entries below this sequence number were forwarded to the leader.
+    forwarded_sequence: u64,
+    /// The member after the last one that a batch served.
+    next_member: MemberIndex,
+    finalized_timestamp_ms: u64,
+    capacity: usize,
+    member_share: usize,
+    max_delay_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A client of this validator.
+    Local,
+    /// A validator that forwards to the leader.
+    Forwarded,
+    /// A validator that reports the request as overdue.
+    Urgent(ValidatorIndex),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the member's share of the request queue is full")]
+pub struct Overloaded;
+
+/// A request that the leader must order in time.
+pub struct WatchedRequest<'a> {
+    pub signed: &'a SignedRequest,
+    /// Monotonic time since which it has been waiting.
+    pub since_ms: u64,
+}
+
+impl Mempool {
+    /// `capacity` counts operations. A member whose oldest request has waited `max_delay_ms` is
+    /// refused beyond its share.
+    pub fn new(
+        member_count: usize,
+        capacity: usize,
+        max_delay_ms: u64,
+        recent_requests: &[(RequestKey, u64)],
+        finalized_timestamp_ms: u64,
+    ) -> Self {
+        let mut ordered = OrderedRequests::default();
+        for &(key, expiry_ms) in recent_requests {
+            ordered.insert_finalized(key, expiry_ms);
+        }
+        Self {
+            queue: Queue::default(),
+            ordered,
+            chain: Vec::new(),
+            urgent: BTreeMap::new(),
+            forwarded_sequence: 0,
+            next_member: MemberIndex(0),
+            finalized_timestamp_ms,
+            capacity,
+            member_share: (capacity / member_count).clamp(1, MAX_REQUEST_OPERATIONS),
+            max_delay_ms,
+        }
+    }
+
+    pub fn count_operations(&self) -> usize {
+        self.queue.operation_count()
+    }
+
+    /// Whether a request with `key` is pending or ordered.
+    pub fn contains(&self, key: RequestKey) -> bool {
+        self.queue.get(key).is_some() || self.is_ordered(key)
+    }
+
+    /// Whether `batch`, appended to the current chain, would repeat a request.
+    pub fn has_duplicate(&self, batch: &Batch, timestamp_ms: u64) -> bool {
+        batch.requests.iter().any(|signed| self.ordered.contains(signed.request.key, timestamp_ms))
+    }
+
+    /// Whether a request that `reporter` reported as overdue is still pending.
+    pub fn has_urgent(&self, reporter: ValidatorIndex) -> bool {
+        self.urgent.get(&reporter).is_some_and(|(key, _)| self.queue.get(*key).is_some())
+    }
+
+    /// Whether the member of `key` may add a request.
+    fn has_capacity(&self, now: Time, key: RequestKey) -> bool {
+        let Some(member) = self.queue.members().get(&key.member) else { return true };
+        let oldest_ms = member.entries.values().next().map_or(0, |entry| entry.arrival_ms);
+        member.operation_count < self.member_share
+            || self.count_operations() < self.capacity && now.since(oldest_ms) < self.max_delay_ms
+    }
+
+    /// Succeeds also if the request is already pending or ordered.
+    pub fn insert(
+        &mut self,
+        now: Time,
+        request: Verified<SignedRequest>,
+        source: Source,
+    ) -> Result<(), Overloaded> {
+        let key = request.request.key;
+        let entry = Entry {
+            signed: request.into_inner(),
+            arrival_ms: now.monotonic_ms,
+            is_local: source == Source::Local,
+        };
+        if self.is_ordered(key) {
+            // The block that holds it may yet be abandoned, and the client then retries.
+            return Ok(());
+        }
+        if let Source::Urgent(reporter) = source {
+            if self.has_urgent(reporter) {
+                return Err(Overloaded);
+            }
+            self.urgent.insert(reporter, (key, now.monotonic_ms));
+        } else if self.queue.get(key).is_none() && !self.has_capacity(now, key) {
+            return Err(Overloaded);
+        }
+        if self.queue.get(key).is_none_or(|old| entry.is_local && !old.is_local) {
+            self.queue.push(entry);
+        }
+        Ok(())
+    }
+
+    /// Follows the unfinalized `chain`. Local requests of abandoned blocks become pending again.
+    pub fn set_chain(&mut self, now: Time, chain: &[ChainBlock]) {
+        let batches: Vec<_> = chain.iter().filter_map(|it| Some((it.id, it.batch()?))).collect();
+        let pairs = self.chain.iter().zip(&batches);
+        let common_count = pairs.take_while(|(old, new)| old.0 == new.0).count();
+        if common_count < self.chain.len() {
+            self.abandon_suffix(now, common_count);
+            for (_, batch) in &batches[..common_count] {
+                self.ordered.append_unfinalized(batch);
+            }
+        }
+        for (id, batch) in &batches[common_count..] {
+            self.ordered.append_unfinalized(batch);
+            let entries = batch.requests.iter().filter_map(|it| self.queue.remove(it.request.key));
+            let local_entries = entries.filter(|entry| entry.is_local).collect();
+            self.chain.push((*id, local_entries));
+        }
+    }
+
+    pub fn handle_finalized(&mut self, now: Time, finalized: &FinalizedBatch) {
+        let header = finalized.header();
+        if self.chain.first().is_some_and(|(id, _)| *id == header.block_id) {
+            self.chain.remove(0);
+        } else {
+            self.abandon_suffix(now, 0);
+        }
+        for (key, expiry_ms) in iterate_expiries(&finalized.batch) {
+            self.ordered.insert_finalized(key, expiry_ms);
+            self.queue.remove(key);
+        }
+        self.finalized_timestamp_ms = header.timestamp_ms;
+        self.ordered.evict(header.timestamp_ms);
+    }
+
+    /// Drops expired requests, and forwarded ones unless this validator leads or is about to.
+    pub fn remove_stale(&mut self, now: Time, keeps_forwarded: bool) {
+        self.urgent.retain(|_, (key, _)| self.queue.get(*key).is_some());
+        let urgent: HashSet<_> = self.urgent.values().map(|(key, _)| *key).collect();
+        let time_ms = now.unix_ms.max(self.finalized_timestamp_ms);
+        self.queue.retain(|entry| {
+            let request = &entry.signed.request;
+            request.expiry_ms >= time_ms
+                && (keeps_forwarded || entry.is_local || urgent.contains(&request.key))
+        });
+    }
+
+    /// Takes local requests that were not forwarded yet, until they reach `operation_limit`.
+    pub fn take_unforwarded(&mut self, operation_limit: usize) -> Vec<SignedRequest> {
+        let (mut requests, mut operation_count) = (Vec::new(), 0);
+        for (sequence, entry) in self.queue.iterate_local(self.forwarded_sequence) {
+            if operation_count >= operation_limit {
+                break;
+            }
+            operation_count += entry.count_operations();
+            requests.push(entry.signed.clone());
+            self.forwarded_sequence = sequence + 1;
+        }
+        requests
+    }
+
+    /// Marks every local request as not forwarded.
+    pub fn reset_forwarding(&mut self) {
+        self.forwarded_sequence = 0;
+    }
+
+    pub fn get_oldest_local(&self) -> Option<WatchedRequest<'_>> {
+        let (_, entry) = self.queue.iterate_local(0).next()?;
+        Some(WatchedRequest { signed: &entry.signed, since_ms: entry.arrival_ms })
+    }
+
+    /// The pending urgent requests, oldest first, until they reach `operation_limit`.
+    pub fn collect_urgent(&self, operation_limit: usize) -> Vec<SignedRequest> {
+        let mut operation_count = 0;
+        let entries = self.iterate_urgent().take_while(|entry| {
+            let has_room = operation_count < operation_limit;
+            operation_count += entry.count_operations();
+            has_room
+        });
+        entries.map(|entry| entry.signed.clone()).collect()
+    }
+
+    /// The urgent request that has waited longest.
+    pub fn get_oldest_urgent(&self) -> Option<WatchedRequest<'_>> {
+        let requests = self.urgent.values().filter_map(|&(key, since_ms)| {
+            Some(WatchedRequest { signed: &self.queue.get(key)?.signed, since_ms })
+        });
+        requests.min_by_key(|request| request.since_ms)
+    }
+
+    /// Selects requests for a batch at `timestamp_ms` on the current chain: urgent ones, oldest
+    /// first, then one per member in rotation. Any prefix of the result is a fair batch too.
+    pub fn select_requests(&self, timestamp_ms: u64, operation_limit: usize) -> Vec<SignedRequest> {
+        let members = self.queue.members();
+        let rotation = members.range(self.next_member..).chain(members.range(..self.next_member));
+        let mut queues: VecDeque<_> = rotation.map(|(_, member)| member.entries.values()).collect();
+        let in_rotation = std::iter::from_fn(|| {
+            loop {
+                let mut entries = queues.pop_front()?;
+                if let Some(entry) = entries.next() {
+                    queues.push_back(entries);
+                    return Some(entry);
+                }
+            }
+        });
+        let (mut requests, mut keys, mut operation_count) = (Vec::new(), HashSet::new(), 0);
+        for entry in self.iterate_urgent().chain(in_rotation) {
+            let request = &entry.signed.request;
+            if request.check_expiry(timestamp_ms).is_err()
+                || self.ordered.contains(request.key, timestamp_ms)
+                || !keys.insert(request.key)
+            {
+                continue;
+            }
+            operation_count += entry.count_operations();
+            if operation_count > operation_limit {
+                break;
+            }
+            requests.push(entry.signed.clone());
+        }
+        requests
+    }
+
+    /// Makes the next selection start after the member that `batch` served last.
+    pub fn advance_rotation(&mut self, batch: &Batch) {
+        if let Some(last) = batch.requests.last() {
+            self.next_member = MemberIndex(last.request.key.member.0.wrapping_add(1));
+        }
+    }
+
+    fn iterate_urgent(&self) -> impl Iterator<Item = &Entry> {
+        let mut urgent: Vec<_> = self.urgent.values().copied().collect();
+        urgent.sort_by_key(|&(key, since_ms)| (since_ms, key));
+        urgent.into_iter().filter_map(|(key, _)| self.queue.get(key))
+    }
+
+    fn is_ordered(&self, key: RequestKey) -> bool {
+        self.ordered.contains(key, self.finalized_timestamp_ms)
+    }
+
+    fn abandon_suffix(&mut self, now: Time, retained_count: usize) {
+        self.ordered.clear_unfinalized();
+        for entry in self.chain.drain(retained_count..).flat_map(|(_, entries)| entries) {
+            self.queue.push(Entry { arrival_ms: now.monotonic_ms, ..entry });
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A validator's own settings. Validators need not agree on any of them.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silverbrook_types::limits::{
+    MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS, MAX_UNFINALIZED_BATCHES,
+};
+use silverbrook_types::{Committee, ValidatorIndex, ValidatorSigner};
+
+use crate::{ProofSystem, RecoveryError};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Least time between batches. The first batch after an idle period does not wait.
+    pub batch_interval_ms: u64,
+    /// Largest batch that this validator proposes.
+    pub max_batch_operations: usize,
+    /// The leader pauses while this many ordered batches are not finalized.
+    pub max_unproved_batches: u64,
+    /// Number of provers that this validator keeps on duty when it leads.
+    pub prover_pool_size: usize,
+    /// How long the leader may go without progress. Retry intervals are fractions of it.
+    pub leader_timeout_ms: u64,
+    /// Least deadline of a prover. It grows with the batch and with measured proving times.
+    pub proof_timeout_ms: u64,
+    /// A leader is replaced after this long, however well it performs.
+    pub term_duration_ms: u64,
+    /// Bound on the operations that wait for a batch.
+    pub max_pending_operations: usize,
+}
+
+/// The keys and verifiers that the replica and its jobs use.
+#[derive(Clone)]
+pub struct Context {
+    pub committee: Committee,
+    pub index: ValidatorIndex,
+    pub signer: Arc<dyn ValidatorSigner>,
+    pub proof_system: Arc<dyn ProofSystem>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            batch_interval_ms: 100,
+            max_batch_operations: MAX_BATCH_OPERATIONS,
+            max_unproved_batches: 16,
+            prover_pool_size: 16,
+            leader_timeout_ms: 1000,
+            proof_timeout_ms: 1000,
+            term_duration_ms: 600_000,
+            max_pending_operations: 1 << 20,
+        }
+    }
+}
+
+impl Config {
+    pub fn validate(&self) -> Result<(), RecoveryError> {
+        const DAY_MS: u64 = 86_400_000;
+        let batch_range = MAX_REQUEST_OPERATIONS as u64..=MAX_BATCH_OPERATIONS as u64;
+        let settings = [
+            ("batch_interval_ms", self.batch_interval_ms, 0..=60_000),
+            ("max_batch_operations", self.max_batch_operations as u64, batch_range),
+            ("max_unproved_batches", self.max_unproved_batches, 1..=MAX_UNFINALIZED_BATCHES / 2),
+            ("prover_pool_size", self.prover_pool_size as u64, 1..=u16::MAX.into()),
+            ("leader_timeout_ms", self.leader_timeout_ms, 50..=60_000),
+            ("proof_timeout_ms", self.proof_timeout_ms, 50..=600_000),
+            ("term_duration_ms", self.term_duration_ms, 1000..=DAY_MS),
+            ("max_pending_operations", self.max_pending_operations as u64, 1..=1 << 26),
+        ];
+        match settings.into_iter().find(|(_, value, range)| !range.contains(value)) {
+            Some((name, value, range)) => Err(RecoveryError::Setting { name, value, range }),
+            None => Ok(()),
+        }
+    }
+}

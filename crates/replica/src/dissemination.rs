@@ -1,0 +1,153 @@
+//! Batches and proofs on the erasure-coded broadcast: what is admitted, and what a delivery means.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, Topic};
+use silverbrook_consensus::{ConsensusMessage, ProposalMessage};
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_PROOF_BYTES};
+use silverbrook_types::{
+    Batch, BatchProof, Recipients, Round, Signed, SignedProof, Time, ValidatorIndex, encode,
+};
+
+use crate::{Message, Replica};
+
+/// Shards may overtake the proposals before them, or trail them, by this many rounds.
+const ROUND_SLACK: u64 = 3;
+
+/// The payload of `Topic::Batch`. That of `Topic::Proof` is a `SignedProof`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BatchPayload {
+    pub message: ProposalMessage,
+    pub batch: Arc<Batch>,
+}
+
+impl Replica {
+    /// Signs and broadcasts a proof from the local prover. It is verified like any other.
+    pub fn handle_proof(&mut self, _now: Time, proof: BatchProof) {
+        let topic = Topic::Proof(proof.transition.height, proof.block_id);
+        let index = self.context.index;
+        let genesis_root = self.context.committee.genesis_root();
+        let proof = Signed::new(proof, genesis_root, index, &*self.context.signer);
+        self.finality.note_delivery(index, proof.value.block_id);
+        for (to, message) in self.encode_broadcast(topic, &proof) {
+            self.outbox.send(to, message);
+        }
+        self.finality.handle_proof(index, Arc::new(proof));
+    }
+
+    /// The header also goes directly, so that its certificate arrives a hop earlier, and so that
+    /// a validator that misses the shards knows what to fetch.
+    pub(crate) fn publish_proposal(&mut self, message: ProposalMessage, batch: Option<Arc<Batch>>) {
+        let header = Message::Consensus(ConsensusMessage::Proposal(message.clone()));
+        self.outbox.send_durable(Recipients::Peers, header);
+        if let Some(batch) = batch {
+            let topic = Topic::Batch(message.proposal.value.round);
+            for (to, message) in self.encode_broadcast(topic, &BatchPayload { message, batch }) {
+                self.outbox.send_durable(to, message);
+            }
+        }
+    }
+
+    pub(crate) fn handle_broadcast(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        message: BroadcastMessage,
+    ) {
+        let (origin, topic) = (message.origin(from), message.topic());
+        // A late proof is no longer admissible, but it still shows that its prover works.
+        if let Topic::Proof(_, block_id) = topic {
+            self.finality.note_delivery(origin, block_id);
+        }
+        if !self.is_admissible(now, origin, topic) {
+            return;
+        }
+        self.broadcaster.handle_message(from, message);
+        while let Some(output) = self.broadcaster.poll_output() {
+            match output {
+                BroadcastOutput::Send { to, message } => {
+                    self.outbox.send(Recipients::Listed(to), Message::Broadcast(message));
+                }
+                BroadcastOutput::Deliver { origin, topic, payload } => {
+                    if let Err(reason) = self.handle_delivery(now, origin, topic, &payload) {
+                        self.ban(now, origin, reason);
+                    }
+                }
+                BroadcastOutput::Misbehaved { validator, reason } => {
+                    self.ban(now, validator, reason);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn prune_broadcasts(&mut self) {
+        let (round, tip_height) = (self.consensus.get_round(), self.finality.tip().height);
+        self.broadcaster.retain(|_, topic| match topic {
+            Topic::Batch(batch_round) => is_near(batch_round, round),
+            Topic::Proof(height, _) => height > tip_height,
+        });
+    }
+
+    fn encode_broadcast(
+        &mut self,
+        topic: Topic,
+        payload: &impl BorshSerialize,
+    ) -> Vec<(Recipients, Message)> {
+        self.broadcaster.broadcast(topic, &encode(payload), self.peers.available().as_slice());
+        let outputs = std::iter::from_fn(|| self.broadcaster.poll_output());
+        let sends = outputs.filter_map(|output| match output {
+            BroadcastOutput::Send { to, message } => {
+                Some((Recipients::Listed(to), Message::Broadcast(message)))
+            }
+            BroadcastOutput::Deliver { .. } | BroadcastOutput::Misbehaved { .. } => None,
+        });
+        sends.collect()
+    }
+
+    fn is_admissible(&self, now: Time, origin: ValidatorIndex, topic: Topic) -> bool {
+        !self.peers.is_banned(origin)
+            && match topic {
+                Topic::Batch(round) => {
+                    origin == self.consensus.get_leader(0)
+                        && is_near(round, self.consensus.get_round())
+                }
+                Topic::Proof(height, id) => self.consensus.get_block(id).is_some_and(|block| {
+                    block.height == height && self.finality.is_eligible(now, origin, id, block)
+                }),
+            }
+    }
+
+    /// An error is the fault of `origin`, which signed the payload's root.
+    fn handle_delivery(
+        &mut self,
+        now: Time,
+        origin: ValidatorIndex,
+        topic: Topic,
+        payload: &[u8],
+    ) -> Result<(), String> {
+        let Topic::Proof(height, block_id) = topic else {
+            let BatchPayload { message, batch } = decode(payload)?;
+            let result = self.consensus.handle_proposal(now, origin, message, Some(batch));
+            return result.map_err(|fault| fault.to_string());
+        };
+        let proof: SignedProof = decode(payload)?;
+        let claim = &proof.value;
+        if (proof.signer, claim.transition.height, claim.block_id) != (origin, height, block_id) {
+            return Err("the proof does not match its topic".into());
+        }
+        if claim.stark.len() > MAX_PROOF_BYTES || claim.outcomes.len() > MAX_BATCH_OPERATIONS {
+            return Err("the proof exceeds the size limit".into());
+        }
+        self.finality.handle_proof(origin, Arc::new(proof));
+        Ok(())
+    }
+}
+
+fn decode<T: BorshDeserialize>(payload: &[u8]) -> Result<T, String> {
+    borsh::from_slice(payload).map_err(|error| format!("malformed payload: {error}"))
+}
+
+fn is_near(round: Round, current_round: Round) -> bool {
+    round.0.abs_diff(current_round.0) <= ROUND_SLACK
+}

@@ -1,0 +1,114 @@
+//! Cryptographic work that must not run on the replica's thread.
+
+use std::sync::Arc;
+
+use silverbrook_finality::{ProofError, VerifiedHistory, VerifiedProof};
+use silverbrook_mempool::Source;
+use silverbrook_types::{
+    AnyVote, Ballot, Batch, BatchError, BlockId, FinalizedBatch, Height, RequestError, SignedProof,
+    SignedRequest, ValidatorIndex, Verified, partition_ballots,
+};
+
+use crate::Context;
+
+#[derive(Debug)]
+pub struct Job(pub(crate) Task);
+
+#[derive(Debug)]
+pub struct JobResult(pub(crate) Verdict);
+
+/// Requests from one peer.
+#[derive(Clone, Debug)]
+pub(crate) struct Delivery<T> {
+    pub sender: ValidatorIndex,
+    pub source: Source,
+    pub requests: T,
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    Requests(Vec<Delivery<Vec<SignedRequest>>>),
+    Batch { block_id: BlockId, timestamp_ms: u64, batch: Arc<Batch> },
+    Votes(Vec<Ballot<AnyVote>>),
+    Proof { sender: ValidatorIndex, batch: Arc<Batch>, proof: Arc<SignedProof> },
+    History { sender: ValidatorIndex, batch: Arc<FinalizedBatch>, proof: Arc<SignedProof> },
+}
+
+pub(crate) type CheckedRequests = Result<Vec<Verified<SignedRequest>>, RequestError>;
+
+#[derive(Debug)]
+pub(crate) enum Verdict {
+    Requests(Vec<Delivery<CheckedRequests>>),
+    Batch {
+        block_id: BlockId,
+        result: Result<(), BatchError>,
+    },
+    Votes {
+        accepted: Vec<Ballot<AnyVote>>,
+        liars: Vec<ValidatorIndex>,
+    },
+    Proof {
+        sender: ValidatorIndex,
+        batch: Arc<Batch>,
+        proof: Arc<SignedProof>,
+        result: Result<VerifiedProof, ProofError>,
+    },
+    History {
+        sender: ValidatorIndex,
+        height: Height,
+        result: Result<Box<VerifiedHistory>, ProofError>,
+    },
+}
+
+impl Job {
+    /// The kind, for metrics.
+    pub fn name(&self) -> &'static str {
+        match self.0 {
+            Task::Requests(_) => "check_requests",
+            Task::Batch { .. } => "check_batch",
+            Task::Votes(_) => "check_votes",
+            Task::Proof { .. } => "verify_proof",
+            Task::History { .. } => "verify_history",
+        }
+    }
+
+    pub fn run(self, context: &Context) -> JobResult {
+        let (committee, system) = (&context.committee, &*context.proof_system);
+        JobResult(match self.0 {
+            Task::Requests(deliveries) => Verdict::Requests(check_deliveries(context, deliveries)),
+            Task::Batch { block_id, timestamp_ms, batch } => {
+                Verdict::Batch { block_id, result: batch.check(committee, timestamp_ms) }
+            }
+            Task::Votes(ballots) => {
+                let (accepted, liars) = partition_ballots(committee, &ballots);
+                Verdict::Votes { accepted, liars }
+            }
+            Task::Proof { sender, batch, proof } => {
+                let result = VerifiedProof::verify(committee, system, &batch, proof.clone());
+                Verdict::Proof { sender, batch, proof, result }
+            }
+            Task::History { sender, batch, proof } => {
+                let result =
+                    VerifiedHistory::verify(committee, system, &batch, proof).map(Box::new);
+                Verdict::History { sender, height: batch.header().height, result }
+            }
+        })
+    }
+}
+
+/// Checks all signatures at once, and each sender's separately only if that fails.
+fn check_deliveries(
+    context: &Context,
+    deliveries: Vec<Delivery<Vec<SignedRequest>>>,
+) -> Vec<Delivery<CheckedRequests>> {
+    let all = deliveries.iter().flat_map(|delivery| delivery.requests.clone()).collect();
+    let mut verified = SignedRequest::verify_all(all, &context.committee).map(Vec::into_iter);
+    let check = |Delivery { sender, source, requests }: Delivery<Vec<SignedRequest>>| {
+        let requests = match &mut verified {
+            Ok(verified) => Ok(verified.take(requests.len()).collect()),
+            Err(_) => SignedRequest::verify_all(requests, &context.committee),
+        };
+        Delivery { sender, source, requests }
+    };
+    deliveries.into_iter().map(check).collect()
+}

@@ -1,0 +1,162 @@
+//! Decides when the leader has to go.
+//!
+//! A complaint binds nobody and needs `f + 1` signers to take effect, so each rule here only has
+//! to be rarely wrong, and to fire at every honest validator when the leader is really at fault.
+
+use std::collections::VecDeque;
+
+use silverbrook_types::{Recipients, Round, Term, Throttle, Time};
+
+use crate::requests::OPERATIONS_PER_FORWARD;
+use crate::{Message, Replica};
+
+/// The leader is replaced after strikes in this many periods of one leader timeout...
+const STRIKE_LIMIT: usize = 4;
+/// ...among this many.
+const STRIKE_WINDOW: u64 = 15;
+/// An overdue request counts after this many timeouts, even if every batch since was full.
+const CENSORSHIP_TIMEOUT_COUNT: u64 = 10;
+
+#[derive(Default)]
+pub struct Monitor {
+    term: Term,
+    strikes: VecDeque<(u64, &'static str)>,
+    new_strike: Option<&'static str>,
+    strike: Throttle,
+    /// The last time at which the leader had a reason to leave requests waiting.
+    excused_ms: u64,
+    /// The round of the oldest uncommitted batch, and the time since which it has been that.
+    uncommitted: (Option<Round>, u64),
+    escalation: Throttle,
+    urgent_forwarding: Throttle,
+}
+
+impl Monitor {
+    /// Notes a delay that is tolerable once, but not as a habit.
+    pub fn add_strike(&mut self, reason: &'static str) {
+        self.new_strike = Some(reason);
+    }
+
+    pub fn excuse_delay(&mut self, now: Time) {
+        self.excused_ms = now.monotonic_ms;
+    }
+}
+
+impl Replica {
+    pub(crate) fn monitor_leader(&mut self, now: Time) {
+        let term = self.consensus.get_term();
+        if self.monitor.term != term {
+            self.monitor =
+                Monitor { term, escalation: self.monitor.escalation, ..Monitor::default() };
+            self.prune_broadcasts();
+        }
+        if !self.is_window_open() {
+            self.monitor.excuse_delay(now);
+        }
+        if self.monitor.uncommitted.0 != self.ordering.uncommitted_round {
+            self.monitor.uncommitted = (self.ordering.uncommitted_round, now.monotonic_ms);
+        }
+        if self.consensus.needs_reports() {
+            return;
+        }
+        // A validator that is behind cannot judge the leader, nor lead.
+        if self.finality.get_certified_height()
+            > self.finality.tip().height + 2 * self.config.max_unproved_batches
+        {
+            self.monitor.excuse_delay(now);
+            return self.consensus.resign(now);
+        }
+        let reasons = [self.check_requests(now), self.check_progress(now), self.check_strikes(now)];
+        if let Some(reason) = reasons.into_iter().flatten().next() {
+            self.complain(now, reason);
+        }
+    }
+
+    pub(crate) fn complain(&mut self, now: Time, reason: &'static str) {
+        let (term, leader) = (self.consensus.get_term(), self.consensus.get_leader(0));
+        if self.consensus.complain(now) {
+            tracing::info!(%term, %leader, reason, "asking to replace the leader");
+        }
+    }
+
+    /// Time since `start_ms` that falls in the current term.
+    fn measure_in_term(&self, now: Time, start_ms: u64) -> u64 {
+        now.since(start_ms.max(self.consensus.get_term_start_ms()))
+    }
+
+    /// How long a request has waited for no good reason.
+    fn measure_delay(&self, now: Time, start_ms: u64) -> u64 {
+        let delay_ms = self.measure_in_term(now, start_ms.max(self.monitor.excused_ms));
+        // A new leader owes no pause after its predecessor's last batch.
+        let next_batch_ms =
+            self.ordering.last_batch_ms.map_or(0, |it| it + self.config.batch_interval_ms);
+        match next_batch_ms > start_ms.max(self.consensus.get_term_start_ms()) {
+            true => delay_ms.saturating_sub(self.config.batch_interval_ms),
+            false => delay_ms,
+        }
+    }
+
+    fn check_progress(&mut self, now: Time) -> Option<&'static str> {
+        let timeout_ms = self.consensus.get_leader_timeout_ms();
+        let (uncommitted_round, since_ms) = self.monitor.uncommitted;
+        let commit_delay_ms = uncommitted_round.map_or(0, |_| self.measure_in_term(now, since_ms));
+        let heartbeat_delay_ms =
+            self.intake.heartbeat_since_ms.map_or(0, |it| self.measure_delay(now, it));
+        if commit_delay_ms > timeout_ms * 3 / 5 {
+            self.monitor.add_strike("it commits slowly");
+        }
+        if commit_delay_ms > timeout_ms {
+            Some("it does not commit")
+        } else if heartbeat_delay_ms > 2 * timeout_ms {
+            Some("it ordered no empty batch on request")
+        } else {
+            (self.measure_in_term(now, 0) > self.config.term_duration_ms)
+                .then_some("its term is over")
+        }
+    }
+
+    fn check_requests(&mut self, now: Time) -> Option<&'static str> {
+        let timeout_ms = self.consensus.get_leader_timeout_ms();
+        let mut delay_ms = 0;
+        if let Some(local) = self.mempool.get_oldest_local() {
+            delay_ms = self.measure_delay(now, local.since_ms);
+            let is_overdue =
+                delay_ms > timeout_ms * 2 / 5 || now.since(local.since_ms) > 3 * timeout_ms;
+            if is_overdue && self.monitor.escalation.try_acquire(now, timeout_ms) {
+                self.outbox.send(Recipients::Peers, Message::Overdue(local.signed.clone()));
+                self.mempool.reset_forwarding();
+            }
+        }
+        if let Some(urgent) = self.mempool.get_oldest_urgent() {
+            let urgent_delay_ms = self.measure_delay(now, urgent.since_ms);
+            let age_ms = self.measure_in_term(now, urgent.since_ms);
+            // The reporter may have told everyone but the leader, in order to have it replaced.
+            if age_ms > timeout_ms / 10
+                && self.monitor.urgent_forwarding.try_acquire(now, timeout_ms / 5)
+            {
+                let requests = self.mempool.collect_urgent(OPERATIONS_PER_FORWARD);
+                self.outbox.send(self.consensus.get_leader(0), Message::Forward(requests));
+            }
+            if age_ms > CENSORSHIP_TIMEOUT_COUNT * timeout_ms {
+                return Some("it keeps omitting an overdue request");
+            }
+            delay_ms = delay_ms.max(urgent_delay_ms);
+        }
+        if delay_ms > timeout_ms * 2 / 5 {
+            self.monitor.add_strike("it orders requests slowly");
+        }
+        (delay_ms > timeout_ms).then_some("it omits an overdue request")
+    }
+
+    fn check_strikes(&mut self, now: Time) -> Option<&'static str> {
+        let (monitor, timeout_ms) = (&mut self.monitor, self.config.leader_timeout_ms);
+        monitor.strikes.retain(|&(time_ms, _)| now.since(time_ms) < STRIKE_WINDOW * timeout_ms);
+        if let Some(reason) = monitor.new_strike.take()
+            && monitor.strike.try_acquire(now, timeout_ms)
+        {
+            monitor.strikes.push_back((now.monotonic_ms, reason));
+        }
+        let last = monitor.strikes.back().filter(|_| monitor.strikes.len() >= STRIKE_LIMIT);
+        last.map(|&(_, reason)| reason)
+    }
+}

@@ -1,0 +1,163 @@
+//! Joins consensus with the mempool and finality: what to vote for, and what to propose.
+
+use std::sync::Arc;
+
+use silverbrook_consensus::ProposalSlot;
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
+use silverbrook_types::{Batch, BatchError, BlockId, ChainBlock, Height, Payload, Round, Time};
+
+use crate::Replica;
+use crate::job::Task;
+use crate::replica::get_view;
+
+#[derive(Default)]
+pub struct Ordering {
+    pub ordered_height: Height,
+    pub committed_height: Height,
+    /// The round of the oldest ordered batch that is not committed.
+    pub uncommitted_round: Option<Round>,
+    /// Monotonic time at which the chain last gained a batch.
+    pub last_batch_ms: Option<u64>,
+    last_batch_round: Round,
+    /// The check of one candidate's requests, and its verdict. One runs at a time.
+    check: Option<(BlockId, Option<Result<(), BatchError>>)>,
+    /// Whether the chain has changed since this tick last looked at it.
+    is_stale: bool,
+}
+
+impl Ordering {
+    pub fn set_verdict(&mut self, block_id: BlockId, result: Result<(), BatchError>) {
+        self.check = Some((block_id, Some(result)));
+    }
+
+    pub fn mark_stale(&mut self) {
+        self.is_stale = true;
+    }
+
+    pub fn take_is_stale(&mut self) -> bool {
+        std::mem::take(&mut self.is_stale)
+    }
+}
+
+impl Replica {
+    pub(crate) fn advance_ordering(&mut self, now: Time) {
+        if let Err(reason) = self.consider_candidate(now) {
+            self.consensus.reject_candidate();
+            self.ban(now, self.consensus.get_leader(0), reason);
+        }
+        self.follow_chain(now);
+        if let Some(slot) = self.consensus.get_proposal_slot(now) {
+            self.consider_proposing(now, &slot);
+        }
+    }
+
+    /// Whether the leader may order another batch.
+    pub(crate) fn is_window_open(&self) -> bool {
+        self.ordering.ordered_height < self.finality.tip().height + self.config.max_unproved_batches
+    }
+
+    /// An error means that the leader proposed an invalid block.
+    fn consider_candidate(&mut self, now: Time) -> Result<(), String> {
+        let chain = self.consensus.get_candidate_chain(now).map_err(|fault| fault.to_string())?;
+        let Some((candidate, ancestors)) = chain.as_deref().and_then(<[_]>::split_last) else {
+            return Ok(());
+        };
+        let timestamp_ms = candidate.block().timestamp_ms;
+        if let Some(batch) = candidate.batch() {
+            match &self.ordering.check {
+                Some((id, Some(verdict))) if *id == candidate.id => {
+                    verdict.clone().map_err(|error| error.to_string())?;
+                }
+                Some((_, None)) => return Ok(()),
+                _ => {
+                    let (block_id, batch) = (candidate.id, batch.clone());
+                    self.ordering.check = Some((block_id, None));
+                    self.start_job(Task::Batch { block_id, timestamp_ms, batch });
+                    return Ok(());
+                }
+            }
+            self.mempool.set_chain(now, ancestors);
+            if self.mempool.has_duplicate(batch, timestamp_ms) {
+                return Err("the batch repeats an ordered request".into());
+            }
+        }
+        if timestamp_ms + MAX_CLOCK_DRIFT_MS + self.config.leader_timeout_ms < now.unix_ms {
+            self.complain(now, "it backdated a block");
+        }
+        self.consensus.vote(now, candidate.id);
+        Ok(())
+    }
+
+    fn follow_chain(&mut self, now: Time) {
+        let Some(chain) = self.consensus.get_chain() else { return };
+        let committed_round = self.consensus.get_committed_round(&chain);
+        self.mempool.set_chain(now, &chain);
+        self.finality.set_chain(now, &chain, committed_round);
+        let committed = &chain[..chain.partition_point(|it| it.block().round <= committed_round)];
+        self.ordering.ordered_height = self.consensus.get_tip_position(&chain).0;
+        self.ordering.committed_height = self.consensus.get_tip_position(committed).0;
+        let uncommitted = self.consensus.find_uncommitted_batch(&chain);
+        self.ordering.uncommitted_round = uncommitted.map(|block| block.block().round);
+        let last = chain.iter().rfind(|block| block.batch().is_some());
+        if let Some(last) = last.filter(|it| it.block().round > self.ordering.last_batch_round) {
+            self.observe_batch(now, last);
+        }
+    }
+
+    fn observe_batch(&mut self, now: Time, block: &ChainBlock) {
+        self.ordering.last_batch_round = block.block().round;
+        self.ordering.last_batch_ms = Some(now.monotonic_ms);
+        self.intake.heartbeat_since_ms = None;
+        let operation_count = block.batch().map_or(0, |batch| batch.count_operations());
+        // A leader may cut a backlog at a size class, which holds at least half of it.
+        if 2 * operation_count >= self.config.max_batch_operations {
+            self.monitor.excuse_delay(now);
+        }
+    }
+
+    fn consider_proposing(&mut self, now: Time, slot: &ProposalSlot) {
+        let has_work =
+            self.mempool.count_operations() > 0 || self.intake.heartbeat_since_ms.is_some();
+        if has_work && self.is_window_open() {
+            let elapsed_ms = self.ordering.last_batch_ms.map_or(u64::MAX, |it| now.since(it));
+            let wait_ms = self.config.batch_interval_ms.saturating_sub(elapsed_ms);
+            if wait_ms > 0 {
+                self.wake_after(now, wait_ms);
+                // An empty block now would still be in flight when the next batch is due.
+                if wait_ms <= slot.last_round_duration_ms {
+                    return;
+                }
+            } else if let Some(payload) = self.build_payload(now, slot) {
+                self.consensus.propose(now, slot, Some(payload));
+                return self.ordering.mark_stale();
+            }
+        }
+        if slot.needs_commit {
+            self.consensus.propose(now, slot, None);
+        } else {
+            self.consensus.announce_certificate();
+        }
+    }
+
+    fn build_payload(&mut self, now: Time, slot: &ProposalSlot) -> Option<(Payload, Arc<Batch>)> {
+        self.mempool.set_chain(now, &slot.chain);
+        let requests =
+            self.mempool.select_requests(slot.timestamp_ms, self.config.max_batch_operations);
+        if requests.is_empty() && self.intake.heartbeat_since_ms.is_none() {
+            return None;
+        }
+        let mut batch = Batch { requests };
+        let length = self.context.proof_system.choose_batch_length(&batch.collect_operations());
+        let mut operation_count = 0;
+        let fitting = batch.requests.iter().take_while(|signed| {
+            operation_count += signed.request.operations.len();
+            operation_count <= length
+        });
+        batch.requests.truncate(fitting.count().max(1));
+        self.mempool.advance_rotation(&batch);
+        let view = get_view(now, &self.consensus, &self.peers);
+        let (provers, primary_count) = self.finality.choose_provers(&view);
+        let payload = Payload { batch_digest: batch.compute_digest(), provers, primary_count };
+        Some((payload, Arc::new(batch)))
+    }
+}

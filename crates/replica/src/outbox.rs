@@ -1,0 +1,138 @@
+//! Outputs, and the gate that holds them until what they depend on is durable.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use silverbrook_types::{
+    BlockId, Committee, FinalizedBatch, Height, Recipients, Record, ValidatorIndex,
+};
+
+use crate::{Evidence, Job, Message, ProveTask};
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most outputs are messages; boxing would allocate")]
+pub enum Output {
+    /// Never to this validator itself. Delivery may fail.
+    Send {
+        to: Vec<ValidatorIndex>,
+        message: Message,
+    },
+    /// Answer with `handle_finalized_synced` for `Record::Finalized`, otherwise `handle_synced`.
+    Store {
+        sequence: u64,
+        record: Record,
+    },
+    /// Run on a worker thread, and answer with `handle_job_result`.
+    Job(Job),
+    /// Answer with `handle_proof`. Follows the `Finalized` of its base height.
+    Prove(ProveTask),
+    CancelProof(BlockId),
+    /// In height order, once durable.
+    Finalized(Arc<FinalizedBatch>),
+    /// Read the height from storage, and send it as `Message::History`.
+    ServeHistory {
+        to: ValidatorIndex,
+        height: Height,
+    },
+    /// Catching up height by height is too slow or impossible.
+    NeedStateSync,
+    Evidence(Evidence),
+    /// A safety assumption is broken. Stop the validator.
+    Halt(String),
+}
+
+pub struct Outbox {
+    own_index: ValidatorIndex,
+    peers: Vec<ValidatorIndex>,
+    pub ready: VecDeque<Output>,
+    /// Messages from this validator to itself.
+    pub loopback: VecDeque<Message>,
+    /// Each waits for the record with that sequence number.
+    awaiting_record: VecDeque<(u64, Recipients, Message)>,
+    /// Each waits for the finalized batch of that height.
+    awaiting_height: VecDeque<(Height, Output)>,
+    last_sequence: u64,
+    /// The last record that is not a finalized batch.
+    required_sequence: u64,
+    synced_sequence: u64,
+    stored_height: Height,
+    synced_height: Height,
+}
+
+impl Outbox {
+    pub fn new(committee: &Committee, own_index: ValidatorIndex, finalized_height: Height) -> Self {
+        Self {
+            own_index,
+            peers: committee.validators().filter(|&peer| peer != own_index).collect(),
+            ready: VecDeque::new(),
+            loopback: VecDeque::new(),
+            awaiting_record: VecDeque::new(),
+            awaiting_height: VecDeque::new(),
+            last_sequence: 0,
+            required_sequence: 0,
+            synced_sequence: 0,
+            stored_height: finalized_height,
+            synced_height: finalized_height,
+        }
+    }
+
+    pub fn synced_height(&self) -> Height {
+        self.synced_height
+    }
+
+    pub fn push(&mut self, output: Output) {
+        self.ready.push_back(output);
+    }
+
+    pub fn send(&mut self, to: impl Into<Recipients>, message: Message) {
+        let mut to = match to.into() {
+            Recipients::Peers => self.peers.clone(),
+            Recipients::Listed(validators) => validators,
+        };
+        if to.contains(&self.own_index) {
+            to.retain(|&validator| validator != self.own_index);
+            self.loopback.push_back(message.clone());
+        }
+        if !to.is_empty() {
+            self.push(Output::Send { to, message });
+        }
+    }
+
+    /// Sends `message` once every earlier record other than a finalized batch is durable.
+    pub fn send_durable(&mut self, to: impl Into<Recipients>, message: Message) {
+        self.awaiting_record.push_back((self.required_sequence, to.into(), message));
+        self.handle_synced(self.synced_sequence);
+    }
+
+    /// Outputs `output` after every earlier finalized batch.
+    pub fn push_after_finalized(&mut self, output: Output) {
+        self.awaiting_height.push_back((self.stored_height, output));
+        self.handle_finalized_synced(self.synced_height);
+    }
+
+    pub fn store(&mut self, record: Record) {
+        self.last_sequence += 1;
+        if let Record::Finalized { batch, .. } = &record {
+            self.stored_height = batch.header().height;
+            self.push_after_finalized(Output::Finalized(batch.clone()));
+        } else {
+            self.required_sequence = self.last_sequence;
+        }
+        self.push(Output::Store { sequence: self.last_sequence, record });
+    }
+
+    pub fn handle_synced(&mut self, sequence: u64) {
+        self.synced_sequence = self.synced_sequence.max(sequence);
+        while let Some((_, to, message)) = self.awaiting_record.pop_front_if(|it| it.0 <= sequence)
+        {
+            self.send(to, message);
+        }
+    }
+
+    pub fn handle_finalized_synced(&mut self, height: Height) {
+        self.synced_height = self.synced_height.max(height);
+        while let Some((_, output)) = self.awaiting_height.pop_front_if(|it| it.0 <= height) {
+            self.push(output);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What an operator needs to know of a replica.
+
+use serde::{Deserialize, Serialize};
+use silverbrook_types::{Height, Round, Term, ValidatorIndex};
+
+use crate::Replica;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub phase: Phase,
+    /// Whether the validator has heard from a quorum and has caught up, so that it may serve reads.
+    pub is_ready: bool,
+    pub term: Term,
+    pub leader: ValidatorIndex,
+    pub round: Round,
+    pub ordered_height: Height,
+    pub committed_height: Height,
+    pub proved_height: Height,
+    /// Finalized and durable here.
+    pub finalized_height: Height,
+    /// The highest height that this validator has seen a finality certificate for.
+    pub certified_height: Height,
+    pub pending_operations: usize,
+    pub banned_validators: Vec<ValidatorIndex>,
+    pub missing_validators: Vec<ValidatorIndex>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    #[default]
+    Booting,
+    Recovering,
+    Active,
+}
+
+impl Replica {
+    pub fn get_status(&self) -> Status {
+        let validators = || self.context.committee.validators();
+        let tip_height = self.finality.tip().height;
+        Status {
+            phase: match self.consensus.get_phase() {
+                silverbrook_consensus::Phase::Booting => Phase::Booting,
+                silverbrook_consensus::Phase::Recovering => Phase::Recovering,
+                silverbrook_consensus::Phase::Active => Phase::Active,
+            },
+            is_ready: self.is_ready(),
+            term: self.consensus.get_term(),
+            leader: self.consensus.get_leader(0),
+            round: self.consensus.get_round(),
+            ordered_height: self.ordering.ordered_height.max(tip_height),
+            committed_height: self.ordering.committed_height.max(tip_height),
+            proved_height: self.finality.get_proved_height(),
+            finalized_height: self.outbox.synced_height(),
+            certified_height: self.finality.get_certified_height(),
+            pending_operations: self.mempool.count_operations(),
+            banned_validators: validators().filter(|&it| self.peers.is_banned(it)).collect(),
+            missing_validators: validators().filter(|&it| self.peers.is_disconnected(it)).collect(),
+        }
+    }
+
+    /// See [`Status::is_ready`].
+    pub fn is_ready(&self) -> bool {
+        self.boot_height.is_some_and(|height| self.outbox.synced_height() >= height)
+    }
+}
