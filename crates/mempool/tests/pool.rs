@@ -1,0 +1,94 @@
+//! Fairness, back-pressure and deduplication.
+
+use std::sync::Arc;
+
+use silverbrook_mempool::{Mempool, Overloaded, Source};
+use silverbrook_types::*;
+
+const NOW: Time = Time { monotonic_ms: 0, unix_ms: 1000 };
+
+/// The mempool checks no signature itself.
+struct AcceptingScheme;
+
+impl SignatureScheme for AcceptingScheme {
+    fn aggregate_votes(&self, _: &[BlsSignature]) -> Option<BlsSignature> {
+        None
+    }
+    fn verify_votes(&self, _: &[(Digest, Vec<ValidatorIndex>)], _: &BlsSignature) -> bool {
+        true
+    }
+    fn verify_identity(&self, _: ValidatorIndex, _: Digest, _: &Ed25519Signature) -> bool {
+        true
+    }
+    fn verify_requests(&self, _: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
+        true
+    }
+}
+
+fn create_committee() -> Committee {
+    Committee::with_scheme(Default::default(), Default::default(), 4, Arc::new(AcceptingScheme))
+}
+
+fn create_request(member: u16, id: u8) -> Verified<SignedRequest> {
+    let key = RequestKey { member: MemberIndex(member), id: RequestId([id; 16]) };
+    let request = Request { key, expiry_ms: 5000, operations: vec![Operation::OpenAccount; 10] };
+    SignedRequest { request, signature: Default::default() }.verify(&create_committee()).unwrap()
+}
+
+fn create_block(id: u8, requests: Vec<SignedRequest>) -> ChainBlock {
+    let parent = QuorumCertificate::genesis(&create_committee()).into_inner();
+    let value = Block {
+        round: Round(1),
+        term: Term(0),
+        parent,
+        timestamp_ms: 1000,
+        height: Height(1),
+        payload: None,
+    };
+    let proposal = Signed { value, signer: ValidatorIndex(0), signature: Default::default() };
+    let stored = Arc::new(StoredBlock { proposal, batch: Some(Arc::new(Batch { requests })) });
+    ChainBlock { id: BlockId([id; 32]), stored }
+}
+
+fn finalize(mempool: &mut Mempool, block: &ChainBlock, timestamp_ms: u64) {
+    let mut certificate = FinalityCertificate::genesis(&create_committee()).into_inner();
+    (certificate.statement.block_id, certificate.statement.timestamp_ms) = (block.id, timestamp_ms);
+    let batch = block.batch().unwrap().clone();
+    mempool.handle_finalized(NOW, &FinalizedBatch { certificate, batch, outcomes: Vec::new() });
+}
+
+#[test]
+fn backlog_of_one_member_neither_delays_nor_refuses_another() {
+    let mut mempool = Mempool::new(4, 200, 5000, &[], 0);
+    let results = (0..30).map(|id| mempool.insert(NOW, create_request(0, id), Source::Forwarded));
+    assert_eq!(results.filter(|result| *result == Err(Overloaded)).count(), 10);
+    mempool.insert(NOW, create_request(3, 0), Source::Forwarded).unwrap();
+    let selected = mempool.select_requests(1000, 30);
+    let members: Vec<_> = selected.iter().map(|signed| signed.request.key.member.0).collect();
+    assert_eq!(members, [0, 3, 0]);
+}
+
+#[test]
+fn local_request_of_an_abandoned_block_is_forwarded_again() {
+    let mut mempool = Mempool::new(4, 200, 5000, &[], 0);
+    mempool.insert(NOW, create_request(1, 1), Source::Local).unwrap();
+    let requests = mempool.take_unforwarded(100);
+    mempool.set_chain(NOW, &[create_block(1, requests.clone())]);
+    assert_eq!(mempool.count_operations(), 0);
+    assert!(mempool.has_duplicate(&Batch { requests: requests.clone() }, 1001));
+    mempool.set_chain(NOW, &[create_block(2, Vec::new())]);
+    assert!(!mempool.has_duplicate(&Batch { requests: requests.clone() }, 1001));
+    assert_eq!(mempool.take_unforwarded(100), requests);
+}
+
+#[test]
+fn finalized_request_is_a_duplicate_until_it_expires() {
+    let mut mempool = Mempool::new(4, 200, 5000, &[], 0);
+    let block = create_block(1, vec![create_request(1, 1).into_inner()]);
+    finalize(&mut mempool, &block, 1000);
+    finalize(&mut mempool, &create_block(2, Vec::new()), 4999);
+    mempool.insert(NOW, create_request(1, 1), Source::Local).unwrap();
+    assert_eq!(mempool.count_operations(), 0);
+    assert!(mempool.has_duplicate(block.batch().unwrap(), 5000));
+    assert!(!mempool.has_duplicate(block.batch().unwrap(), 5001));
+}

@@ -1,0 +1,210 @@
+//! Certificates, votes, requests and receipts under the production signature scheme.
+
+use silverbrook_types::limits::{FORMAT_VERSION, MAX_EXPIRY_MS, RULES_VERSION};
+use silverbrook_types::*;
+
+struct Fixture {
+    committee: Committee,
+    validators: Vec<ValidatorKeys>,
+    transfer_keys: Vec<TransferKey>,
+}
+
+impl Fixture {
+    fn new(size: u8) -> Self {
+        let validators: Vec<_> = (0..size).map(|i| ValidatorKeys::from_seed(&[i; 32])).collect();
+        let transfer_keys: Vec<_> = (0..size).map(|i| TransferKey::from_seed(&[i; 32])).collect();
+        let members = validators.iter().zip(&transfer_keys).map(|(keys, transfer_key)| Member {
+            name: String::new(),
+            transfer_key: transfer_key.get_public_key(),
+            identity_key: keys.get_identity_key(),
+            voting_key: keys.get_voting_key(),
+            account_quota: 0,
+        });
+        let genesis = GenesisDescriptor {
+            format_version: FORMAT_VERSION,
+            rules_version: RULES_VERSION,
+            proof_parameters: Digest::default(),
+            account_root: Digest::default(),
+            state_root: StateRoot::default(),
+            account_count: 0,
+            total_supply: Amount(0),
+            members: members.collect(),
+        };
+        Self { committee: Committee::new(&genesis).unwrap(), validators, transfer_keys }
+    }
+
+    fn cast<T: Signable>(&self, voter: u16, statement: T) -> Ballot<Vote<T>> {
+        let message = statement.get_signing_digest(self.committee.genesis_root());
+        let signature = self.validators[usize::from(voter)].sign_vote(message);
+        Ballot {
+            voter: ValidatorIndex(voter),
+            vote: Vote { statement, signature },
+            is_checked: false,
+        }
+    }
+
+    fn certify(&self, statement: BlockStatement) -> QuorumCertificate {
+        let mut collector = VoteCollector::default();
+        let mut results =
+            (0..).map(|it| collector.add_vote(&self.committee, self.cast(it, statement)));
+        let certificate = results.find_map(|it| it.into_certificate(AnyVote::Ordering, drop));
+        certificate.unwrap().into_inner()
+    }
+
+    fn sign_request(&self, member: u16, id: u8, operations: Vec<Operation>) -> SignedRequest {
+        let key = RequestKey { member: MemberIndex(member), id: RequestId([id; 16]) };
+        Request { key, expiry_ms: 200_000, operations }
+            .sign(self.committee.genesis_root(), &self.transfer_keys[usize::from(member)])
+    }
+}
+
+fn create_statement(round: u64) -> BlockStatement {
+    let (block_id, parent_id) = (BlockId([1; 32]), BlockId([2; 32]));
+    BlockStatement { block_id, round: Round(round), parent_id, parent_round: Round(round - 1) }
+}
+
+#[test]
+fn certificate_covers_its_round_signers_and_ledger() {
+    let fixture = Fixture::new(4);
+    let certificate = fixture.certify(create_statement(5));
+    assert_eq!(certificate.signers.count_signers(), 3);
+    assert!(certificate.clone().verify(&fixture.committee).is_ok());
+    assert!(certificate.clone().verify(&Fixture::new(3).committee).is_err());
+    let moved = Certificate { statement: create_statement(6), ..certificate.clone() };
+    assert!(moved.verify(&fixture.committee).is_err());
+    for signers in [&[0, 1, 3][..], &[0, 1], &[0, 1, 2, 4], &[]] {
+        let signers = signers.iter().map(|&index| ValidatorIndex(index)).collect();
+        assert!(Certificate { signers, ..certificate.clone() }.verify(&fixture.committee).is_err());
+    }
+}
+
+#[test]
+fn repeated_vote_counts_once() {
+    let fixture = Fixture::new(4);
+    let mut collector = VoteCollector::default();
+    for voter in [0, 0, 1, 1, 0] {
+        let collected =
+            collector.add_vote(&fixture.committee, fixture.cast(voter, create_statement(1)));
+        assert!(matches!(collected, Collected::Pending));
+    }
+}
+
+#[test]
+fn collector_certifies_without_the_liars() {
+    let fixture = Fixture::new(10);
+    let (mut collector, mut suspects) = (VoteCollector::default(), Vec::new());
+    for voter in 0..10 {
+        let mut ballot = fixture.cast(voter, create_statement(1));
+        match voter {
+            0 => ballot.vote.signature = BlsSignature([0xff; 96]),
+            3 | 4 => {
+                ballot.vote.signature = fixture.cast(voter, create_statement(2)).vote.signature
+            }
+            _ => {}
+        }
+        let collected = collector.add_vote(&fixture.committee, ballot);
+        assert!(collected.into_certificate(AnyVote::Ordering, |it| suspects = it).is_none());
+    }
+    let (accepted, mut liars) = partition_ballots(&fixture.committee, &suspects);
+    liars.sort();
+    assert_eq!(liars, [0, 3, 4].map(ValidatorIndex));
+    let certificate = accepted.into_iter().find_map(|ballot| {
+        let AnyVote::Ordering(vote) = ballot.vote.clone() else { return None };
+        let collected = collector.add_vote(&fixture.committee, ballot.map(|_| vote));
+        collected.into_certificate(AnyVote::Ordering, drop)
+    });
+    assert_eq!(
+        certificate.unwrap().signers,
+        [1, 2, 5, 6, 7, 8, 9].map(ValidatorIndex).into_iter().collect()
+    );
+}
+
+#[test]
+fn timeout_certificate_cannot_understate_a_reported_round() {
+    let fixture = Fixture::new(4);
+    let mut collector = VoteCollector::default();
+    let certificate = [(0, 3), (1, 7), (2, 3)].into_iter().find_map(|(voter, high_round)| {
+        let statement = TimeoutStatement { round: Round(9), high_round: Round(high_round) };
+        let collected = collector.add_timeout(&fixture.committee, fixture.cast(voter, statement));
+        collected.into_certificate(AnyVote::Timeout, drop)
+    });
+    let mut certificate = certificate.unwrap().into_inner();
+    assert_eq!(certificate.get_high_round(), Round(7));
+    certificate.groups[1].0 = Round(4);
+    assert!(certificate.verify(&fixture.committee).is_err());
+}
+
+#[test]
+fn possession_proof_fits_only_its_own_key() {
+    let fixture = Fixture::new(2);
+    let key = fixture.validators[0].get_voting_key();
+    assert!(key.verify_possession(&fixture.validators[0].prove_possession()));
+    assert!(!key.verify_possession(&fixture.validators[1].prove_possession()));
+}
+
+#[test]
+fn batch_check_names_each_defect() {
+    let fixture = Fixture::new(4);
+    let transfer = Operation::Transfer(Transfer::default());
+    let linked = Operation::Transfer(Transfer { linked: true, ..Transfer::default() });
+    let valid = fixture.sign_request(0, 0, vec![linked, transfer]);
+    let check = |other: SignedRequest, timestamp_ms| {
+        Batch { requests: vec![valid.clone(), other] }.check(&fixture.committee, timestamp_ms)
+    };
+    let other = fixture.sign_request(2, 0, vec![transfer]);
+    assert_eq!(check(other.clone(), 200_000), Ok(()));
+    assert_eq!(check(valid.clone(), 200_000), Err(BatchError::Duplicate(valid.request.key)));
+    let (expiry_ms, early_ms) = (200_000, 199_999 - MAX_EXPIRY_MS);
+    let cases = [
+        (other.clone(), 200_001, RequestError::Expired { expiry_ms, now_ms: 200_001 }),
+        (other.clone(), early_ms, RequestError::ExpiryTooLate { expiry_ms, now_ms: early_ms }),
+        (
+            SignedRequest { signature: valid.signature, ..other },
+            expiry_ms,
+            RequestError::Signature(MemberIndex(2)),
+        ),
+        (fixture.sign_request(1, 1, vec![]), expiry_ms, RequestError::OperationCount(0)),
+        (
+            fixture.sign_request(1, 1, vec![transfer; 1025]),
+            expiry_ms,
+            RequestError::OperationCount(1025),
+        ),
+        (
+            fixture.sign_request(1, 1, vec![linked, Operation::OpenAccount]),
+            expiry_ms,
+            RequestError::DanglingLink(0),
+        ),
+    ];
+    for (request, timestamp_ms, expected) in cases {
+        assert_eq!(check(request, timestamp_ms), Err(expected.into()));
+    }
+}
+
+#[test]
+fn receipt_verifies_only_with_its_own_outcome_and_position() {
+    let fixture = Fixture::new(1);
+    let requests = (0..5).map(|id| fixture.sign_request(0, id, vec![Operation::OpenAccount; 2]));
+    let batch = Batch { requests: requests.collect() };
+    let outcomes: Vec<_> = (0..10).map(|id| Outcome::Opened(AccountId(id))).collect();
+    let genesis_root = fixture.committee.genesis_root();
+    assert!(ReceiptTree::new(genesis_root, &batch, &outcomes[1..]).is_none());
+    let tree = ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap();
+    let genesis = FinalityCertificate::genesis(&fixture.committee).statement;
+    let header = FinalityHeader { height: Height(1), receipt_root: tree.root(), ..genesis };
+    for index in 0..5 {
+        let receipt = tree.get_receipt(Height(1), index).unwrap();
+        assert_eq!(receipt.leaf.first_index as usize, 2 * index);
+        assert!(receipt.is_included_in(&header));
+        let forgeries: [fn(&mut Receipt); 4] = [
+            |it| it.leaf.outcomes[1] = Outcome::QuotaExceeded,
+            |it| it.leaf.first_index += 1,
+            |it| it.path.index += 8,
+            |it| it.height = Height(2),
+        ];
+        for forge in forgeries {
+            let mut forged = receipt.clone();
+            forge(&mut forged);
+            assert!(!forged.is_included_in(&header));
+        }
+    }
+}

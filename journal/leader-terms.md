@@ -1,0 +1,40 @@
+# Leader terms beside Jolteon rounds
+
+## Problem
+
+The fault target is no stall over 5 s with 133 of 400 validators failing. With a new leader every round, a third of all rounds
+would time out. So leaders need long terms. That raises three questions: how validators with different prefixes agree on the
+leader, how complaints about a leader that is slow but alive add up, and what a wiped validator may have promised.
+
+## Options (reasoned, not built, except the last)
+
+1. **Reputation from committed history**, as in Aptos. Validators with different committed prefixes can compute different
+   leaders, so it needs a fallback rotation, and the fallback is what runs in exactly the bad case.
+2. **Leader after a timeout certificate = permutation[round].** Convergent, but a faulty leader chooses the round in which it fails,
+   and so chooses the longest run of faulty successors (about 5 or 6 in a permutation of 400). Worse, timeouts are per round: a
+   censoring leader keeps advancing rounds, so the timeouts of its victims never meet in one round.
+3. **Timeouts per view, rounds = (view, index).** Complaints then add up. But a timeout becomes a promise for a whole view. One
+   validator that times out alone is mute for minutes, and a wiped validator must stay silent for two *views*, since it may have
+   promised not to vote in them. The model-checked rejoin rule (silent through round C + 2) would no longer apply. I had started to write
+   this one down before I saw the rejoin problem.
+4. **Chosen: terms are orthogonal to rounds.** Rounds, timeouts and the commit rule are Jolteon's, unchanged. A separate,
+   non-binding complaint names a term; f + 1 of them start the next; leader = permutation[term]. The new leader requests timeouts for
+   the current round and proposes on their certificate.
+
+## Consequences
+
+- Safety never depends on who leads, so all leader monitoring can use local clocks, local link state and local bans.
+- A change costs four one-way hops (complaint, timeout request, timeout, proposal), all linear in n.
+- Reputation weighting of successors became unnecessary for crashed or banned leaders: validators complain at once about a leader
+  that they have no link to, so each costs one round trip. A connected but silent successor still costs one timeout, once per 10 minutes
+  with probability 1/3.
+- A leader can ask for timeouts repeatedly and so make validators store blocks that are then abandoned. Validators answer for at most
+  8 rounds per term.
+
+## Bad votes
+
+The starting design suggested making a bad vote transferable evidence with a second, Ed25519 signature. It does not work
+cheaply: a liar simply makes that signature invalid too, unless the collector verifies all 400 of them every round (about 12 ms
+by the published single-signature cost). With 10-minute terms a collector pays for the search once and then bans the liars, so votes
+carry one signature. The search splits a failing group six ways, not two: 36 votes cost 13 pairing checks with one liar and 43 with
+36 liars, against 11 and 71 for bisection, and groups of 36 run on separate worker threads.
