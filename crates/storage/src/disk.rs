@@ -1,0 +1,102 @@
+//! Directory operations, and the one point through which every change to the disk passes.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use silverbrook_types::GenesisRoot;
+
+use crate::error::IoContext;
+use crate::{Result, StorageError};
+
+/// Suffix of a file that is not yet published.
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// A directory of one ledger's files.
+#[derive(Clone, Debug)]
+pub(crate) struct Directory {
+    pub path: PathBuf,
+    pub genesis_root: GenesisRoot,
+}
+
+impl Directory {
+    pub fn new(path: &Path, genesis_root: GenesisRoot) -> Self {
+        Self { path: path.to_owned(), genesis_root }
+    }
+
+    pub fn get_child(&self, name: &str) -> Self {
+        Self::new(&self.path.join(name), self.genesis_root)
+    }
+
+    /// Creates the directory and its ancestors durably.
+    pub fn create(&self) -> Result<()> {
+        let path = std::path::absolute(&self.path).context("resolve", &self.path)?;
+        let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+        let parent = Self::new(parent, self.genesis_root);
+        parent.create()?;
+        mutate("create", &path, || fs::create_dir_all(&path))?;
+        parent.sync()
+    }
+
+    /// Creates the directory if needed, and removes what an interrupted write left in it.
+    pub fn prepare(&self) -> Result<()> {
+        self.create()?;
+        let names = self.list()?;
+        let mut temporaries = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
+        temporaries.try_for_each(|name| self.remove(name))?;
+        // A crashed process may have left a rename that is visible but not durable.
+        self.sync()
+    }
+
+    /// Excludes other writers until the returned file is closed.
+    pub fn lock(&self) -> Result<File> {
+        let path = self.path.join("lock");
+        let file = mutate("create", &path, || File::create(&path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: self.path.clone() }),
+            Err(TryLockError::Error(cause)) => Err(cause).context("lock", &path),
+        }
+    }
+
+    pub fn list(&self) -> Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path).context("list", &self.path)?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        names.collect::<io::Result<_>>().context("list", &self.path)
+    }
+
+    /// Succeeds if the file does not exist.
+    pub fn remove(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
+        mutate("remove", &path, || match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        mutate("sync", &self.path, || File::open(&self.path)?.sync_all())
+    }
+}
+
+/// Runs an `operation` that changes the disk. Tests make each one fail in turn.
+pub(crate) fn mutate<T>(
+    action: &'static str,
+    path: &Path,
+    operation: impl FnOnce() -> io::Result<T>,
+) -> Result<T> {
+    #[cfg(test)]
+    crate::tests::faults::intercept(action, path).context(action, path)?;
+    operation().context(action, path)
+}
+
+/// The name of a file that covers `heights`, with the last height inclusive.
+pub(crate) fn format_range_name(heights: &std::ops::Range<u64>, extension: &str) -> String {
+    format!("{:013}-{:013}.{extension}", heights.start, heights.end - 1)
+}
+
+pub(crate) fn parse_range_name(name: &str, extension: &str) -> Option<std::ops::Range<u64>> {
+    let (first, last) = name.strip_suffix(extension)?.strip_suffix('.')?.split_once('-')?;
+    let heights = first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?;
+    (!heights.is_empty()).then_some(heights)
+}

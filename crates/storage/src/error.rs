@@ -1,0 +1,83 @@
+//! Errors of this crate.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use silverbrook_types::limits::{EPOCH, FORMAT_VERSION};
+use silverbrook_types::{GenesisRoot, Height};
+
+pub type Result<T> = std::result::Result<T, StorageError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("cannot {action} {path}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("an earlier write failed; free disk space or repair the disk, then restart")]
+    Poisoned,
+    #[error("{path} is in use by another process; stop that process or choose another directory")]
+    Locked { path: PathBuf },
+    #[error("{path} already holds a validator's state; choose an empty directory")]
+    AlreadyInitialized { path: PathBuf },
+    #[error(
+        "{path} has format version {version} and epoch {epoch}, but this release reads version \
+         {FORMAT_VERSION} and epoch {EPOCH}; run the release that wrote it"
+    )]
+    UnknownVersion { path: PathBuf, version: u16, epoch: u32 },
+    #[error("{path} belongs to the ledger with genesis root {actual}, expected {expected}")]
+    OtherLedger { path: PathBuf, actual: GenesisRoot, expected: GenesisRoot },
+    #[error("{path} is damaged or incomplete at byte {offset}")]
+    Damaged { path: PathBuf, offset: u64 },
+    #[error("cannot store height {actual}: the next height is {expected}")]
+    NonConsecutive { actual: Height, expected: Height },
+    #[error("the batch at height {height} is invalid: {reason}")]
+    InvalidBatch { height: Height, reason: String },
+    #[error("height {height} is above this validator's finalized height {finalized}")]
+    NotFinalized { height: Height, finalized: Height },
+    #[error(
+        "height {height} was pruned: this validator keeps history from height {first_height}; \
+         use an archive or another validator"
+    )]
+    Pruned { height: Height, first_height: Height },
+    #[error(
+        "this validator is still fetching height {height} from its peers; retry later or use \
+         another validator"
+    )]
+    Missing { height: Height },
+    #[error("this validator is still indexing height {height}; retry later")]
+    Indexing { height: Height },
+    #[error("{0}")]
+    InvalidQuery(String),
+}
+
+impl StorageError {
+    /// Whether a file is absent or fails its checksums, as opposed to a fault of the device or of
+    /// the configuration.
+    pub(crate) fn is_data_loss(&self) -> bool {
+        match self {
+            Self::Io { cause, .. } => cause.kind() == io::ErrorKind::NotFound,
+            error => matches!(error, Self::Damaged { .. }),
+        }
+    }
+}
+
+pub(crate) trait IoContext<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| StorageError::Io { action, path: path.to_owned(), cause })
+    }
+}
+
+/// Maps an absent or damaged file to `None`.
+pub(crate) fn tolerate_loss<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error @ StorageError::Damaged { .. }) => {
+            tracing::warn!(%error, "ignoring damaged data");
+            Ok(None)
+        }
+        Err(error) if error.is_data_loss() => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,247 @@
+//! The container format of every file: a header that names the format and the ledger, followed by
+//! checksummed frames. A file gets its name only after its header is durable.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_types::limits::{EPOCH, FORMAT_VERSION};
+use silverbrook_types::{GenesisRoot, encode};
+use tempfile::TempPath;
+
+use crate::disk::{Directory, TEMPORARY_SUFFIX, mutate};
+use crate::error::IoContext;
+use crate::{Result, StorageError};
+
+pub(crate) const FILE_HEADER_BYTES: u64 = 58;
+pub(crate) const FRAME_HEADER_BYTES: u64 = 12;
+const MAGIC: [u8; 8] = *b"SILVERBK";
+/// A large file is synced in steps, so that its writeback cannot hold up the voting log for long.
+const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+
+/// Followed by its CRC-32. Later versions keep this layout, so that any release can name them.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FileHeader {
+    magic: [u8; 8],
+    version: u16,
+    epoch: u32,
+    genesis_root: GenesisRoot,
+    /// Part of each frame's checksum, so that bytes chosen by a client cannot pass for a frame.
+    salt: u64,
+}
+
+pub(crate) struct FrameReader {
+    path: PathBuf,
+    file: File,
+    salt: u64,
+}
+
+pub(crate) struct FrameWriter {
+    directory: Directory,
+    path: PathBuf,
+    /// Removes the file if it is dropped before its first publication.
+    temporary: Option<TempPath>,
+    file: File,
+    salt: u64,
+    length: u64,
+    synced_length: u64,
+}
+
+impl FrameReader {
+    pub fn open(directory: &Directory, name: &str) -> Result<Self> {
+        let path = directory.path.join(name);
+        let file = File::open(&path).context("open", &path)?;
+        let reader = Self { path, file, salt: 0 };
+        let bytes = reader.read_bytes(0, FILE_HEADER_BYTES as usize)?;
+        let (header, checksum): (FileHeader, u32) = reader.decode(&bytes, 0)?;
+        let FileHeader { magic, version, epoch, genesis_root, salt } = header;
+        if magic != MAGIC || checksum != crc32fast::hash(&encode(&header)) {
+            Err(reader.report_damage(0))
+        } else if (version, epoch) != (FORMAT_VERSION, EPOCH) {
+            Err(StorageError::UnknownVersion { path: reader.path, version, epoch })
+        } else if genesis_root != directory.genesis_root {
+            let expected = directory.genesis_root;
+            Err(StorageError::OtherLedger { path: reader.path, actual: genesis_root, expected })
+        } else {
+            Ok(Self { salt, ..reader })
+        }
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        Ok(self.file.metadata().context("inspect", &self.path)?.len())
+    }
+
+    /// Returns the payload of the frame at `offset`, and the offset of the next frame.
+    pub fn read_frame(&self, offset: u64) -> Result<(Vec<u8>, u64)> {
+        let header = self.read_bytes(offset, FRAME_HEADER_BYTES as usize)?;
+        let (length, checksum) =
+            self.parse_frame_header(&header, offset).ok_or_else(|| self.report_damage(offset))?;
+        let payload = self.read_bytes(offset + FRAME_HEADER_BYTES, length as usize)?;
+        if crc32fast::hash(&payload) != checksum {
+            return Err(self.report_damage(offset));
+        }
+        Ok((payload, offset + FRAME_HEADER_BYTES + u64::from(length)))
+    }
+
+    /// Like [`Self::read_frame`] for a payload in Borsh.
+    pub fn read_value<T: BorshDeserialize>(&self, offset: u64) -> Result<(T, u64)> {
+        let (payload, next_offset) = self.read_frame(offset)?;
+        Ok((self.decode(&payload, offset)?, next_offset))
+    }
+
+    /// Whether a frame header with a valid checksum starts anywhere after `offset`.
+    pub fn has_frame_after(&self, offset: u64) -> Result<bool> {
+        let bytes = self.read_bytes(offset, (self.get_length()? - offset) as usize)?;
+        let mut candidates = bytes.windows(FRAME_HEADER_BYTES as usize).zip(offset..).skip(1);
+        Ok(candidates.any(|(header, offset)| {
+            self.parse_frame_header(header, offset).is_some_and(|(length, _)| length > 0)
+        }))
+    }
+
+    /// Reads without a checksum.
+    pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        match self.file.read_exact_at(&mut bytes, offset) {
+            // An offset that is negative as an `off_t` is `InvalidInput`.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidInput
+                ) =>
+            {
+                Err(self.report_damage(offset))
+            }
+            result => result.map(|()| bytes).context("read", &self.path),
+        }
+    }
+
+    pub fn decode<T: BorshDeserialize>(&self, bytes: &[u8], offset: u64) -> Result<T> {
+        borsh::from_slice(bytes).map_err(|_| self.report_damage(offset))
+    }
+
+    pub fn report_damage(&self, offset: u64) -> StorageError {
+        StorageError::Damaged { path: self.path.clone(), offset }
+    }
+
+    /// Returns the payload's length and checksum.
+    fn parse_frame_header(&self, header: &[u8], offset: u64) -> Option<(u32, u32)> {
+        let (length, checksum, actual): (u32, u32, u32) = borsh::from_slice(header).ok()?;
+        let expected = compute_header_checksum(self.salt, offset, length, checksum);
+        (actual == expected).then_some((length, checksum))
+    }
+}
+
+impl FrameWriter {
+    /// Starts a file under a temporary name.
+    pub fn create(directory: &Directory) -> Result<Self> {
+        let (file, temporary) = mutate("create a file in", &directory.path, || {
+            let mut builder = tempfile::Builder::new();
+            Ok(builder.suffix(TEMPORARY_SUFFIX).tempfile_in(&directory.path)?.into_parts())
+        })?;
+        let (genesis_root, salt) = (directory.genesis_root, rand::random());
+        let header =
+            FileHeader { magic: MAGIC, version: FORMAT_VERSION, epoch: EPOCH, genesis_root, salt };
+        let mut writer = Self {
+            directory: directory.clone(),
+            path: temporary.to_path_buf(),
+            temporary: Some(temporary),
+            file,
+            salt,
+            length: 0,
+            synced_length: 0,
+        };
+        writer.append_bytes(&encode(&(&header, crc32fast::hash(&encode(&header)))))?;
+        Ok(writer)
+    }
+
+    /// Continues the file of `reader` at `length`, dropping all that follows.
+    pub fn resume(directory: &Directory, reader: FrameReader, length: u64) -> Result<Self> {
+        let FrameReader { path, salt, .. } = reader;
+        let file = mutate("truncate", &path, || {
+            let file = File::options().write(true).open(&path)?;
+            file.set_len(length).map(|()| file)
+        })?;
+        let directory = directory.clone();
+        Ok(Self { directory, path, temporary: None, file, salt, length, synced_length: length })
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.length
+    }
+
+    /// Returns the frame's offset. The frame is durable after the next [`Self::sync`].
+    pub fn append_frame(&mut self, payload: &[u8]) -> Result<u64> {
+        let offset = self.length;
+        self.append_bytes(&self.encode_frame(offset, payload)?)?;
+        Ok(offset)
+    }
+
+    /// Appends without a checksum.
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.length - self.synced_length > MAX_UNSYNCED_BYTES {
+            self.sync()?;
+        }
+        mutate("write", &self.path, || self.file.write_all_at(bytes, self.length))?;
+        self.length += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Replaces the first frame, whose payload has the length of `payload`.
+    pub fn overwrite_first_frame(&mut self, payload: &[u8]) -> Result<()> {
+        let frame = self.encode_frame(FILE_HEADER_BYTES, payload)?;
+        mutate("write", &self.path, || self.file.write_all_at(&frame, FILE_HEADER_BYTES))
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        if let Err(error) = mutate("sync", &self.path, || self.file.sync_data()) {
+            // After a failed fsync the kernel keeps the pages readable and marks them clean, so a
+            // restart would take them for durable. The first error is the one to report.
+            let _ = self.file.set_len(self.synced_length);
+            return Err(error);
+        }
+        self.synced_length = self.length;
+        Ok(())
+    }
+
+    /// Makes the file durable under `name`, atomically replacing any file of that name.
+    pub fn publish(&mut self, name: &str) -> Result<()> {
+        self.sync()?;
+        let path = self.directory.path.join(name);
+        mutate("rename", &self.path, || fs::rename(&self.path, &path))?;
+        if let Some(mut temporary) = self.temporary.take() {
+            temporary.disable_cleanup(true);
+        }
+        self.path = path;
+        self.directory.sync()
+    }
+
+    fn encode_frame(&self, offset: u64, payload: &[u8]) -> Result<Vec<u8>> {
+        let length = u32::try_from(payload.len()).map_err(io::Error::other);
+        let (length, checksum) = (length.context("write", &self.path)?, crc32fast::hash(payload));
+        let header_checksum = compute_header_checksum(self.salt, offset, length, checksum);
+        Ok([&encode(&(length, checksum, header_checksum)), payload].concat())
+    }
+}
+
+/// Atomically replaces the file `name` with one that holds `value`. Returns the open file.
+pub(crate) fn write_value(
+    directory: &Directory,
+    name: &str,
+    value: &impl BorshSerialize,
+) -> Result<FrameWriter> {
+    let mut writer = FrameWriter::create(directory)?;
+    writer.append_frame(&encode(value))?;
+    writer.publish(name)?;
+    Ok(writer)
+}
+
+pub(crate) fn read_value<T: BorshDeserialize>(directory: &Directory, name: &str) -> Result<T> {
+    Ok(FrameReader::open(directory, name)?.read_value(FILE_HEADER_BYTES)?.0)
+}
+
+fn compute_header_checksum(salt: u64, offset: u64, length: u32, payload_checksum: u32) -> u32 {
+    let sizes = u64::from(length) | u64::from(payload_checksum) << 32;
+    crc32fast::hash([salt, offset, sizes].map(u64::to_le_bytes).as_flattened())
+}

@@ -1,0 +1,216 @@
+//! A segmented log with one entry per height. Batches and proofs each have one.
+//!
+//! The entry of a height never changes, so segments may overlap and any good copy will do. Repair,
+//! state sync and backfill therefore only ever add a segment. The heights may have gaps.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use rangemap::{RangeMap, RangeSet};
+
+use crate::Result;
+use crate::disk::{Directory, format_range_name, parse_range_name};
+use crate::error::tolerate_loss;
+use crate::frame::{FrameReader, FrameWriter};
+use crate::segment::{self, EXTENSION, Layout, SegmentWriter};
+
+pub(crate) const ACTIVE_NAME: &str = "active.log";
+const MAX_SEGMENT_ENTRIES: usize = 8192;
+
+pub(crate) struct HeightLog {
+    pub directory: Directory,
+    segment_bytes: u64,
+    writer: Mutex<Option<SegmentWriter>>,
+    /// Never held during I/O.
+    table: RwLock<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// Each sealed segment by its start and end, with the heights known to be damaged in it.
+    sealed: BTreeMap<(u64, u64), RangeSet<u64>>,
+    /// The sealed segment to read for each height.
+    sources: RangeMap<u64, Range<u64>>,
+    /// The durable part of the active segment.
+    active: Option<(Arc<FrameReader>, Layout)>,
+    /// The heights of `sources` and `active`.
+    stored: RangeSet<u64>,
+}
+
+impl HeightLog {
+    /// Opens the log for writing, and seals the good prefix of the segment that was active.
+    pub fn open(directory: Directory, segment_bytes: u64) -> Result<Self> {
+        directory.prepare()?;
+        match scan_active(&directory)? {
+            Some((reader, layout, length)) => {
+                let file = FrameWriter::resume(&directory, reader, length)?;
+                SegmentWriter { file, layout }.seal()?;
+            }
+            None => directory.remove(ACTIVE_NAME)?,
+        }
+        Ok(Self { segment_bytes, ..Self::open_read_only(directory)? })
+    }
+
+    /// Opens a log that another process may be writing.
+    pub fn open_read_only(directory: Directory) -> Result<Self> {
+        let mut table = Table::default();
+        // The active segment comes first: if it is sealed meanwhile, the listing has it.
+        if let Some((reader, layout, _)) = scan_active(&directory)? {
+            table.stored.insert(layout.get_heights());
+            table.active = Some((Arc::new(reader), layout));
+        }
+        let names = directory.list()?;
+        let segments = names.iter().filter_map(|name| parse_range_name(name, EXTENSION));
+        segments.for_each(|heights| table.add_sealed(heights));
+        Ok(Self { directory, segment_bytes: 0, writer: Mutex::new(None), table: table.into() })
+    }
+
+    /// Makes `entries` durable with one fsync, unless a segment fills up.
+    pub fn append(&self, entries: impl Iterator<Item = (u64, Vec<u8>)>) -> Result<()> {
+        let mut active = self.writer.lock();
+        for (height, payload) in entries {
+            let must_seal = |writer: &mut SegmentWriter| {
+                writer.file.get_length() >= self.segment_bytes
+                    || writer.layout.offsets.len() >= MAX_SEGMENT_ENTRIES
+                    || writer.layout.get_heights().end != height
+            };
+            if let Some(writer) = active.take_if(must_seal) {
+                let heights = writer.seal()?;
+                let mut table = self.table.write();
+                table.add_sealed(heights);
+                table.active = None;
+            }
+            let writer = match &mut *active {
+                Some(writer) => writer,
+                None => active.insert(self.create_active(height)?),
+            };
+            writer.append(height, &payload)?;
+        }
+        let Some(writer) = &mut *active else { return Ok(()) };
+        writer.file.sync()?;
+        let mut table = self.table.write();
+        table.stored.insert(writer.layout.get_heights());
+        if let Some((_, layout)) = &mut table.active {
+            layout.offsets.extend_from_slice(&writer.layout.offsets[layout.offsets.len()..]);
+        }
+        Ok(())
+    }
+
+    /// Atomically adds a segment that was written in this log's directory.
+    pub fn install(&self, segment: SegmentWriter) -> Result<()> {
+        if !segment.layout.offsets.is_empty() {
+            let heights = segment.seal()?;
+            self.table.write().add_sealed(heights);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the log holds no good copy of `height`.
+    pub fn read(&self, height: u64) -> Result<Option<Vec<u8>>> {
+        let active = self.table.read().active.as_ref().and_then(|(reader, layout)| {
+            layout.get_offset(height).map(|offset| (reader.clone(), offset))
+        });
+        if let Some((reader, offset)) = active
+            && let Some(payload) = tolerate_loss(segment::read_entry(&reader, offset, height))?
+        {
+            return Ok(Some(payload));
+        }
+        loop {
+            let Some(heights) = self.table.read().sources.get(&height).cloned() else {
+                return Ok(None);
+            };
+            let payload = segment::open_sealed(&self.directory, &heights)
+                .and_then(|reader| segment::read_sealed_entry(&reader, &heights, height));
+            if let Some(payload) = tolerate_loss(payload)? {
+                return Ok(Some(payload));
+            }
+            let mut damaged = self.find_damage(&heights)?;
+            damaged.insert(height..height + 1);
+            self.table.write().mark_damaged(heights, damaged);
+        }
+    }
+
+    /// The heights that are stored and not known to be damaged.
+    pub fn get_stored(&self) -> RangeSet<u64> {
+        self.table.read().stored.clone()
+    }
+
+    /// Deletes the sealed segments that hold only heights below `height`.
+    pub fn remove_below(&self, height: u64) -> Result<()> {
+        let removed: Vec<_> = {
+            let mut table = self.table.write();
+            let below = table.sealed.extract_if(..(height, 0), |&(_, end), _| end <= height);
+            let removed: Vec<_> = below.map(|((start, end), _)| start..end).collect();
+            if let Some(end) = removed.iter().map(|heights| heights.end).max() {
+                table.choose_sources(0..end);
+            }
+            removed
+        };
+        let mut names = removed.iter().map(|heights| format_range_name(heights, EXTENSION));
+        names.try_for_each(|name| self.directory.remove(&name))
+    }
+
+    fn create_active(&self, first_height: u64) -> Result<SegmentWriter> {
+        let mut writer = SegmentWriter::create(&self.directory)?;
+        writer.file.publish(ACTIVE_NAME)?;
+        let reader = Arc::new(FrameReader::open(&self.directory, ACTIVE_NAME)?);
+        self.table.write().active = Some((reader, Layout { first_height, offsets: Vec::new() }));
+        Ok(writer)
+    }
+
+    /// Checks a whole segment, so that one round of backfill repairs it.
+    fn find_damage(&self, heights: &Range<u64>) -> Result<RangeSet<u64>> {
+        let Some(reader) = tolerate_loss(segment::open_sealed(&self.directory, heights))? else {
+            return Ok(RangeSet::from([heights.clone()]));
+        };
+        let mut damaged = RangeSet::new();
+        for height in heights.clone() {
+            match segment::read_sealed_entry(&reader, heights, height) {
+                Err(error) if error.is_data_loss() => damaged.insert(height..height + 1),
+                result => drop(result?),
+            }
+        }
+        Ok(damaged)
+    }
+}
+
+impl Table {
+    fn add_sealed(&mut self, heights: Range<u64>) {
+        self.sealed.insert((heights.start, heights.end), RangeSet::new());
+        self.sources.insert(heights.clone(), heights.clone());
+        self.stored.insert(heights);
+    }
+
+    fn mark_damaged(&mut self, heights: Range<u64>, damaged: RangeSet<u64>) {
+        if let Some(known) = self.sealed.get_mut(&(heights.start, heights.end)) {
+            known.extend(damaged);
+            self.choose_sources(heights);
+        }
+    }
+
+    /// Recomputes `sources` and `stored` for `heights`.
+    fn choose_sources(&mut self, heights: Range<u64>) {
+        self.sources.remove(heights.clone());
+        self.stored.remove(heights.clone());
+        let candidates = self.sealed.range(..(heights.end, 0));
+        for (&(start, end), damaged) in candidates.filter(|((_, end), _)| *end > heights.start) {
+            for good in damaged.gaps(&(start..end)) {
+                self.sources.insert(good.clone(), start..end);
+                self.stored.insert(good);
+            }
+        }
+        let active = self.active.iter().map(|(_, layout)| layout.get_heights());
+        self.stored.extend(active.filter(|heights| !heights.is_empty()));
+    }
+}
+
+/// Returns the active segment with the layout and length of its good prefix, unless that is empty.
+fn scan_active(directory: &Directory) -> Result<Option<(FrameReader, Layout, u64)>> {
+    let Some(reader) = tolerate_loss(FrameReader::open(directory, ACTIVE_NAME))? else {
+        return Ok(None);
+    };
+    let (layout, length) = Layout::scan(&reader)?;
+    Ok((!layout.offsets.is_empty()).then_some((reader, layout, length)))
+}

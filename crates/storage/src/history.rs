@@ -1,0 +1,155 @@
+//! The finalized batches: typed reads, and the reason why a height cannot be read.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::RwLock;
+use silverbrook_types::{FinalityCertificate, FinalityHeader, FinalizedBatch, Height};
+
+use crate::disk::Directory;
+use crate::error::tolerate_loss;
+use crate::frame::read_value;
+use crate::height_log::HeightLog;
+use crate::segment::SegmentWriter;
+use crate::{Result, StorageError, codec};
+
+pub(crate) const HISTORY_NAME: &str = "history";
+/// Holds the first height that was not pruned.
+pub(crate) const RETENTION_NAME: &str = "retention";
+
+/// Consecutive batches from peers. They are invisible until
+/// [`Storage::install_history`](crate::Storage::install_history), and deleted if dropped before.
+pub struct StagedHistory(pub(crate) SegmentWriter);
+
+pub(crate) struct History {
+    root: Directory,
+    pub log: HeightLog,
+    /// The header up to which the validator's state is complete. `None` at genesis.
+    finalized: RwLock<Option<FinalityHeader>>,
+    first_height: AtomicU64,
+}
+
+impl StagedHistory {
+    /// Adds the next batch. The caller has verified it.
+    pub fn push(&mut self, batch: &FinalizedBatch) -> Result<()> {
+        self.0.append(batch.header().height.0, &encode_batch(batch)?)
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.0.file.get_length()
+    }
+}
+
+impl History {
+    pub fn new(root: &Directory, log: HeightLog) -> Result<Self> {
+        let history =
+            Self { root: root.clone(), log, finalized: RwLock::new(None), first_height: 1.into() };
+        history.reload_retention()?;
+        Ok(history)
+    }
+
+    pub fn get_finalized(&self) -> Option<FinalityHeader> {
+        *self.finalized.read()
+    }
+
+    pub fn get_finalized_height(&self) -> Height {
+        self.get_finalized().map_or(Height(0), |header| header.height)
+    }
+
+    pub fn set_finalized(&self, header: Option<FinalityHeader>) {
+        *self.finalized.write() = header;
+    }
+
+    pub fn get_first_height(&self) -> Height {
+        Height(self.first_height.load(Ordering::Relaxed))
+    }
+
+    /// Picks up a prune that another process made.
+    pub fn reload_retention(&self) -> Result<()> {
+        if let Some(Height(height)) = tolerate_loss(read_value(&self.root, RETENTION_NAME))? {
+            self.first_height.fetch_max(height, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// The finalized heights that were not pruned.
+    pub fn get_retained(&self) -> Range<u64> {
+        self.get_first_height().0..self.get_finalized_height().next().0
+    }
+
+    pub fn list_gaps(&self) -> Vec<Range<u64>> {
+        self.log.get_stored().gaps(&self.get_retained()).collect()
+    }
+
+    /// The highest stored height below `height`, or 0.
+    pub fn find_stored_below(&self, height: Height) -> Height {
+        let stored = self.log.get_stored();
+        let last = stored.iter().rfind(|heights| heights.start < height.0);
+        Height(last.map_or(0, |heights| heights.end.min(height.0) - 1))
+    }
+
+    pub fn read_batch(&self, height: Height) -> Result<FinalizedBatch> {
+        self.read_with(height, codec::decode_batch)
+    }
+
+    pub fn read_certificate(&self, height: Height) -> Result<FinalityCertificate> {
+        self.read_with(height, codec::decode_certificate)
+    }
+
+    /// The last height whose timestamp is at most `timestamp_ms`, or 0.
+    pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Height> {
+        let (mut low, mut high) = (0, self.get_finalized_height().0);
+        let is_reached = |height| -> Result<bool> {
+            Ok(self.read_certificate(Height(height))?.statement.timestamp_ms <= timestamp_ms)
+        };
+        // Probe inside the newest stored range first, so that older gaps matter only if they must.
+        let stored = self.log.get_stored();
+        let first_height = self.get_first_height().0;
+        for heights in stored.overlapping(0..high + 1).rev() {
+            let start = heights.start.max(first_height);
+            if start > high || is_reached(start)? {
+                low = if start > high { low } else { start };
+                break;
+            }
+            high = start - 1;
+        }
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            (low, high) = if is_reached(middle)? { (middle, high) } else { (low, middle - 1) };
+        }
+        Ok(Height(low))
+    }
+
+    pub fn check_finalized(&self, height: Height) -> Result<()> {
+        let finalized = self.get_finalized_height();
+        if height > finalized {
+            Err(StorageError::NotFinalized { height, finalized })
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn check_retained(&self, height: Height) -> Result<()> {
+        let first_height = self.get_first_height();
+        if height == Height(0) {
+            Err(StorageError::InvalidQuery("height 0 is genesis, which has no batch".into()))
+        } else if height < first_height {
+            Err(StorageError::Pruned { height, first_height })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn read_with<T>(&self, height: Height, decode: fn(&[u8]) -> Option<T>) -> Result<T> {
+        self.check_retained(height)?;
+        let payload = self.log.read(height.0)?;
+        payload.and_then(|payload| decode(&payload)).ok_or(StorageError::Missing { height })
+    }
+}
+
+pub(crate) fn encode_batch(batch: &FinalizedBatch) -> Result<Vec<u8>> {
+    codec::encode_batch(batch).ok_or_else(|| StorageError::InvalidBatch {
+        height: batch.header().height,
+        reason: "the outcome count differs from the operation count".into(),
+    })
+}

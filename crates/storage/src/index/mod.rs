@@ -1,0 +1,237 @@
+//! The index from accounts and request keys to heights.
+//!
+//! The index is a set of parts with disjoint heights. A part is the sorted entries of one batch in
+//! memory, or a run on disk. Every part derives from the history alone, so a missing or damaged one
+//! is rebuilt. A query indexes the newest batches itself, so it never misses a finalized height.
+
+mod entry;
+mod maintenance;
+mod run;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rangemap::RangeSet;
+use silverbrook_types::Height;
+
+use self::entry::{Entry, compute_entries};
+pub(crate) use self::entry::{compute_request_key, get_account_key};
+use self::run::Run;
+use crate::disk::Directory;
+use crate::error::tolerate_loss;
+use crate::history::History;
+use crate::{Result, StorageError};
+
+pub(crate) const INDEX_NAME: &str = "index";
+/// The buffer is also flushed at this number of batches, which bounds the cost of a query.
+const MAX_BUFFERED_BATCHES: usize = 256;
+/// Queries may fill the buffer to this multiple of its limits. Beyond that they are refused.
+const QUERY_BUFFER_FACTOR: usize = 4;
+
+pub(crate) struct Index {
+    directory: Directory,
+    buffer_entries: usize,
+    /// Never held during I/O.
+    table: RwLock<Table>,
+}
+
+/// The parts that cover consecutive heights, in increasing order, each with its share of them.
+pub(crate) struct View<'a> {
+    index: &'a Index,
+    parts: Vec<(Range<u64>, Arc<Part>)>,
+    /// Why the view does not reach back as far as was asked.
+    pub shortfall: Option<StorageError>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// By first height.
+    parts: BTreeMap<u64, Arc<Part>>,
+    indexed: RangeSet<u64>,
+    buffered_batches: usize,
+    buffered_entries: usize,
+}
+
+struct Part {
+    heights: Range<u64>,
+    first_timestamp_ms: u64,
+    source: Source,
+}
+
+enum Source {
+    Buffer(Box<[Entry]>),
+    Run(Run),
+}
+
+impl Index {
+    pub fn open(directory: Directory, buffer_entries: usize) -> Result<Self> {
+        let mut runs = Vec::new();
+        for name in directory.list()? {
+            match tolerate_loss(Run::open(&directory, &name))? {
+                Some(run) => runs.push(run),
+                None => directory.remove(&name)?,
+            }
+        }
+        runs.sort_by_key(|run| (run.trailer.heights.start, Reverse(run.trailer.heights.end)));
+        let mut table = Table::default();
+        for run in runs {
+            if table.indexed.overlaps(&run.trailer.heights) {
+                // An input of a merge that was interrupted before its clean-up.
+                run.mark_obsolete();
+            } else {
+                table.insert(run.into());
+            }
+        }
+        Ok(Self { directory, buffer_entries, table: table.into() })
+    }
+
+    /// Collects parts backwards from `last_height` until `is_enough(first height, its timestamp)`
+    /// holds for one, or up to height 1.
+    pub fn collect_view(
+        &self,
+        history: &History,
+        last_height: Height,
+        is_enough: impl Fn(u64, u64) -> bool,
+    ) -> View<'_> {
+        let mut view = View { index: self, parts: Vec::new(), shortfall: None };
+        let mut end = last_height.next().0;
+        while end > 1 && view.shortfall.is_none() {
+            let table = self.table.read();
+            for (_, part) in table.parts.range(..end).rev() {
+                if part.heights.end < end {
+                    break;
+                }
+                view.parts.push((part.heights.start..end, part.clone()));
+                let start = part.heights.start;
+                end = if is_enough(start, part.first_timestamp_ms) { 1 } else { start };
+                if end == 1 {
+                    break;
+                }
+            }
+            let is_overfull = self.is_buffer_full(&table, QUERY_BUFFER_FACTOR);
+            drop(table);
+            let height = Height(end - 1);
+            if end > 1 {
+                view.shortfall = match is_overfull {
+                    true => Some(StorageError::Indexing { height }),
+                    false => self.index_height(history, height).err(),
+                };
+            }
+        }
+        view.parts.reverse();
+        view
+    }
+
+    fn index_height(&self, history: &History, height: Height) -> Result<()> {
+        let finalized = history.read_batch(height)?;
+        let part = Part {
+            heights: height.0..height.next().0,
+            first_timestamp_ms: finalized.header().timestamp_ms,
+            source: Source::Buffer(compute_entries(&finalized)),
+        };
+        let mut table = self.table.write();
+        if !table.indexed.contains(&height.0) {
+            table.insert(part);
+        }
+        Ok(())
+    }
+
+    fn is_buffer_full(&self, table: &Table, factor: usize) -> bool {
+        table.buffered_entries >= factor * self.buffer_entries
+            || table.buffered_batches >= factor * MAX_BUFFERED_BATCHES
+    }
+
+    /// Drops `part` if `error` shows that it is damaged, so that it is rebuilt.
+    fn handle_read_error(&self, part: &Arc<Part>, error: StorageError) -> StorageError {
+        if !error.is_data_loss() {
+            return error;
+        }
+        tracing::warn!(%error, "rebuilding a damaged index file");
+        self.table.write().remove(part);
+        StorageError::Indexing { height: Height(part.heights.start) }
+    }
+}
+
+impl View<'_> {
+    /// The first `limit` of `heights` that have an entry for `key`.
+    pub fn find_heights(&self, key: u64, heights: Range<u64>, limit: usize) -> Result<Vec<u64>> {
+        let mut found = Vec::new();
+        for (share, part) in self.intersect(heights) {
+            match &part.source {
+                _ if found.len() >= limit => break,
+                Source::Buffer(entries) => found.extend(find_entry(entries, key).map(|e| e.height)),
+                Source::Run(run) => {
+                    let result = run.find_heights(key, &share, limit - found.len());
+                    found
+                        .extend(result.map_err(|error| self.index.handle_read_error(part, error))?);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The net change of the account `key` in `heights`.
+    pub fn sum_changes(&self, key: u64, heights: Range<u64>) -> Result<i64> {
+        self.intersect(heights).try_fold(0i64, |sum, (share, part)| {
+            Ok(sum.wrapping_add(match &part.source {
+                Source::Buffer(entries) => find_entry(entries, key).map_or(0, |entry| entry.change),
+                Source::Run(run) => run
+                    .sum_changes(key, &share)
+                    .map_err(|error| self.index.handle_read_error(part, error))?,
+            }))
+        })
+    }
+
+    fn intersect(&self, heights: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Arc<Part>)> {
+        self.parts.iter().filter_map(move |(share, part)| {
+            let common = share.start.max(heights.start)..share.end.min(heights.end);
+            (!common.is_empty()).then_some((common, part))
+        })
+    }
+}
+
+impl Table {
+    fn insert(&mut self, part: Part) {
+        if let Source::Buffer(entries) = &part.source {
+            self.buffered_batches += 1;
+            self.buffered_entries += entries.len();
+        }
+        self.indexed.insert(part.heights.clone());
+        self.parts.insert(part.heights.start, Arc::new(part));
+    }
+
+    fn contains(&self, part: &Arc<Part>) -> bool {
+        self.parts.get(&part.heights.start).is_some_and(|stored| Arc::ptr_eq(stored, part))
+    }
+
+    /// The caller holds a reference to `part`, so its file is not deleted under the lock.
+    fn remove(&mut self, part: &Arc<Part>) {
+        if !self.contains(part) {
+            return;
+        }
+        self.parts.remove(&part.heights.start);
+        self.indexed.remove(part.heights.clone());
+        match &part.source {
+            Source::Run(run) => run.mark_obsolete(),
+            Source::Buffer(entries) => {
+                self.buffered_batches -= 1;
+                self.buffered_entries -= entries.len();
+            }
+        }
+    }
+}
+
+impl From<Run> for Part {
+    fn from(run: Run) -> Self {
+        let (heights, first_timestamp_ms) =
+            (run.trailer.heights.clone(), run.trailer.first_timestamp_ms);
+        Self { heights, first_timestamp_ms, source: Source::Run(run) }
+    }
+}
+
+fn find_entry(entries: &[Entry], key: u64) -> Option<&Entry> {
+    entries.binary_search_by_key(&key, |entry| entry.key).ok().map(|index| &entries[index])
+}

@@ -1,0 +1,35 @@
+//! A validator's data directory: the voting log, finalized history, proofs, snapshots and indexes.
+//!
+//! Invariants:
+//! - What [`Storage::append`] acknowledged is durable. After one failed append, all later ones fail.
+//! - Recovery trims only a tail that was never acknowledged. Damage to the acknowledged voting log
+//!   yields no safety record, never an older one. Only [`Storage::init`] creates a default one.
+//! - Damaged history is reported as missing, never as absent, until peers supply it again.
+//! - Indexes are derived from the history in the background. No append waits for them or for a read.
+//!
+//! `docs/formats.md` describes the files.
+
+mod blobs;
+mod codec;
+mod disk;
+mod error;
+mod frame;
+mod height_log;
+mod history;
+mod index;
+mod query;
+mod recovery;
+mod segment;
+mod snapshot;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod voting_log;
+mod workers;
+
+pub use error::{Result, StorageError};
+pub use history::StagedHistory;
+pub use query::*;
+pub use recovery::Recovered;
+pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
+pub use storage::{Options, Storage, Usage};

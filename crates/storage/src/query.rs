@@ -1,0 +1,302 @@
+//! Queries over the history: request look-up, account statements and member feeds.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silverbrook_types::{
+    AccountId, Amount, FinalizedBatch, Height, MemberIndex, Operation, Outcome, Request,
+    RequestKey, Transfer,
+};
+
+use crate::index::{compute_request_key, get_account_key};
+use crate::{Result, Storage, StorageError};
+
+pub const MAX_PAGE_ENTRIES: usize = 1000;
+/// A page ends early once it has read this much, in units of one decoded operation.
+const MAX_PAGE_COST: usize = 600_000;
+const REQUEST_COST: usize = 4;
+const BATCH_COST: usize = 500;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RequestLookup {
+    Found {
+        batch: Arc<FinalizedBatch>,
+        request_index: usize,
+    },
+    /// Every batch in the queried time span, up to this height and timestamp, was considered.
+    Absent {
+        height: Height,
+        timestamp_ms: u64,
+    },
+}
+
+/// The position of an operation in the ledger's total order. Its text form is `height-index`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Position {
+    pub height: Height,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferRecord {
+    pub position: Position,
+    pub timestamp_ms: u64,
+    pub request: RequestKey,
+    pub transfer: Transfer,
+    pub outcome: Outcome,
+}
+
+/// An account's balance after the batch at `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BalanceAnchor {
+    pub height: Height,
+    pub balance: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementQuery {
+    pub account: AccountId,
+    /// Inclusive. Heights 0 and 1 both mean from genesis.
+    pub from_height: Height,
+    /// Inclusive.
+    pub to_height: Height,
+    /// `next` of the previous page.
+    pub cursor: Option<Position>,
+    /// Clamped to `1..=MAX_PAGE_ENTRIES`.
+    pub limit: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementPage {
+    /// The balance before `from_height`. The same on every page.
+    pub opening_balance: Amount,
+    /// The balance after `to_height`. The same on every page.
+    pub closing_balance: Amount,
+    /// Applied transfers in ledger order. There may be fewer than `limit` on any page.
+    pub entries: Vec<StatementEntry>,
+    /// `None` on the last page.
+    pub next: Option<Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementEntry {
+    pub record: TransferRecord,
+    /// The balance after this transfer.
+    pub balance: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedPage {
+    /// In ledger order. There may be fewer than `limit`, or none, before the end.
+    pub entries: Vec<FeedEntry>,
+    /// The cursor of the next page. It is valid on every validator.
+    pub next: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedEntry {
+    pub record: TransferRecord,
+    /// The member signed the transfer. It may have been rejected.
+    pub is_outgoing: bool,
+    /// The transfer was applied and credited an account of the member.
+    pub is_incoming: bool,
+}
+
+impl Storage {
+    /// Finds the earliest stored request with `key` that `matches`, in the batches with a timestamp
+    /// of at least `since_ms`. If there is none and some of those batches are pruned, missing or not
+    /// yet indexed, it returns that error and never [`RequestLookup::Absent`].
+    pub fn find_request(
+        &self,
+        key: RequestKey,
+        since_ms: u64,
+        matches: impl Fn(&Request) -> bool,
+    ) -> Result<RequestLookup> {
+        let history = &self.store.history;
+        let last = history.get_finalized().map(|header| (header.height, header.timestamp_ms));
+        let (height, timestamp_ms) = last.unwrap_or_default();
+        let is_enough = |_, first_timestamp_ms| first_timestamp_ms <= since_ms;
+        let view = self.store.index.collect_view(history, height, is_enough);
+        let retained = history.get_first_height().0..height.next().0;
+        for candidate in
+            view.find_heights(compute_request_key(key), retained.clone(), usize::MAX)?
+        {
+            let batch = self.read_batch(Height(candidate))?;
+            let mut requests = batch.batch.requests.iter().map(|signed| &signed.request);
+            if batch.header().timestamp_ms >= since_ms
+                && let Some(request_index) =
+                    requests.position(|request| request.key == key && matches(request))
+            {
+                return Ok(RequestLookup::Found { batch, request_index });
+            }
+        }
+        if let Some(error) = view.shortfall {
+            return Err(error);
+        }
+        // The index may still hold heights that were just pruned.
+        if let Some(&pruned) =
+            view.find_heights(compute_request_key(key), 1..retained.start, 1)?.first()
+        {
+            history.check_retained(Height(pruned))?;
+        }
+        Ok(RequestLookup::Absent { height, timestamp_ms })
+    }
+
+    /// Returns one page of a statement. Balances are computed backwards from `anchor`, whose height
+    /// must be at least `query.to_height`.
+    pub fn read_statement(
+        &self,
+        query: &StatementQuery,
+        anchor: BalanceAnchor,
+    ) -> Result<StatementPage> {
+        let StatementQuery { account, to_height, .. } = *query;
+        let from_height = query.from_height.max(Height(1));
+        let start = query.cursor.unwrap_or(Position { height: from_height, index: 0 });
+        self.store.history.check_finalized(anchor.height)?;
+        if to_height > anchor.height {
+            return Err(StorageError::NotFinalized { height: to_height, finalized: anchor.height });
+        } else if from_height > to_height.next() {
+            let message = format!("from_height {from_height} is above to_height {to_height}");
+            return Err(StorageError::InvalidQuery(message));
+        } else if !(from_height..=to_height.next()).contains(&start.height) {
+            let message = format!("cursor {start} is outside heights {from_height} to {to_height}");
+            return Err(StorageError::InvalidQuery(message));
+        }
+        self.store.history.check_retained(from_height)?;
+        let is_enough = |first_height, _| first_height <= from_height.0;
+        let mut view = self.store.index.collect_view(&self.store.history, anchor.height, is_enough);
+        if let Some(error) = view.shortfall.take().filter(|_| from_height <= anchor.height) {
+            return Err(error);
+        }
+
+        let key = get_account_key(account);
+        let compute_balance_before = |height: Height| -> Result<Amount> {
+            let change = view.sum_changes(key, height.0..anchor.height.next().0)?;
+            Ok(Amount(anchor.balance.0.wrapping_sub(change as u64)))
+        };
+        let mut page = StatementPage {
+            opening_balance: compute_balance_before(from_height)?,
+            closing_balance: compute_balance_before(to_height.next())?,
+            entries: Vec::new(),
+            next: None,
+        };
+        let mut balance = compute_balance_before(start.height)?;
+        let (limit, mut cost) = (query.limit.clamp(1, MAX_PAGE_ENTRIES), 0);
+        // The first height may hold nothing after the cursor, and one more shows that a page follows.
+        for height in view.find_heights(key, start.height.0..to_height.next().0, limit + 2)? {
+            if cost >= MAX_PAGE_COST {
+                page.next = Some(Position { height: Height(height), index: 0 });
+                return Ok(page);
+            }
+            let batch = self.read_batch(Height(height))?;
+            cost += compute_cost(&batch);
+            for record in list_transfers(&batch) {
+                let Transfer { from, to, amount, .. } = record.transfer;
+                if record.outcome != Outcome::Applied || (from != account && to != account) {
+                    continue;
+                }
+                let change = if to == account { amount.0 } else { amount.0.wrapping_neg() };
+                balance = Amount(balance.0.wrapping_add(change));
+                if page.entries.len() == limit {
+                    page.next = Some(record.position);
+                    return Ok(page);
+                } else if record.position >= start {
+                    page.entries.push(StatementEntry { record, balance });
+                }
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns the transfers of `member` from `cursor` up to `to_height`. `get_owner` must know the
+    /// accounts that exist at `to_height`. The feed has no index, because under load nearly every
+    /// batch concerns every member.
+    pub fn read_feed(
+        &self,
+        member: MemberIndex,
+        cursor: Position,
+        to_height: Height,
+        limit: usize,
+        get_owner: impl Fn(AccountId) -> Option<MemberIndex>,
+    ) -> Result<FeedPage> {
+        let next = cursor.max(Position { height: Height(1), index: 0 });
+        let mut page = FeedPage { entries: Vec::new(), next };
+        let (limit, mut cost) = (limit.clamp(1, MAX_PAGE_ENTRIES), 0);
+        while page.next.height <= to_height && cost < MAX_PAGE_COST {
+            let batch = match self.read_batch(page.next.height) {
+                // The next page reports the error.
+                Err(_) if page.next != next => break,
+                result => result?,
+            };
+            cost += compute_cost(&batch);
+            for record in list_transfers(&batch).filter(|record| record.position >= next) {
+                let is_outgoing = record.request.member == member;
+                let is_incoming = record.outcome == Outcome::Applied
+                    && get_owner(record.transfer.to) == Some(member);
+                if page.entries.len() == limit {
+                    page.next = record.position;
+                    return Ok(page);
+                } else if is_outgoing || is_incoming {
+                    page.entries.push(FeedEntry { record, is_outgoing, is_incoming });
+                }
+            }
+            page.next = Position { height: page.next.height.next(), index: 0 };
+        }
+        Ok(page)
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.height, self.index)
+    }
+}
+
+impl FromStr for Position {
+    type Err = StorageError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = |(height, index): (&str, &str)| {
+            Some(Self { height: height.parse().ok()?, index: index.parse().ok()? })
+        };
+        text.split_once('-').and_then(parse).ok_or_else(|| {
+            StorageError::InvalidQuery(format!(
+                "cursor {text:?} does not have the form height-index"
+            ))
+        })
+    }
+}
+
+impl From<Position> for String {
+    fn from(position: Position) -> Self {
+        position.to_string()
+    }
+}
+
+impl TryFrom<String> for Position {
+    type Error = StorageError;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+fn list_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
+    let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
+    let operations = finalized.batch.requests.iter().flat_map(|signed| {
+        signed.request.operations.iter().map(|operation| (signed.request.key, operation))
+    });
+    let operations = operations.zip(&finalized.outcomes).zip(0..);
+    operations.filter_map(move |(((request, operation), &outcome), index)| {
+        let &Operation::Transfer(transfer) = operation else { return None };
+        let position = Position { height, index };
+        Some(TransferRecord { position, timestamp_ms, request, transfer, outcome })
+    })
+}
+
+fn compute_cost(finalized: &FinalizedBatch) -> usize {
+    BATCH_COST + REQUEST_COST * finalized.batch.requests.len() + finalized.outcomes.len()
+}

@@ -1,0 +1,70 @@
+//! Chooses the height from which a validator starts.
+//!
+//! A height is usable if the disk holds a snapshot at or below it (genesis counts), every batch
+//! after that snapshot, and every batch of its deduplication window. Recovery takes the highest
+//! usable height and deletes nothing above it. Its cost does not depend on the history's length.
+
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::{Height, RecoveredState};
+
+use crate::history::History;
+use crate::snapshot::Snapshots;
+use crate::{Result, Snapshot, StorageError};
+
+#[derive(Debug)]
+pub struct Recovered {
+    pub state: RecoveredState,
+    /// The newest snapshot at or below `state.finalized`; `None` stands for the genesis accounts.
+    /// All batches after it up to `state.finalized` are stored.
+    pub snapshot: Option<Snapshot>,
+}
+
+/// Fills in all but the voting log's part of the state.
+pub(crate) fn recover_history(history: &History, snapshots: &Snapshots) -> Result<Recovered> {
+    let mut height = history.find_stored_below(Height(u64::MAX));
+    let mut snapshot: Option<Snapshot> = None;
+    let mut candidates = snapshots.list()?;
+    loop {
+        snapshot = snapshot.filter(|snapshot| snapshot.height <= height);
+        while snapshot.is_none()
+            && let Some(candidate) = candidates.pop()
+        {
+            if candidate <= height {
+                snapshot = snapshots.read(candidate)?;
+            }
+        }
+        let snapshot_height = snapshot.as_ref().map_or(Height(0), |snapshot| snapshot.height);
+        match read_recent_history(history, snapshot_height, height) {
+            Ok(state) => return Ok(Recovered { state, snapshot }),
+            Err(StorageError::Missing { height: missing }) => {
+                tracing::warn!(%height, %missing, "history is incomplete; starting from earlier");
+                height = history.find_stored_below(missing);
+            }
+            Err(StorageError::Pruned { .. }) => height = Height(0),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Reads backwards from `last_height` to both `snapshot_height` and the first batch that is older
+/// than the deduplication window.
+fn read_recent_history(
+    history: &History,
+    snapshot_height: Height,
+    last_height: Height,
+) -> Result<RecoveredState> {
+    let mut state = RecoveredState::default();
+    for height in (1..=last_height.0).rev().map(Height) {
+        let finalized = history.read_batch(height)?;
+        let last = state.finalized.get_or_insert_with(|| finalized.certificate.clone());
+        let now_ms = last.statement.timestamp_ms;
+        let requests = finalized.batch.requests.iter().map(|signed| &signed.request);
+        let unexpired = requests.filter(|request| request.expiry_ms >= now_ms);
+        state.recent_requests.extend(unexpired.map(|request| (request.key, request.expiry_ms)));
+        let is_before_window = finalized.header().timestamp_ms + MAX_EXPIRY_MS < now_ms;
+        if is_before_window && height.previous() <= snapshot_height {
+            break;
+        }
+    }
+    Ok(state)
+}

@@ -1,0 +1,324 @@
+//! The handle to a data directory: opening it, appending records and reading by height.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use silverbrook_types::{
+    Account, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Record, SignedProof, encode,
+};
+
+use crate::blobs::{EVIDENCE_NAME, read_aggregate};
+use crate::disk::Directory;
+use crate::error::{IoContext, tolerate_loss};
+use crate::frame::{read_value, write_value};
+use crate::height_log::HeightLog;
+use crate::history::{HISTORY_NAME, History, encode_batch};
+use crate::index::{INDEX_NAME, Index};
+use crate::recovery::recover_history;
+use crate::segment::SegmentWriter;
+use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
+use crate::voting_log::{self, VotingLog};
+use crate::workers::Workers;
+use crate::{Recovered, Result, Snapshot, SnapshotChunk, StagedHistory, StorageError};
+
+/// A file whose header names the format version and the ledger.
+pub(crate) const MARKER_NAME: &str = "ledger";
+pub(crate) const PROOFS_NAME: &str = "proofs";
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The number of heights below the aggregate whose proofs are kept for lagging peers.
+    pub proof_margin: u64,
+    pub history_segment_bytes: u64,
+    pub proof_segment_bytes: u64,
+    /// The growth of the voting log after which a checkpoint replaces it.
+    pub voting_log_bytes: u64,
+    /// The number of index entries, of 24 bytes each, that are buffered before they are written.
+    pub index_buffer_entries: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Usage {
+    pub history_bytes: u64,
+    pub proof_bytes: u64,
+    pub index_bytes: u64,
+    pub snapshot_bytes: u64,
+    pub total_bytes: u64,
+    /// Free space on the directory's file system.
+    pub available_bytes: u64,
+    /// The first height that was not pruned.
+    pub first_height: Height,
+    /// The number of finalized heights that have yet to be fetched from peers.
+    pub missing_heights: u64,
+}
+
+/// An open data directory. Clones share it, and it stays locked until the last is dropped.
+#[derive(Clone)]
+pub struct Storage {
+    _workers: Arc<Workers>,
+    pub(crate) store: Arc<Store>,
+}
+
+pub(crate) struct Store {
+    pub root: Directory,
+    pub options: Options,
+    pub history: History,
+    pub proofs: HeightLog,
+    pub snapshots: Snapshots,
+    pub index: Index,
+    /// Held while the aggregate is replaced and while obsolete snapshots are removed.
+    pub aggregate_height: Mutex<Option<Height>>,
+    voting_log: Mutex<VotingLog>,
+    /// Held while the finalized height changes.
+    finalizing: Mutex<()>,
+    is_poisoned: AtomicBool,
+    _lock: File,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            proof_margin: 256,
+            history_segment_bytes: 64 << 20,
+            proof_segment_bytes: 16 << 20,
+            voting_log_bytes: 16 << 20,
+            index_buffer_entries: 1 << 18,
+        }
+    }
+}
+
+impl Storage {
+    /// Prepares `directory` for a validator that has never voted on this ledger. A validator that
+    /// lost its directory must only [`open`](Self::open) a new one.
+    pub fn init(directory: &Path, genesis_root: GenesisRoot) -> Result<()> {
+        let root = Directory::new(directory, genesis_root);
+        let _lock = lock_unused(&root)?;
+        VotingLog::init(&root)?;
+        write_value(&root, MARKER_NAME, &()).map(drop)
+    }
+
+    /// Opens and repairs `directory`. An empty or missing one opens without a safety record.
+    pub fn open(
+        directory: &Path,
+        genesis_root: GenesisRoot,
+        options: Options,
+    ) -> Result<(Self, Recovered)> {
+        let root = Directory::new(directory, genesis_root);
+        root.create()?;
+        let lock = root.lock()?;
+        let marker = tolerate_loss(read_value::<()>(&root, MARKER_NAME))?;
+        // These come first because they free space.
+        for name in [".", HISTORY_NAME, SNAPSHOTS_NAME, INDEX_NAME, EVIDENCE_NAME] {
+            root.get_child(name).prepare()?;
+        }
+        let voting_log = VotingLog::open(&root, options.voting_log_bytes)?;
+        let batches = HeightLog::open(root.get_child(HISTORY_NAME), options.history_segment_bytes)?;
+        let store = Arc::new(Store {
+            history: History::new(&root, batches)?,
+            proofs: HeightLog::open(root.get_child(PROOFS_NAME), options.proof_segment_bytes)?,
+            snapshots: Snapshots(root.get_child(SNAPSHOTS_NAME)),
+            index: Index::open(root.get_child(INDEX_NAME), options.index_buffer_entries)?,
+            aggregate_height: Mutex::new(read_aggregate(&root)?.map(|(height, _)| height)),
+            voting_log: Mutex::new(voting_log),
+            finalizing: Mutex::new(()),
+            is_poisoned: AtomicBool::new(false),
+            root,
+            options,
+            _lock: lock,
+        });
+        if marker.is_none() {
+            write_value(&store.root, MARKER_NAME, &())?;
+        }
+        let storage = Self { _workers: Arc::new(Workers::spawn(&store)?), store };
+        let recovered = storage.recover()?;
+        Ok((storage, recovered))
+    }
+
+    /// Returns the state from which to start, as [`Self::open`] does. After a state sync, it moves
+    /// the finalized height to the end of the installed history.
+    pub fn recover(&self) -> Result<Recovered> {
+        let store = &*self.store;
+        let _finalizing = store.finalizing.lock();
+        self.check_poison()?;
+        let mut recovered = recover_history(&store.history, &store.snapshots)?;
+        let finalized = recovered.state.finalized.as_ref().map(|last| last.statement);
+        store.history.set_finalized(finalized);
+        let voting = &mut store.voting_log.lock().state;
+        voting.evict_finalized(finalized);
+        recovered.state.safety = voting.safety.clone();
+        recovered.state.blocks = voting.blocks.values().cloned().collect();
+        recovered.state.proved = voting.proved.values().map(|(header, _)| *header).collect();
+        Ok(recovered)
+    }
+
+    /// Makes `records` durable as one group: one fsync for all that are not [`Record::Finalized`],
+    /// and two for those that are. The two kinds share no lock, so a caller with a thread for each
+    /// never makes a vote wait for a proof. A height that is already finalized is skipped.
+    ///
+    /// An error is fatal: every later call fails too.
+    pub fn append(&self, records: &[Record]) -> Result<()> {
+        let (mut voting, mut finalized) = (Vec::new(), Vec::new());
+        for record in records {
+            match record {
+                Record::Finalized { batch, proof } => finalized.push((&**batch, &**proof)),
+                record => voting.push(record),
+            }
+        }
+        if !voting.is_empty() {
+            let mut log = self.store.voting_log.lock();
+            self.run_or_poison(|| log.append(&voting, self.store.history.get_finalized()))?;
+        }
+        if !finalized.is_empty() {
+            let _finalizing = self.store.finalizing.lock();
+            self.run_or_poison(|| self.append_finalized(finalized))?;
+        }
+        Ok(())
+    }
+
+    /// Atomically stores the state after the batch at `height`, and removes obsolete snapshots.
+    /// The snapshot of height 0 is never removed.
+    pub fn write_snapshot(
+        &self,
+        height: Height,
+        quotas: &[u32],
+        accounts: impl ExactSizeIterator<Item = Account>,
+    ) -> Result<()> {
+        self.store.snapshots.write(height, quotas, accounts)?;
+        let aggregate_height = self.store.aggregate_height.lock();
+        let finalized = self.get_finalized_height();
+        self.store.snapshots.remove_obsolete(aggregate_height.unwrap_or_default(), finalized)
+    }
+
+    pub fn stage_history(&self) -> Result<StagedHistory> {
+        SegmentWriter::create(&self.store.history.log.directory).map(StagedHistory)
+    }
+
+    /// Atomically adds `staged` to the history. It may overlap stored heights or leave a gap. The
+    /// finalized height moves only at the next [`Self::recover`] or [`Self::open`].
+    pub fn install_history(&self, staged: StagedHistory) -> Result<()> {
+        self.store.history.log.install(staged.0)
+    }
+
+    pub fn get_finalized_height(&self) -> Height {
+        self.store.history.get_finalized_height()
+    }
+
+    /// The finalized heights, in increasing order, that are neither stored nor pruned.
+    pub fn list_gaps(&self) -> Vec<Range<Height>> {
+        let gaps = self.store.history.list_gaps().into_iter();
+        gaps.map(|gap| Height(gap.start)..Height(gap.end)).collect()
+    }
+
+    pub fn read_batch(&self, height: Height) -> Result<Arc<FinalizedBatch>> {
+        self.store.history.check_finalized(height)?;
+        self.store.history.read_batch(height).map(Arc::new)
+    }
+
+    pub fn read_certificate(&self, height: Height) -> Result<FinalityCertificate> {
+        self.store.history.check_finalized(height)?;
+        self.store.history.read_certificate(height)
+    }
+
+    /// Returns `None` if the proof was deleted, damaged or never stored.
+    pub fn read_proof(&self, height: Height) -> Result<Option<Arc<SignedProof>>> {
+        Ok(self.store.proofs.read(height.0)?.and_then(|bytes| borsh::from_slice(&bytes).ok()))
+    }
+
+    /// The last height whose timestamp is at most `timestamp_ms`, or 0.
+    pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Height> {
+        self.store.history.find_height_by_time(timestamp_ms)
+    }
+
+    /// Heights in increasing order.
+    pub fn list_snapshots(&self) -> Result<Vec<Height>> {
+        self.store.snapshots.list()
+    }
+
+    /// Returns `None` if the snapshot is absent or damaged.
+    pub fn read_snapshot(&self, height: Height) -> Result<Option<Snapshot>> {
+        self.store.snapshots.read(height)
+    }
+
+    pub fn read_snapshot_chunk(
+        &self,
+        height: Height,
+        chunk_index: u32,
+    ) -> Result<Option<SnapshotChunk>> {
+        self.store.snapshots.read_chunk(height, chunk_index)
+    }
+
+    /// Inspects every file, so call it on a timer and not per request.
+    pub fn get_usage(&self) -> Result<Usage> {
+        let (path, history) = (&self.store.root.path, &self.store.history);
+        let mut usage = Usage {
+            available_bytes: fs4::available_space(path).context("inspect", path)?,
+            first_height: history.get_first_height(),
+            missing_heights: history.list_gaps().iter().map(|gap| gap.end - gap.start).sum(),
+            ..Usage::default()
+        };
+        // A file that vanishes during the walk uses no space.
+        for entry in walkdir::WalkDir::new(path).into_iter().flatten() {
+            let metadata = entry.metadata().ok().filter(|metadata| metadata.is_file());
+            let bytes = metadata.map_or(0, |metadata| metadata.len());
+            usage.total_bytes += bytes;
+            let parent = entry.path().parent().filter(|_| entry.depth() == 2);
+            match parent.and_then(|parent| parent.file_name()?.to_str()) {
+                Some(HISTORY_NAME) => usage.history_bytes += bytes,
+                Some(PROOFS_NAME) => usage.proof_bytes += bytes,
+                Some(INDEX_NAME) => usage.index_bytes += bytes,
+                Some(SNAPSHOTS_NAME) => usage.snapshot_bytes += bytes,
+                _ => {}
+            }
+        }
+        Ok(usage)
+    }
+
+    fn append_finalized(&self, mut records: Vec<(&FinalizedBatch, &SignedProof)>) -> Result<()> {
+        let finalized = self.get_finalized_height();
+        records.retain(|(batch, _)| batch.header().height > finalized);
+        let Some((last, _)) = records.last() else { return Ok(()) };
+        let mut batches = Vec::new();
+        for ((batch, _), height) in records.iter().zip(finalized.next().0..) {
+            let (actual, expected) = (batch.header().height, Height(height));
+            if actual != expected {
+                return Err(StorageError::NonConsecutive { actual, expected });
+            }
+            batches.push((height, encode_batch(batch)?));
+        }
+        // Proofs go first, so that a height that survives a crash has its proof.
+        let proofs = records.iter().map(|(batch, proof)| (batch.header().height.0, encode(proof)));
+        self.store.proofs.append(proofs)?;
+        self.store.history.log.append(batches.into_iter())?;
+        self.store.history.set_finalized(Some(*last.header()));
+        Ok(())
+    }
+
+    fn run_or_poison(&self, write: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.check_poison()?;
+        write().inspect_err(|_| self.store.is_poisoned.store(true, Ordering::SeqCst))
+    }
+
+    fn check_poison(&self) -> Result<()> {
+        if self.store.is_poisoned.load(Ordering::SeqCst) {
+            Err(StorageError::Poisoned)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Creates and locks a directory that must not hold a validator's state yet.
+pub(crate) fn lock_unused(root: &Directory) -> Result<File> {
+    root.create()?;
+    let lock = root.lock()?;
+    let state_names = [MARKER_NAME, HISTORY_NAME, voting_log::LOG_NAME, voting_log::WATERMARK_NAME];
+    if root.list()?.iter().any(|name| state_names.contains(&name.as_str())) {
+        return Err(StorageError::AlreadyInitialized { path: root.path.clone() });
+    }
+    Ok(lock)
+}

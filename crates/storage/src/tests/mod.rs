@@ -1,0 +1,3 @@
+//! Tests of whole data directories.
+
+pub(crate) mod faults;
