@@ -1,0 +1,198 @@
+//! Every batch that can be ordered agrees with the reference model and has a proof.
+
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use proptest::prelude::*;
+use proptest::sample::select;
+use silverbrook_circuit::tables::TreeColumns;
+use silverbrook_circuit::{OperationsDigest, SizeClass, verify_batch};
+use silverbrook_executor::{collect_witness, execute_batch};
+use silverbrook_prover::{BatchTraces, prove_batch};
+use silverbrook_stark::Val;
+use silverbrook_state::State;
+use silverbrook_state::layout::{EMPTY_ADDRESS, LIMB_BITS};
+use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_SUPPLY};
+use silverbrook_types::{Account, AccountId, Amount, MemberIndex, MemberOperation, Outcome};
+
+use crate::fixtures::*;
+use crate::reference_model::ReferenceModel;
+
+const LAST_MEMBER: u16 = MAX_MEMBERS as u16 - 1;
+
+fn generate_member() -> impl Strategy<Value = u16> {
+    prop_oneof![5 => Just(0), 1 => Just(LAST_MEMBER)]
+}
+
+/// Favours the boundaries of limbs, of the field and of the supply.
+fn generate_amount() -> impl Strategy<Value = u64> {
+    let modulus = u64::from(Val::ORDER_U32);
+    let boundaries = vec![1 << LIMB_BITS, 1 << (2 * LIMB_BITS), modulus, MAX_SUPPLY, u64::MAX - 1];
+    prop_oneof![
+        5 => 0..6_u64,
+        4 => (select(boundaries), -1..=1_i64).prop_map(|(base, offset)| base.wrapping_add_signed(offset)),
+        1 => any::<u64>(),
+    ]
+}
+
+/// Includes the addresses of quota slots and ids that equal an account's modulo the field order.
+fn generate_id() -> impl Strategy<Value = u32> {
+    let extremes =
+        vec![MAX_ACCOUNTS - 1, MAX_ACCOUNTS, EMPTY_ADDRESS, Val::ORDER_U32 + 1, u32::MAX];
+    prop_oneof![16 => 0..6_u32, 2 => select(extremes), 1 => any::<u32>()]
+}
+
+fn generate_model() -> impl Strategy<Value = ReferenceModel> {
+    let accounts = prop::collection::vec((generate_member(), generate_amount()), 0..9);
+    (accounts, 0..3_u32, any::<bool>()).prop_map(|(accounts, quota, has_max_quota)| {
+        let mut remaining_supply = MAX_SUPPLY;
+        let create_account = |(owner, balance): (u16, u64)| {
+            let balance = balance.min(remaining_supply);
+            remaining_supply -= balance;
+            Account { owner: MemberIndex(owner), balance: Amount(balance) }
+        };
+        let accounts: Vec<_> = accounts.into_iter().map(create_account).collect();
+        let mut quotas = vec![0; MAX_MEMBERS];
+        quotas[0] = quota;
+        if has_max_quota {
+            quotas[usize::from(LAST_MEMBER)] = MAX_ACCOUNTS - quota - accounts.len() as u32;
+        }
+        ReferenceModel { accounts, quotas }
+    })
+}
+
+fn generate_batch() -> impl Strategy<Value = Vec<MemberOperation>> {
+    let transfer = (generate_id(), generate_id(), generate_amount());
+    let group =
+        (generate_member(), prop::collection::vec(transfer, 0..4)).prop_map(|(member, legs)| {
+            let mut transfers = legs
+                .into_iter()
+                .map(|(from, to, amount)| create_transfer(member, from, to, amount));
+            let last = transfers.next_back().unwrap_or(create_open(member));
+            transfers.map(link_transfer).chain([last]).collect::<Vec<_>>()
+        });
+    prop::collection::vec(group, 0..20).prop_map(|groups| groups.concat())
+}
+
+/// Transfers whose accounts are evenly spread over the whole id range: the most tree rows.
+fn create_scattered_batch(operation_count: usize) -> Vec<MemberOperation> {
+    let get_id = |index: u32| index.reverse_bits() >> MAX_ACCOUNTS.leading_zeros() >> 1;
+    (0..operation_count as u32)
+        .map(|index| create_transfer(0, get_id(2 * index), get_id(2 * index + 1), 1))
+        .collect()
+}
+
+fn count_tree_rows(traces: &BatchTraces) -> usize {
+    let rows = TreeColumns::from_rows(&traces.traces[0].values);
+    rows.iter().filter(|row| row.is_active == Val::ONE).count()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(300))]
+
+    #[test]
+    fn any_batch_matches_the_model_and_satisfies_the_constraints(
+        mut model in generate_model(),
+        batches in prop::collection::vec(generate_batch(), 1..3),
+    ) {
+        let mut state = State::new(model.accounts.clone(), model.quotas.clone())?;
+        for operations in batches {
+            let (witness, _) = execute_batch(&mut state, GENESIS_ROOT, HEIGHT, &operations)?;
+            prop_assert_eq!(&witness.outcomes, &model.execute_batch(&operations));
+            prop_assert_eq!(state.accounts(), &model.accounts);
+            prop_assert_eq!(state.quotas(), &model.quotas);
+
+            let traces = generate_traces(&witness);
+            prop_assert_eq!(check_constraints(&traces), Ok(()));
+            prop_assert_eq!(traces.transition, witness.transition);
+            let digest = OperationsDigest::compute(&operations, &witness.outcomes)?;
+            prop_assert_eq!(traces.operations_digest, digest);
+        }
+    }
+}
+
+#[test]
+fn batch_with_every_outcome_verifies() {
+    let witness = execute_operations(create_state(), &create_mixed_batch());
+    let expected = [
+        Outcome::Applied,
+        Outcome::Invalid,
+        Outcome::Invalid,
+        Outcome::UnknownAccount,
+        Outcome::NotOwner,
+        Outcome::InsufficientFunds,
+        Outcome::Opened(AccountId(7)),
+        Outcome::QuotaExceeded,
+        Outcome::Applied,
+        Outcome::Applied,
+        Outcome::LinkedFailed,
+        Outcome::InsufficientFunds,
+        Outcome::LinkedFailed,
+    ];
+    assert_eq!(witness.outcomes, expected);
+    let proof = prove_batch(&witness);
+    assert_eq!(verify_batch(&witness.transition, &witness.operations, &expected, &proof), Ok(()));
+}
+
+#[test]
+fn empty_batch_verifies_and_keeps_the_root() {
+    let witness = execute_operations(create_state(), &[]);
+    assert_eq!(witness.transition.new_root, witness.transition.previous_root);
+    assert_eq!(verify_batch(&witness.transition, &[], &[], &prove_batch(&witness)), Ok(()));
+}
+
+/// The operation table has no padding row, and the time gaps are the largest possible.
+#[test]
+fn largest_linked_group_verifies() {
+    let mut operations =
+        vec![link_transfer(create_transfer(0, 3, 1, 1 << 30)); MAX_BATCH_OPERATIONS];
+    operations[MAX_BATCH_OPERATIONS - 1] = create_transfer(0, 0, 6, 1);
+    let witness = execute_operations(create_state(), &operations);
+    assert!(witness.outcomes.iter().all(|&outcome| outcome == Outcome::Applied));
+    let proof = prove_batch(&witness);
+    assert_eq!(verify_batch(&witness.transition, &operations, &witness.outcomes, &proof), Ok(()));
+}
+
+/// An unknown id costs as many rows as an account, so this is the worst case of any state.
+#[test]
+fn most_scattered_batch_fits_the_largest_class() {
+    let witness = execute_operations(create_state(), &create_scattered_batch(MAX_BATCH_OPERATIONS));
+    assert_eq!(witness.leaves.len(), 2 * MAX_BATCH_OPERATIONS);
+    let traces = generate_traces(&witness);
+    assert_eq!(Some(&traces.class), SizeClass::ALL.last());
+    assert_eq!(check_constraints(&traces), Ok(()));
+    assert_eq!(traces.transition, witness.transition);
+}
+
+#[test]
+fn fitting_prefix_is_the_longest_that_the_class_holds() {
+    let operations = create_scattered_batch(2000);
+    for class in SizeClass::ALL.into_iter().take(4) {
+        let length = class.count_fitting_operations(&operations, 7);
+        let [fitting, longer] = [length, length + 1].map(|length| {
+            generate_traces(&execute_operations(create_state(), &operations[..length]))
+        });
+        assert_eq!(fitting.class, class);
+        assert!(count_tree_rows(&longer) > class.tree_height());
+    }
+}
+
+#[test]
+fn fitting_prefix_does_not_split_a_linked_group() {
+    let class = SizeClass::ALL[0];
+    let mut operations = vec![create_transfer(0, 0, 1, 1); class.max_operations() + 1];
+    assert_eq!(class.count_fitting_operations(&operations, 7), class.max_operations());
+    for operation in &mut operations[10..class.max_operations()] {
+        *operation = link_transfer(*operation);
+    }
+    assert_eq!(class.count_fitting_operations(&operations, 7), 10);
+}
+
+/// A full state needs 8 GB, so the witness only claims the account count, under its own root.
+#[test]
+fn last_account_id_can_be_opened_and_credited() {
+    let last_id = AccountId(MAX_ACCOUNTS - 1);
+    let operations = [create_open(0), create_transfer(0, 0, last_id.0, 1), create_open(0)];
+    let outcomes = vec![Outcome::Opened(last_id), Outcome::Applied, Outcome::QuotaExceeded];
+    let mut witness = collect_witness(&create_state(), GENESIS_ROOT, HEIGHT, &operations, outcomes);
+    witness.account_count = last_id.0;
+    assert_eq!(check_constraints(&generate_traces(&witness)), Ok(()));
+}
