@@ -1,0 +1,188 @@
+//! Packs one member's operations into requests.
+//!
+//! Every validator checks every request's signature, so under load a member must not sign each
+//! operation alone. A request leaves at once if it is full or the previous one left at least a
+//! linger ago; otherwise it collects operations until then.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::{MemberIndex, Operation, ValidatorIndex};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
+
+/// The default linger keeps all members together below this many requests per second, whose
+/// signatures cost each validator a fifth of a core.
+const LEDGER_REQUESTS_PER_SECOND: u32 = 8_000;
+const MIN_DEFAULT_LINGER: Duration = Duration::from_millis(5);
+const MAX_REQUESTS_IN_FLIGHT: usize = 2_048;
+/// The linger is at least this for each request in flight, so a slow ledger gets fewer, larger requests.
+const LINGER_PER_REQUEST_IN_FLIGHT: Duration = Duration::from_micros(50);
+
+#[derive(Clone, Copy, Debug)]
+pub struct BatcherConfig {
+    /// Least time between two requests that are not full. By default it grows with the number of
+    /// members: 5 ms up to 40 members, and 50 ms at 400.
+    pub linger: Option<Duration>,
+    /// Time from signing to the request's expiry. At most 120 s, less the clock error.
+    pub expiry: Duration,
+    /// Time from signing to [`Completion::Unknown`]. [`Completion::Expired`] needs more than `expiry`.
+    pub timeout: Duration,
+    /// Bound on operations that are queued or in flight. Each takes about 200 bytes.
+    pub max_pending_operations: u32,
+}
+
+/// Submits one member's operations, to that member's validator first. Cheap to clone.
+///
+/// Operations of separate calls may execute in any order. The queue is in memory: a caller that
+/// must survive its own crash uses [`RequestSigner`] and [`Client::submit_request`] instead.
+#[derive(Clone)]
+pub struct Batcher {
+    signer: Arc<RequestSigner>,
+    queue: mpsc::UnboundedSender<Entry>,
+    /// One permit per pending operation, which is what bounds `queue`.
+    capacity: Arc<Semaphore>,
+    max_pending_operations: u32,
+}
+
+/// The pending result of queued operations. Dropping it does not cancel them.
+pub struct Ticket(oneshot::Receiver<Completion>);
+
+struct Entry {
+    operations: Vec<Operation>,
+    result: oneshot::Sender<Completion>,
+    _capacity: OwnedSemaphorePermit,
+}
+
+impl Default for BatcherConfig {
+    fn default() -> Self {
+        Self {
+            linger: None,
+            expiry: DEFAULT_EXPIRY,
+            timeout: DEFAULT_EXPIRY * 2,
+            max_pending_operations: 1 << 19,
+        }
+    }
+}
+
+impl BatcherConfig {
+    /// The linger on a ledger of `member_count` members.
+    pub fn get_linger(&self, member_count: usize) -> Duration {
+        let fair_interval = Duration::from_secs(member_count as u64) / LEDGER_REQUESTS_PER_SECOND;
+        self.linger.unwrap_or(fair_interval.max(MIN_DEFAULT_LINGER))
+    }
+}
+
+impl Batcher {
+    /// Spawns a task on the current Tokio runtime, which ends when the last clone is dropped.
+    pub fn new(
+        client: &Client,
+        signer: RequestSigner,
+        config: BatcherConfig,
+    ) -> Result<Self, ClientError> {
+        // Reports an invalid `config.expiry` here, so that signing in the task cannot fail.
+        signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
+        let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
+        let signer = Arc::new(signer);
+        let (queue, entries) = mpsc::unbounded_channel();
+        tokio::spawn(send_requests(client, signer.clone(), config, entries));
+        let max_pending_operations =
+            config.max_pending_operations.max(MAX_REQUEST_OPERATIONS as u32);
+        let capacity = Arc::new(Semaphore::new(max_pending_operations as usize));
+        Ok(Self { signer, queue, capacity, max_pending_operations })
+    }
+
+    pub fn member(&self) -> MemberIndex {
+        self.signer.member()
+    }
+
+    /// Submits 1 to 1,024 operations, which stay consecutive in one request, and waits for the
+    /// result. Waits for capacity first. After an error, nothing was sent.
+    pub async fn submit_operations(
+        &self,
+        operations: Vec<Operation>,
+    ) -> Result<Completion, ClientError> {
+        let operations = self.signer.check_operations(operations)?;
+        let capacity = self.capacity.clone().acquire_many_owned(operations.len() as u32).await;
+        let capacity = capacity.expect("the semaphore is never closed");
+        Ok(self.push_entry(operations, capacity).wait_for_completion().await)
+    }
+
+    /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full.
+    pub fn enqueue_operations(&self, operations: Vec<Operation>) -> Result<Ticket, ClientError> {
+        let operations = self.signer.check_operations(operations)?;
+        let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
+        let limit = self.max_pending_operations as usize;
+        Ok(self.push_entry(operations, capacity.map_err(|_| ClientError::QueueFull(limit))?))
+    }
+
+    fn push_entry(&self, operations: Vec<Operation>, capacity: OwnedSemaphorePermit) -> Ticket {
+        let (result, ticket) = oneshot::channel();
+        // Sending fails only while the runtime shuts down.
+        _ = self.queue.send(Entry { operations, result, _capacity: capacity });
+        Ticket(ticket)
+    }
+}
+
+impl Ticket {
+    /// Never completes if the batcher's runtime shuts down first.
+    pub async fn wait_for_completion(self) -> Completion {
+        match self.0.await {
+            Ok(completion) => completion,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+async fn send_requests(
+    client: Client,
+    signer: Arc<RequestSigner>,
+    config: BatcherConfig,
+    mut queue: mpsc::UnboundedReceiver<Entry>,
+) {
+    let linger = config.get_linger(client.committee().size());
+    let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
+    let mut next_send_at = Instant::now();
+    let mut overflow = None;
+    loop {
+        let first = if overflow.is_some() { overflow.take() } else { queue.recv().await };
+        let Some(first) = first else { return };
+        let permit = request_permits.clone().acquire_owned().await;
+        let mut operations = first.operations.clone();
+        let mut entries = vec![first];
+        while operations.len() < MAX_REQUEST_OPERATIONS {
+            // Tokio's timers have a granularity of 1 ms, which an idle client must not wait for.
+            let entry = match queue.try_recv() {
+                Ok(entry) => Some(entry),
+                Err(_) if Instant::now() >= next_send_at => None,
+                Err(_) => timeout_at(next_send_at, queue.recv()).await.ok().flatten(),
+            };
+            let Some(entry) = entry else { break };
+            if operations.len() + entry.operations.len() > MAX_REQUEST_OPERATIONS {
+                overflow = Some(entry);
+                break;
+            }
+            operations.extend_from_slice(&entry.operations);
+            entries.push(entry);
+        }
+        let in_flight_count = (MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits()) as u32;
+        next_send_at = Instant::now() + linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count);
+
+        let request = signer.sign_request(operations, config.expiry);
+        let request = request.expect("each entry and the expiry were checked before");
+        let client = client.clone();
+        tokio::spawn(async move {
+            let completion = client.submit_request(request, config.timeout).await;
+            let mut start = 0;
+            for entry in entries {
+                let range = start..start + entry.operations.len();
+                start = range.end;
+                _ = entry.result.send(completion.select_operations(range));
+            }
+            drop(permit);
+        });
+    }
+}

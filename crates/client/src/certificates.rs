@@ -1,0 +1,68 @@
+//! Verifies the finality certificate of each height once, and tracks the highest verified height.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use silverbrook_types::{Committee, FinalityCertificate, FinalityHeader, Height, Verified};
+
+use crate::ProofError;
+
+const MAX_CACHED_HEIGHTS: usize = 1024;
+
+pub(crate) type SharedCertificate = Arc<Verified<FinalityCertificate>>;
+
+#[derive(Default)]
+pub(crate) struct CertificateCache {
+    verified: Mutex<BTreeMap<Height, SharedCertificate>>,
+    /// Held during a pairing check: the receipts of one batch arrive together, and need only one.
+    verification_lock: tokio::sync::Mutex<()>,
+    highest_height: AtomicU64,
+}
+
+impl CertificateCache {
+    /// Returns a verified certificate of the same header, whose signers may differ.
+    pub(crate) async fn verify_certificate(
+        &self,
+        certificate: FinalityCertificate,
+        committee: &Committee,
+    ) -> Result<SharedCertificate, ProofError> {
+        if let Some(cached) = self.find_certificate(&certificate.statement) {
+            return Ok(cached);
+        }
+        let _guard = self.verification_lock.lock().await;
+        if let Some(cached) = self.find_certificate(&certificate.statement) {
+            return Ok(cached);
+        }
+        let certificate = Arc::new(certificate.verify(committee)?);
+        let height = certificate.statement.height;
+        let mut verified = self.verified.lock();
+        if verified.contains_key(&height) {
+            tracing::error!(%height, "two different headers have valid finality certificates");
+            return Err(ProofError::Fork(height));
+        }
+        self.raise_height(height);
+        verified.insert(height, certificate.clone());
+        if verified.len() > MAX_CACHED_HEIGHTS {
+            verified.pop_first();
+        }
+        Ok(certificate)
+    }
+
+    pub(crate) fn get_highest_height(&self) -> Height {
+        Height(self.highest_height.load(Ordering::SeqCst))
+    }
+
+    pub(crate) fn raise_height(&self, height: Height) {
+        self.highest_height.fetch_max(height.0, Ordering::SeqCst);
+    }
+
+    fn find_certificate(&self, header: &FinalityHeader) -> Option<SharedCertificate> {
+        self.verified
+            .lock()
+            .get(&header.height)
+            .filter(|cached| cached.statement == *header)
+            .cloned()
+    }
+}

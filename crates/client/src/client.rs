@@ -1,0 +1,114 @@
+//! The handle to a ledger, and the state that its clones share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silverbrook_types::{
+    Committee, FinalityCertificate, GenesisDescriptor, Height, ValidatorIndex,
+};
+use tokio::sync::Semaphore;
+
+use crate::certificates::{CertificateCache, SharedCertificate};
+use crate::routing::{Route, Suspensions};
+use crate::{ClientError, Endpoint, ProofError};
+
+/// Bound on expired requests that are being resolved at once. Each one calls every validator.
+const MAX_CONCURRENT_RESOLUTIONS: usize = 64;
+
+/// A handle to a ledger. Cheap to clone. Clones and derived clients share connections, verified
+/// certificates, the highest verified height and the list of faulty validators.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) route: Arc<Route>,
+}
+
+pub(crate) struct Shared {
+    genesis: GenesisDescriptor,
+    committee: Committee,
+    endpoints: Vec<Endpoint>,
+    certificates: CertificateCache,
+    pub(crate) suspensions: Suspensions,
+    /// Moving average of the time from a batch's timestamp to its verified receipt.
+    pub(crate) finality_delay: Mutex<Duration>,
+    pub(crate) resolution_permits: Semaphore,
+}
+
+impl Client {
+    /// Trusts `genesis` and nothing else. `urls` holds each validator's API URL, by index. The
+    /// client prefers a random validator, and connects on first use.
+    pub fn new(genesis: GenesisDescriptor, urls: &[String]) -> Result<Self, ClientError> {
+        let committee = Committee::new(&genesis)?;
+        if urls.len() != committee.size() {
+            return Err(ClientError::UrlCount { actual: urls.len(), expected: committee.size() });
+        }
+        let preferred = ValidatorIndex(rand::random_range(0..committee.size() as u16));
+        let route = Arc::new(Route::with_failover(preferred, &committee));
+        let shared = Shared {
+            endpoints: urls.iter().map(|url| Endpoint::new(url)).collect::<Result<_, _>>()?,
+            certificates: CertificateCache::default(),
+            suspensions: Suspensions::new(committee.size()),
+            finality_delay: Mutex::default(),
+            resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
+            genesis,
+            committee,
+        };
+        Ok(Self { shared: Arc::new(shared), route })
+    }
+
+    /// Derives a client that calls `validator` first and fails over to the others.
+    pub fn prefer_validator(&self, validator: ValidatorIndex) -> Result<Self, ClientError> {
+        self.check_validator(validator)?;
+        let route = Arc::new(Route::with_failover(validator, self.committee()));
+        Ok(Self { shared: self.shared.clone(), route })
+    }
+
+    /// Derives a client that calls only `validator`.
+    pub fn pin_validator(&self, validator: ValidatorIndex) -> Result<Self, ClientError> {
+        self.check_validator(validator)?;
+        Ok(Self { shared: self.shared.clone(), route: Arc::new(Route::new(vec![validator])) })
+    }
+
+    pub fn genesis(&self) -> &GenesisDescriptor {
+        &self.shared.genesis
+    }
+
+    pub fn committee(&self) -> &Committee {
+        &self.shared.committee
+    }
+
+    /// Each validator's API, by index, for calls whose results carry no proof.
+    pub fn endpoints(&self) -> &[Endpoint] {
+        &self.shared.endpoints
+    }
+
+    /// No later read returns a lower height. Store it, and restore it with
+    /// [`Self::raise_verified_height`], to keep reads monotonic across restarts.
+    pub fn get_verified_height(&self) -> Height {
+        self.shared.certificates.get_highest_height()
+    }
+
+    /// `height` must be known to be finalized: reads wait until a validator has reached it.
+    pub fn raise_verified_height(&self, height: Height) {
+        self.shared.certificates.raise_height(height);
+    }
+
+    pub(crate) fn get_endpoint(&self, validator: ValidatorIndex) -> &Endpoint {
+        &self.shared.endpoints[validator.as_usize()]
+    }
+
+    pub(crate) async fn verify_certificate(
+        &self,
+        certificate: FinalityCertificate,
+    ) -> Result<SharedCertificate, ProofError> {
+        self.shared.certificates.verify_certificate(certificate, self.committee()).await
+    }
+
+    fn check_validator(&self, index: ValidatorIndex) -> Result<(), ClientError> {
+        let count = self.committee().size();
+        (index.as_usize() < count)
+            .then_some(())
+            .ok_or(ClientError::UnknownValidator { index, count })
+    }
+}

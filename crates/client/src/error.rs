@@ -1,0 +1,77 @@
+//! Errors of the library's calls, of one HTTP call and of verification.
+
+use std::time::Duration;
+
+use silverbrook_api::Problem;
+use silverbrook_types::{
+    AccountId, GenesisError, GenesisRoot, Height, RequestError, ValidatorIndex, VerificationError,
+};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error("{actual} validator URLs were given, but genesis has {expected} validators")]
+    UrlCount { actual: usize, expected: usize },
+    #[error("{0:?} is not a URL of the form http://HOST:PORT")]
+    Url(String),
+    #[error("validator {index} is not in genesis, which has {count} validators")]
+    UnknownValidator { index: ValidatorIndex, count: usize },
+    #[error("no member in genesis has this transfer key; check the key file and the genesis file")]
+    UnknownKey,
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]
+    QueueFull(usize),
+    #[error("no verified response within {timeout:.1?}; {}", describe_last_error(.last_error))]
+    Timeout { timeout: Duration, last_error: Option<(ValidatorIndex, CallError)> },
+    #[error("validator {0}: {1}")]
+    Validator(ValidatorIndex, CallError),
+}
+
+/// The failure of one call to one validator.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CallError {
+    #[error("{0}")]
+    Transport(String),
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// No correct validator sends such a response.
+    #[error("invalid response: {0}")]
+    Invalid(#[from] ProofError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("malformed data: {0}")]
+    Malformed(String),
+    #[error("the body exceeds the limit of {0} bytes")]
+    TooLarge(usize),
+    #[error("the genesis root is {actual}, expected {expected}")]
+    GenesisRoot { actual: GenesisRoot, expected: GenesisRoot },
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Signature(#[from] VerificationError),
+    #[error("two different headers are certified at height {0}: the ledger has forked")]
+    Fork(Height),
+    #[error("height {actual} is below the requested minimum {minimum}")]
+    Stale { actual: Height, minimum: Height },
+    #[error("the receipt is for another request")]
+    OtherRequest,
+    #[error("the receipt is not under the certified receipt root of height {0}")]
+    ReceiptPath(Height),
+    #[error("the proof of account {0} does not match the certified state root of height {1}")]
+    AccountPath(AccountId, Height),
+    #[error("the accounts do not match the certified state root of height {0}")]
+    StateRoot(Height),
+    #[error("the statement of absence is not for this request at a time past its expiry")]
+    Absence,
+}
+
+fn describe_last_error(last_error: &Option<(ValidatorIndex, CallError)>) -> String {
+    match last_error {
+        Some((validator, error)) => format!("last error, from validator {validator}: {error}"),
+        None => "the validators that were asked are silent or still waiting".to_owned(),
+    }
+}

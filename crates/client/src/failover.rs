@@ -1,0 +1,218 @@
+//! Runs one idempotent call against validators until a response verifies: it honours retry delays,
+//! replaces a validator that fails, and hedges against one that stays silent.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_types::ValidatorIndex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::routing::Fault;
+use crate::{CallError, Client, ClientError};
+
+/// How long a call may be outstanding before a second validator is called, on a fast ledger.
+pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Later hedges are spaced further apart, up to this, because a stalled ledger gains nothing from them.
+const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(16);
+const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// A validator that has not responded this long after another did is suspended.
+const SILENCE_GRACE_PERIOD: Duration = Duration::from_millis(750);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Bound on the delay before calling a suspended validator when no other is left.
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+pub(crate) type LastError = Arc<Mutex<Option<(ValidatorIndex, CallError)>>>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Schedule {
+    pub(crate) timeout: Duration,
+    pub(crate) first_hedge_delay: Duration,
+    /// An attempt that is outstanding for this long makes the route prefer the next validator.
+    pub(crate) slow_threshold: Duration,
+}
+
+/// The attempts of one call that are in progress, oldest first.
+struct Attempts<F>(Vec<(ValidatorIndex, Pin<Box<F>>)>);
+
+impl Schedule {
+    pub(crate) fn new(timeout: Duration, hedge_delay: Duration) -> Self {
+        Self { timeout, first_hedge_delay: hedge_delay, slow_threshold: hedge_delay }
+    }
+}
+
+impl Client {
+    /// `call` returns `Ok(None)` if the validator has no result yet, and is then repeated.
+    pub(crate) async fn call_with_failover<T, C, F>(
+        &self,
+        schedule: Schedule,
+        last_error: &LastError,
+        call: C,
+    ) -> Result<T, ClientError>
+    where
+        T: Send + 'static,
+        C: Fn(Client, ValidatorIndex) -> F + Clone + Send + 'static,
+        F: Future<Output = Result<Option<T>, CallError>> + Send + 'static,
+    {
+        let (route, suspensions) = (&self.route, &self.shared.suspensions);
+        let start = Instant::now();
+        let mut deadline = std::pin::pin!(sleep(schedule.timeout));
+        let mut attempts = Attempts(Vec::new());
+        let mut failed: Vec<ValidatorIndex> = Vec::new();
+        let mut launch_at = start;
+        let mut hedge_count = 0u32;
+        let mut backoff = MIN_RETRY_DELAY;
+        loop {
+            if Instant::now() >= launch_at {
+                if let Some((oldest, _)) = attempts.0.first() {
+                    hedge_count += 1;
+                    if hedge_count == 1 && start.elapsed() >= schedule.slow_threshold {
+                        route.skip_validator(*oldest, suspensions);
+                    }
+                }
+                if attempts.0.len() == MAX_CONCURRENT_ATTEMPTS {
+                    // Hedges keep moving on, but never return to a validator before the others.
+                    failed.push(attempts.0.remove(0).0);
+                }
+                if failed.len() + attempts.0.len() >= route.validators().len() {
+                    failed.clear();
+                }
+                let is_excluded =
+                    |validator| failed.contains(&validator) || attempts.contains(validator);
+                if let Some(validator) = route.select_validator(suspensions, is_excluded) {
+                    let attempt =
+                        self.clone().call_validator(validator, last_error.clone(), call.clone());
+                    attempts.0.push((validator, Box::pin(attempt)));
+                }
+                let interval = match hedge_count {
+                    0 => schedule.first_hedge_delay,
+                    _ => schedule.slow_threshold * (1 << (hedge_count - 1).min(4)),
+                };
+                launch_at = Instant::now() + interval.min(MAX_HEDGE_INTERVAL);
+            }
+            tokio::select! {
+                biased;
+                (validator, result) = attempts.wait_for_next() => match result {
+                    Ok(value) => {
+                        self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay);
+                        return Ok(value);
+                    }
+                    Err(error @ CallError::Invalid(_)) if route.validators().len() == 1 => {
+                        return Err(ClientError::Validator(validator, error));
+                    }
+                    Err(_) => {
+                        failed.push(validator);
+                        let next = route.select_validator(suspensions, |v| attempts.contains(v));
+                        let is_next_healthy = next.is_some_and(|v| suspensions.get_fault(v).is_none());
+                        launch_at = Instant::now();
+                        if !is_next_healthy {
+                            launch_at += add_jitter(backoff);
+                            backoff = (backoff * 2).min(MAX_BACKOFF);
+                        }
+                    }
+                },
+                () = &mut deadline => {
+                    let last_error = last_error.lock().clone();
+                    return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
+                }
+                () = sleep_until(launch_at) => {}
+            }
+        }
+    }
+
+    /// Repeats `call` on one validator while that validator asks to wait. A failure suspends it.
+    pub(crate) async fn call_validator<T, F: Future<Output = Result<Option<T>, CallError>>>(
+        self,
+        validator: ValidatorIndex,
+        last_error: LastError,
+        call: impl Fn(Client, ValidatorIndex) -> F,
+    ) -> Result<T, CallError> {
+        loop {
+            let error = match call(self.clone(), validator).await {
+                Ok(Some(value)) => return Ok(value),
+                Ok(None) => {
+                    sleep(MIN_RETRY_DELAY).await;
+                    continue;
+                }
+                Err(error) => error,
+            };
+            tracing::debug!(%validator, %error, "call failed");
+            *last_error.lock() = Some((validator, error.clone()));
+            let suspensions = &self.shared.suspensions;
+            match &error {
+                CallError::Refused(problem) if let Some(delay) = get_retry_delay(problem) => {
+                    sleep(add_jitter(delay)).await;
+                    continue;
+                }
+                CallError::Invalid(_) => {
+                    if suspensions.get_fault(validator) != Some(Fault::Lied) {
+                        tracing::warn!(%validator, %error, "suspending a validator");
+                    }
+                    suspensions.suspend_validator(validator, Fault::Lied);
+                }
+                _ => suspensions.suspend_validator(validator, Fault::Unavailable),
+            }
+            return Err(error);
+        }
+    }
+
+    /// Lets the attempts that lost run for the grace period, and suspends each that is still silent.
+    fn suspend_silent_validators<F: Future + Send + 'static>(
+        &self,
+        mut attempts: Attempts<F>,
+        not_before: Instant,
+    ) {
+        if attempts.0.is_empty() || Instant::now() < not_before {
+            return;
+        }
+        let shared = self.shared.clone();
+        tokio::spawn(async move {
+            let drain_attempts = async {
+                while !attempts.0.is_empty() {
+                    attempts.wait_for_next().await;
+                }
+            };
+            if timeout(SILENCE_GRACE_PERIOD, drain_attempts).await.is_err() {
+                for (validator, _) in attempts.0 {
+                    shared.suspensions.suspend_validator(validator, Fault::Silent);
+                }
+            }
+        });
+    }
+}
+
+impl<F: Future> Attempts<F> {
+    fn contains(&self, validator: ValidatorIndex) -> bool {
+        self.0.iter().any(|(other, _)| *other == validator)
+    }
+
+    /// Removes the next attempt that finishes. Never completes if there is none.
+    async fn wait_for_next(&mut self) -> (ValidatorIndex, F::Output) {
+        std::future::poll_fn(|context| {
+            for index in 0..self.0.len() {
+                if let Poll::Ready(output) = self.0[index].1.as_mut().poll(context) {
+                    return Poll::Ready((self.0.remove(index).0, output));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+/// The delay after which the same validator is worth calling again, if the refusal is back-pressure.
+fn get_retry_delay(problem: &Problem) -> Option<Duration> {
+    use ErrorCode::{HeightNotReached, Overloaded, RateLimited};
+    let delay = Duration::from_millis(problem.retry_after_ms.unwrap_or_default());
+    matches!(problem.code, Overloaded | RateLimited | HeightNotReached)
+        .then(|| delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
+}
+
+/// Lengthens `delay` by up to half, so that requests refused together do not return together.
+pub(crate) fn add_jitter(delay: Duration) -> Duration {
+    delay.mul_f64(rand::random_range(1.0..1.5))
+}

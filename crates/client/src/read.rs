@@ -1,0 +1,165 @@
+//! Verified reads. Each asks for at least the highest height that the client has verified.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use silverbrook_api::{AccountTable, Certified, paths};
+use silverbrook_state::{AccountProof, State};
+use silverbrook_types::{Account, AccountId, FinalityCertificate, FinalityHeader, Height};
+
+use crate::certificates::SharedCertificate;
+use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::transport::MAX_SMALL_BODY_BYTES;
+use crate::{Client, ClientError, ProofError};
+
+/// A correct validator needs seconds to send millions of accounts, and the client to hash them.
+const TABLE_HEDGE_DELAY: Duration = Duration::from_secs(15);
+const ENCODED_ACCOUNT_BYTES: usize = 10;
+
+/// An account's content, or its absence, in a certified state.
+#[derive(Clone, Debug)]
+pub struct VerifiedAccount {
+    id: AccountId,
+    account: Option<Account>,
+    pub(crate) proof: AccountProof,
+    certificate: SharedCertificate,
+}
+
+/// A whole certified state.
+#[derive(Clone)]
+pub struct VerifiedAccountTable {
+    state: Arc<State>,
+    certificate: SharedCertificate,
+}
+
+impl Client {
+    /// Returns the certificate of a validator's last finalized height, which is at least `min_height`.
+    pub async fn get_certificate(
+        &self,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<FinalityCertificate, ClientError> {
+        let schedule = Schedule::new(timeout, MIN_HEDGE_DELAY);
+        let accept =
+            |(), certificate: SharedCertificate| async move { Ok((**certificate).clone()) };
+        self.read_certified(paths::CERTIFICATE, min_height, MAX_SMALL_BODY_BYTES, schedule, accept)
+            .await
+    }
+
+    /// Reads one account at a finalized height of at least `min_height`.
+    pub async fn get_account(
+        &self,
+        id: AccountId,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<VerifiedAccount, ClientError> {
+        let (path, schedule) =
+            (paths::format_account_proof(id), Schedule::new(timeout, MIN_HEDGE_DELAY));
+        let verify =
+            move |proof, certificate| async move { VerifiedAccount::new(id, proof, certificate) };
+        self.read_certified(&path, min_height, MAX_SMALL_BODY_BYTES, schedule, verify).await
+    }
+
+    /// Reads every account at one finalized height of at least `min_height`, and recomputes the root.
+    pub async fn get_all_accounts(
+        &self,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<VerifiedAccountTable, ClientError> {
+        let quota_sum: u32 = self.genesis().get_quotas().iter().sum();
+        let max_account_count = (self.genesis().account_count + quota_sum) as usize;
+        let max_bytes = MAX_SMALL_BODY_BYTES + ENCODED_ACCOUNT_BYTES * max_account_count;
+        let verify = |table, certificate| async move {
+            let task =
+                tokio::task::spawn_blocking(|| VerifiedAccountTable::new(table, certificate));
+            task.await.map_err(|error| ProofError::Malformed(error.to_string()))?
+        };
+        let schedule = Schedule::new(timeout, TABLE_HEDGE_DELAY);
+        self.read_certified(paths::ACCOUNTS, min_height, max_bytes, schedule, verify).await
+    }
+
+    /// Fetches a `Certified<V>`, checks its certificate and height, and has `verify` check the value.
+    async fn read_certified<V, T, F>(
+        &self,
+        path: &str,
+        min_height: Height,
+        max_bytes: usize,
+        schedule: Schedule,
+        verify: impl Fn(V, SharedCertificate) -> F + Copy + Send + 'static,
+    ) -> Result<T, ClientError>
+    where
+        V: BorshDeserialize + Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = Result<T, ProofError>> + Send,
+    {
+        let minimum = min_height.max(self.get_verified_height());
+        let path: Arc<str> = format!("{path}?min_height={minimum}").into();
+        let call = move |client: Client, validator| {
+            let path = path.clone();
+            async move {
+                let endpoint = client.get_endpoint(validator);
+                let Certified { certificate, value } = endpoint.get_borsh(&path, max_bytes).await?;
+                let actual = certificate.statement.height;
+                if actual < minimum {
+                    return Err(ProofError::Stale { actual, minimum }.into());
+                }
+                let certificate = client.verify_certificate(certificate).await?;
+                Ok(Some(verify(value, certificate).await?))
+            }
+        };
+        self.call_with_failover(schedule, &LastError::default(), call).await
+    }
+}
+
+impl VerifiedAccount {
+    pub(crate) fn new(
+        id: AccountId,
+        proof: AccountProof,
+        certificate: SharedCertificate,
+    ) -> Result<Self, ProofError> {
+        let FinalityHeader { state_root, height, .. } = certificate.statement;
+        let account =
+            proof.verify(state_root, id).map_err(|_| ProofError::AccountPath(id, height))?;
+        Ok(Self { id, account, proof, certificate })
+    }
+
+    pub fn id(&self) -> AccountId {
+        self.id
+    }
+
+    /// `None` if the account is proved not to exist at this height.
+    pub fn account(&self) -> Option<Account> {
+        self.account
+    }
+
+    pub fn certificate(&self) -> &FinalityCertificate {
+        &self.certificate
+    }
+
+    pub fn header(&self) -> &FinalityHeader {
+        &self.certificate.statement
+    }
+}
+
+impl VerifiedAccountTable {
+    fn new(table: AccountTable, certificate: SharedCertificate) -> Result<Self, ProofError> {
+        let FinalityHeader { state_root, height, .. } = certificate.statement;
+        let state =
+            State::new(table.accounts, table.quotas).ok().filter(|s| s.root() == state_root);
+        Ok(Self { state: Arc::new(state.ok_or(ProofError::StateRoot(height))?), certificate })
+    }
+
+    /// Indexed by account id.
+    pub fn accounts(&self) -> &[Account] {
+        self.state.accounts()
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn header(&self) -> &FinalityHeader {
+        &self.certificate.statement
+    }
+}

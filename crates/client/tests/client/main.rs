@@ -1,0 +1,214 @@
+//! The client against mock validators, honest and faulty.
+
+mod mock;
+
+use std::time::Duration;
+
+use mock::Behaviour::{self, *};
+use mock::{INITIAL_BALANCE, RETRY_DELAY, start_ledger};
+use silverbrook_client::*;
+use silverbrook_types::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const SHORT_EXPIRY: Duration = Duration::from_millis(300);
+
+fn create_transfer(amount: u64, linked: bool) -> Operation {
+    let (from, to) = (AccountId(0), AccountId(1));
+    Operation::Transfer(Transfer { from, to, amount: Amount(amount), reference: amount, linked })
+}
+
+fn expect_saved(completion: Completion) -> SavedOperations {
+    match completion {
+        Completion::Saved(saved) => saved,
+        other => panic!("expected a receipt, got {other:?}"),
+    }
+}
+
+async fn submit_transfer(client: &Client, signer: &RequestSigner) -> SavedOperations {
+    let request = signer.sign_request(vec![create_transfer(5, false)], DEFAULT_EXPIRY).unwrap();
+    expect_saved(client.submit_request(request, TIMEOUT).await)
+}
+
+#[tokio::test]
+async fn faulty_validator_is_bypassed_with_the_same_bytes_and_then_avoided() {
+    let faults = [Silent, NotReady, Overloaded, Halted, RefusesButOrders, ClaimsAbsence];
+    let lies = [AltersValue, ForgesCertificate, Replays, SendsHugeBody];
+    let check_behaviour = async |behaviour: Behaviour| {
+        let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+        submit_transfer(&client, &signer).await;
+        // A new route starts at validator 0 even if the first submission was slow.
+        let client = client.prefer_validator(ValidatorIndex(0)).unwrap();
+        ledger.records.lock().behaviours[0] = behaviour;
+        ledger.records.lock().submissions.clear();
+
+        let saved = submit_transfer(&client, &signer).await;
+        assert_eq!((saved.height(), saved.outcomes()), (Height(2), &[Outcome::Applied][..]));
+        assert_eq!(client.get_verified_height(), Height(2), "{behaviour:?}");
+        let submissions = std::mem::take(&mut ledger.records.lock().submissions);
+        assert!(submissions.len() >= 2 && submissions[0].0 == 0, "{behaviour:?}");
+        assert!(submissions.iter().all(|(_, _, body)| *body == submissions[0].2), "{behaviour:?}");
+
+        if behaviour == Silent || lies.contains(&behaviour) {
+            submit_transfer(&client, &signer).await;
+            assert_ne!(ledger.records.lock().submissions[0].0, 0, "{behaviour:?}");
+        }
+    };
+    for behaviour in faults.into_iter().chain(lies) {
+        check_behaviour(behaviour).await;
+    }
+}
+
+#[tokio::test]
+async fn one_honest_validator_is_enough_to_submit() {
+    let (ledger, client, signer) = start_ledger([Silent, Silent, ForgesCertificate, Honest]).await;
+    assert_eq!(submit_transfer(&client, &signer).await.outcomes(), [Outcome::Applied]);
+    assert_eq!(ledger.records.lock().executed.len(), 1);
+}
+
+#[tokio::test]
+async fn retry_waits_for_the_requested_delay() {
+    let (ledger, client, signer) = start_ledger([Overloaded; 4]).await;
+    let client = client.pin_validator(ValidatorIndex(0)).unwrap();
+    let end_overload = async {
+        while ledger.count_submissions(0) < 3 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        ledger.records.lock().behaviours[0] = Honest;
+    };
+    tokio::join!(submit_transfer(&client, &signer), end_overload);
+    let submissions = &ledger.records.lock().submissions;
+    assert!(submissions.windows(2).all(|pair| pair[1].1 - pair[0].1 >= RETRY_DELAY));
+}
+
+#[tokio::test]
+async fn expiry_is_reported_with_two_of_four_statements() {
+    let (ledger, client, signer) = start_ledger([Halted, Silent, NotReady, Halted]).await;
+    let request = signer.sign_request(vec![create_transfer(5, false)], SHORT_EXPIRY).unwrap();
+    assert!(matches!(client.submit_request(request, TIMEOUT).await, Completion::Expired));
+    assert!(ledger.records.lock().executed.is_empty());
+}
+
+#[tokio::test]
+async fn executed_request_stays_unknown_on_one_signer_and_refusals_then_resolves() {
+    let behaviours = [ClaimsAbsence, RelaysAbsence, RelaysAbsence, RefusesButOrders];
+    let (ledger, client, signer) = start_ledger(behaviours).await;
+    let request =
+        signer.sign_request(vec![create_transfer(5, false)], Duration::from_secs(2)).unwrap();
+    let completion = client.submit_request(request, Duration::from_secs(4)).await;
+    let Completion::Unknown { request, .. } = completion else { panic!("got {completion:?}") };
+
+    ledger.records.lock().behaviours[3] = Honest;
+    let saved = expect_saved(client.submit_request((*request).clone(), TIMEOUT).await);
+    assert_eq!(saved.height(), Height(1));
+    assert_eq!(ledger.records.lock().executed.len(), 1);
+}
+
+#[tokio::test]
+async fn batcher_fills_requests_without_splitting_linked_groups() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let batcher = Batcher::new(&client, signer, BatcherConfig::default()).unwrap();
+    let create_group = |index: u64| {
+        let last_amount = if index.is_multiple_of(2) { index + 1 } else { u64::MAX };
+        vec![
+            create_transfer(1, true),
+            create_transfer(2, true),
+            create_transfer(last_amount, false),
+        ]
+    };
+    let tickets: Vec<_> =
+        (0..700).map(|i| batcher.enqueue_operations(create_group(i)).unwrap()).collect();
+    for (index, ticket) in (0..).zip(tickets) {
+        let saved = expect_saved(ticket.wait_for_completion().await);
+        let rejected = [Outcome::LinkedFailed, Outcome::LinkedFailed, Outcome::InsufficientFunds];
+        assert_eq!(saved.operations(), create_group(index));
+        assert_eq!(saved.outcomes(), if index % 2 == 0 { [Outcome::Applied; 3] } else { rejected });
+        assert_eq!(u64::from(saved.first_index()), index % 341 * 3);
+    }
+    let mut lengths: Vec<_> =
+        ledger.records.lock().executed.iter().map(|r| r.operations.len()).collect();
+    lengths.sort_unstable();
+    assert_eq!(lengths, [54, 1023, 1023]);
+}
+
+#[tokio::test]
+async fn idle_batcher_does_not_linger() {
+    let (_ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let config = BatcherConfig { linger: Some(TIMEOUT * 100), ..BatcherConfig::default() };
+    let batcher = Batcher::new(&client, signer, config).unwrap();
+    let completion =
+        tokio::time::timeout(TIMEOUT, batcher.submit_operations(vec![Operation::OpenAccount]));
+    let saved = expect_saved(completion.await.unwrap().unwrap());
+    assert_eq!(saved.outcomes(), [Outcome::Opened(AccountId(8))]);
+}
+
+#[tokio::test]
+async fn batcher_refuses_malformed_operations_and_a_full_queue() {
+    let (_ledger, client, signer) = start_ledger([Silent; 4]).await;
+    let config = BatcherConfig { max_pending_operations: 1024, ..BatcherConfig::default() };
+    let batcher = Batcher::new(&client, signer, config).unwrap();
+    let enqueue = |operation, count| batcher.enqueue_operations(vec![operation; count]).err();
+    let transfer = create_transfer(1, false);
+    assert!(matches!(enqueue(create_transfer(1, true), 1), Some(ClientError::Request(_))));
+    assert!(matches!(enqueue(transfer, 1025), Some(ClientError::Request(_))));
+    assert!(enqueue(transfer, 1024).is_none());
+    assert!(matches!(enqueue(transfer, 1), Some(ClientError::QueueFull(1024))));
+}
+
+#[tokio::test]
+async fn false_or_stale_read_is_rejected_and_repeated_elsewhere() {
+    for behaviour in [AltersValue, ForgesCertificate, Replays, SendsHugeBody] {
+        let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+        submit_transfer(&client, &signer).await;
+        ledger.records.lock().behaviours[0] = behaviour;
+
+        let read = client.get_account(AccountId(1), Height(0), TIMEOUT).await.unwrap();
+        assert_eq!(read.account().unwrap().balance, Amount(INITIAL_BALANCE + 5), "{behaviour:?}");
+        let table = client.get_all_accounts(Height(0), TIMEOUT).await.unwrap();
+        assert_eq!(table.accounts()[0].balance, Amount(INITIAL_BALANCE - 5), "{behaviour:?}");
+
+        let liar = client.pin_validator(ValidatorIndex(0)).unwrap();
+        let errors = [
+            liar.get_account(AccountId(1), Height(0), TIMEOUT).await.err(),
+            liar.get_all_accounts(Height(0), TIMEOUT).await.err(),
+        ];
+        for error in errors {
+            let is_rejected =
+                matches!(error, Some(ClientError::Validator(_, CallError::Invalid(_))));
+            assert!(is_rejected, "{behaviour:?} gave {error:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn missing_account_is_proved_absent() {
+    let (_ledger, client, _) = start_ledger([Honest; 4]).await;
+    let read = client.get_account(AccountId(u32::MAX), Height(0), TIMEOUT).await.unwrap();
+    assert_eq!(read.account(), None);
+}
+
+#[tokio::test]
+async fn proof_files_verify_offline_and_no_altered_byte_changes_their_claim() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let saved = submit_transfer(&client, &signer).await;
+    let account = client.get_account(AccountId(1), Height(0), TIMEOUT).await.unwrap();
+    let root = ledger.genesis.compute_root();
+    let verify_bytes = |bytes: &[u8], root| {
+        Ok::<_, ProofError>(match ProofFile::decode(bytes)?.verify(root)? {
+            VerifiedClaim::Receipt(r) => format!("{:?}", (r.header(), r.request(), r.outcomes())),
+            VerifiedClaim::Account(a) => format!("{:?}", (a.header(), a.id(), a.account())),
+        })
+    };
+    for (file, expected) in [
+        (ProofFile::from_receipt(&ledger.genesis, saved.receipt()), "[Applied]"),
+        (ProofFile::from_account(&ledger.genesis, &account), "Amount(1000005)"),
+    ] {
+        let bytes = file.encode();
+        assert!(verify_bytes(&bytes, root).unwrap().contains(expected));
+        assert!(verify_bytes(&bytes, GenesisRoot([1; 32])).is_err());
+        for index in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[index] ^= 2;
+            assert!(verify_bytes(&altered, root).is_err(), "byte {index} of {}", bytes.len());
+        }
+    }
+}
