@@ -43,6 +43,11 @@ pub fn permute_packed(state: [PackedVal; WIDTH]) -> [PackedVal; WIDTH] {
     get_permutation().permute(state)
 }
 
+/// Permutes every lane of every state in place.
+pub fn permute_packed_many(states: &mut [[PackedVal; WIDTH]]) {
+    states.iter_mut().for_each(|state| get_permutation().permute_mut(state));
+}
+
 /// Permutes every state in place, with SIMD, on the calling thread.
 pub fn permute_many(states: &mut [[Val; WIDTH]]) {
     for chunk in states.chunks_mut(PackedVal::WIDTH) {

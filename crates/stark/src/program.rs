@@ -12,16 +12,13 @@ use crate::config::Val;
 pub(crate) struct Program {
     pub instructions: Vec<Instruction>,
     /// The messages of each lookup.
-    #[allow(dead_code)]
     pub lookups: Vec<Vec<Message>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Instruction {
     Load(BaseEntry, usize),
-    IsFirstRow,
-    IsLastRow,
-    IsTransition,
+    RowSelector,
     Constant(Val),
     Add(usize, usize),
     Subtract(usize, usize),
@@ -30,7 +27,6 @@ pub(crate) enum Instruction {
 }
 
 /// The registers that hold one bus message.
-#[allow(dead_code)]
 pub(crate) struct Message {
     pub fields: Vec<usize>,
     pub count: usize,
@@ -96,9 +92,9 @@ impl Compiler {
         }
         let instruction = match node {
             SymbolicExpr::Leaf(BaseLeaf::Variable(v)) => Instruction::Load(v.entry, v.index),
-            SymbolicExpr::Leaf(BaseLeaf::IsFirstRow) => Instruction::IsFirstRow,
-            SymbolicExpr::Leaf(BaseLeaf::IsLastRow) => Instruction::IsLastRow,
-            SymbolicExpr::Leaf(BaseLeaf::IsTransition) => Instruction::IsTransition,
+            SymbolicExpr::Leaf(
+                BaseLeaf::IsFirstRow | BaseLeaf::IsLastRow | BaseLeaf::IsTransition,
+            ) => Instruction::RowSelector,
             SymbolicExpr::Leaf(BaseLeaf::Constant(value)) => Instruction::Constant(*value),
             SymbolicExpr::Add { x, y, .. } => Instruction::Add(self.emit(x), self.emit(y)),
             SymbolicExpr::Sub { x, y, .. } => Instruction::Subtract(self.emit(x), self.emit(y)),

@@ -8,7 +8,7 @@ use p3_field::PrimeField32;
 use p3_security::assumption::SecurityAssumption;
 use p3_security::error::ErrorBits;
 use p3_security::logup::{LogUpAir, fingerprint_error};
-use p3_security::proximity::{LDR_M_CAP, compute_upper_m, list_size_ldr_m};
+use p3_security::proximity::{LDR_M_CAP, alpha_ldr_m, compute_upper_m, list_size_ldr_m};
 use p3_security::shape::{InstanceShape, StarkAirParams};
 use p3_security::{air, deep, fri};
 
@@ -90,21 +90,14 @@ fn list_errors(shape: &Shape, multiplicity: usize) -> Vec<ErrorBits> {
         errors.extend(fri::commit_phase_error_ldr_m(&regime, &instance, multiplicity));
     }
 
-    // Opening at two points raises the rate slightly.
-    let max_height = f64::from(1_u32 << (shape.get_max_depth() - LOG_BLOWUP));
-    let rate = (1.0 + MAX_POINT_COUNT as f64 / max_height) / f64::from(1 << LOG_BLOWUP);
-    let agreement = (1.0 + 0.5 / multiplicity as f64) * rate.sqrt();
+    let agreement = alpha_ldr_m(LOG_BLOWUP, multiplicity);
     errors.push(fri::query_phase_error(agreement, QUERY_COUNT, QUERY_GRINDING_BITS));
     errors
 }
 
 fn describe_air(table: &TableShape) -> StarkAirParams {
-    /// The running sum is constrained in the first row, the last row and each transition.
-    const ACCUMULATOR_CONSTRAINT_COUNT: usize = 3;
     StarkAirParams {
-        num_constraints: table.constraint_count
-            + table.lookups.len()
-            + ACCUMULATOR_CONSTRAINT_COUNT,
+        num_constraints: table.get_total_constraint_count().max(1),
         max_constraint_degree: (1 << table.log_chunk_count) + 1,
         num_quotient_chunks: 1 << table.log_chunk_count,
         max_combo: MAX_POINT_COUNT,

@@ -12,7 +12,7 @@ use crate::config::{
     MAX_LOG_HEIGHT, MIN_LOG_HEIGHT, Val,
 };
 use crate::error::KeyError;
-use crate::program::Program;
+use crate::program::{Instruction, Program, Reads};
 use crate::table::Table;
 
 pub(crate) struct Shape {
@@ -35,6 +35,9 @@ pub(crate) struct TableShape {
     /// The table's own constraints, without those of its lookups.
     pub constraint_count: usize,
     pub lookups: Lookups<Val>,
+    pub lookup_program: Program,
+    /// The columns that the constraints and the lookups read.
+    pub reads: Reads,
 }
 
 #[derive(Clone, Copy)]
@@ -186,16 +189,27 @@ impl TableShape {
             opens_next_preprocessed_row: !table.preprocessed_next_row_columns().is_empty(),
             log_chunk_count,
             constraint_count: constraints.len(),
+            lookup_program: Program::compile(&[], &lookups),
+            reads: Program::compile(&constraints, &lookups).list_reads(),
             lookups,
         };
+        // Off the trace domain a selector is not scaled to 0 or 1, so the fraction would differ.
+        if shape.lookup_program.instructions.contains(&Instruction::RowSelector) {
+            return Err("a bus message or count contains a row selector: use a column".into());
+        }
         // The verifier substitutes zeros for a row that is not opened.
-        let reads = Program::compile(&constraints, &shape.lookups).list_reads();
+        let reads = &shape.reads;
         if (!reads.main[1].is_empty() && !shape.opens_next_row)
             || (!reads.preprocessed[1].is_empty() && !shape.opens_next_preprocessed_row)
         {
             return Err("the next row is read, but its column list is empty".into());
         }
         Ok(shape)
+    }
+
+    /// Includes one constraint per lookup and three for the running sum.
+    pub fn get_total_constraint_count(&self) -> usize {
+        self.constraint_count + if self.lookups.is_empty() { 0 } else { self.lookups.len() + 3 }
     }
 
     /// Returns the base field width of the running sum and the lookups' fraction columns.

@@ -1,13 +1,12 @@
 //! The traits that a circuit's tables implement.
 
 use p3_air::{Air, AirBuilder, BaseAir};
-use p3_batch_stark::folder::{
-    ProverConstraintFolderWithLookups, VerifierConstraintFolderWithLookups,
-};
+use p3_batch_stark::folder::VerifierConstraintFolderWithLookups;
 use p3_lookup::{InteractionBuilder, InteractionSymbolicBuilder};
 use p3_matrix::dense::RowMajorMatrix;
 
 use crate::config::{Challenge, Config, Val};
+use crate::prover::ConstraintCollector;
 use crate::testing::RowChecker;
 
 /// The cells of one table, row by row.
@@ -23,8 +22,7 @@ pub trait Table:
     BaseAir<Val>
     + Clone
     + Air<InteractionSymbolicBuilder<Val, Challenge>>
-    + for<'a> Air<p3_air::DebugConstraintBuilder<'a, Val, Challenge>>
-    + for<'a> Air<ProverConstraintFolderWithLookups<'a, Config>>
+    + for<'a> Air<ConstraintCollector<'a>>
     + for<'a> Air<VerifierConstraintFolderWithLookups<'a, Config>>
     + for<'a> Air<RowChecker<'a>>
 {
@@ -34,8 +32,7 @@ impl<T> Table for T where
     T: BaseAir<Val>
         + Clone
         + Air<InteractionSymbolicBuilder<Val, Challenge>>
-        + for<'a> Air<p3_air::DebugConstraintBuilder<'a, Val, Challenge>>
-        + for<'a> Air<ProverConstraintFolderWithLookups<'a, Config>>
+        + for<'a> Air<ConstraintCollector<'a>>
         + for<'a> Air<VerifierConstraintFolderWithLookups<'a, Config>>
         + for<'a> Air<RowChecker<'a>>
 {

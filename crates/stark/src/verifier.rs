@@ -15,7 +15,7 @@ use crate::config::{Challenge, Commitment, Config, Proof, Val, create_config, cr
 use crate::error::{KeyError, VerifyError};
 use crate::hash::Digest;
 use crate::mmcs::{PackedMmcs, TreeOpening};
-use crate::prover::commit_preprocessed;
+use crate::prover::ProvingKey;
 use crate::security::{MIN_SECURITY_BITS, compute_security_bits};
 use crate::shape::{Shape, TableShape};
 use crate::table::Table;
@@ -32,9 +32,10 @@ pub struct VerifyingKey<A> {
 impl<A: Table> VerifyingKey<A> {
     /// Builds and commits to the preprocessed columns.
     pub fn new(tables: Vec<A>, log_heights: &[usize]) -> Result<Self, KeyError> {
-        let shape = Shape::new(&tables, log_heights)?;
-        let root = commit_preprocessed(&tables, &shape)?.map(|columns| columns.get_root());
-        Self::from_shape(tables, shape, root)
+        if tables.iter().all(|table| table.preprocessed_width() == 0) {
+            return Self::with_preprocessed_root(tables, log_heights, None);
+        }
+        Ok(ProvingKey::new(tables, log_heights)?.verifying_key)
     }
 
     /// Takes the commitment to the preprocessed columns from the caller instead of computing it.

@@ -1,0 +1,50 @@
+//! Copies a block of rows out of column-major storage, in the layout that a table evaluates.
+
+use p3_air::RowWindow;
+
+use super::column::{BLOCK_LENGTH, Column};
+use crate::config::PackedVal;
+
+/// The current and the next rows of one block. Cells that are never read stay zero.
+pub struct WindowBlock<'a> {
+    columns: &'a [Column],
+    /// The columns to copy for the current row and for the next.
+    reads: &'a [Vec<usize>; 2],
+    rows: [Column; 2],
+}
+
+impl<'a> WindowBlock<'a> {
+    pub fn new(columns: &'a [Column], reads: &'a [Vec<usize>; 2]) -> Self {
+        let rows = [(); 2].map(|()| Column::new(BLOCK_LENGTH * columns.len()));
+        Self { columns, reads, rows }
+    }
+
+    /// Loads vectors `start..start + length`, where `length <= BLOCK_LENGTH`.
+    pub fn load(&mut self, start: usize, length: usize) {
+        let width = self.columns.len();
+        let [current, next] = self.rows.each_mut().map(|rows| &mut **rows);
+        for &index in &self.reads[0] {
+            for (offset, vector) in self.columns[index][start..start + length].iter().enumerate() {
+                current[offset * width + index] = *vector;
+            }
+        }
+        for &index in &self.reads[1] {
+            for offset in 0..length {
+                next[offset * width + index] = self.columns[index].get_next(start + offset);
+            }
+        }
+    }
+
+    /// Returns the current and the next row of vector `start + offset`.
+    #[inline]
+    pub fn get_rows(&self, offset: usize) -> [&[PackedVal]; 2] {
+        let width = self.columns.len();
+        [&self.rows[0][offset * width..][..width], &self.rows[1][offset * width..][..width]]
+    }
+
+    #[inline]
+    pub fn get_window(&self, offset: usize) -> RowWindow<'_, PackedVal> {
+        let [current, next] = self.get_rows(offset);
+        RowWindow::from_two_rows(current, next)
+    }
+}
