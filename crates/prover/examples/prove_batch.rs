@@ -97,6 +97,8 @@ fn measure_batch(
     thread_count: usize,
 ) -> Result<[f64; 10], Box<dyn Error>> {
     let class = SizeClass::select(operations, state.account_count());
+    // The first use of a class builds its key, which a validator does once.
+    class.verifying_key();
     let (result, execute_time) =
         measure(|| execute_batch(state, GenesisRoot::default(), Height(1), operations));
     let (witness, _) = result?;

@@ -68,8 +68,10 @@ impl MemoryTraces {
         let operation_rows = OperationColumns::from_rows(&self.operations.values);
         let leaf_rows = LeafColumns::from_rows(&self.leaves.values);
         let mut tree = allocate_trace(self.class, BatchTable::Tree);
-        let roots = tree::fill_table(&mut tree, operation_rows, leaf_rows, siblings);
-        let range = generate_range_trace(self.class, operation_rows);
+        let (roots, range) = rayon::join(
+            || tree::fill_table(&mut tree, operation_rows, leaf_rows, siblings),
+            || generate_range_trace(self.class, operation_rows),
+        );
         let [previous_root, new_root] = roots.state.map(encode_state_root);
         BatchTraces {
             class: self.class,

@@ -1,6 +1,6 @@
 //! Fills the operation and leaf tables by replaying the batch on the witness's leaves.
 
-use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
+use p3_field::{Field, PrimeCharacteristicRing, PrimeField32, batch_multiplicative_inverse};
 use rayon::prelude::*;
 use silverbrook_circuit::operations_digest::{OperationFields, get_debit};
 use silverbrook_circuit::tables::{
@@ -38,7 +38,7 @@ pub(crate) fn fill_tables(witness: &Witness, rows: &mut [Row], leaf_rows: &mut [
         group += Val::ONE - row.is_linked;
         earlier_passed = if row.is_linked.is_one() { row.has_passed } else { Val::ONE };
     }
-    rows.par_iter_mut().with_min_len(256).for_each(invert_hints);
+    rows.par_chunks_mut(256).for_each(invert_hints);
 }
 
 /// The current content of each slot, kept in the final columns of the leaf table.
@@ -156,14 +156,20 @@ fn fill_flags(row: &mut Row) {
     row.has_passed = row.earlier_passed * row.is_authorized * (Val::ONE - row.from.get_overflow());
 }
 
-fn invert_hints(row: &mut Row) {
-    for cell in [
-        &mut row.from.group_difference_inverse,
-        &mut row.to.group_difference_inverse,
-        &mut row.validity_inverse,
-        &mut row.owner_tags_inverse,
-        &mut row.owner_difference_inverse,
-    ] {
-        *cell = cell.try_inverse().unwrap_or_default();
+/// Inverts the non-zero values that [`fill_flags`] left in the inverse columns.
+fn invert_hints(rows: &mut [Row]) {
+    let cells = rows.iter_mut().flat_map(|row| {
+        [
+            &mut row.from.group_difference_inverse,
+            &mut row.to.group_difference_inverse,
+            &mut row.validity_inverse,
+            &mut row.owner_tags_inverse,
+            &mut row.owner_difference_inverse,
+        ]
+    });
+    let cells: Vec<&mut Val> = cells.filter(|cell| !cell.is_zero()).collect();
+    let values: Vec<Val> = cells.iter().map(|cell| **cell).collect();
+    for (cell, inverse) in cells.into_iter().zip(batch_multiplicative_inverse(&values)) {
+        *cell = inverse;
     }
 }

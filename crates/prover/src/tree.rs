@@ -25,6 +25,7 @@ pub(crate) struct Roots {
 }
 
 /// One position of a level, with its digest in both trees.
+#[derive(Clone, Default)]
 struct Node {
     index: u32,
     digests: [Digest; 2],
@@ -148,7 +149,8 @@ fn hash_rows(
         array::from_fn(|index| children.as_flattened()[index])
     };
     let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
-    let nodes = tasks.flat_map_iter(|(rows, parents)| {
+    let mut nodes = vec![Node::default(); parents.len()];
+    tasks.zip(nodes.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), nodes)| {
         for (row, parent) in rows.iter_mut().zip(parents) {
             write_header(row, parent);
             for (tree, hash) in row.hashes.iter_mut().enumerate() {
@@ -167,10 +169,10 @@ fn hash_rows(
                 },
             );
         }
-        rows.iter().zip(parents).map(|(row, parent)| Node {
-            index: parent.index,
-            digests: row.hashes.each_ref().map(|hash| hash.digest),
-        })
+        for (node, (row, parent)) in nodes.iter_mut().zip(rows.iter().zip(parents)) {
+            node.index = parent.index;
+            node.digests = row.hashes.each_ref().map(|hash| hash.digest);
+        }
     });
-    nodes.collect()
+    nodes
 }

@@ -124,3 +124,12 @@ fn state_past_a_limit_is_refused() {
         StateError::TooManyMembers { .. }
     ));
 }
+
+/// A change to the layout or the hash function invalidates every stored root.
+#[test]
+fn state_root_encoding_is_pinned() {
+    assert_eq!(
+        create_state(5).root().to_string(),
+        "8d57225d91c555171221e26317b6f377feba846852c47d7de080c40562efd14b"
+    );
+}
