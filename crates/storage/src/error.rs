@@ -47,6 +47,17 @@ pub enum StorageError {
     Indexing { height: Height },
     #[error("{0}")]
     InvalidQuery(String),
+    #[error("{path} already exists; choose a new path")]
+    OutputExists { path: PathBuf },
+    #[error("{path} is not a validator's data directory")]
+    NotDataDirectory { path: PathBuf },
+    #[error("{path} is not a complete backup")]
+    IncompleteBackup { path: PathBuf },
+    #[error(
+        "the archive starts at height {archive_height}, but the history starts at {first_height}; \
+         export an archive from height {first_height}"
+    )]
+    ArchiveGap { archive_height: Height, first_height: Height },
 }
 
 impl StorageError {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
+use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{FinalityCertificate, FinalityHeader, FinalizedBatch, Height};
 
 use crate::disk::Directory;
@@ -11,6 +12,7 @@ use crate::error::tolerate_loss;
 use crate::frame::read_value;
 use crate::height_log::HeightLog;
 use crate::segment::SegmentWriter;
+use crate::storage::MARKER_NAME;
 use crate::{Result, StorageError, codec};
 
 pub(crate) const HISTORY_NAME: &str = "history";
@@ -48,6 +50,22 @@ impl History {
         Ok(history)
     }
 
+    /// Opens the history of a validator that may be running, up to its highest stored height.
+    pub fn open_read_only(root: &Directory) -> Result<Self> {
+        if tolerate_loss(read_value::<()>(root, MARKER_NAME))?.is_none() {
+            return Err(StorageError::NotDataDirectory { path: root.path.clone() });
+        }
+        // `init` creates no subdirectories.
+        let directory = root.get_child(HISTORY_NAME);
+        directory.create()?;
+        let history = Self::new(root, HeightLog::open_read_only(directory)?)?;
+        let height = history.find_stored_below(Height(u64::MAX));
+        if height >= history.get_first_height() {
+            history.set_finalized(Some(history.read_certificate(height)?.statement));
+        }
+        Ok(history)
+    }
+
     pub fn get_finalized(&self) -> Option<FinalityHeader> {
         *self.finalized.read()
     }
@@ -77,6 +95,10 @@ impl History {
         self.get_first_height().0..self.get_finalized_height().next().0
     }
 
+    pub fn count_missing_heights(&self) -> u64 {
+        self.list_gaps().iter().map(|gap| gap.end - gap.start).sum()
+    }
+
     pub fn list_gaps(&self) -> Vec<Range<u64>> {
         self.log.get_stored().gaps(&self.get_retained()).collect()
     }
@@ -92,23 +114,29 @@ impl History {
         self.read_with(height, codec::decode_batch)
     }
 
+    pub fn read_encoded(&self, height: Height) -> Result<Vec<u8>> {
+        self.check_retained(height)?;
+        self.log.read(height.0)?.ok_or(StorageError::Missing { height })
+    }
+
     pub fn read_certificate(&self, height: Height) -> Result<FinalityCertificate> {
         self.read_with(height, codec::decode_certificate)
     }
 
     /// The last height whose timestamp is at most `timestamp_ms`, or 0.
     pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Height> {
-        let (mut low, mut high) = (0, self.get_finalized_height().0);
         let is_reached = |height| -> Result<bool> {
             Ok(self.read_certificate(Height(height))?.statement.timestamp_ms <= timestamp_ms)
         };
-        // Probe inside the newest stored range first, so that older gaps matter only if they must.
-        let stored = self.log.get_stored();
-        let first_height = self.get_first_height().0;
-        for heights in stored.overlapping(0..high + 1).rev() {
-            let start = heights.start.max(first_height);
-            if start > high || is_reached(start)? {
-                low = if start > high { low } else { start };
+        // Choose a stored range first, newest first, so that a gap matters only if it may hold the
+        // answer. In that case the search reads the gap and fails.
+        let retained = self.get_retained();
+        let (mut low, mut high) = (0, retained.end - 1);
+        for heights in self.log.get_stored().overlapping(&retained).rev() {
+            let start = heights.start.max(retained.start);
+            if is_reached(start)? {
+                let last = high.min(heights.end - 1);
+                (low, high) = if is_reached(last)? { (last, high) } else { (start, last) };
                 break;
             }
             high = start - 1;
@@ -118,6 +146,16 @@ impl History {
             (low, high) = if is_reached(middle)? { (middle, high) } else { (low, middle - 1) };
         }
         Ok(Height(low))
+    }
+
+    /// The last batch before the deduplication window of `height`, or height 1.
+    pub fn find_window_start(&self, height: Height) -> Result<Height> {
+        if height == Height(0) {
+            return Ok(Height(1));
+        }
+        let timestamp_ms = self.read_certificate(height)?.statement.timestamp_ms;
+        let before_window_ms = timestamp_ms.saturating_sub(MAX_EXPIRY_MS + 1);
+        Ok(self.find_height_by_time(before_window_ms)?.max(Height(1)))
     }
 
     pub fn check_finalized(&self, height: Height) -> Result<()> {
@@ -141,9 +179,7 @@ impl History {
     }
 
     fn read_with<T>(&self, height: Height, decode: fn(&[u8]) -> Option<T>) -> Result<T> {
-        self.check_retained(height)?;
-        let payload = self.log.read(height.0)?;
-        payload.and_then(|payload| decode(&payload)).ok_or(StorageError::Missing { height })
+        decode(&self.read_encoded(height)?).ok_or(StorageError::Missing { height })
     }
 }
 

@@ -9,6 +9,8 @@
 //!
 //! `docs/formats.md` describes the files.
 
+mod archive;
+mod backup;
 mod blobs;
 mod codec;
 mod disk;
@@ -24,12 +26,16 @@ mod snapshot;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod verification;
 mod voting_log;
 mod workers;
 
+pub use archive::{ArchiveSummary, PruneSummary, export_archive, prune_history, verify_archive};
+pub use backup::{BackupSummary, create_backup, restore_backup};
 pub use error::{Result, StorageError};
 pub use history::StagedHistory;
 pub use query::*;
 pub use recovery::Recovered;
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};
+pub use verification::decode_certified_batch;

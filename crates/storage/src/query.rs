@@ -106,9 +106,9 @@ pub struct FeedEntry {
 }
 
 impl Storage {
-    /// Finds the earliest stored request with `key` that `matches`, in the batches with a timestamp
-    /// of at least `since_ms`. If there is none and some of those batches are pruned, missing or not
-    /// yet indexed, it returns that error and never [`RequestLookup::Absent`].
+    /// Finds the earliest request with `key` that `matches`, in the batches with a timestamp of at
+    /// least `since_ms`. While any of those is missing or not yet indexed, it returns that error. If
+    /// some were pruned, it returns the earliest match that is kept, or else that error.
     pub fn find_request(
         &self,
         key: RequestKey,
@@ -119,11 +119,13 @@ impl Storage {
         let last = history.get_finalized().map(|header| (header.height, header.timestamp_ms));
         let (height, timestamp_ms) = last.unwrap_or_default();
         let is_enough = |_, first_timestamp_ms| first_timestamp_ms <= since_ms;
-        let view = self.store.index.collect_view(history, height, is_enough);
-        let retained = history.get_first_height().0..height.next().0;
-        for candidate in
-            view.find_heights(compute_request_key(key), retained.clone(), usize::MAX)?
-        {
+        let mut view = self.store.index.collect_view(history, height, is_enough);
+        let is_pruned = |error: &StorageError| matches!(error, StorageError::Pruned { .. });
+        if let Some(error) = view.shortfall.take_if(|error| !is_pruned(error)) {
+            return Err(error);
+        }
+        let heights = 1..height.next().0;
+        for candidate in view.find_heights(compute_request_key(key), heights, usize::MAX)? {
             let batch = self.read_batch(Height(candidate))?;
             let mut requests = batch.batch.requests.iter().map(|signed| &signed.request);
             if batch.header().timestamp_ms >= since_ms
@@ -133,16 +135,7 @@ impl Storage {
                 return Ok(RequestLookup::Found { batch, request_index });
             }
         }
-        if let Some(error) = view.shortfall {
-            return Err(error);
-        }
-        // The index may still hold heights that were just pruned.
-        if let Some(&pruned) =
-            view.find_heights(compute_request_key(key), 1..retained.start, 1)?.first()
-        {
-            history.check_retained(Height(pruned))?;
-        }
-        Ok(RequestLookup::Absent { height, timestamp_ms })
+        view.shortfall.map_or(Ok(RequestLookup::Absent { height, timestamp_ms }), Err)
     }
 
     /// Returns one page of a statement. Balances are computed backwards from `anchor`, whose height
@@ -284,7 +277,8 @@ impl TryFrom<String> for Position {
     }
 }
 
-fn list_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
+/// The transfers of a batch in ledger order, rejected ones included.
+pub fn list_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
     let operations = finalized.batch.requests.iter().flat_map(|signed| {
         signed.request.operations.iter().map(|operation| (signed.request.key, operation))

@@ -219,6 +219,12 @@ impl Storage {
         self.store.history.read_batch(height).map(Arc::new)
     }
 
+    /// The batch in its compact encoding, for [`decode_certified_batch`](crate::decode_certified_batch).
+    pub fn read_encoded_batch(&self, height: Height) -> Result<Vec<u8>> {
+        self.store.history.check_finalized(height)?;
+        self.store.history.read_encoded(height)
+    }
+
     pub fn read_certificate(&self, height: Height) -> Result<FinalityCertificate> {
         self.store.history.check_finalized(height)?;
         self.store.history.read_certificate(height)
@@ -232,6 +238,12 @@ impl Storage {
     /// The last height whose timestamp is at most `timestamp_ms`, or 0.
     pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Height> {
         self.store.history.find_height_by_time(timestamp_ms)
+    }
+
+    /// The first height that a validator needs in order to start from the snapshot at
+    /// `snapshot_height`: the last batch before that height's deduplication window.
+    pub fn find_window_start(&self, snapshot_height: Height) -> Result<Height> {
+        self.store.history.find_window_start(snapshot_height)
     }
 
     /// Heights in increasing order.
@@ -258,7 +270,7 @@ impl Storage {
         let mut usage = Usage {
             available_bytes: fs4::available_space(path).context("inspect", path)?,
             first_height: history.get_first_height(),
-            missing_heights: history.list_gaps().iter().map(|gap| gap.end - gap.start).sum(),
+            missing_heights: history.count_missing_heights(),
             ..Usage::default()
         };
         // A file that vanishes during the walk uses no space.

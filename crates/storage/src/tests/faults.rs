@@ -15,7 +15,6 @@ struct Plan {
 
 /// Runs `action` on a disk that is full after `success_count` operations. Also returns the
 /// operations that were attempted, each as its verb and file name.
-#[allow(dead_code)]
 pub fn run_with_fault<T>(success_count: usize, action: impl FnOnce() -> T) -> (T, Vec<String>) {
     PLAN.set(Some(Plan { success_count, operations: Vec::new() }));
     (action(), PLAN.take().unwrap().operations)

@@ -1,3 +1,7 @@
-//! Tests of whole data directories.
+//! Tests of whole data directories. They are inside the crate so that they can make writes fail.
 
+mod crashes;
 pub(crate) mod faults;
+mod fixture;
+mod queries;
+mod retention;

@@ -1,0 +1,274 @@
+//! A small random ledger with real certificates, and helpers to store it and to damage its files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use silverbrook_types::*;
+use tempfile::TempDir;
+
+use crate::workers::{compact_files, index_history};
+use crate::{Options, Recovered, Storage};
+
+pub const ACCOUNT_COUNT: u32 = 40;
+pub const MEMBER_COUNT: u16 = 3;
+/// The deduplication window spans 12 batches.
+pub const BATCH_INTERVAL_MS: u64 = 10_000;
+
+pub struct Ledger {
+    pub committee: Committee,
+    /// The batch at height `index + 1`.
+    pub batches: Vec<Arc<FinalizedBatch>>,
+    /// The accounts at each height, from 0.
+    pub states: Vec<Vec<Account>>,
+}
+
+impl Ledger {
+    pub fn generate(height_count: u64, max_request_operations: usize) -> Self {
+        let keys = ValidatorKeys::from_seed(&[1; 32]);
+        let committee = Committee::new(&create_genesis(&keys)).unwrap();
+        let create_account =
+            |id| Account { owner: get_owner(AccountId(id)), balance: Amount(1000) };
+        let mut accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+        let mut ledger = Self { committee, batches: Vec::new(), states: vec![accounts.clone()] };
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut parent = FinalityCertificate::genesis(&ledger.committee).statement;
+        for height in 1..=height_count {
+            let timestamp_ms = 1_000_000 + height * BATCH_INTERVAL_MS;
+            let (mut batch, mut outcomes) = (Batch::default(), Vec::new());
+            // Every seventh batch is empty, and request ids repeat every 50 heights.
+            for member in (0..MEMBER_COUNT).filter(|_| height % 7 != 0) {
+                let operation_count = rng.random_range(1..=max_request_operations);
+                let results = (0..operation_count).map(|_| execute_random(&mut rng, &mut accounts));
+                let (operations, request_outcomes): (Vec<_>, Vec<_>) = results.unzip();
+                outcomes.extend(request_outcomes);
+                let key = get_request_key(member, height);
+                let expiry_ms = timestamp_ms + u64::from(member) * limits::MAX_EXPIRY_MS / 2;
+                let request = Request { key, expiry_ms, operations };
+                batch
+                    .requests
+                    .push(SignedRequest { request, signature: Ed25519Signature([7; 64]) });
+            }
+            let genesis_root = ledger.committee.genesis_root();
+            parent = FinalityHeader {
+                height: Height(height),
+                parent: parent.compute_digest(),
+                round: Round(height),
+                batch_digest: batch.compute_digest(),
+                timestamp_ms,
+                receipt_root: ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap().root(),
+                ..parent
+            };
+            let certificate = Certificate {
+                statement: parent,
+                signers: [ValidatorIndex(0)].into_iter().collect(),
+                signature: keys.sign_vote(parent.get_signing_digest(genesis_root)),
+            };
+            let batch = Arc::new(batch);
+            ledger.batches.push(Arc::new(FinalizedBatch { certificate, batch, outcomes }));
+            ledger.states.push(accounts.clone());
+        }
+        ledger
+    }
+
+    pub fn get_root(&self) -> GenesisRoot {
+        self.committee.genesis_root()
+    }
+
+    pub fn get_batch(&self, height: u64) -> &Arc<FinalizedBatch> {
+        &self.batches[height as usize - 1]
+    }
+
+    pub fn create_proof(&self, height: u64) -> Arc<SignedProof> {
+        let header = self.get_batch(height).header();
+        let value = BatchProof {
+            block_id: header.block_id,
+            batch_digest: header.batch_digest,
+            transition: Transition {
+                genesis_root: self.get_root(),
+                height: header.height,
+                previous_root: header.state_root,
+                new_root: header.state_root,
+            },
+            outcomes: Vec::new(),
+            stark: vec![height as u8; 100],
+        };
+        Arc::new(Signed { value, signer: ValidatorIndex(0), signature: Default::default() })
+    }
+
+    pub fn create_finalized(&self, height: u64) -> Record {
+        Record::Finalized {
+            batch: self.get_batch(height).clone(),
+            proof: self.create_proof(height),
+        }
+    }
+
+    pub fn create_block(&self, round: u64) -> Record {
+        let value = Block {
+            round: Round(round),
+            term: Term(0),
+            parent: QuorumCertificate::genesis(&self.committee).into_inner(),
+            timestamp_ms: round,
+            height: Height(round),
+            payload: None,
+        };
+        let proposal = Signed { value, signer: ValidatorIndex(0), signature: Default::default() };
+        Record::Block(Arc::new(StoredBlock { proposal, batch: None }))
+    }
+
+    pub fn init(&self) -> TempDir {
+        let directory = TempDir::new().unwrap();
+        Storage::init(directory.path(), self.get_root()).unwrap();
+        directory
+    }
+
+    /// Opens with files so small that every kind is replaced within a few batches.
+    pub fn try_open(&self, directory: &Path) -> crate::Result<(Storage, Recovered)> {
+        let options = Options {
+            proof_margin: 5,
+            history_segment_bytes: 3000,
+            proof_segment_bytes: 1000,
+            voting_log_bytes: 1500,
+            index_buffer_entries: 300,
+        };
+        Storage::open(directory, self.get_root(), options)
+    }
+
+    pub fn open(&self, directory: &Path) -> (Storage, Recovered) {
+        self.try_open(directory).unwrap()
+    }
+
+    pub fn finalize(&self, storage: &Storage, heights: std::ops::RangeInclusive<u64>) {
+        let records: Vec<_> = heights.map(|height| self.create_finalized(height)).collect();
+        storage.append(&records).unwrap();
+    }
+
+    pub fn write_snapshot(&self, storage: &Storage, height: u64) -> crate::Result<()> {
+        storage.write_snapshot(Height(height), &[5], self.states[height as usize].iter().copied())
+    }
+
+    pub fn install(&self, storage: &Storage, heights: std::ops::Range<u64>) {
+        let mut staged = storage.stage_history().unwrap();
+        heights.for_each(|height| staged.push(self.get_batch(height)).unwrap());
+        storage.install_history(staged).unwrap();
+    }
+
+    /// Checks everything in `recovered` that comes from the history, and returns its height.
+    pub fn check_recovered(&self, storage: &Storage, recovered: &Recovered) -> u64 {
+        let height = storage.get_finalized_height().0;
+        let certificate = (height > 0).then(|| &self.get_batch(height).certificate);
+        assert_eq!(recovered.state.finalized.as_ref(), certificate);
+        let now_ms = certificate.map_or(0, |certificate| certificate.statement.timestamp_ms);
+        let requests = self.batches[..height as usize].iter().flat_map(|f| &f.batch.requests);
+        let mut expected: Vec<_> = requests.map(|s| (s.request.key, s.request.expiry_ms)).collect();
+        expected.retain(|&(_, expiry_ms)| expiry_ms >= now_ms);
+        let mut actual = recovered.state.recent_requests.clone();
+        expected.sort();
+        actual.sort();
+        assert_eq!(actual, expected);
+        let snapshot_height = recovered.snapshot.as_ref().map_or(0, |snapshot| {
+            assert_eq!(snapshot.accounts, self.states[snapshot.height.0 as usize]);
+            snapshot.height.0
+        });
+        assert!(snapshot_height <= height);
+        for height in snapshot_height + 1..=height {
+            assert_eq!(&storage.read_batch(Height(height)).unwrap(), self.get_batch(height));
+        }
+        height
+    }
+}
+
+pub fn get_owner(account: AccountId) -> MemberIndex {
+    MemberIndex(account.0 as u16 % MEMBER_COUNT)
+}
+
+pub fn get_request_key(member: u16, height: u64) -> RequestKey {
+    RequestKey { member: MemberIndex(member), id: RequestId([(height % 50) as u8; 16]) }
+}
+
+pub fn create_safety(round: u64) -> Record {
+    Record::Safety(Box::new(SafetyRecord { last_voted_round: Round(round), ..Default::default() }))
+}
+
+pub fn get_voted_round(recovered: &Recovered) -> Option<u64> {
+    recovered.state.safety.as_ref().map(|safety| safety.last_voted_round.0)
+}
+
+/// Does all pending background work on this thread. A step that finds damage fails once.
+pub fn finish_maintenance(storage: &Storage) {
+    let is_stopping = AtomicBool::new(false);
+    for step in [index_history, compact_files, index_history] {
+        let is_done = |_| matches!(step(&storage.store, &is_stopping), Ok(false));
+        assert!((0..10_000).any(is_done));
+    }
+}
+
+/// All files under `directory`, relative to it.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
+    let files = entries.filter(|entry| entry.file_type().is_file());
+    files.map(|entry| entry.path().strip_prefix(directory).unwrap().to_owned()).collect()
+}
+
+pub fn copy_directory(source: &Path) -> TempDir {
+    let target = TempDir::new().unwrap();
+    for file in list_files(source) {
+        fs::create_dir_all(target.path().join(&file).parent().unwrap()).unwrap();
+        fs::copy(source.join(&file), target.path().join(&file)).unwrap();
+    }
+    target
+}
+
+pub fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+pub fn get_length(path: &Path) -> usize {
+    fs::metadata(path).unwrap().len() as usize
+}
+
+fn create_genesis(keys: &ValidatorKeys) -> GenesisDescriptor {
+    GenesisDescriptor {
+        format_version: limits::FORMAT_VERSION,
+        rules_version: limits::RULES_VERSION,
+        proof_parameters: Digest::default(),
+        account_root: Digest::default(),
+        state_root: StateRoot::default(),
+        account_count: ACCOUNT_COUNT,
+        total_supply: Amount(1000 * u64::from(ACCOUNT_COUNT)),
+        members: vec![Member {
+            name: "member".into(),
+            transfer_key: TransferKey::from_seed(&[2; 32]).get_public_key(),
+            identity_key: keys.get_identity_key(),
+            voting_key: keys.get_voting_key(),
+            account_quota: 5,
+        }],
+    }
+}
+
+/// Low account ids are far busier than high ones.
+fn execute_random(rng: &mut StdRng, accounts: &mut [Account]) -> (Operation, Outcome) {
+    if rng.random_ratio(1, 30) {
+        return (Operation::OpenAccount, Outcome::QuotaExceeded);
+    }
+    let [from, to] =
+        [(); 2].map(|()| (rng.random::<f64>().powi(4) * accounts.len() as f64) as usize);
+    let amount = if rng.random_ratio(1, 30) { u64::MAX } else { rng.random_range(1..300) };
+    let outcome = if from == to {
+        Outcome::Invalid
+    } else if accounts[from].balance.0 < amount {
+        Outcome::InsufficientFunds
+    } else {
+        accounts[from].balance.0 -= amount;
+        accounts[to].balance.0 += amount;
+        Outcome::Applied
+    };
+    let (from, to) = (AccountId(from as u32), AccountId(to as u32));
+    let (reference, linked) = rng.random();
+    (Operation::Transfer(Transfer { from, to, amount: Amount(amount), reference, linked }), outcome)
+}
