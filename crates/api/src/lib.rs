@@ -8,6 +8,8 @@ mod bodies;
 mod history;
 pub mod paths;
 mod problem;
+#[cfg(feature = "server")]
+pub mod server;
 mod status;
 
 pub use bodies::*;

@@ -43,6 +43,8 @@ pub enum ErrorCode {
     RequestConflict,
     /// The answer depends on history that this validator does not store.
     HistoryPruned,
+    /// The answer depends on history that this validator is still fetching or indexing.
+    HistoryIncomplete,
     BodyTooLarge,
     /// The client address exceeded its rate limit.
     RateLimited,
@@ -54,6 +56,12 @@ pub enum ErrorCode {
     HeightNotReached,
     /// No aggregate proof covers `min_height` yet.
     BundleNotReady,
+    /// Gateway only: the bearer token is missing or wrong.
+    Unauthorized,
+    /// Gateway only: the result is not yet known. Repeat the call with the same idempotency key.
+    ResultPending,
+    /// Gateway only: the request expired without executing.
+    RequestExpired,
     Internal,
     /// A code from a later release.
     #[serde(other)]
@@ -64,6 +72,7 @@ impl ErrorCode {
     pub fn get_http_status(self) -> u16 {
         match self {
             Self::Malformed => 400,
+            Self::Unauthorized => 401,
             Self::NotFound | Self::UnknownAccount | Self::UnknownMember | Self::UnknownRequest => {
                 404
             }
@@ -74,10 +83,14 @@ impl ErrorCode {
             Self::BodyTooLarge => 413,
             Self::InvalidRequest | Self::InvalidSignature | Self::ExpiryTooLate => 422,
             Self::RateLimited => 429,
-            Self::Overloaded | Self::NotReady | Self::HeightNotReached | Self::BundleNotReady => {
-                503
-            }
+            Self::RequestExpired
+            | Self::Overloaded
+            | Self::NotReady
+            | Self::HistoryIncomplete
+            | Self::HeightNotReached
+            | Self::BundleNotReady => 503,
             Self::Internal | Self::Unrecognized => 500,
+            Self::ResultPending => 504,
         }
     }
 }

@@ -26,6 +26,8 @@ pub struct NodeStatus {
     pub pending_operations: u64,
     /// Timestamp of the last finalized batch, in Unix time.
     pub finalized_timestamp_ms: u64,
+    /// How long work has waited without a new finalized height. Zero on an idle ledger.
+    pub stalled_ms: u64,
     pub account_count: u32,
     pub validators: ValidatorHealth,
     pub disk: DiskUsage,

@@ -1,0 +1,141 @@
+//! The validator's TOML configuration.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeError, ReplicaConfig};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Holds all mutable state, and no key or configuration.
+    pub data_dir: PathBuf,
+    /// The seed of the validator's keys: 64 hexadecimal digits, readable only by its owner.
+    pub key_file: PathBuf,
+    /// The genesis descriptor, as JSON.
+    pub genesis_file: PathBuf,
+    /// The genesis accounts, as a Borsh `Vec<Account>`.
+    pub accounts_file: PathBuf,
+    pub api_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
+    /// `host:port` of every validator in genesis order, this one included.
+    pub peers: Vec<String>,
+    #[serde(default)]
+    pub threads: ThreadConfig,
+    #[serde(default)]
+    pub replica: ReplicaConfig,
+    #[serde(default)]
+    pub limits: ApiLimits,
+    #[serde(default)]
+    pub storage: StorageConfig,
+}
+
+/// Thread counts. An absent count follows from the number of cores.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ThreadConfig {
+    /// Proving threads, which exist only while the validator proves. Default: all cores.
+    pub prover: Option<usize>,
+    /// Heights proved at once, each on its own `prover` threads. Default: 2.
+    pub concurrent_proofs: Option<usize>,
+    /// Threads that check signatures, shards and proofs. Default: all cores, at most 4.
+    pub job: Option<usize>,
+    /// Threads for peer links, and as many for the HTTP API. Default: all cores, at most 2.
+    pub io: Option<usize>,
+    /// Permits a build without SIMD, which proves 12 times slower. Enable it only for tests on a
+    /// processor without AVX2 or NEON.
+    pub allow_scalar_prover: bool,
+}
+
+/// Limits of the HTTP API. A call past one of them is refused at once, with a retry delay.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiLimits {
+    pub max_connections: NonZeroU32,
+    pub max_connections_per_address: NonZeroU32,
+    /// Calls a second from one IP address. One second's worth may arrive at once.
+    pub max_calls_per_second: NonZeroU32,
+    /// Submitted requests that are being received or await their signature check.
+    pub max_unverified_requests: NonZeroU32,
+    /// Correctly signed requests that wait for their receipts.
+    pub max_waiters: NonZeroU32,
+    /// Reads that wait for a height or a receipt.
+    pub max_waiting_reads: NonZeroU32,
+    /// Reads from disk that run or are queued.
+    pub max_history_reads: NonZeroU32,
+    /// Responses with all accounts that are held in memory.
+    pub max_account_exports: NonZeroU32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Heights of batch proofs kept below the aggregate, for peers that lag.
+    pub proof_margin: u64,
+}
+
+impl NodeConfig {
+    /// Reads a TOML file. Relative paths in it resolve against its directory.
+    pub fn load(path: &Path) -> Result<Self, NodeError> {
+        let text = std::fs::read_to_string(path).map_err(|e| NodeError::from_file(path, e))?;
+        let mut config: Self = toml::from_str(&text).map_err(|e| NodeError::from_file(path, e))?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let Self { data_dir, key_file, genesis_file, accounts_file, .. } = &mut config;
+        for entry in [data_dir, key_file, genesis_file, accounts_file] {
+            *entry = directory.join(&*entry);
+        }
+        Ok(config)
+    }
+
+    /// Fails if a path is not valid UTF-8.
+    pub fn to_toml(&self) -> Result<String, NodeError> {
+        toml::to_string(self).map_err(|error| NodeError::Config(error.to_string()))
+    }
+}
+
+impl ThreadConfig {
+    pub(crate) fn get_prover_count(self) -> usize {
+        resolve_thread_count(self.prover, usize::MAX)
+    }
+
+    pub(crate) fn get_concurrent_proofs(self) -> usize {
+        self.concurrent_proofs.unwrap_or(2).max(1)
+    }
+
+    pub(crate) fn get_job_count(self) -> usize {
+        resolve_thread_count(self.job, 4)
+    }
+
+    pub(crate) fn get_io_count(self) -> usize {
+        resolve_thread_count(self.io, 2)
+    }
+}
+
+fn resolve_thread_count(configured: Option<usize>, default_limit: usize) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    configured.unwrap_or(core_count.min(default_limit)).max(1)
+}
+
+impl Default for ApiLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: const { NonZeroU32::new(4096).unwrap() },
+            max_connections_per_address: const { NonZeroU32::new(1024).unwrap() },
+            max_calls_per_second: const { NonZeroU32::new(50_000).unwrap() },
+            max_unverified_requests: const { NonZeroU32::new(4096).unwrap() },
+            max_waiters: const { NonZeroU32::new(32_768).unwrap() },
+            max_waiting_reads: const { NonZeroU32::new(8192).unwrap() },
+            max_history_reads: const { NonZeroU32::new(1024).unwrap() },
+            max_account_exports: const { NonZeroU32::new(2).unwrap() },
+        }
+    }
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { proof_margin: silverbrook_storage::Options::default().proof_margin }
+    }
+}

@@ -1,0 +1,49 @@
+//! The errors that keep a validator from starting, or that stop it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use silverbrook_storage::StorageError;
+use silverbrook_types::{GenesisError, Height, StateRoot};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("cannot use {}: {reason}", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error("invalid configuration: {0}")]
+    Config(String),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error("cannot listen on {address}: {reason}")]
+    Listen { address: SocketAddr, reason: io::Error },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("cannot start from the stored state: {0}")]
+    Recovery(#[from] silverbrook_replica::RecoveryError),
+    #[error(
+        "the accounts at height {height} hash to {actual}, but the certified state root is \
+         {expected}; move data_dir aside and restart to recover from peers"
+    )]
+    RootMismatch { height: Height, expected: StateRoot, actual: StateRoot },
+    #[error("cannot update the accounts to height {height}: {reason}")]
+    State { height: Height, reason: String },
+    #[error("cannot execute the batch at height {height}: {reason}")]
+    Proving { height: Height, reason: String },
+    #[error("a safety assumption is broken: {0}")]
+    Halted(String),
+    #[error("{0} panicked")]
+    Panic(&'static str),
+    #[error("cannot {action}: {reason}")]
+    System { action: &'static str, reason: String },
+}
+
+impl NodeError {
+    pub(crate) fn from_file(path: impl Into<PathBuf>, reason: impl ToString) -> Self {
+        Self::File { path: path.into(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn from_system(action: &'static str, reason: impl ToString) -> Self {
+        Self::System { action, reason: reason.to_string() }
+    }
+}

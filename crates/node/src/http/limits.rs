@@ -1,0 +1,141 @@
+//! The API's limits, and the bounded ways in which a handler waits or reads from disk.
+
+use std::net::IpAddr;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use governor::clock::Clock;
+use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use silverbrook_api::{DEFAULT_WAIT_MS, ErrorCode, MAX_WAIT_MS, Problem, ReadQuery};
+use silverbrook_types::Height;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::Instant;
+
+use super::Api;
+use super::response::ApiError;
+use crate::ApiLimits;
+use crate::read_store::CertifiedState;
+use crate::services::Services;
+
+pub(super) struct Limits {
+    pub rate: DefaultKeyedRateLimiter<IpAddr>,
+    pub connections: Capacity,
+    pub unverified_requests: Capacity,
+    pub waiters: Capacity,
+    pub waiting_reads: Capacity,
+    pub history_reads: Capacity,
+    pub account_exports: Capacity,
+}
+
+/// A limit on how many of something exist at once.
+pub(super) struct Capacity {
+    /// The limit's name in the configuration.
+    setting: &'static str,
+    limit: usize,
+    permits: Arc<Semaphore>,
+}
+
+impl Limits {
+    pub fn new(config: ApiLimits) -> Self {
+        Self {
+            rate: RateLimiter::keyed(Quota::per_second(config.max_calls_per_second)),
+            connections: Capacity::new("max_connections", config.max_connections.get()),
+            unverified_requests: Capacity::new(
+                "max_unverified_requests",
+                config.max_unverified_requests.get(),
+            ),
+            waiters: Capacity::new("max_waiters", config.max_waiters.get()),
+            waiting_reads: Capacity::new("max_waiting_reads", config.max_waiting_reads.get()),
+            history_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
+            account_exports: Capacity::new("max_account_exports", config.max_account_exports.get()),
+        }
+    }
+}
+
+impl Capacity {
+    fn new(setting: &'static str, limit: u32) -> Self {
+        let limit = limit as usize;
+        Self { setting, limit, permits: Arc::new(Semaphore::new(limit)) }
+    }
+
+    pub fn try_acquire(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        self.permits.clone().try_acquire_owned().map_err(|_| {
+            let detail = format!("{} is {}, and all are in use", self.setting, self.limit);
+            ApiError::new_retryable(ErrorCode::Overloaded, detail)
+        })
+    }
+
+    pub fn count_in_use(&self) -> usize {
+        self.limit - self.permits.available_permits()
+    }
+}
+
+pub(super) fn compute_deadline(wait_ms: Option<u64>) -> Instant {
+    Instant::now() + Duration::from_millis(wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS))
+}
+
+impl Api {
+    pub fn check_rate(&self, address: IpAddr) -> Result<(), ApiError> {
+        self.limits.rate.check_key(&address).map_err(|refusal| {
+            let delay = refusal.wait_time_from(self.limits.rate.clock().now());
+            let limit = self.services.config.limits.max_calls_per_second;
+            let detail = format!("{address} exceeded max_calls_per_second, which is {limit}");
+            let problem = Problem::new(ErrorCode::RateLimited, detail);
+            ApiError(problem.with_retry_after(delay.as_millis() as u64 + 1))
+        })
+    }
+
+    /// Fails unless the replica is ready. Returns the lowest height that a read may have.
+    pub fn get_ready_height(&self) -> Result<Height, ApiError> {
+        self.services.replica_view.read().ready_height.ok_or_else(ApiError::new_not_ready)
+    }
+
+    /// Waits until `height` is at least `min_height`, and returns whether it is by `deadline`.
+    pub async fn wait_for_height(
+        &self,
+        height: &watch::Sender<Height>,
+        min_height: Height,
+        deadline: Instant,
+    ) -> Result<bool, ApiError> {
+        if *height.borrow() < min_height && Instant::now() < deadline {
+            let _permit = self.limits.waiting_reads.try_acquire()?;
+            let mut receiver = height.subscribe();
+            let reached = async { receiver.wait_for(|height| *height >= min_height).await.is_ok() };
+            let wait = tokio::time::timeout_at(deadline, reached);
+            let outcome = self.services.supervisor.run_until_stop(wait).await;
+            drop(outcome.ok_or_else(ApiError::new_not_ready)?);
+        }
+        Ok(*height.borrow() >= min_height)
+    }
+
+    /// Waits until the validator may answer `query` from its read store.
+    pub async fn wait_for_state(&self, query: ReadQuery) -> Result<(), ApiError> {
+        let min_height = query.min_height.max(self.get_ready_height()?);
+        let height = self.services.read_store.height();
+        if self.wait_for_height(height, min_height, compute_deadline(query.wait_ms)).await? {
+            return Ok(());
+        }
+        let detail = format!("the validator is at height {}, below {min_height}", *height.borrow());
+        Err(ApiError::new_retryable(ErrorCode::HeightNotReached, detail))
+    }
+
+    /// Runs `read`, which may block on the disk or compute for milliseconds, off the runtime.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Services) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (permit, services) = (self.limits.history_reads.try_acquire()?, self.services.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            read(&services)
+        });
+        task.await.map_err(ApiError::new_internal)?
+    }
+}
+
+pub(super) fn read_state(
+    services: &Services,
+) -> Result<impl Deref<Target = CertifiedState>, ApiError> {
+    services.read_store.read().ok_or_else(ApiError::new_not_ready)
+}

@@ -1,0 +1,95 @@
+//! The HTTP API. It has its own runtime, at a lower priority than voting.
+
+mod accounts;
+mod history;
+mod limits;
+mod operator;
+mod requests;
+mod response;
+mod server;
+
+use std::sync::Arc;
+
+use axum::Router;
+use crossbeam_channel::Sender;
+use silverbrook_api::Problem;
+use silverbrook_api::server::add_fallbacks;
+use silverbrook_types::SignedRequest;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::limits::Limits;
+use crate::NodeError;
+use crate::admission::{Submission, run_admission};
+use crate::services::Services;
+use crate::supervisor::Priority;
+
+struct Api {
+    services: Arc<Services>,
+    limits: Limits,
+    admission_queue: Sender<Submission<SignedRequest>>,
+}
+
+type ApiState = axum::extract::State<Arc<Api>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Silverbrook validator API",
+        description = "Binary bodies are Borsh and carry proofs. JSON bodies are this validator's \
+                       own claims, with amounts as decimal strings."
+    ),
+    components(schemas(Problem))
+)]
+struct ApiDocument;
+
+/// The document that a validator serves at `/openapi.json`.
+pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
+    build_routes().into_openapi()
+}
+
+pub(crate) fn start_server(
+    services: &Arc<Services>,
+    listener: TcpListener,
+    runtime: &Handle,
+) -> Result<(), NodeError> {
+    // Each queued submission holds a permit, so the channel needs no bound.
+    let (shared, (admission_queue, submissions)) =
+        (services.clone(), crossbeam_channel::unbounded());
+    services.supervisor.spawn_thread("admission", Priority::Serving, move || {
+        run_admission(&shared, &submissions);
+        Ok(())
+    })?;
+    let limits = Limits::new(services.config.limits);
+    let api = Arc::new(Api { services: services.clone(), limits, admission_queue });
+    let router = Router::from(build_routes()).merge(operator::build_asset_routes());
+    let router = add_fallbacks(router).with_state(api.clone());
+    let runtime = runtime.clone();
+    // A thread, so that a stop waits for the responses in flight before it ends the runtime.
+    services.supervisor.spawn_thread("listener", Priority::Serving, move || {
+        runtime.block_on(server::serve_connections(api, router, listener));
+        Ok(())
+    })
+}
+
+fn build_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(requests::submit_request))
+        .routes(routes!(requests::get_receipt))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_account_proof))
+        .routes(routes!(accounts::get_accounts))
+        .routes(routes!(accounts::get_certificate))
+        .routes(routes!(history::get_request))
+        .routes(routes!(history::get_statement))
+        .routes(routes!(history::get_feed))
+        .routes(routes!(history::get_audit_bundle))
+        .routes(routes!(operator::get_genesis))
+        .routes(routes!(operator::get_status))
+        .routes(routes!(operator::get_metrics))
+        .routes(routes!(operator::get_health))
+        .routes(routes!(operator::get_readiness))
+}

@@ -1,0 +1,64 @@
+//! Genesis, status, metrics, health and the status page.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use silverbrook_api::server::ProblemResponse;
+use silverbrook_api::{NodeStatus, paths};
+use silverbrook_types::GenesisDescriptor;
+
+use super::response::ApiError;
+use super::{Api, ApiState, build_openapi_document};
+use crate::status::build_status;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(super) fn build_asset_routes() -> Router<Arc<Api>> {
+    Router::new().route(paths::OPENAPI, get(async || Json(build_openapi_document())))
+}
+
+/// Read the genesis descriptor
+///
+/// Its digest is the genesis root, so a client that knows the root can check it.
+#[utoipa::path(get, path = paths::GENESIS, tag = "ledger",
+    responses(ProblemResponse, (status = 200, description = "The descriptor", body = Object)))]
+pub(super) async fn get_genesis(State(api): ApiState) -> Json<GenesisDescriptor> {
+    Json(api.services.identity.genesis.clone())
+}
+
+/// Read the validator's status, with the diagnosis of any stall
+#[utoipa::path(get, path = paths::STATUS, tag = "operations",
+    responses(ProblemResponse, (status = 200, description = "The status", body = NodeStatus)))]
+pub(super) async fn get_status(State(api): ApiState) -> Json<NodeStatus> {
+    Json(build_status(&api.services))
+}
+
+/// Read the Prometheus metrics
+#[utoipa::path(get, path = paths::METRICS, tag = "operations",
+    responses(ProblemResponse, (status = 200, description = "The metrics", body = String,
+        content_type = "application/openmetrics-text")))]
+pub(super) async fn get_metrics(State(api): ApiState) -> Result<impl IntoResponse, ApiError> {
+    let metrics = &api.services.metrics;
+    metrics.connections.set(api.limits.connections.count_in_use() as i64);
+    metrics.waiters.set(api.limits.waiters.count_in_use() as i64);
+    let text = metrics.encode(&build_status(&api.services)).map_err(ApiError::new_internal)?;
+    Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text))
+}
+
+/// Check that the process is running
+#[utoipa::path(get, path = paths::HEALTH, tag = "operations",
+    responses(ProblemResponse, (status = 200, description = "Running", body = String)))]
+pub(super) async fn get_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the validator has caught up and serves reads
+#[utoipa::path(get, path = paths::READY, tag = "operations",
+    responses(ProblemResponse, (status = 200, description = "Ready", body = String)))]
+pub(super) async fn get_readiness(State(api): ApiState) -> Result<&'static str, ApiError> {
+    build_status(&api.services).is_ready.then_some("ready\n").ok_or_else(ApiError::new_not_ready)
+}

@@ -1,0 +1,223 @@
+//! Submitting a request, and waiting for its receipt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use silverbrook_api::server::{Path, ProblemResponse, Query};
+use silverbrook_api::{Certified, ErrorCode, Problem, RequestStatus, WaitQuery, paths};
+use silverbrook_replica::SubmitError;
+use silverbrook_storage::RequestLookup;
+use silverbrook_types::limits::MAX_REQUEST_BYTES;
+use silverbrook_types::{
+    FinalizedBatch, MemberIndex, Receipt, RequestError, RequestId, RequestKey, Signable, Signed,
+    SignedRequest,
+};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout, timeout_at};
+
+use super::limits::compute_deadline;
+use super::response::{ApiError, Binary, Borsh};
+use super::{Api, ApiState};
+use crate::admission::{Admission, Reply, RequestSummary, Submission, look_up_request};
+use crate::services::get_unix_ms;
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a call whose request has expired asks for a batch with a later timestamp.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Submit a signed request and wait for its result
+///
+/// The body is a Borsh `SignedRequest`. Sending the same bytes again, to any validator, is always
+/// safe: it returns the first receipt or, after the expiry, a signed statement of absence.
+#[utoipa::path(post, path = paths::REQUESTS, tag = "requests", params(WaitQuery),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(ProblemResponse, (status = 200, description = "A Borsh `RequestStatus`",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn submit_request(
+    State(api): ApiState,
+    Query(query): Query<WaitQuery>,
+    body: Body,
+) -> Result<Borsh<RequestStatus>, ApiError> {
+    let deadline = compute_deadline(query.wait_ms);
+    let permit = api.limits.unverified_requests.try_acquire()?;
+    let request = read_request(body).await?;
+    let committee = &api.services.identity.committee;
+    request.request.check_form(committee)?;
+    let summary = RequestSummary {
+        key: request.request.key,
+        digest: request.request.get_signing_digest(committee.genesis_root()),
+        expiry_ms: request.request.expiry_ms,
+    };
+
+    let _waiter_permit = api.limits.waiters.try_acquire()?;
+    let mut waiter = api.services.receipts.register_waiter(summary.key);
+    let (sender, admission) = oneshot::channel();
+    let reply = Reply { summary, sender, _permit: permit };
+    api.admission_queue.send(Submission { request, reply }).ok();
+    let admission = admission.await.map_err(|_| ApiError::new_not_ready())?;
+    if !matches!(admission, Admission::Undecided) {
+        return Ok(Borsh(api.convert_admission(admission, summary.key).await?));
+    }
+
+    let receipt = tokio::select! {
+        biased;
+        receipt = waiter.wait_for_receipt() => receipt,
+        () = api.wait_for_expiry(summary.expiry_ms) => None,
+        () = tokio::time::sleep_until(deadline) => return Ok(Borsh(RequestStatus::Pending)),
+    };
+    let is_other_request = match receipt {
+        Some(receipt) if receipt.value.leaf.request_digest == summary.digest => {
+            return Ok(Borsh(RequestStatus::Saved(Box::new(receipt))));
+        }
+        receipt => receipt.is_some(),
+    };
+    let admission = match api.run_blocking(move |all| Ok(look_up_request(all, summary))).await? {
+        Admission::Undecided if is_other_request => Admission::Conflict,
+        admission => admission,
+    };
+    Ok(Borsh(api.convert_admission(admission, summary.key).await?))
+}
+
+/// Look up or wait for the receipt of a request
+///
+/// Returns the first request that the member saved under the id, at any age.
+#[utoipa::path(get, path = paths::RECEIPT, tag = "requests",
+    params(("member" = u16, Path), ("id" = String, Path, description = "32 hexadecimal digits"),
+        WaitQuery),
+    responses(ProblemResponse, (status = 200, description = "A Borsh `Certified<Receipt>`",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn get_receipt(
+    State(api): ApiState,
+    Path((member, id)): Path<(MemberIndex, RequestId)>,
+    Query(query): Query<WaitQuery>,
+) -> Result<Borsh<Certified<Receipt>>, ApiError> {
+    let (key, deadline) = (RequestKey { member, id }, compute_deadline(query.wait_ms));
+    let _permit = api.limits.waiting_reads.try_acquire()?;
+    let mut waiter = api.services.receipts.register_waiter(key);
+    let receipt = match api.find_first_request(key).await? {
+        Some((batch, request_index)) => api.build_receipt(batch, request_index).await?,
+        None => timeout_at(deadline, waiter.wait_for_receipt())
+            .await
+            .map_err(|_| create_unknown_request_error(key))?
+            .ok_or_else(ApiError::new_not_ready)?,
+    };
+    Ok(Borsh(receipt))
+}
+
+pub(super) fn create_unknown_request_error(key: RequestKey) -> ApiError {
+    let detail = format!("no finalized batch holds request {} of member {}", key.id, key.member);
+    ApiError::new(ErrorCode::UnknownRequest, detail)
+}
+
+async fn read_request(body: Body) -> Result<SignedRequest, ApiError> {
+    let collected = timeout(BODY_TIMEOUT, Limited::new(body, MAX_REQUEST_BYTES).collect()).await;
+    let collected = collected.map_err(|_| {
+        let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+        ApiError::new(ErrorCode::BodyTimeout, detail)
+    })?;
+    let collected = collected.map_err(|error| match error.is::<LengthLimitError>() {
+        true => {
+            let detail = format!("the body exceeds {MAX_REQUEST_BYTES} bytes; split the request");
+            ApiError::new(ErrorCode::BodyTooLarge, detail)
+        }
+        false => ApiError::new(ErrorCode::Malformed, format!("cannot read the body: {error}")),
+    })?;
+    borsh::from_slice(&collected.to_bytes()).map_err(|error| {
+        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh SignedRequest: {error}"))
+    })
+}
+
+impl Api {
+    pub(super) fn check_member(&self, member: MemberIndex) -> Result<(), ApiError> {
+        let member_count = self.services.identity.committee.size();
+        if member.as_usize() >= member_count {
+            let detail = format!("member {member} does not exist: genesis has {member_count}");
+            return Err(ApiError::new(ErrorCode::UnknownMember, detail));
+        }
+        Ok(())
+    }
+
+    /// The batch of the first request with `key`, and the request's index in it.
+    pub(super) async fn find_first_request(
+        &self,
+        key: RequestKey,
+    ) -> Result<Option<(Arc<FinalizedBatch>, usize)>, ApiError> {
+        self.check_member(key.member)?;
+        self.get_ready_height()?;
+        match self.run_blocking(move |all| Ok(all.storage.find_request(key, 0, |_| true)?)).await? {
+            RequestLookup::Found { batch, request_index } => Ok(Some((batch, request_index))),
+            RequestLookup::Absent { .. } => Ok(None),
+        }
+    }
+
+    async fn build_receipt(
+        &self,
+        batch: Arc<FinalizedBatch>,
+        request_index: usize,
+    ) -> Result<Certified<Receipt>, ApiError> {
+        let build = self.run_blocking(move |all| {
+            let receipt = all.receipts.build_receipt(&batch, request_index);
+            receipt.ok_or_else(|| ApiError::new_internal("a stored batch lacks its outcomes"))
+        });
+        build.await
+    }
+
+    /// Returns once a finalized timestamp is past `expiry_ms`.
+    async fn wait_for_expiry(&self, expiry_ms: u64) {
+        sleep(Duration::from_millis(expiry_ms.saturating_sub(get_unix_ms()))).await;
+        let mut head = self.services.finalized_head.subscribe();
+        while head.borrow_and_update().timestamp_ms <= expiry_ms {
+            self.services.driver.request_heartbeat();
+            timeout(HEARTBEAT_INTERVAL, head.changed()).await.ok();
+        }
+    }
+
+    async fn convert_admission(
+        &self,
+        admission: Admission,
+        key: RequestKey,
+    ) -> Result<RequestStatus, ApiError> {
+        let identity = &self.services.identity;
+        match admission {
+            Admission::Undecided => Ok(RequestStatus::Pending),
+            Admission::Saved { batch, request_index } => {
+                Ok(RequestStatus::Saved(Box::new(self.build_receipt(batch, request_index).await?)))
+            }
+            Admission::Absent(statement) => {
+                let root = identity.committee.genesis_root();
+                Ok(RequestStatus::Absent(Signed::new(
+                    statement,
+                    root,
+                    identity.index,
+                    &*identity.keys,
+                )))
+            }
+            Admission::Conflict => Err(ApiError::new(
+                ErrorCode::RequestConflict,
+                format!("member {} has saved other contents under id {}", key.member, key.id),
+            )),
+            Admission::Refused(SubmitError::Invalid(error)) => Err(error.into()),
+            Admission::Refused(SubmitError::NotReady) => Err(ApiError::new_not_ready()),
+            Admission::Refused(SubmitError::Overloaded { retry_after_ms }) => {
+                let problem =
+                    Problem::new(ErrorCode::Overloaded, "too many operations are pending");
+                Err(ApiError(problem.with_retry_after(retry_after_ms)))
+            }
+            Admission::Unknown(error) => Err(error.into()),
+        }
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let code = match error {
+            RequestError::Signature(_) => ErrorCode::InvalidSignature,
+            RequestError::ExpiryTooLate { .. } => ErrorCode::ExpiryTooLate,
+            _ => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, error)
+    }
+}

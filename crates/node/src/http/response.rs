@@ -1,0 +1,71 @@
+//! Error and Borsh responses.
+
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use borsh::BorshSerialize;
+use silverbrook_api::{BORSH_CONTENT_TYPE, ErrorCode, Problem};
+use silverbrook_storage::StorageError;
+use silverbrook_types::encode;
+
+/// The delay after which to retry a call that found the validator busy or behind.
+pub(super) const RETRY_AFTER_MS: u64 = 250;
+
+pub(super) struct ApiError(pub Problem);
+
+pub(super) struct Borsh<T>(pub T);
+
+/// Describes a Borsh body in the OpenAPI document.
+#[derive(utoipa::ToSchema)]
+#[expect(dead_code, reason = "only its derived description is used")]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(Vec<u8>);
+
+impl ApiError {
+    pub fn new(code: ErrorCode, detail: impl ToString) -> Self {
+        Self(Problem::new(code, detail))
+    }
+
+    pub fn new_retryable(code: ErrorCode, detail: impl ToString) -> Self {
+        Self(Problem::new(code, detail).with_retry_after(RETRY_AFTER_MS))
+    }
+
+    pub fn new_not_ready() -> Self {
+        let detail = "the validator is starting, catching up or stopping; retry or ask another";
+        Self::new_retryable(ErrorCode::NotReady, detail)
+    }
+
+    /// Logs `cause`, which may name local paths, and hides it from the client.
+    pub fn new_internal(cause: impl std::fmt::Display) -> Self {
+        tracing::error!(%cause, "an API call failed");
+        Self::new(ErrorCode::Internal, "internal error; the validator's log has the cause")
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        self.0.into_response()
+    }
+}
+
+impl<T: BorshSerialize> IntoResponse for Borsh<T> {
+    fn into_response(self) -> Response {
+        ([(header::CONTENT_TYPE, BORSH_CONTENT_TYPE)], encode(&self.0)).into_response()
+    }
+}
+
+/// A failed read does not stop the node, or a client could keep it in a restart loop.
+impl From<StorageError> for ApiError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::NotFinalized { .. } => {
+                Self::new_retryable(ErrorCode::HeightNotReached, error)
+            }
+            StorageError::Pruned { .. } => Self::new(ErrorCode::HistoryPruned, error),
+            StorageError::Missing { .. } | StorageError::Indexing { .. } => {
+                Self::new_retryable(ErrorCode::HistoryIncomplete, error)
+            }
+            StorageError::InvalidQuery(_) => Self::new(ErrorCode::Malformed, error),
+            _ => Self::new_internal(error),
+        }
+    }
+}

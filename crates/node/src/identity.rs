@@ -1,0 +1,63 @@
+//! Loads the files that say which ledger this is and which of its validators runs here.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use silverbrook_types::{Account, Committee, GenesisDescriptor, ValidatorIndex, ValidatorKeys};
+
+use crate::{NodeConfig, NodeError};
+
+pub(crate) struct Identity {
+    pub genesis: GenesisDescriptor,
+    pub committee: Committee,
+    pub index: ValidatorIndex,
+    pub keys: Arc<ValidatorKeys>,
+}
+
+impl Identity {
+    pub fn load(config: &NodeConfig) -> Result<Self, NodeError> {
+        let path = &config.genesis_file;
+        let genesis: GenesisDescriptor = serde_json::from_slice(&read_file(path)?)
+            .map_err(|error| NodeError::from_file(path, error))?;
+        let committee = Committee::new(&genesis)?;
+        if config.peers.len() != committee.size() {
+            return Err(NodeError::Config(format!(
+                "peers has {} addresses, but genesis has {} validators; list all in genesis order",
+                config.peers.len(),
+                committee.size()
+            )));
+        }
+        let keys = read_keys(&config.key_file)?;
+        let public_keys = (keys.get_identity_key(), keys.get_voting_key());
+        let mut members = committee.validators().zip(&genesis.members);
+        let Some((index, _)) =
+            members.find(|(_, member)| (member.identity_key, member.voting_key) == public_keys)
+        else {
+            let reason = format!("no validator in {} has these keys", path.display());
+            return Err(NodeError::from_file(&config.key_file, reason));
+        };
+        Ok(Self { genesis, committee, index, keys: Arc::new(keys) })
+    }
+}
+
+pub(crate) fn read_genesis_accounts(path: &Path) -> Result<Vec<Account>, NodeError> {
+    borsh::from_slice(&read_file(path)?).map_err(|error| NodeError::from_file(path, error))
+}
+
+fn read_keys(path: &Path) -> Result<ValidatorKeys, NodeError> {
+    let metadata = std::fs::metadata(path).map_err(|error| NodeError::from_file(path, error))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let reason = format!("mode {mode:o} gives other users access; run `chmod 600` on it");
+        return Err(NodeError::from_file(path, reason));
+    }
+    // The decoder's own error would quote a character of the secret.
+    let seed = hex::FromHex::from_hex(read_file(path)?.trim_ascii())
+        .map_err(|_| NodeError::from_file(path, "expected 64 hexadecimal digits"))?;
+    Ok(ValidatorKeys::from_seed(&seed))
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>, NodeError> {
+    std::fs::read(path).map_err(|error| NodeError::from_file(path, error))
+}

@@ -1,0 +1,32 @@
+//! The I/O shell and HTTP API of a validator.
+//!
+//! One thread drives the sans-I/O replica. Everything slow runs elsewhere: disk writes, signature
+//! and proof checks, proving, the account tree and HTTP.
+//!
+//! Invariants: the replica thread waits for no reader, disk or peer; a read returns only finalized
+//! state whose root matched its certificate; a failed write, a root mismatch or a panic in any
+//! thread stops the node with an error.
+
+mod admission;
+mod config;
+mod driver;
+mod error;
+mod http;
+mod identity;
+mod metrics;
+mod node;
+mod proof_system;
+mod proving;
+mod read_store;
+mod receipts;
+mod services;
+mod stage_timer;
+mod status;
+mod storage_writer;
+mod supervisor;
+
+pub use config::{ApiLimits, NodeConfig, StorageConfig, ThreadConfig};
+pub use error::NodeError;
+pub use http::build_openapi_document;
+pub use node::{Node, init_data_dir, run_node};
+pub use silverbrook_replica::Config as ReplicaConfig;

@@ -1,0 +1,233 @@
+//! Start-up and shutdown.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig, PeerConfig};
+use silverbrook_replica::{Context, Replica};
+use silverbrook_storage::{Options, Storage};
+use silverbrook_types::Height;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{broadcast, watch};
+
+use crate::driver::{Driver, DriverHandle, Workers, get_finalized_head, get_time};
+use crate::identity::Identity;
+use crate::metrics::Metrics;
+use crate::proof_system::{StarkProofSystem, check_packing_width};
+use crate::proving::ProverHandle;
+use crate::read_store::{CertifiedState, ReadStore, run_applier};
+use crate::receipts::{Receipts, run_notifier};
+use crate::services::{FINALIZED_EVENT_CAPACITY, Services};
+use crate::storage_writer::StorageWriter;
+use crate::supervisor::{Priority, Supervisor, build_runtime};
+use crate::{NodeConfig, NodeError, http};
+
+/// Descriptors for storage and peer handshakes, beyond those of links and HTTP connections.
+const RESERVED_DESCRIPTORS: u64 = 512;
+const LISTEN_BACKLOG: u32 = 4096;
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A running validator. Dropping it stops it. Its methods block, so call them outside a runtime.
+pub struct Node {
+    supervisor: Supervisor,
+    api_address: SocketAddr,
+    /// The runtimes of the peer links and of the HTTP API.
+    runtimes: Vec<Runtime>,
+}
+
+/// Prepares `data_dir` for a validator's first start. Fails if it already holds state.
+///
+/// Never call it for a validator that has run before: it could contradict its earlier votes. On an
+/// empty `data_dir` that was not initialized, a validator recovers safely from its peers.
+pub fn init_data_dir(config: &NodeConfig) -> Result<(), NodeError> {
+    let identity = Identity::load(config)?;
+    Ok(Storage::init(&config.data_dir, identity.committee.genesis_root())?)
+}
+
+/// Runs a validator until SIGINT or SIGTERM, or until a fatal error, which it returns.
+pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
+    let node = Node::start(config)?;
+    let wait_for_signal = async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+            () = node.supervisor.wait_for_stop() => {}
+        }
+        Ok(())
+    };
+    node.runtimes[0]
+        .block_on(wait_for_signal)
+        .map_err(|error: std::io::Error| NodeError::from_system("handle signals", error))?;
+    node.stop()
+}
+
+impl Node {
+    /// Returns once the accounts are restored and the HTTP API accepts connections.
+    pub fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
+        let started_at = Instant::now();
+        let identity = Identity::load(&config)?;
+        check_packing_width(config.threads)?;
+        fit_descriptor_limit(&mut config)?;
+        let (supervisor, threads) = (Supervisor::new(), config.threads);
+        let genesis_root = identity.committee.genesis_root();
+
+        let options = Options { proof_margin: config.storage.proof_margin, ..Options::default() };
+        let (storage, recovered) = Storage::open(&config.data_dir, genesis_root, options)?;
+        let head = get_finalized_head(&recovered.state);
+        let aggregated_height = storage.read_aggregate()?.map_or(Height(0), |(height, _)| height);
+        let jobs = supervisor.build_pool("job", Priority::Voting, threads.get_job_count())?;
+        let accounts = jobs.install(|| {
+            CertifiedState::restore(&config, &identity, &storage, recovered.snapshot, head.height)
+        })?;
+        let metrics = Arc::new(Metrics::new());
+        let context = Context {
+            committee: identity.committee.clone(),
+            index: identity.index,
+            signer: identity.keys.clone(),
+            proof_system: Arc::new(StarkProofSystem {
+                metrics: metrics.clone(),
+                account_count: accounts.state.account_count(),
+            }),
+        };
+        let (seed, now) = (rand::random(), get_time(started_at));
+        let replica =
+            Replica::new(context.clone(), config.replica.clone(), recovered.state, seed, now)?;
+
+        let peer_runtime = build_runtime("peer", Priority::Voting, threads.get_io_count())?;
+        let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;
+        let (api_listener, api_address) = bind_listener(config.api_listen, &api_runtime)?;
+        let (network, inboxes) = start_network(&config, &identity, &peer_runtime)?;
+        let (peer_handle, api_handle) =
+            (peer_runtime.handle().clone(), api_runtime.handle().clone());
+        let runtimes = vec![peer_runtime, api_runtime];
+        let node = Self { supervisor: supervisor.clone(), api_address, runtimes };
+
+        let (driver, driver_inputs) = DriverHandle::new();
+        let services = Arc::new(Services {
+            config,
+            identity,
+            supervisor: supervisor.clone(),
+            metrics,
+            storage,
+            network,
+            driver,
+            read_store: ReadStore::new(accounts),
+            receipts: Receipts::new(genesis_root),
+            replica_view: RwLock::default(),
+            finalized_events: broadcast::Sender::new(FINALIZED_EVENT_CAPACITY),
+            finalized_head: watch::Sender::new(head),
+            aggregated_height: watch::Sender::new(aggregated_height),
+            started_at,
+        });
+
+        let (shared, events) = (services.clone(), services.finalized_events.subscribe());
+        supervisor.spawn_task("notifier", &api_handle, run_notifier(shared, events));
+        let (shared, events) = (services.clone(), services.finalized_events.subscribe());
+        let runtime = api_handle.clone();
+        let apply = move || run_applier(&shared, events, &runtime);
+        supervisor.spawn_thread("applier", Priority::Serving, apply)?;
+        let writer = StorageWriter::start(&services)?;
+        let prover = ProverHandle::start(&services)?;
+        let workers = Workers { writer, jobs, prover, runtime: peer_handle };
+        let driver = Driver::new(services.clone(), context, workers, replica);
+        let Inboxes { replica: replica_inbox, .. } = inboxes;
+        let drive = move || driver.run(&driver_inputs, replica_inbox);
+        supervisor.spawn_thread("replica", Priority::Voting, drive)?;
+        http::start_server(&services, api_listener, &api_handle)?;
+
+        tracing::info!(
+            validator = %services.identity.index,
+            %genesis_root,
+            height = %head.height,
+            %api_address,
+            elapsed_ms = started_at.elapsed().as_millis(),
+            "started"
+        );
+        Ok(node)
+    }
+
+    pub fn api_address(&self) -> SocketAddr {
+        self.api_address
+    }
+
+    /// Stops the validator, and returns the error that had already stopped it, if any.
+    pub fn stop(mut self) -> Result<(), NodeError> {
+        self.shut_down()
+    }
+
+    fn shut_down(&mut self) -> Result<(), NodeError> {
+        let result = self.supervisor.join_threads();
+        for runtime in self.runtimes.drain(..) {
+            runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+        }
+        result
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        // The supervisor logged the error when it occurred.
+        self.shut_down().ok();
+    }
+}
+
+/// Raises the limit on open files, and lowers `max_connections` so that HTTP clients cannot use
+/// the descriptors that storage needs.
+fn fit_descriptor_limit(config: &mut NodeConfig) -> Result<(), NodeError> {
+    let limit = rlimit::increase_nofile_limit(u64::MAX)
+        .map_err(|error| NodeError::from_system("raise the limit on open files", error))?;
+    let reserved = RESERVED_DESCRIPTORS + config.peers.len() as u64;
+    let available = u32::try_from(limit.saturating_sub(reserved)).unwrap_or(u32::MAX);
+    let available = available.try_into().map_err(|_| {
+        let advice = "raise it with `ulimit -n` or LimitNOFILE";
+        NodeError::Config(format!(
+            "the limit on open files is {limit}, not over {reserved}; {advice}"
+        ))
+    })?;
+    if available < config.limits.max_connections {
+        tracing::warn!(limit, available, "the limit on open files reduces max_connections");
+        config.limits.max_connections = available;
+    }
+    Ok(())
+}
+
+fn bind_listener(
+    address: SocketAddr,
+    runtime: &Runtime,
+) -> Result<(TcpListener, SocketAddr), NodeError> {
+    let _context = runtime.enter();
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let local_address = socket.local_addr()?;
+        Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+    };
+    bind().map_err(|reason| NodeError::Listen { address, reason })
+}
+
+fn start_network(
+    config: &NodeConfig,
+    identity: &Identity,
+    runtime: &Runtime,
+) -> Result<(Network, Inboxes), NodeError> {
+    let peers = config.peers.iter().zip(&identity.genesis.members).map(|(address, member)| {
+        PeerConfig { address: address.clone(), identity_key: member.identity_key }
+    });
+    let network_config = NetworkConfig {
+        genesis_root: identity.committee.genesis_root(),
+        index: identity.index,
+        identity_secret: identity.keys.get_identity_secret(),
+        peers: peers.collect(),
+        silence_timeout: DEFAULT_SILENCE_TIMEOUT,
+    };
+    let (listener, _) = bind_listener(config.peer_listen, runtime)?;
+    let _context = runtime.enter();
+    Network::start(network_config, listener).map_err(|error| NodeError::Config(error.to_string()))
+}

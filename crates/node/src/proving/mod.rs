@@ -1,0 +1,215 @@
+//! The proving service. It holds no state and no threads but its own until it gets a task.
+//!
+//! Each running proof has a thread pool to itself. In a shared pool, a thread that waits inside an
+//! older proof would steal the whole of a newer one, and finality is in order.
+
+mod speculation;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, select_biased};
+use rayon::ThreadPool;
+use silverbrook_executor::Witness;
+use silverbrook_prover::prove_batch;
+use silverbrook_replica::ProveTask;
+use silverbrook_types::{BatchProof, BlockId, Digest, FinalizedBatch, Height, StoredBlock};
+
+use self::speculation::Speculation;
+use crate::NodeError;
+use crate::driver::Input;
+use crate::services::Services;
+use crate::supervisor::Priority;
+
+/// After this long without a task, the state copy and the proving threads are dropped.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const COMMAND_CAPACITY: usize = 256;
+
+pub(crate) enum ProverCommand {
+    Prove(ProveTask),
+    Cancel(BlockId),
+    /// A proposal. Executing it now takes that work out of the latency of a later task.
+    ExecuteAhead(Arc<StoredBlock>),
+    Finalized(Arc<FinalizedBatch>),
+}
+
+pub(crate) struct ProverHandle(Sender<ProverCommand>);
+
+struct Scheduler {
+    services: Arc<Services>,
+    speculation: Option<Speculation>,
+    /// Executed batches that wait for a pool, oldest height first.
+    queue: BTreeMap<(Height, BlockId), QueuedProof>,
+    idle_pools: Vec<Arc<ThreadPool>>,
+    running_count: usize,
+    /// Returns the pool of a finished proof.
+    finished: Sender<Arc<ThreadPool>>,
+    last_task_at: Instant,
+}
+
+struct QueuedProof {
+    batch_digest: Digest,
+    witness: Arc<Witness>,
+    queued_at: Instant,
+}
+
+impl ProverHandle {
+    pub fn start(services: &Arc<Services>) -> Result<Self, NodeError> {
+        let (sender, commands) = crossbeam_channel::bounded(COMMAND_CAPACITY);
+        let (finished, returned_pools) = crossbeam_channel::unbounded();
+        let scheduler = Scheduler {
+            services: services.clone(),
+            speculation: None,
+            queue: BTreeMap::new(),
+            idle_pools: Vec::new(),
+            running_count: 0,
+            finished,
+            last_task_at: Instant::now(),
+        };
+        let run = move || scheduler.run(&commands, &returned_pools);
+        services.supervisor.spawn_thread("executor", Priority::Serving, run)?;
+        Ok(Self(sender))
+    }
+
+    /// Drops `command` if the service is far behind. A backup prover then takes over.
+    pub fn send(&self, command: ProverCommand) {
+        if self.0.try_send(command).is_err_and(|error| error.is_full()) {
+            tracing::warn!(capacity = COMMAND_CAPACITY, "the prover's queue is full");
+        }
+    }
+}
+
+impl Scheduler {
+    fn run(
+        mut self,
+        commands: &Receiver<ProverCommand>,
+        returned_pools: &Receiver<Arc<ThreadPool>>,
+    ) -> Result<(), NodeError> {
+        let supervisor = self.services.supervisor.clone();
+        loop {
+            select_biased! {
+                recv(supervisor.get_stop_receiver()) -> _ => return Ok(()),
+                recv(returned_pools) -> pool => {
+                    self.idle_pools.extend(pool);
+                    self.running_count -= 1;
+                }
+                recv(commands) -> command => match command {
+                    Ok(command) => self.handle_command(command)?,
+                    Err(_) => return Ok(()),
+                },
+                default(IDLE_TIMEOUT) => {}
+            }
+            self.start_proofs()?;
+            if self.last_task_at.elapsed() >= IDLE_TIMEOUT {
+                self.speculation = None;
+                self.idle_pools.clear();
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: ProverCommand) -> Result<(), NodeError> {
+        match command {
+            ProverCommand::Prove(task) => self.execute_task(&task)?,
+            ProverCommand::Cancel(block_id) => self.queue.retain(|(_, id), _| *id != block_id),
+            ProverCommand::ExecuteAhead(stored) => {
+                let block = &stored.proposal.value;
+                if let (Some(speculation), Some(payload), Some(batch)) =
+                    (&mut self.speculation, &block.payload, &stored.batch)
+                {
+                    self.services.metrics.measure_stage("execution_ahead", || {
+                        speculation.execute_ahead(block.height, payload.batch_digest, batch)
+                    })?;
+                }
+            }
+            ProverCommand::Finalized(finalized) => {
+                let height = finalized.header().height;
+                self.queue.retain(|(queued_height, _), _| *queued_height > height);
+                self.speculation.take_if(|copy| copy.base_height().next() < height);
+                if let Some(speculation) = &mut self.speculation
+                    && speculation.base_height() < height
+                {
+                    speculation.advance_base(&finalized)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn execute_task(&mut self, task: &ProveTask) -> Result<(), NodeError> {
+        self.last_task_at = Instant::now();
+        if self.speculation.as_ref().is_none_or(|copy| copy.base_height() < task.base_height) {
+            self.speculation = None;
+            self.speculation = self.copy_state(task.base_height)?;
+        }
+        if let (Some(speculation), Some(entry)) = (&mut self.speculation, task.chain.last())
+            && let Some(witness) = speculation.compute_witness(task)?
+        {
+            let (batch_digest, queued_at) = (entry.batch_digest, Instant::now());
+            self.services.metrics.record_stage("execution", queued_at - self.last_task_at);
+            let queued = QueuedProof { batch_digest, witness, queued_at };
+            self.queue.insert((entry.height, entry.block_id), queued);
+        }
+        Ok(())
+    }
+
+    /// Copies the read store, at `min_height` or later. `None` while the read store has yet to
+    /// load the snapshot of a state sync.
+    fn copy_state(&self, min_height: Height) -> Result<Option<Speculation>, NodeError> {
+        let Services { read_store, storage, identity, .. } = &*self.services;
+        let Some(copy) = read_store.read().map(|current| current.clone()) else { return Ok(None) };
+        match copy.replay_history(storage, min_height) {
+            Ok(copy) => {
+                let genesis_root = identity.committee.genesis_root();
+                Ok(Some(Speculation::new(genesis_root, copy.state, copy.certificate.statement)))
+            }
+            Err(NodeError::Storage(error)) => {
+                tracing::warn!(%min_height, %error, "cannot prove before the accounts catch up");
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn start_proofs(&mut self) -> Result<(), NodeError> {
+        let threads = self.services.config.threads;
+        while self.running_count < threads.get_concurrent_proofs()
+            && let Some(((_, block_id), queued)) = self.queue.pop_first()
+        {
+            let (services, finished) = (self.services.clone(), self.finished.clone());
+            let pool = match self.idle_pools.pop() {
+                Some(pool) => pool,
+                None => Arc::new(services.supervisor.build_pool(
+                    "prover",
+                    Priority::Proving,
+                    threads.get_prover_count(),
+                )?),
+            };
+            self.running_count += 1;
+            // The proof does not keep `services`, and with it the lock on storage, past a stop.
+            let services = Arc::downgrade(&services);
+            pool.clone().spawn(move || {
+                let started_at = Instant::now();
+                let stark = prove_batch(&queued.witness);
+                if let Some(services) = services.upgrade() {
+                    services.metrics.record_stage("proving_queue", started_at - queued.queued_at);
+                    services.metrics.record_stage("proving", started_at.elapsed());
+                    submit_proof(&services, block_id, &queued, stark);
+                }
+                finished.send(pool).ok();
+            });
+        }
+        Ok(())
+    }
+}
+
+fn submit_proof(services: &Services, block_id: BlockId, queued: &QueuedProof, stark: Vec<u8>) {
+    services.metrics.proofs_produced.inc();
+    services.driver.send(Input::Proof(Box::new(BatchProof {
+        block_id,
+        batch_digest: queued.batch_digest,
+        transition: queued.witness.transition,
+        outcomes: queued.witness.outcomes.clone(),
+        stark,
+    })));
+}

@@ -1,0 +1,239 @@
+//! The finalized accounts. Applies proved outcomes off the voting path, and evaluates no rule.
+
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use silverbrook_state::State;
+use silverbrook_storage::{Snapshot, Storage, is_snapshot_due};
+use silverbrook_types::{
+    FinalityCertificate, FinalityHeader, FinalizedBatch, Height, MemberOperation, Outcome,
+};
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::watch;
+
+use crate::identity::{Identity, read_genesis_accounts};
+use crate::services::{FinalizedEvent, Services};
+use crate::supervisor::Priority;
+use crate::{NodeConfig, NodeError};
+
+/// A replay hashes the tree once for this many operations, not once for each batch.
+const REPLAY_CHUNK_OPERATIONS: usize = 1 << 19;
+
+pub(crate) struct ReadStore {
+    /// `None` after a failed update, so that no read returns an unchecked state.
+    current: RwLock<Option<CertifiedState>>,
+    height: watch::Sender<Height>,
+}
+
+/// A state whose root is the one in `certificate`.
+#[derive(Clone)]
+pub(crate) struct CertifiedState {
+    pub state: State,
+    pub certificate: FinalityCertificate,
+    /// The height of the last snapshot, and the operations applied since.
+    snapshot_height: Height,
+    operations_since_snapshot: u64,
+}
+
+impl ReadStore {
+    pub fn new(current: CertifiedState) -> Self {
+        Self { height: watch::Sender::new(current.height()), current: RwLock::new(Some(current)) }
+    }
+
+    /// `None` while the node stops on an error. The guard delays the next update: hold it briefly.
+    pub fn read(&self) -> Option<impl std::ops::Deref<Target = CertifiedState>> {
+        RwLockReadGuard::try_map(self.current.read(), Option::as_ref).ok()
+    }
+
+    pub fn height(&self) -> &watch::Sender<Height> {
+        &self.height
+    }
+
+    fn update(
+        &self,
+        change: impl FnOnce(CertifiedState) -> Result<CertifiedState, NodeError>,
+    ) -> Result<(), NodeError> {
+        let mut current = self.current.write();
+        *current = current.take().map(change).transpose()?;
+        let height = current.as_ref().map(CertifiedState::height);
+        drop(current);
+        height.map(|height| self.height.send_replace(height));
+        Ok(())
+    }
+}
+
+impl CertifiedState {
+    /// Builds the state at `height` from `snapshot`, or else the genesis accounts, and the log.
+    pub fn restore(
+        config: &NodeConfig,
+        identity: &Identity,
+        storage: &Storage,
+        snapshot: Option<Snapshot>,
+        height: Height,
+    ) -> Result<Self, NodeError> {
+        let genesis = || Self::load_genesis(config, identity);
+        if !storage.list_snapshots()?.contains(&Height(0)) {
+            let Self { state, .. } = genesis()?;
+            storage.write_snapshot(Height(0), state.quotas(), state.accounts().iter().copied())?;
+        }
+        let start = match snapshot {
+            None => genesis()?,
+            Some(snapshot) if snapshot.height == Height(0) => {
+                Self::new(snapshot, FinalityCertificate::genesis(&identity.committee).into_inner())?
+            }
+            Some(snapshot) => {
+                let certificate = storage.read_certificate(snapshot.height)?;
+                Self::new(snapshot, certificate)?
+            }
+        };
+        start.replay_history(storage, height)
+    }
+
+    /// Fails unless the accounts file matches the genesis descriptor.
+    pub fn load_genesis(config: &NodeConfig, identity: &Identity) -> Result<Self, NodeError> {
+        let path = &config.accounts_file;
+        let (accounts, quotas) = (read_genesis_accounts(path)?, identity.genesis.get_quotas());
+        let certificate = FinalityCertificate::genesis(&identity.committee).into_inner();
+        Self::new(Snapshot { height: Height(0), accounts, quotas }, certificate).map_err(|_| {
+            let genesis_file = config.genesis_file.display();
+            NodeError::from_file(path, format!("these are not the accounts of {genesis_file}"))
+        })
+    }
+
+    pub fn height(&self) -> Height {
+        self.certificate.statement.height
+    }
+
+    /// Applies the stored batches up to `height`.
+    pub fn replay_history(mut self, storage: &Storage, height: Height) -> Result<Self, NodeError> {
+        let (mut operations, mut outcomes) = (Vec::new(), Vec::new());
+        for next_height in (self.height().0 + 1..=height.0).map(Height) {
+            let finalized = storage.read_batch(next_height)?;
+            operations.extend(finalized.batch.collect_operations());
+            outcomes.extend(&finalized.outcomes);
+            if next_height == height || operations.len() >= REPLAY_CHUNK_OPERATIONS {
+                self = self.apply_outcomes(&operations, &outcomes, &finalized.certificate)?;
+                operations.clear();
+                outcomes.clear();
+            }
+        }
+        Ok(self)
+    }
+
+    fn new(snapshot: Snapshot, certificate: FinalityCertificate) -> Result<Self, NodeError> {
+        let Snapshot { height, accounts, quotas } = snapshot;
+        let state = State::new(accounts, quotas)
+            .map_err(|error| NodeError::State { height, reason: error.to_string() })?;
+        check_root(&state, &certificate.statement)?;
+        Ok(Self { state, certificate, snapshot_height: height, operations_since_snapshot: 0 })
+    }
+
+    fn apply_outcomes(
+        mut self,
+        operations: &[MemberOperation],
+        outcomes: &[Outcome],
+        certificate: &FinalityCertificate,
+    ) -> Result<Self, NodeError> {
+        apply_certified_outcomes(&mut self.state, operations, outcomes, &certificate.statement)?;
+        self.certificate = certificate.clone();
+        self.operations_since_snapshot += operations.len() as u64;
+        Ok(self)
+    }
+}
+
+/// Applies `outcomes` and checks that they lead to the root in `header`.
+pub(crate) fn apply_certified_outcomes(
+    state: &mut State,
+    operations: &[MemberOperation],
+    outcomes: &[Outcome],
+    header: &FinalityHeader,
+) -> Result<(), NodeError> {
+    state
+        .apply_outcomes(operations, outcomes)
+        .map_err(|error| NodeError::State { height: header.height, reason: error.to_string() })?;
+    check_root(state, header)
+}
+
+fn check_root(state: &State, header: &FinalityHeader) -> Result<(), NodeError> {
+    let (height, expected, actual) = (header.height, header.state_root, state.root());
+    (expected == actual).then_some(()).ok_or(NodeError::RootMismatch { height, expected, actual })
+}
+
+/// Keeps the read store at the finalized height and takes snapshots, until the node stops.
+pub(crate) fn run_applier(
+    services: &Arc<Services>,
+    mut events: Receiver<FinalizedEvent>,
+    runtime: &tokio::runtime::Handle,
+) -> Result<(), NodeError> {
+    // A second owner of `snapshot_token` exists while a snapshot is being written.
+    let snapshot_token = Arc::new(());
+    loop {
+        let event = runtime.block_on(services.supervisor.run_until_stop(events.recv()));
+        let height = *services.read_store.height.borrow();
+        match event {
+            None | Some(Err(RecvError::Closed)) => return Ok(()),
+            Some(Ok(FinalizedEvent::Batch { batch, .. }))
+                if batch.header().height == height.next() =>
+            {
+                services.metrics.measure_stage("apply", || apply_batch(services, &batch))?;
+            }
+            Some(Ok(FinalizedEvent::Batch { batch, .. })) if batch.header().height <= height => {}
+            Some(_) => catch_up(services, height)?,
+        }
+        if Arc::strong_count(&snapshot_token) == 1 {
+            start_snapshot_if_due(services, snapshot_token.clone())?;
+        }
+    }
+}
+
+fn apply_batch(services: &Services, finalized: &FinalizedBatch) -> Result<(), NodeError> {
+    let operations = finalized.batch.collect_operations();
+    services.read_store.update(|current| {
+        current.apply_outcomes(&operations, &finalized.outcomes, &finalized.certificate)
+    })
+}
+
+/// Moves from `height` to the finalized head through storage, on a copy, so that reads continue.
+fn catch_up(services: &Services, height: Height) -> Result<(), NodeError> {
+    let Services { config, identity, storage, read_store, .. } = services;
+    let target = services.finalized_head.borrow().height;
+    if target <= height {
+        return Ok(());
+    }
+    let is_useful = |snapshot: &Height| (height.next()..=target).contains(snapshot);
+    let newest = storage.list_snapshots()?.into_iter().filter(is_useful).max();
+    let caught_up = match newest.map(|height| storage.read_snapshot(height)).transpose()?.flatten()
+    {
+        None => {
+            let Some(copy) = read_store.read().map(|current| current.clone()) else {
+                return Ok(());
+            };
+            copy.replay_history(storage, target)?
+        }
+        snapshot => CertifiedState::restore(config, identity, storage, snapshot, target)?,
+    };
+    tracing::info!(from = %height, to = %target, "read store caught up from storage");
+    read_store.update(|_| Ok(caught_up))
+}
+
+fn start_snapshot_if_due(services: &Arc<Services>, token: Arc<()>) -> Result<(), NodeError> {
+    let Some(current) = services.read_store.read() else { return Ok(()) };
+    let height = current.height();
+    if !is_snapshot_due(current.operations_since_snapshot, height.0 - current.snapshot_height.0) {
+        return Ok(());
+    }
+    let (accounts, quotas) = (current.state.accounts().to_vec(), current.state.quotas().to_vec());
+    drop(current);
+    services.read_store.update(|current| {
+        Ok(CertifiedState { snapshot_height: height, operations_since_snapshot: 0, ..current })
+    })?;
+    let shared = services.clone();
+    services.supervisor.spawn_thread("snapshot", Priority::Serving, move || {
+        let write = || shared.storage.write_snapshot(height, &quotas, accounts.into_iter());
+        shared.metrics.measure_stage("snapshot", write)?;
+        tracing::info!(%height, "wrote a snapshot");
+        drop(token);
+        Ok(())
+    })
+}

@@ -1,0 +1,144 @@
+//! Builds receipts, and wakes the clients that wait for them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use silverbrook_api::Certified;
+use silverbrook_types::{
+    FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Receipt, ReceiptTree, RequestKey,
+};
+use tokio::sync::{broadcast, watch};
+
+use crate::NodeError;
+use crate::metrics::Metrics;
+use crate::services::{FinalizedEvent, Services};
+
+/// Retries after a failover ask for the same few heights.
+const CACHED_TREE_COUNT: usize = 32;
+
+pub(crate) struct Receipts {
+    genesis_root: GenesisRoot,
+    waiters: Mutex<HashMap<RequestKey, WaiterEntry>>,
+    trees: Cache<Height, Arc<CertifiedTree>>,
+}
+
+/// A registration for the next finalized request with one key. Dropping it unregisters.
+pub(crate) struct Waiter<'a> {
+    receipts: &'a Receipts,
+    key: RequestKey,
+    /// `None` only during the drop.
+    receiver: Option<watch::Receiver<Option<SavedRequest>>>,
+}
+
+/// A batch's receipts and a request's index in it.
+type SavedRequest = (Arc<CertifiedTree>, usize);
+type CertifiedTree = (FinalityCertificate, ReceiptTree);
+
+struct WaiterEntry {
+    sender: watch::Sender<Option<SavedRequest>>,
+    registered_at: Instant,
+}
+
+impl Receipts {
+    pub fn new(genesis_root: GenesisRoot) -> Self {
+        Self { genesis_root, waiters: Mutex::default(), trees: Cache::new(CACHED_TREE_COUNT) }
+    }
+
+    /// Register before looking in storage, so that a request finalized in between is not missed.
+    pub fn register_waiter(&self, key: RequestKey) -> Waiter<'_> {
+        let create_entry =
+            || WaiterEntry { sender: watch::Sender::new(None), registered_at: Instant::now() };
+        let receiver =
+            self.waiters.lock().entry(key).or_insert_with(create_entry).sender.subscribe();
+        Waiter { receipts: self, key, receiver: Some(receiver) }
+    }
+
+    /// Ends every wait without a receipt.
+    pub fn release_waiters(&self) {
+        self.waiters.lock().clear();
+    }
+
+    /// Hashes the whole batch, unless its tree is cached. `None` if `request_index` is out of range.
+    pub fn build_receipt(
+        &self,
+        finalized: &FinalizedBatch,
+        request_index: usize,
+    ) -> Option<Certified<Receipt>> {
+        extract_receipt(&(self.get_tree(finalized)?, request_index))
+    }
+
+    fn get_tree(&self, finalized: &FinalizedBatch) -> Option<Arc<CertifiedTree>> {
+        let build_tree = || {
+            let tree = ReceiptTree::new(self.genesis_root, &finalized.batch, &finalized.outcomes);
+            tree.map(|tree| Arc::new((finalized.certificate.clone(), tree))).ok_or(())
+        };
+        self.trees.get_or_insert_with(&finalized.header().height, build_tree).ok()
+    }
+
+    fn wake_waiters(
+        &self,
+        finalized: &FinalizedBatch,
+        ordered_at: Option<Instant>,
+        metrics: &Metrics,
+    ) {
+        let mut waiters = self.waiters.lock();
+        let requests = finalized.batch.requests.iter().enumerate();
+        let entries: Vec<_> = requests
+            .filter_map(|(index, signed)| Some((index, waiters.remove(&signed.request.key)?)))
+            .collect();
+        drop(waiters);
+        let tree = if entries.is_empty() { None } else { self.get_tree(finalized) };
+        for (index, WaiterEntry { sender, registered_at }) in entries {
+            sender.send_replace(tree.clone().map(|tree| (tree, index)));
+            metrics.record_stage("submit_to_saved", registered_at.elapsed());
+            if let Some(duration) =
+                ordered_at.and_then(|at| at.checked_duration_since(registered_at))
+            {
+                metrics.record_stage("submit_to_ordered", duration);
+            }
+        }
+    }
+}
+
+impl Waiter<'_> {
+    /// Cancel-safe. `None` if the waiter was released, after which storage may hold the request.
+    pub async fn wait_for_receipt(&mut self) -> Option<Certified<Receipt>> {
+        let saved = self.receiver.as_mut()?.wait_for(Option::is_some).await.ok()?;
+        extract_receipt(saved.as_ref()?)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.receiver = None;
+        let mut waiters = self.receipts.waiters.lock();
+        if waiters.get(&self.key).is_some_and(|entry| entry.sender.is_closed()) {
+            waiters.remove(&self.key);
+        }
+    }
+}
+
+fn extract_receipt((certified, request_index): &SavedRequest) -> Option<Certified<Receipt>> {
+    let (certificate, tree) = &**certified;
+    let value = tree.get_receipt(certificate.statement.height, *request_index)?;
+    Some(Certified { certificate: certificate.clone(), value })
+}
+
+/// Receipts need no balance, so they do not wait for the read store.
+pub(crate) async fn run_notifier(
+    services: Arc<Services>,
+    mut events: broadcast::Receiver<FinalizedEvent>,
+) -> Result<(), NodeError> {
+    loop {
+        match events.recv().await {
+            Ok(FinalizedEvent::Batch { batch, ordered_at }) => {
+                services.receipts.wake_waiters(&batch, ordered_at, &services.metrics);
+            }
+            Err(broadcast::error::RecvError::Closed) => return Ok(()),
+            _ => services.receipts.release_waiters(),
+        }
+    }
+}
