@@ -1,0 +1,104 @@
+//! A ledger that produces real batch proofs, for tests and benchmarks. Panics on any error.
+
+use silverbrook_circuit::{OperationsDigest, SizeClass};
+use silverbrook_executor::execute_batch;
+use silverbrook_prover::MemoryTraces;
+use silverbrook_state::State;
+use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
+use silverbrook_types::{
+    Account, AccountId, Amount, Digest, GenesisDescriptor, Height, Member, MemberIndex,
+    MemberOperation, Operation, Transfer, Transition,
+};
+
+use crate::{Child, GenesisPlan, RangeProof, aggregate, get_proof_parameters};
+
+#[derive(Clone)]
+pub struct TestLedger {
+    pub descriptor: GenesisDescriptor,
+    pub genesis_accounts: Vec<Account>,
+    pub state: State,
+    /// The height of the last batch.
+    pub height: Height,
+}
+
+#[derive(Clone)]
+pub struct ProvedBatch {
+    pub transition: Transition,
+    pub operations_digest: OperationsDigest,
+    pub proof: Vec<u8>,
+}
+
+impl TestLedger {
+    /// Member 0 owns every account. Balances differ and use all three limbs.
+    pub fn new(account_count: u32, members: Vec<Member>) -> Self {
+        let create_account = |index: u32| Account {
+            owner: MemberIndex(0),
+            balance: Amount(
+                1 + (u64::MAX / 2 - u64::from(index) * 0x0001_0203_0405)
+                    / u64::from(account_count + 1),
+            ),
+        };
+        let accounts: Vec<_> = (0..account_count).map(create_account).collect();
+        let quotas = members.iter().map(|member| member.account_quota).collect();
+        let state = State::new(accounts.clone(), quotas).expect("the accounts are valid");
+        let descriptor = GenesisDescriptor {
+            format_version: FORMAT_VERSION,
+            rules_version: RULES_VERSION,
+            proof_parameters: get_proof_parameters(),
+            account_root: Digest(state.account_root()),
+            state_root: state.root(),
+            account_count,
+            total_supply: Amount(accounts.iter().map(|account| account.balance.0).sum()),
+            members,
+        };
+        Self { descriptor, genesis_accounts: accounts, state, height: Height(0) }
+    }
+
+    /// Returns a ledger with one member whose keys are unusable.
+    pub fn without_keys(account_count: u32) -> Self {
+        let member = Member {
+            name: "member".into(),
+            transfer_key: Default::default(),
+            identity_key: Default::default(),
+            voting_key: Default::default(),
+            account_quota: 0,
+        };
+        Self::new(account_count, vec![member])
+    }
+
+    pub fn prove_genesis(&self) -> RangeProof {
+        let plan =
+            GenesisPlan::new(&self.descriptor, &self.genesis_accounts).expect("the accounts match");
+        let prove_unit = |index| plan.prove_unit(index).expect("the unit exists");
+        let units: Vec<_> = (0..plan.get_unit_count()).map(prove_unit).collect();
+        aggregate(&units.iter().map(Child::Range).collect::<Vec<_>>()).expect("units are adjacent")
+    }
+
+    /// Transfers one credit from account 0 to account 1, and proves that in class `class_index`.
+    pub fn prove_next_batch(&mut self, class_index: usize) -> ProvedBatch {
+        self.height = self.height.next();
+        let transfer = Transfer { to: AccountId(1), amount: Amount(1), ..Default::default() };
+        let operations =
+            [MemberOperation { member: MemberIndex(0), operation: Operation::Transfer(transfer) }];
+        let genesis_root = self.descriptor.compute_root();
+        let (witness, _) = execute_batch(&mut self.state, genesis_root, self.height, &operations)
+            .expect("the batch is well formed");
+        let traces = MemoryTraces::generate(&witness, SizeClass::ALL[class_index])
+            .complete(&witness.transition, &witness.siblings);
+        ProvedBatch {
+            transition: traces.transition,
+            operations_digest: traces.operations_digest,
+            proof: traces.prove(),
+        }
+    }
+}
+
+impl ProvedBatch {
+    pub fn as_child(&self) -> Child<'_> {
+        Child::Batch {
+            transition: &self.transition,
+            operations_digest: &self.operations_digest,
+            proof: &self.proof,
+        }
+    }
+}

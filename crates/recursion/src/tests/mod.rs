@@ -1,0 +1,1 @@
+//! Soundness and completeness tests.
