@@ -270,7 +270,7 @@ impl Consensus {
     }
 
     /// Stores the blocks of `chain` that are not stored yet.
-    pub(crate) fn store_chain(&mut self, chain: &[ChainBlock]) {
+    pub fn store_chain(&mut self, chain: &[ChainBlock]) {
         for block in chain.iter().filter(|block| self.tree.mark_persisted(block.id)) {
             self.outputs.push_back(Output::Store(Record::Block(block.stored.clone())));
         }

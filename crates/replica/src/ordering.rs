@@ -94,6 +94,8 @@ impl Replica {
         self.mempool.set_chain(now, &chain);
         self.finality.set_chain(now, &chain, committed_round);
         let committed = &chain[..chain.partition_point(|it| it.block().round <= committed_round)];
+        // A finality vote promises the batch, also if this validator did not vote to order it.
+        self.consensus.store_chain(committed);
         self.ordering.ordered_height = self.consensus.get_tip_position(&chain).0;
         self.ordering.committed_height = self.consensus.get_tip_position(committed).0;
         let uncommitted = self.consensus.find_uncommitted_batch(&chain);
