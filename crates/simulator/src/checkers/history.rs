@@ -1,0 +1,136 @@
+//! The one finalized history, replayed on a reference ledger.
+
+use std::collections::HashMap;
+
+use silverbrook_types::{
+    Committee, FinalityCertificate, FinalityHeader, FinalizedBatch, Height, ReceiptTree, Record,
+    RequestKey, ValidatorIndex,
+};
+
+use super::votes::VoteLog;
+use crate::clients::Clients;
+use crate::disk::HistoryEntry;
+use crate::stand_ins::Ledger;
+use crate::{Property, Violation};
+
+pub struct SafetyChecker {
+    pub(super) votes: VoteLog,
+    committee: Committee,
+    /// The first entry that an honest validator stored for each height.
+    history: Vec<HistoryEntry>,
+    ledger: Ledger,
+    request_heights: HashMap<RequestKey, Height>,
+}
+
+impl SafetyChecker {
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            votes: VoteLog::new(committee.size()),
+            history: Vec::new(),
+            ledger: Ledger::new(committee.size() as u16),
+            request_heights: HashMap::new(),
+            committee,
+        }
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.history.len() as u64)
+    }
+
+    pub fn get_request_height(&self, key: RequestKey) -> Option<Height> {
+        self.request_heights.get(&key).copied()
+    }
+
+    pub fn note_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
+        self.votes.note_disk_loss(validator, is_rollback);
+    }
+
+    /// Replaces a finalized record by the history's equivalent, so that disks share its memory.
+    pub fn share_record(&self, record: Record) -> Record {
+        let Record::Finalized { batch, .. } = &record else { return record };
+        match self.find_entry(batch.header().height).filter(|it| it.0.header() == batch.header()) {
+            Some((batch, proof)) => {
+                Record::Finalized { batch: batch.clone(), proof: proof.clone() }
+            }
+            None => record,
+        }
+    }
+
+    /// Checks an entry that an honest validator stores. Returns whether its height is new.
+    pub(super) fn check_finalized(
+        &mut self,
+        entry: HistoryEntry,
+        clients: &Clients,
+    ) -> Result<bool, Violation> {
+        let finalized = &*entry.0;
+        let header = finalized.header();
+        let signer_count = finalized.certificate.signers.count_signers();
+        let is_certified = 3 * signer_count > 2 * self.committee.size()
+            && finalized.certificate.clone().verify(&self.committee).is_ok();
+        Property::Durability
+            .require(is_certified, || format!("invalid certificate of {header:?}"))?;
+        if let Some((known, _)) = self.find_entry(header.height) {
+            let is_equal = (known.header(), &known.batch, &known.outcomes)
+                == (header, &finalized.batch, &finalized.outcomes);
+            let describe = || format!("{header:?} differs from {:?}", known.header());
+            return Property::Agreement.require(is_equal, describe).map(|()| false);
+        }
+        self.check_link(header)?;
+        self.check_requests(finalized, clients)?;
+        self.check_execution(finalized)?;
+        self.history.push(entry);
+        Ok(true)
+    }
+
+    fn find_entry(&self, height: Height) -> Option<&HistoryEntry> {
+        self.history.get(height.0.checked_sub(1)? as usize)
+    }
+
+    fn check_link(&self, header: &FinalityHeader) -> Result<(), Violation> {
+        let genesis = FinalityCertificate::genesis(&self.committee).statement;
+        let parent = self.history.last().map_or(&genesis, |(last, _)| last.header());
+        let is_linked = header.height == parent.height.next()
+            && header.parent == parent.compute_digest()
+            && header.timestamp_ms > parent.timestamp_ms;
+        Property::Agreement.require(is_linked, || format!("{header:?} does not follow {parent:?}"))
+    }
+
+    fn check_requests(
+        &mut self,
+        finalized: &FinalizedBatch,
+        clients: &Clients,
+    ) -> Result<(), Violation> {
+        let header = finalized.header();
+        for signed in &finalized.batch.requests {
+            let key = signed.request.key;
+            let is_authentic = clients.find_request(key).is_some_and(|it| it.signed == *signed);
+            let is_unexpired = header.timestamp_ms <= signed.request.expiry_ms;
+            let earlier = self.request_heights.insert(key, header.height);
+            Property::AtMostOnce.require(
+                is_authentic && is_unexpired && earlier.is_none(),
+                || {
+                    format!(
+                        "{key:?} at height {}: authentic {is_authentic}, unexpired {is_unexpired}, \
+                     earlier height {earlier:?}",
+                        header.height
+                    )
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    fn check_execution(&mut self, finalized: &FinalizedBatch) -> Result<(), Violation> {
+        let header = finalized.header();
+        let outcomes = self.ledger.execute_batch(&finalized.batch);
+        let receipts = ReceiptTree::new(self.committee.genesis_root(), &finalized.batch, &outcomes);
+        let is_executed = header.batch_digest == finalized.batch.compute_digest()
+            && header.state_root == self.ledger.compute_root()
+            && finalized.outcomes == outcomes
+            && receipts.is_some_and(|tree| tree.root() == header.receipt_root);
+        Property::ProvedState
+            .require(is_executed, || format!("{header:?} is not its batch's result"))?;
+        let is_conserved = self.ledger.is_supply_conserved();
+        Property::Conservation.require(is_conserved, || format!("{header:?} changes the supply"))
+    }
+}

@@ -1,0 +1,138 @@
+//! Checks each output of an honest replica against its disk and against the global history.
+
+use silverbrook_consensus::ConsensusMessage;
+use silverbrook_replica::{Evidence, Message, Output, Replica};
+use silverbrook_types::{AnyVote, Height, Record};
+
+use crate::disk::HistoryEntry;
+use crate::simulation::Simulation;
+use crate::{PlantedBug, Property, Violation};
+
+/// Bound on a replica's heap. It is far below what a flood sends in one run.
+const MAX_REPLICA_BYTES: u64 = 64 << 20;
+
+impl Simulation<'_> {
+    pub fn check_output(&mut self, index: usize, output: &Output) -> Result<(), Violation> {
+        let machine = &mut self.machines[index];
+        match output {
+            Output::Send { message, .. } => self.check_message(index, message),
+            Output::Store { record: Record::Finalized { batch, proof }, .. } => {
+                self.check_entry((batch.clone(), proof.clone()))
+            }
+            Output::Store { record: Record::Safety(record), .. } => {
+                if let Some(certificate) = &record.high_certificate {
+                    self.safety.votes.check_certified(certificate.statement)?;
+                }
+                if record.is_recovering {
+                    self.report.recovery_count += 1;
+                    self.safety.votes.check_recovery(machine.context.index)?;
+                }
+                Ok(())
+            }
+            Output::Finalized(finalized) => {
+                let (height, previous) = (finalized.header().height, machine.process_mut().height);
+                let describe =
+                    || format!("machine {index} output height {height} after {previous}");
+                Property::MonotonicReads.require(height == previous.next(), describe)?;
+                let is_durable = height <= machine.disk.get_height();
+                self.require_durable(is_durable, || format!("machine {index}: height {height}"))
+            }
+            Output::Prove(task) => {
+                let is_applied = task.base_height <= machine.process_mut().height;
+                let describe = || format!("machine {index} proves from a height that it lacks");
+                Property::MonotonicReads.require(is_applied, describe)
+            }
+            Output::Evidence(evidence) => self.check_evidence(index, evidence),
+            Output::Halt(reason) => Property::Agreement.require(false, || reason.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// `height` is the last one that the process output. Its replica is dropped to measure it.
+    pub fn check_stopped_process(
+        &mut self,
+        index: usize,
+        height: Height,
+        replica: Replica,
+    ) -> Result<(), Violation> {
+        let machine = &self.machines[index];
+        if !machine.is_honest {
+            return Ok(());
+        }
+        let describe = || format!("machine {index} lost the saved height {height}");
+        Property::Durability.require(height <= machine.disk.get_height(), describe)?;
+        let byte_count = allocation_counter::measure(|| drop(replica)).bytes_current.unsigned_abs();
+        self.report.max_replica_bytes = self.report.max_replica_bytes.max(byte_count);
+        let describe = || format!("machine {index} held {byte_count} bytes");
+        Property::Bounds.require(byte_count <= MAX_REPLICA_BYTES, describe)
+    }
+
+    fn check_entry(&mut self, entry: HistoryEntry) -> Result<(), Violation> {
+        let batch = entry.0.batch.clone();
+        if !self.safety.check_finalized(entry, &self.clients)? {
+            return Ok(());
+        }
+        self.report.batch_count += u64::from(self.is_measuring());
+        let requests = batch.requests.iter().map(|it| self.clients.find_request(it.request.key));
+        let newest_ms = requests.flatten().map(|request| request.created_ms).max();
+        let lost_ms = self.liveness.quorum_lost_ms;
+        let describe =
+            || format!("a request of {newest_ms:?} ms, but no quorum since {lost_ms:?} ms");
+        Property::NoProgressWithoutQuorum
+            .require(lost_ms.is_none() || newest_ms <= lost_ms, describe)
+    }
+
+    fn check_message(&mut self, index: usize, message: &Message) -> Result<(), Violation> {
+        let (machine, votes) = (&self.machines[index], &mut self.safety.votes);
+        let (validator, disk) = (machine.context.index, &machine.disk);
+        let (voted_round, proposed_round) = (disk.safety.as_ref())
+            .map(|record| (record.last_voted_round, record.last_proposed_round))
+            .unwrap_or_default();
+        let is_durable = match message {
+            Message::Vote(AnyVote::Ordering(vote)) => {
+                let statement = vote.statement;
+                votes.check_vote(validator, statement)?;
+                let mut blocks = disk.blocks.iter().map(|stored| &stored.proposal.value);
+                let is_stored = blocks
+                    .any(|it| it.round == statement.round && it.compute_id() == statement.block_id)
+                    || disk.history.last().is_some_and(|it| it.0.header().round >= statement.round);
+                statement.round <= voted_round && is_stored
+            }
+            Message::Vote(AnyVote::Finality(vote)) => {
+                votes.check_header(vote.statement)?;
+                let header = &vote.statement;
+                let has_batch =
+                    disk.blocks.iter().any(|it| it.proposal.value.round == header.round);
+                disk.proved.contains(header) && has_batch || header.height <= disk.get_height()
+            }
+            Message::Consensus(ConsensusMessage::Timeout { vote, .. }) => {
+                votes.check_timeout(validator, vote.statement)?;
+                vote.statement.round <= voted_round
+            }
+            Message::Consensus(ConsensusMessage::Proposal(message)) => {
+                votes.check_proposal(validator, message.proposal.value.compute_statement())?;
+                message.proposal.value.round <= proposed_round
+            }
+            _ => true,
+        };
+        self.require_durable(is_durable, || format!("machine {index}: {}", message.name()))
+    }
+
+    fn check_evidence(&self, index: usize, evidence: &Evidence) -> Result<(), Violation> {
+        let (context, culprit) = (&self.machines[index].context, evidence.get_culprit());
+        let is_valid = evidence.verify(&self.committee, &*context.proof_system);
+        let describe = || format!("machine {index} accuses {culprit} with {evidence:?}");
+        Property::NoFalseBlame.require(is_valid && !self.is_blameless(culprit), describe)
+    }
+
+    /// With `PlantedBug::SkippedFsync` the loss itself must be detected, after a power loss.
+    fn require_durable(
+        &self,
+        is_durable: bool,
+        describe: impl FnOnce() -> String,
+    ) -> Result<(), Violation> {
+        let is_exempt = self.scenario.planted_bug == Some(PlantedBug::SkippedFsync);
+        let describe = || format!("{} left before it was durable", describe());
+        Property::Durability.require(is_durable || is_exempt, describe)
+    }
+}

@@ -1,0 +1,104 @@
+//! Everything that honest validators have signed and sent, across restarts and disk losses.
+
+use std::collections::BTreeMap;
+
+use silverbrook_types::{
+    BlockId, BlockStatement, FinalityHeader, Height, Round, TimeoutStatement, ValidatorIndex,
+};
+
+use crate::{Property, Violation};
+
+pub struct VoteLog {
+    signers: Vec<SignerLog>,
+    certified: BTreeMap<Round, BlockId>,
+    headers: BTreeMap<Height, FinalityHeader>,
+}
+
+#[derive(Clone, Default)]
+struct SignerLog {
+    votes: BTreeMap<Round, BlockId>,
+    proposals: BTreeMap<Round, BlockId>,
+    timeout_round: Round,
+    /// The highest parent of a block with this validator's vote.
+    locked_round: Round,
+    has_lost_disk: bool,
+    /// The disk was rolled back, and the validator has not detected that yet.
+    is_stale: bool,
+}
+
+impl VoteLog {
+    pub fn new(validator_count: usize) -> Self {
+        let signers = vec![SignerLog::default(); validator_count];
+        Self { signers, certified: BTreeMap::new(), headers: BTreeMap::new() }
+    }
+
+    pub fn note_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
+        let log = &mut self.signers[validator.as_usize()];
+        (log.has_lost_disk, log.is_stale) = (true, is_rollback);
+    }
+
+    pub fn check_recovery(&mut self, validator: ValidatorIndex) -> Result<(), Violation> {
+        let log = &mut self.signers[validator.as_usize()];
+        log.is_stale = false;
+        let describe = || format!("validator {validator} recovers with an intact disk");
+        Property::NoFalseBlame.require(log.has_lost_disk, describe)
+    }
+
+    /// Whether `validator` may have signed two blocks for one round. A rollback that no peer
+    /// witnessed counts as a Byzantine fault.
+    pub fn is_stale(&self, validator: ValidatorIndex) -> bool {
+        self.signers[validator.as_usize()].is_stale
+    }
+
+    pub fn check_vote(
+        &mut self,
+        voter: ValidatorIndex,
+        vote: BlockStatement,
+    ) -> Result<(), Violation> {
+        let log = &mut self.signers[voter.as_usize()];
+        let is_consistent = match log.votes.insert(vote.round, vote.block_id) {
+            Some(earlier) => earlier == vote.block_id,
+            None => vote.round > log.timeout_round,
+        };
+        log.locked_round = log.locked_round.max(vote.parent_round);
+        let describe = || format!("validator {voter} contradicts itself with {vote:?}");
+        Property::NoDoubleVote.require(is_consistent || log.is_stale, describe)
+    }
+
+    pub fn check_timeout(
+        &mut self,
+        voter: ValidatorIndex,
+        timeout: TimeoutStatement,
+    ) -> Result<(), Violation> {
+        let log = &mut self.signers[voter.as_usize()];
+        log.timeout_round = log.timeout_round.max(timeout.round);
+        let locked_round = log.locked_round;
+        let describe = || format!("validator {voter} forgot round {locked_round} in {timeout:?}");
+        Property::NoDoubleVote.require(timeout.high_round >= locked_round || log.is_stale, describe)
+    }
+
+    pub fn check_proposal(
+        &mut self,
+        leader: ValidatorIndex,
+        block: BlockStatement,
+    ) -> Result<(), Violation> {
+        let log = &mut self.signers[leader.as_usize()];
+        let first = *log.proposals.entry(block.round).or_insert(block.block_id);
+        let describe = || format!("validator {leader} proposed twice in round {}", block.round);
+        Property::NoDoubleVote.require(first == block.block_id || log.is_stale, describe)
+    }
+
+    pub fn check_certified(&mut self, block: BlockStatement) -> Result<(), Violation> {
+        let first = *self.certified.entry(block.round).or_insert(block.block_id);
+        let describe = || format!("two blocks of round {} are certified", block.round);
+        Property::Agreement.require(first == block.block_id, describe)
+    }
+
+    /// A header is committed and proved before anyone signs it, so all signers must agree.
+    pub fn check_header(&mut self, header: FinalityHeader) -> Result<(), Violation> {
+        let first = *self.headers.entry(header.height).or_insert(header);
+        let is_same_block = first.block_id == header.block_id;
+        let property = if is_same_block { Property::ProvedState } else { Property::Agreement };
+        property.require(first == header, || format!("votes for {first:?} and {header:?}"))
+    }
+}

@@ -1,0 +1,159 @@
+//! Members' clients: each signs a request once, and retries those bytes at one validator after
+//! another until a validator answers with a receipt or the request expires.
+
+use rand::RngExt;
+use silverbrook_replica::SubmitError;
+use silverbrook_types::{
+    AccountId, Amount, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest,
+    Transfer,
+};
+
+use crate::machine::{Input, START_UNIX_MS};
+use crate::simulation::{Event, Simulation};
+use crate::stand_ins::{ACCOUNTS_PER_MEMBER, sign_request};
+
+const EXPIRY_MS: u64 = 60_000;
+/// A client tries the next validator after this long without a receipt.
+const FAILOVER_MS: u64 = 2000;
+/// The delay after a refused connection or request.
+const RETRY_MS: u64 = 100;
+
+pub struct Clients {
+    pub requests: Vec<ClientRequest>,
+    pub unresolved_count: usize,
+    /// For each member, the machine that last gave it a receipt.
+    preferred_machines: Vec<usize>,
+}
+
+pub struct ClientRequest {
+    pub signed: SignedRequest,
+    pub created_ms: u64,
+    is_resolved: bool,
+    /// The machine and the time of the next attempt.
+    next_attempt: (usize, u64),
+}
+
+impl Clients {
+    pub fn new(member_count: u16) -> Self {
+        let preferred_machines = (0..member_count.into()).collect();
+        Self { requests: Vec::new(), unresolved_count: 0, preferred_machines }
+    }
+
+    /// The request that a client signed under `key`.
+    pub fn find_request(&self, key: RequestKey) -> Option<&ClientRequest> {
+        self.requests.get(usize::try_from(u128::from_le_bytes(key.id.0)).ok()?)
+    }
+}
+
+impl ClientRequest {
+    pub fn is_expired(&self, now_ms: u64) -> bool {
+        now_ms > self.created_ms + EXPIRY_MS
+    }
+}
+
+impl Simulation<'_> {
+    pub fn create_request(&mut self) {
+        let workload = &self.scenario.workload;
+        if self.now_ms >= workload.end_ms {
+            return;
+        }
+        if workload.idle_ms.contains(&self.now_ms) {
+            return self.schedule(workload.idle_ms.end - self.now_ms, Event::CreateRequest);
+        }
+        let index = self.clients.requests.len();
+        let member = self.rng.random_range(0..self.scenario.validator_count);
+        let id = RequestId((index as u128).to_le_bytes());
+        let request = Request {
+            key: RequestKey { member: MemberIndex(member), id },
+            expiry_ms: START_UNIX_MS + self.now_ms + EXPIRY_MS,
+            operations: (0..workload.operations_per_request)
+                .map(|_| self.draw_transfer(member))
+                .collect(),
+        };
+        self.clients.requests.push(ClientRequest {
+            signed: sign_request(request, self.committee.genesis_root()),
+            created_ms: self.now_ms,
+            is_resolved: false,
+            next_attempt: (self.clients.preferred_machines[usize::from(member)], self.now_ms),
+        });
+        self.clients.unresolved_count += 1;
+        self.send_request(index);
+        let gap_us = self.rng.random_range(0..=2_000_000 / workload.requests_per_second);
+        let gap_ms = (gap_us + self.rng.random_range(0..1000)) / 1000;
+        self.schedule(gap_ms, Event::CreateRequest);
+    }
+
+    pub fn send_request(&mut self, index: usize) {
+        let request = &mut self.clients.requests[index];
+        let (machine, due_ms) = request.next_attempt;
+        if request.is_resolved || due_ms != self.now_ms {
+            return;
+        }
+        if request.is_expired(self.now_ms) {
+            request.is_resolved = true;
+            self.clients.unresolved_count -= 1;
+            self.report.expired_count += 1;
+            return;
+        }
+        // A random successor keeps a run of faulty validators from delaying one member for long.
+        request.next_attempt.0 = self.rng.random_range(0..self.machines.len());
+        let is_running = self.machines[machine].process.is_some();
+        self.schedule_attempt(index, if is_running { FAILOVER_MS } else { RETRY_MS });
+        self.push_input(machine, Input::Request(index));
+    }
+
+    pub fn submit_request(&mut self, machine: usize, index: usize) {
+        let signed = self.clients.requests[index].signed.clone();
+        let verified = signed.verify(&self.committee).expect("clients sign valid requests");
+        let now = self.machines[machine].get_time(self.now_ms);
+        let process = self.machines[machine].process_mut();
+        match process.replica.handle_request(now, verified) {
+            Ok(()) => {
+                process.accepted.push((index, self.now_ms));
+                self.answer_clients(machine);
+            }
+            Err(SubmitError::Overloaded { retry_after_ms }) => {
+                self.schedule_attempt(index, retry_after_ms);
+            }
+            Err(_) => self.schedule_attempt(index, RETRY_MS),
+        }
+    }
+
+    /// Gives a receipt for each request that `machine` accepted and has finalized.
+    pub fn answer_clients(&mut self, machine: usize) {
+        let process = self.machines[machine].process_mut();
+        process.accepted.retain(|&(index, _)| {
+            let request = &mut self.clients.requests[index];
+            let key = request.signed.request.key;
+            let is_saved =
+                self.safety.get_request_height(key).is_some_and(|it| it <= process.height);
+            if is_saved && !std::mem::replace(&mut request.is_resolved, true) {
+                self.clients.unresolved_count -= 1;
+                self.clients.preferred_machines[key.member.as_usize()] = machine;
+                self.report.saved_count += 1;
+                if request.created_ms >= self.scenario.workload.measure_from_ms {
+                    self.report.latencies_ms.push(self.now_ms - request.created_ms);
+                }
+            }
+            !is_saved && !request.is_expired(self.now_ms)
+        });
+    }
+
+    fn schedule_attempt(&mut self, index: usize, delay_ms: u64) {
+        self.clients.requests[index].next_attempt.1 = self.now_ms + delay_ms;
+        self.schedule(delay_ms, Event::SendRequest(index));
+    }
+
+    /// Most transfers apply; the others draw each kind of rejection.
+    fn draw_transfer(&mut self, member: u16) -> Operation {
+        let account_count = u32::from(self.scenario.validator_count) * ACCOUNTS_PER_MEMBER;
+        let first_account = u32::from(member) * ACCOUNTS_PER_MEMBER;
+        Operation::Transfer(Transfer {
+            from: AccountId(first_account + self.rng.random_range(0..=ACCOUNTS_PER_MEMBER)),
+            to: AccountId(self.rng.random_range(0..=account_count)),
+            amount: Amount(self.rng.random_range(0..400)),
+            reference: self.rng.random(),
+            linked: false,
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! The durable state of one machine. It follows the contract of [`Record`] and [`RecoveredState`].
+
+use std::sync::Arc;
+
+use silverbrook_types::{
+    FinalityHeader, FinalizedBatch, Height, Record, RecoveredState, SafetyRecord, SignedProof,
+    StoredBlock,
+};
+
+pub type HistoryEntry = (Arc<FinalizedBatch>, Arc<SignedProof>);
+
+/// The default value is a wiped disk.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub safety: Option<SafetyRecord>,
+    pub blocks: Vec<Arc<StoredBlock>>,
+    pub proved: Vec<FinalityHeader>,
+    /// The entry at index `i` has height `i + 1`.
+    pub history: Vec<HistoryEntry>,
+}
+
+impl Disk {
+    /// The disk after the operator's `init`.
+    pub fn initialize() -> Self {
+        Self { safety: Some(SafetyRecord::default()), ..Self::default() }
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.history.len() as u64)
+    }
+
+    pub fn get_entry(&self, height: Height) -> Option<&HistoryEntry> {
+        self.history.get(height.0.checked_sub(1)? as usize)
+    }
+
+    /// Panics if a finalized record skips a height, because storage refuses that.
+    pub fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Safety(safety) => self.safety = Some(*safety),
+            Record::Block(block) => self.blocks.push(block),
+            Record::Proved { header, .. } => self.proved.push(header),
+            Record::Finalized { batch, proof } => {
+                let header = *batch.header();
+                if header.height > self.get_height() {
+                    assert_eq!(header.height, self.get_height().next(), "gap in the history");
+                    self.blocks.retain(|block| block.proposal.value.round > header.round);
+                    self.proved.retain(|proved| proved.height > header.height);
+                    self.history.push((batch, proof));
+                }
+            }
+        }
+    }
+
+    pub fn recover_state(&self) -> RecoveredState {
+        let finalized = self.history.last().map(|(batch, _)| batch.certificate.clone());
+        let header = finalized.as_ref().map(|certificate| certificate.statement);
+        let (round, timestamp_ms) =
+            header.map(|it| (it.round, it.timestamp_ms)).unwrap_or_default();
+        let requests = self.history.iter().flat_map(|(finalized, _)| &finalized.batch.requests);
+        let expiries = requests.map(|signed| (signed.request.key, signed.request.expiry_ms));
+        let blocks = self.blocks.iter().filter(|block| block.proposal.value.round > round);
+        RecoveredState {
+            safety: self.safety.clone(),
+            finalized,
+            blocks: blocks.cloned().collect(),
+            proved: self
+                .proved
+                .iter()
+                .filter(|it| it.height > self.get_height())
+                .copied()
+                .collect(),
+            recent_requests: expiries.filter(|&(_, expiry_ms)| expiry_ms >= timestamp_ms).collect(),
+        }
+    }
+}

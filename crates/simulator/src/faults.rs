@@ -1,0 +1,222 @@
+//! Starts and stops processes, opens and closes links, and applies the other faults.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use silverbrook_finality::FinalityMessage;
+use silverbrook_replica::{HistoryResponse, Message, Replica};
+use silverbrook_types::{
+    BatchProof, Certificate, FinalityHeader, FinalizedBatch, ReceiptTree, Signable, Signed,
+    StateRoot, Transition, ValidatorIndex, ValidatorSigner, encode,
+};
+
+use crate::disk::Disk;
+use crate::machine::{Input, Process};
+use crate::simulation::{Event, ProcessEvent, Simulation};
+use crate::stand_ins::SignerStandIn;
+use crate::{Direction, Fault, PlantedBug, Violation};
+
+/// The network closes a link that carries nothing for this long.
+const SILENCE_TIMEOUT_MS: u64 = 2000;
+const MAX_RECONNECT_MS: u64 = 300;
+
+impl Simulation<'_> {
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        tracing::info!(self.now_ms, ?fault);
+        match fault {
+            Fault::Crash(machine) => {
+                self.stop_process(machine, |rng, count| rng.random_range(0..=count))?;
+                self.close_links(machine, |_, _| true);
+            }
+            Fault::PowerLoss(machine) => {
+                self.stop_process(machine, |_, _| 0)?;
+                self.schedule(SILENCE_TIMEOUT_MS, Event::CloseSilentLinks(machine));
+            }
+            Fault::Restart(machine) if self.machines[machine].process.is_none() => {
+                self.close_links(machine, |_, _| true);
+                self.start_process(machine);
+                self.schedule_reconnect(machine, 0);
+            }
+            Fault::Restart(_) => {}
+            Fault::WipeDisk(machine)
+                if self.scenario.planted_bug == Some(PlantedBug::WeakRejoin) =>
+            {
+                self.replace_disk(machine, Disk::initialize(), false);
+            }
+            Fault::WipeDisk(machine) => self.replace_disk(machine, Disk::default(), false),
+            Fault::BackUpDisk(machine) => {
+                self.machines[machine].backup = Some(self.machines[machine].disk.clone());
+            }
+            Fault::RollBackDisk(machine) => {
+                let backup = self.machines[machine].backup.clone();
+                self.replace_disk(machine, backup.expect("a backup precedes a rollback"), true);
+            }
+            Fault::Pause { machine, duration_ms } => {
+                if let Some(process) = &mut self.machines[machine].process {
+                    process.paused_until_ms = self.now_ms + duration_ms;
+                    self.schedule(SILENCE_TIMEOUT_MS, Event::CloseSilentLinks(machine));
+                    self.schedule_reconnect(machine, duration_ms);
+                }
+            }
+            Fault::Partition { isolated, direction, closes_links } => {
+                self.set_partition(&isolated, direction);
+                for machine in isolated.into_iter().filter(|_| closes_links) {
+                    self.schedule(SILENCE_TIMEOUT_MS, Event::CloseSilentLinks(machine));
+                }
+            }
+            Fault::Heal => self.set_partition(&[], Direction::Both),
+            Fault::ResetLink(machine, other) => {
+                self.close_links(machine, |_, peer| peer == other);
+                self.schedule_reconnect(machine, 0);
+            }
+            Fault::SetNoise(noise) => self.network.noise = noise,
+            Fault::SkewClock { machine, offset_ms } => {
+                self.machines[machine].clock_offset_ms = offset_ms;
+            }
+            Fault::ForgeCertificate(machine) => self.forge_certificate(machine),
+        }
+        self.update_availability();
+        Ok(())
+    }
+
+    pub fn start_process(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let replica = Replica::new(
+            machine.context.clone(),
+            self.scenario.config.clone(),
+            machine.disk.recover_state(),
+            self.rng.random(),
+            machine.get_time(self.now_ms),
+        );
+        let replica = replica.expect("the configuration and the disk are valid");
+        machine.incarnation += 1;
+        machine.process = Some(Process::new(replica, self.now_ms, machine.disk.get_height()));
+        self.update_read_floor(index, true);
+        self.wake_at(index, self.now_ms);
+    }
+
+    /// `count_survivors` chooses how many of a lane's unsynced records reach the disk.
+    pub fn stop_process(
+        &mut self,
+        index: usize,
+        count_survivors: fn(&mut StdRng, usize) -> usize,
+    ) -> Result<(), Violation> {
+        let machine = &mut self.machines[index];
+        let Some(process) = machine.process.take() else { return Ok(()) };
+        for lane in process.lanes {
+            let survivor_count = count_survivors(&mut self.rng, lane.unsynced.len());
+            for (_, record) in lane.unsynced.into_iter().take(survivor_count) {
+                machine.disk.apply_record(record);
+            }
+        }
+        self.check_stopped_process(index, process.height, process.replica)
+    }
+
+    pub fn open_links(&mut self, machine: usize) {
+        for peer in 0..self.machines.len() {
+            if self.machines[machine].links[peer].is_none() && self.can_link(machine, peer) {
+                self.next_link_id += 1;
+                self.set_link(machine, peer, Some(self.next_link_id));
+            }
+        }
+    }
+
+    pub fn close_silent_links(&mut self, machine: usize) {
+        self.close_links(machine, |simulation, peer| !simulation.can_link(machine, peer));
+    }
+
+    /// Tells `machine` whether it has a link to the validator that `peer` runs.
+    pub fn report_link(&mut self, machine: usize, peer: usize) {
+        let peer = self.machines[peer].context.index;
+        let links = &self.machines[machine].links;
+        let is_connected = self.find_machines(peer).any(|twin| links[twin].is_some());
+        self.push_input(machine, Input::Link { peer, is_connected });
+    }
+
+    fn can_link(&self, machine: usize, peer: usize) -> bool {
+        self.machines[machine].context.index != self.machines[peer].context.index
+            && [(machine, peer), (peer, machine)].into_iter().all(|(from, to)| {
+                self.machines[from].is_responsive(self.now_ms) && self.network.can_reach(from, to)
+            })
+    }
+
+    fn close_links(&mut self, machine: usize, must_close: impl Fn(&Self, usize) -> bool) {
+        for peer in 0..self.machines.len() {
+            if self.machines[machine].links[peer].is_some() && must_close(self, peer) {
+                self.set_link(machine, peer, None);
+            }
+        }
+    }
+
+    fn set_link(&mut self, machine: usize, peer: usize, link_id: Option<u64>) {
+        for (from, to) in [(machine, peer), (peer, machine)] {
+            self.machines[from].links[to] = link_id;
+            self.report_link(from, to);
+        }
+    }
+
+    fn schedule_reconnect(&mut self, machine: usize, delay_ms: u64) {
+        let delay_ms = delay_ms + self.rng.random_range(1..=MAX_RECONNECT_MS);
+        self.schedule(delay_ms, Event::OpenLinks(machine));
+    }
+
+    fn set_partition(&mut self, isolated: &[usize], direction: Direction) {
+        self.network.set_partition(isolated, direction);
+        self.note_partition();
+        (0..self.machines.len()).for_each(|machine| self.schedule_reconnect(machine, 0));
+    }
+
+    fn replace_disk(&mut self, index: usize, disk: Disk, is_rollback: bool) {
+        let machine = &mut self.machines[index];
+        assert!(machine.process.is_none(), "machine {index} runs while its disk is replaced");
+        machine.disk = disk;
+        self.safety.note_disk_loss(machine.context.index, is_rollback);
+        (0..self.machines.len()).for_each(|other| self.update_read_floor(other, false));
+    }
+
+    /// Certifies a false root for the machine's next batch, and answers its request for history.
+    fn forge_certificate(&mut self, index: usize) {
+        let disk = &self.machines[index].disk;
+        let (last, proof) = disk.history.last().expect("the forgery needs a finalized batch");
+        let (parent, genesis_root) = (*last.header(), self.committee.genesis_root());
+        let receipts = ReceiptTree::new(genesis_root, &last.batch, &last.outcomes);
+        let header = FinalityHeader {
+            height: parent.height.next(),
+            parent: parent.compute_digest(),
+            state_root: StateRoot([7; 32]),
+            receipt_root: receipts.expect("finalized outcomes match their batch").root(),
+            ..parent
+        };
+        let get_signer = |index| SignerStandIn { index, meter: Arc::default() };
+        let message = header.get_signing_digest(genesis_root);
+        let votes: Vec<_> =
+            self.committee.validators().map(|it| get_signer(it).sign_vote(message)).collect();
+        let certificate = Certificate {
+            statement: header,
+            signers: self.committee.validators().collect(),
+            signature: self.committee.scheme().aggregate_votes(&votes).expect("the votes parse"),
+        };
+        let transition = Transition {
+            genesis_root,
+            height: header.height,
+            previous_root: parent.state_root,
+            new_root: header.state_root,
+        };
+        let claim = BatchProof { transition, ..proof.value.clone() };
+        let proof = Signed::new(claim, genesis_root, proof.signer, &get_signer(proof.signer));
+        let batch = FinalizedBatch { certificate: certificate.clone(), ..(**last).clone() };
+        let entry = Some((Arc::new(batch), Arc::new(proof)));
+        let history = Message::History(HistoryResponse { height: header.height, entry });
+        let certificate = Message::Finality(FinalityMessage::Certificate(Box::new(certificate)));
+        let own_index = self.machines[index].context.index;
+        let peers: Vec<ValidatorIndex> =
+            self.committee.validators().filter(|&it| it != own_index).collect();
+        for (delay_ms, message) in [(0, certificate), (600, history)] {
+            for &from in &peers {
+                let input = Input::Frame { from, frame: encode(&message).into() };
+                self.schedule_for_process(index, delay_ms, ProcessEvent::Input(input));
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! Runs production replicas under virtual time, with faults, adversaries and independent checkers.
+//!
+//! Invariants: a run is a function of its [`Scenario`]; every message passes through its wire
+//! encoding; the checkers see only what replicas output and what disks hold. Signatures, proofs and
+//! the executor are stand-ins, so every time in a [`Report`] is simulated.
+
+mod checkers;
+mod clients;
+mod disk;
+mod faults;
+mod generator;
+mod machine;
+mod network;
+mod outputs;
+mod report;
+mod scenario;
+mod simulation;
+pub mod stand_ins;
+
+pub use checkers::{Property, Violation};
+pub use generator::Profile;
+pub use report::Report;
+pub use scenario::*;
+pub use simulation::run_scenario;

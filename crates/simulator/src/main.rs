@@ -1,0 +1,76 @@
+//! Runs many seeds in parallel, and prints each failure and the simulated figures.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+use silverbrook_simulator::{Profile, Report, Scenario, run_scenario};
+
+/// Simulates validators under faults and checks the ledger's promises. All times are simulated.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, value_enum, default_value = "combined")]
+    profile: Profile,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    validators: u16,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Number of consecutive seeds to run.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// Submit 30,000 transfers a second, with proofs of real size.
+    #[arg(long)]
+    peak_load: bool,
+    /// Stop the load after this many seconds.
+    #[arg(long)]
+    duration: Option<u64>,
+    /// Print the faults, and the replicas' logs with simulated times.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if arguments.trace {
+        tracing_subscriber::fmt()
+            .with_max_level(tracing::Level::DEBUG)
+            .without_time()
+            .with_target(false)
+            .with_ansi(false)
+            .init();
+    }
+    let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seeds);
+    let reports: Vec<_> = (seeds.into_par_iter())
+        .filter_map(|seed| {
+            let result = run_scenario(&arguments.create_scenario(seed));
+            result
+                .inspect_err(|violation| println!("seed {seed}: {violation}"))
+                .ok()
+                .map(|it| (seed, it))
+        })
+        .collect();
+    print_worst("p99", &reports, |report| report.get_percentile_ms(99));
+    if let [(_, report)] = &reports[..] {
+        print!("{}", report.format_messages());
+    } else {
+        print_worst("stall", &reports, |report| report.max_stall_ms);
+    }
+    println!("{} of {} seeds passed", reports.len(), arguments.seeds);
+    if reports.len() as u64 == arguments.seeds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Arguments {
+    fn create_scenario(&self, seed: u64) -> Scenario {
+        let mut scenario = self.profile.generate_scenario(seed, self.validators);
+        if let Some(seconds) = self.duration {
+            scenario.workload.end_ms = seconds.saturating_mul(1000);
+        }
+        if self.peak_load { scenario.with_peak_load() } else { scenario }
+    }
+}
+
+fn print_worst(name: &str, reports: &[(u64, Report)], measure: impl Fn(&Report) -> u64) {
+    if let Some((seed, report)) = reports.iter().max_by_key(|(_, report)| measure(report)) {
+        println!("worst simulated {name}, seed {seed}: {report}");
+    }
+}

@@ -1,0 +1,194 @@
+//! What the node does with a replica's outputs: the network, storage, the workers and the prover.
+
+use std::rc::Rc;
+
+use rand::RngExt;
+use silverbrook_replica::{HistoryResponse, Job, Message, Output};
+use silverbrook_types::limits::MAX_MESSAGE_BYTES;
+use silverbrook_types::{BatchProof, Record, ValidatorIndex, encode};
+
+use crate::machine::Input;
+use crate::simulation::{Event, ProcessEvent, Simulation};
+use crate::{PlantedBug, Property, Violation};
+
+const STATE_SYNC_MS: u64 = 500;
+/// With `PlantedBug::SkippedFsync`, writes stay in the page cache for this long.
+const WRITEBACK_MS: u64 = 2000;
+
+impl Simulation<'_> {
+    pub fn handle_output(&mut self, index: usize, output: Output) -> Result<(), Violation> {
+        if self.machines[index].is_honest {
+            self.check_output(index, &output)?;
+        }
+        match output {
+            Output::Send { to, message } => self.send_message(index, &to, &message)?,
+            Output::Store { sequence, record } => self.store_record(index, sequence, record),
+            Output::Job(job) => self.run_job(index, job),
+            Output::Prove(task) => {
+                self.machines[index].process_mut().prove_queue.push_back(task);
+                self.start_proof(index);
+            }
+            Output::CancelProof(block_id) => {
+                let queue = &mut self.machines[index].process_mut().prove_queue;
+                queue.retain(|task| task.chain.last().is_some_and(|it| it.block_id != block_id));
+            }
+            Output::Finalized(finalized) => {
+                self.machines[index].process_mut().height = finalized.header().height;
+                self.answer_clients(index);
+            }
+            Output::ServeHistory { to, height } => {
+                let disk = &self.machines[index].disk;
+                let is_retained = height + self.scenario.proof_retention > disk.get_height();
+                let entry = disk.get_entry(height).filter(|_| is_retained).cloned();
+                let message = Message::History(HistoryResponse { height, entry });
+                self.send_message(index, &[to], &message)?;
+            }
+            Output::NeedStateSync => {
+                self.schedule_for_process(index, STATE_SYNC_MS, ProcessEvent::StateSync);
+            }
+            Output::Evidence(_) => self.report.evidence_count += 1,
+            Output::Halt(_) => {}
+        }
+        Ok(())
+    }
+
+    pub fn finish_sync(&mut self, index: usize, lane: usize, record_count: usize) {
+        let write_lane = &mut self.machines[index].process_mut().lanes[lane];
+        write_lane.is_syncing = false;
+        let records: Vec<_> = write_lane.unsynced.drain(..record_count).collect();
+        if let Some((sequence, record)) = records.last() {
+            self.push_input(index, create_acknowledgement(*sequence, record));
+        }
+        for (_, record) in records {
+            let record = self.safety.share_record(record);
+            self.machines[index].disk.apply_record(record);
+        }
+        self.start_sync(index, lane);
+    }
+
+    pub fn finish_proof(&mut self, index: usize, proof: Option<BatchProof>) {
+        self.machines[index].process_mut().is_proving = false;
+        if let Some(proof) = proof {
+            self.push_input(index, Input::Proof(proof));
+        }
+        self.start_proof(index);
+    }
+
+    /// Installs the longest history of a linked honest machine, and rebuilds the replica.
+    pub fn sync_state(&mut self, index: usize) -> Result<(), Violation> {
+        let own = &self.machines[index];
+        let linked = self.machines.iter().zip(&own.links).filter(|(_, link)| link.is_some());
+        let disks = linked.filter(|(peer, _)| peer.is_honest).map(|(peer, _)| &peer.disk);
+        let source = disks.max_by_key(|disk| disk.get_height());
+        let Some(source) = source.filter(|disk| disk.get_height() > own.disk.get_height()) else {
+            return Ok(());
+        };
+        let history = source.history.clone();
+        self.report.state_sync_count += 1;
+        self.stop_process(index, |_, unsynced_count| unsynced_count)?;
+        for (batch, proof) in history {
+            self.machines[index].disk.apply_record(Record::Finalized { batch, proof });
+        }
+        self.start_process(index);
+        for peer in 0..self.machines.len() {
+            if self.machines[index].links[peer].is_some() {
+                self.report_link(index, peer);
+            }
+        }
+        Ok(())
+    }
+
+    fn send_message(
+        &mut self,
+        from: usize,
+        recipients: &[ValidatorIndex],
+        message: &Message,
+    ) -> Result<(), Violation> {
+        let frame: Rc<[u8]> = encode(message).into();
+        if frame.len() > MAX_MESSAGE_BYTES {
+            let detail = format!("machine {from} sent {} bytes of {}", frame.len(), message.name());
+            return Property::Bounds.require(!self.machines[from].is_honest, || detail);
+        }
+        tracing::debug!(kind = message.name(), to = ?recipients.iter().map(|it| it.0).collect::<Vec<_>>());
+        if self.is_measuring() && self.machines[from].is_honest {
+            self.report.count_messages(message.name(), recipients.len(), frame.len());
+        }
+        for &recipient in recipients {
+            for to in self.find_machines(recipient) {
+                let Some(link_id) = self.machines[from].links[to] else { continue };
+                let (now_ms, is_bulk) = (self.now_ms, message.is_bulk());
+                let sent_ms = self.network.transmit_frame(now_ms, from, frame.len(), is_bulk);
+                for delay_ms in
+                    self.network.draw_delays(&mut self.rng, from, to).into_iter().flatten()
+                {
+                    let event = Event::Frame { from, to, link_id, frame: frame.clone() };
+                    self.schedule(sent_ms - now_ms + delay_ms, event);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn store_record(&mut self, index: usize, sequence: u64, record: Record) {
+        if self.scenario.planted_bug == Some(PlantedBug::SkippedFsync) {
+            self.push_input(index, create_acknowledgement(sequence, &record));
+        }
+        let lane = usize::from(matches!(record, Record::Finalized { .. }));
+        self.machines[index].process_mut().lanes[lane].unsynced.push_back((sequence, record));
+        self.start_sync(index, lane);
+    }
+
+    fn start_sync(&mut self, index: usize, lane: usize) {
+        let write_lane = &mut self.machines[index].process_mut().lanes[lane];
+        let record_count = write_lane.unsynced.len();
+        if record_count > 0 && !std::mem::replace(&mut write_lane.is_syncing, true) {
+            let duration_ms = match self.scenario.planted_bug {
+                Some(PlantedBug::SkippedFsync) => WRITEBACK_MS,
+                _ if self.rng.random_ratio(1, 200) => self.rng.random_range(10..=60),
+                _ => self.rng.random_range(1..=5),
+            };
+            self.schedule_for_process(
+                index,
+                duration_ms,
+                ProcessEvent::Sync { lane, record_count },
+            );
+        }
+    }
+
+    fn run_job(&mut self, index: usize, job: Job) {
+        let machine = &mut self.machines[index];
+        let start_us = machine.meter.get_total_us();
+        let result = job.run(&machine.context);
+        let duration_us = machine.meter.get_total_us() - start_us;
+        let workers = &mut machine.process_mut().workers_free_us;
+        workers.sort_unstable();
+        workers[0] = workers[0].max(self.now_ms * 1000) + duration_us;
+        let delay_ms = workers[0].div_ceil(1000) - self.now_ms;
+        self.schedule_for_process(index, delay_ms, ProcessEvent::Input(Input::Job(result)));
+    }
+
+    fn start_proof(&mut self, index: usize) {
+        let process = self.machines[index].process_mut();
+        let Some(task) = process.prove_queue.pop_front_if(|_| !process.is_proving) else { return };
+        process.is_proving = true;
+        let proof = self.oracle.prove_task(&task);
+        let operation_count = proof.as_ref().map_or(0, |proof| proof.outcomes.len() as u64);
+        let model = self.scenario.prover;
+        let duration_ms = model.base_ms + model.per_operation_us * operation_count / 1000;
+        let duration_ms = duration_ms + self.rng.random_range(0..=duration_ms / 10);
+        self.report.proof_count += u64::from(self.is_measuring());
+        self.schedule_for_process(index, duration_ms, ProcessEvent::Proved(proof));
+    }
+
+    pub fn is_measuring(&self) -> bool {
+        let workload = &self.scenario.workload;
+        (workload.measure_from_ms..workload.end_ms).contains(&self.now_ms)
+    }
+}
+
+fn create_acknowledgement(sequence: u64, record: &Record) -> Input {
+    match record {
+        Record::Finalized { batch, .. } => Input::FinalizedSynced(batch.header().height),
+        _ => Input::Synced(sequence),
+    }
+}

@@ -1,0 +1,158 @@
+//! The complete description of one run.
+
+use std::ops::Range;
+
+use silverbrook_replica::Config;
+
+/// Machine `i` runs validator `i`. Twins follow, at indices from `validator_count` on.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub validator_count: u16,
+    pub config: Config,
+    pub workload: Workload,
+    pub prover: ProverModel,
+    /// Each fault with its time in milliseconds.
+    pub faults: Vec<(u64, Fault)>,
+    /// This many of the highest-numbered validators run on two machines with the same keys.
+    pub twin_count: u16,
+    /// Heights for which machines keep proofs. A validator further behind needs state sync.
+    pub proof_retention: u64,
+    pub planted_bug: Option<PlantedBug>,
+}
+
+/// Open-loop load, spread over all members.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// Clients create requests until this time. The run continues until each has a result.
+    pub end_ms: u64,
+    /// Clients create no requests in this period.
+    pub idle_ms: Range<u64>,
+    /// The report covers requests and messages from this time on.
+    pub measure_from_ms: u64,
+    pub requests_per_second: u64,
+    pub operations_per_request: usize,
+}
+
+/// A machine proves one batch at a time.
+#[derive(Clone, Copy, Debug)]
+pub struct ProverModel {
+    pub base_ms: u64,
+    pub per_operation_us: u64,
+    pub proof_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Kills the process. Its links close, and a random prefix of its unsynced writes survives.
+    Crash(usize),
+    /// Drops all unsynced writes. Peers notice only after the silence timeout.
+    PowerLoss(usize),
+    Restart(usize),
+    /// Empties the disk of a stopped machine.
+    WipeDisk(usize),
+    BackUpDisk(usize),
+    /// Replaces the disk of a stopped machine with its last backup.
+    RollBackDisk(usize),
+    Pause {
+        machine: usize,
+        duration_ms: u64,
+    },
+    /// Replaces the previous partition. Unless `closes_links`, frames vanish without a link event.
+    Partition {
+        isolated: Vec<usize>,
+        direction: Direction,
+        closes_links: bool,
+    },
+    Heal,
+    /// Closes one link, loses its frames in flight, and opens it again.
+    ResetLink(usize, usize),
+    SetNoise(Noise),
+    /// Steps the machine's Unix time to this offset from true time.
+    SkewClock {
+        machine: usize,
+        offset_ms: i64,
+    },
+    /// All validators' keys certify a state that mints credits, and offer it to this machine.
+    ForgeCertificate(usize),
+}
+
+/// The traffic that a partition blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Both,
+    FromIsolated,
+    ToIsolated,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Noise {
+    pub loss_percent: u32,
+    pub duplicate_percent: u32,
+    /// Bound on a random extra delay per frame, which reorders frames.
+    pub jitter_ms: u64,
+}
+
+/// A defect in a replica's environment, which the checkers must detect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// The verifier accepts every proof.
+    SkippedProofCheck,
+    /// Storage acknowledges writes before they are durable.
+    SkippedFsync,
+    /// An empty disk is treated as a first start.
+    WeakRejoin,
+}
+
+impl Scenario {
+    /// Ten seconds of light load without faults.
+    pub fn new(seed: u64, validator_count: u16) -> Self {
+        Self {
+            seed,
+            validator_count,
+            config: Config::default(),
+            workload: Workload {
+                end_ms: 10_000,
+                idle_ms: 0..0,
+                measure_from_ms: 2000,
+                requests_per_second: 40,
+                operations_per_request: 2,
+            },
+            prover: ProverModel { base_ms: 60, per_operation_us: 75, proof_bytes: 64 },
+            faults: Vec::new(),
+            twin_count: 0,
+            proof_retention: 256,
+            planted_bug: None,
+        }
+    }
+
+    /// 30,000 transfers a second, with the proof size of the real circuit.
+    pub fn with_peak_load(mut self) -> Self {
+        self.workload.requests_per_second = 1000;
+        self.workload.operations_per_request = 30;
+        self.prover.proof_bytes = 330_000;
+        self
+    }
+
+    pub fn count_machines(&self) -> usize {
+        (self.validator_count + self.twin_count).into()
+    }
+
+    /// The number of faulty validators that the ledger tolerates.
+    pub fn get_max_faulty(&self) -> u16 {
+        (self.validator_count - 1) / 3
+    }
+}
+
+impl Default for Noise {
+    fn default() -> Self {
+        Self { loss_percent: 0, duplicate_percent: 0, jitter_ms: 2 }
+    }
+}
+
+impl Noise {
+    /// Whether the liveness bounds apply under this noise.
+    pub fn is_mild(&self) -> bool {
+        self.loss_percent <= 1 && self.jitter_ms <= 50
+    }
+}

@@ -1,0 +1,263 @@
+//! The event loop.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use silverbrook_replica::Context;
+use silverbrook_types::{BatchProof, Committee, ValidatorIndex};
+
+use crate::checkers::{LivenessChecker, SafetyChecker};
+use crate::clients::Clients;
+use crate::disk::Disk;
+use crate::machine::{Input, Machine};
+use crate::network::Network;
+use crate::stand_ins::{CpuMeter, ProofOracle, ProofStandIn, SignerStandIn, create_committee};
+use crate::{Fault, PlantedBug, Report, Scenario, Violation};
+
+/// Interval of the checks that poll the machines.
+const SAMPLE_INTERVAL_MS: u64 = 100;
+/// A burst of inputs ends after this much modelled work.
+const BURST_US: u64 = 2000;
+
+/// Runs `scenario` until every request has a result and the honest validators agree.
+pub fn run_scenario(scenario: &Scenario) -> Result<Report, Violation> {
+    let mut simulation = Simulation::new(scenario);
+    while !simulation.is_finished {
+        let (now_ms, events) = simulation.events.pop_first().expect("a sample is always scheduled");
+        simulation.now_ms = now_ms;
+        for event in events {
+            simulation.handle_event(event).map_err(|violation| violation.with_time(now_ms))?;
+        }
+    }
+    Ok(simulation.report)
+}
+
+pub struct Simulation<'a> {
+    pub scenario: &'a Scenario,
+    /// Charges no machine.
+    pub committee: Committee,
+    pub now_ms: u64,
+    pub rng: StdRng,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub oracle: ProofOracle,
+    pub clients: Clients,
+    pub safety: SafetyChecker,
+    pub liveness: LivenessChecker,
+    pub report: Report,
+    pub next_link_id: u64,
+    is_finished: bool,
+    events: BTreeMap<u64, Vec<Event>>,
+}
+
+pub enum Event {
+    Fault(Fault),
+    /// Arrives only if the link `link_id` is still open.
+    Frame {
+        from: usize,
+        to: usize,
+        link_id: u64,
+        frame: Rc<[u8]>,
+    },
+    /// Dropped unless the same process still runs.
+    Process {
+        machine: usize,
+        incarnation: u64,
+        event: ProcessEvent,
+    },
+    OpenLinks(usize),
+    /// Closes the machine's links that carry no traffic.
+    CloseSilentLinks(usize),
+    CreateRequest,
+    SendRequest(usize),
+    Sample,
+}
+
+pub enum ProcessEvent {
+    Wake,
+    Input(Input),
+    /// The first `record_count` unsynced records of `lane` are durable.
+    Sync {
+        lane: usize,
+        record_count: usize,
+    },
+    Proved(Option<BatchProof>),
+    StateSync,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(scenario: &'a Scenario) -> Self {
+        let committee = create_committee(scenario.seed, scenario.validator_count, Arc::default());
+        let machine_count = scenario.count_machines();
+        let mut simulation = Self {
+            scenario,
+            now_ms: 0,
+            rng: StdRng::seed_from_u64(scenario.seed),
+            machines: (0..machine_count).map(|index| create_machine(scenario, index)).collect(),
+            network: Network::new(machine_count),
+            oracle: ProofOracle::new(
+                committee.genesis_root(),
+                scenario.validator_count,
+                scenario.prover.proof_bytes,
+            ),
+            clients: Clients::new(scenario.validator_count),
+            safety: SafetyChecker::new(committee.clone()),
+            liveness: LivenessChecker::new(machine_count),
+            report: Report::default(),
+            next_link_id: 0,
+            is_finished: false,
+            events: BTreeMap::new(),
+            committee,
+        };
+        for machine in 0..machine_count {
+            simulation.schedule(0, Event::Fault(Fault::Restart(machine)));
+        }
+        for (time_ms, fault) in &scenario.faults {
+            simulation.schedule(*time_ms, Event::Fault(fault.clone()));
+        }
+        simulation.schedule(0, Event::CreateRequest);
+        simulation.schedule(0, Event::Sample);
+        simulation
+    }
+
+    pub fn schedule(&mut self, delay_ms: u64, event: Event) {
+        self.events.entry(self.now_ms + delay_ms).or_default().push(event);
+    }
+
+    pub fn schedule_for_process(&mut self, machine: usize, delay_ms: u64, event: ProcessEvent) {
+        let incarnation = self.machines[machine].incarnation;
+        self.schedule(delay_ms, Event::Process { machine, incarnation, event });
+    }
+
+    pub fn push_input(&mut self, machine: usize, input: Input) {
+        if let Some(process) = &mut self.machines[machine].process {
+            process.inbox.push_back(input);
+            self.wake_at(machine, self.now_ms);
+        }
+    }
+
+    pub fn wake_at(&mut self, machine: usize, time_ms: u64) {
+        let Some(process) = &mut self.machines[machine].process else { return };
+        let time_ms = time_ms.max(process.paused_until_ms).max(process.busy_until_us / 1000);
+        if time_ms < process.wake_ms {
+            process.wake_ms = time_ms;
+            self.schedule_for_process(machine, time_ms - self.now_ms, ProcessEvent::Wake);
+        }
+    }
+
+    /// The machines that run `validator`: one, or two twins.
+    pub fn find_machines(&self, validator: ValidatorIndex) -> impl Iterator<Item = usize> + use<> {
+        let Scenario { validator_count, twin_count, .. } = *self.scenario;
+        let twin = (validator.0 >= validator_count - twin_count).then(|| validator.0 + twin_count);
+        std::iter::once(validator.0).chain(twin).map(usize::from)
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Fault(fault) => self.inject_fault(fault)?,
+            Event::Frame { from, to, link_id, frame } => {
+                if self.machines[to].links[from] == Some(link_id) {
+                    let from = self.machines[from].context.index;
+                    self.push_input(to, Input::Frame { from, frame });
+                }
+            }
+            Event::Process { machine, incarnation, event } => {
+                let current = &self.machines[machine];
+                if current.incarnation == incarnation && current.process.is_some() {
+                    self.handle_process_event(machine, event)?;
+                }
+            }
+            Event::OpenLinks(machine) => self.open_links(machine),
+            Event::CloseSilentLinks(machine) => self.close_silent_links(machine),
+            Event::CreateRequest => self.create_request(),
+            Event::SendRequest(request) => self.send_request(request),
+            Event::Sample => {
+                self.is_finished = self.check_machines()?;
+                self.schedule(SAMPLE_INTERVAL_MS, Event::Sample);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_process_event(
+        &mut self,
+        machine: usize,
+        event: ProcessEvent,
+    ) -> Result<(), Violation> {
+        match event {
+            ProcessEvent::Wake => self.run_replica(machine)?,
+            ProcessEvent::Input(input) => self.push_input(machine, input),
+            ProcessEvent::Sync { lane, record_count } => {
+                self.finish_sync(machine, lane, record_count)
+            }
+            ProcessEvent::Proved(proof) => self.finish_proof(machine, proof),
+            ProcessEvent::StateSync => self.sync_state(machine)?,
+        }
+        Ok(())
+    }
+
+    /// Handles a burst of inputs and a tick, as the node's replica thread does.
+    fn run_replica(&mut self, index: usize) -> Result<(), Violation> {
+        let now_ms = self.now_ms;
+        let (now, meter) =
+            (self.machines[index].get_time(now_ms), self.machines[index].meter.clone());
+        let process = self.machines[index].process_mut();
+        if process.wake_ms != now_ms {
+            return Ok(());
+        }
+        process.wake_ms = u64::MAX;
+        if process.paused_until_ms > now_ms {
+            self.wake_at(index, now_ms);
+            return Ok(());
+        }
+        let _span = tracing::info_span!("run", now_ms, machine = index).entered();
+        let start_us = meter.get_total_us();
+        while meter.get_total_us() - start_us < BURST_US {
+            match self.machines[index].process_mut().inbox.pop_front() {
+                Some(Input::Request(request)) => self.submit_request(index, request),
+                Some(input) => self.machines[index].handle_input(now_ms, input),
+                None => break,
+            }
+        }
+        let process = self.machines[index].process_mut();
+        process.replica.handle_tick(now);
+        let duration_us = meter.get_total_us() - start_us;
+        process.busy_until_us = process.busy_until_us.max(now_ms * 1000) + duration_us;
+        while let Some(output) = self.machines[index].process_mut().replica.poll_output() {
+            self.handle_output(index, output)?;
+        }
+        let process = self.machines[index].process_mut();
+        let deadline_ms = (process.start_ms + process.replica.poll_deadline()).max(now_ms + 1);
+        let wake_ms = if process.inbox.is_empty() { deadline_ms } else { now_ms };
+        self.wake_at(index, wake_ms);
+        Ok(())
+    }
+}
+
+fn create_machine(scenario: &Scenario, machine: usize) -> Machine {
+    let Scenario { seed, validator_count, twin_count, .. } = *scenario;
+    let machine = machine as u16;
+    let index =
+        ValidatorIndex(if machine < validator_count { machine } else { machine - twin_count });
+    let meter = Arc::<CpuMeter>::default();
+    let skips_check = scenario.planted_bug == Some(PlantedBug::SkippedProofCheck);
+    Machine {
+        context: Context {
+            committee: create_committee(seed, validator_count, meter.clone()),
+            index,
+            signer: Arc::new(SignerStandIn { index, meter: meter.clone() }),
+            proof_system: Arc::new(ProofStandIn { meter: meter.clone(), skips_check }),
+        },
+        meter,
+        is_honest: index.0 < validator_count - twin_count,
+        disk: Disk::initialize(),
+        backup: None,
+        clock_offset_ms: 0,
+        incarnation: 0,
+        process: None,
+        links: vec![None; scenario.count_machines()],
+    }
+}

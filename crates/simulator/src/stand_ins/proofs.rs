@@ -1,0 +1,85 @@
+//! A proof is padding followed by a digest of its statement. Only [`ProofOracle`] computes that
+//! digest, and only for the result of executing the batch, so the stand-in is sound.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use silverbrook_replica::{ProofSystem, ProveTask};
+use silverbrook_types::{
+    BatchProof, Digest, GenesisRoot, MemberOperation, Outcome, StateRoot, Transition,
+};
+
+use super::{CpuMeter, Ledger};
+
+const VERIFICATION_US: u64 = 5000;
+
+pub struct ProofStandIn {
+    pub meter: Arc<CpuMeter>,
+    /// The planted bug that accepts every proof.
+    pub skips_check: bool,
+}
+
+/// Executes and proves for all machines, and caches what they have in common.
+pub struct ProofOracle {
+    genesis_root: GenesisRoot,
+    padding_bytes: usize,
+    ledgers: HashMap<StateRoot, Ledger>,
+    results: HashMap<(StateRoot, Digest), (StateRoot, Vec<Outcome>)>,
+}
+
+impl ProofSystem for ProofStandIn {
+    fn verify_batch(
+        &self,
+        transition: &Transition,
+        operations: &[MemberOperation],
+        outcomes: &[Outcome],
+        stark: &[u8],
+    ) -> Result<(), String> {
+        self.meter.charge(VERIFICATION_US);
+        let tag = compute_tag(transition, operations, outcomes);
+        let is_valid = self.skips_check || stark.ends_with(&tag.0);
+        is_valid.then_some(()).ok_or_else(|| "the proof does not match its statement".into())
+    }
+}
+
+impl ProofOracle {
+    pub fn new(genesis_root: GenesisRoot, member_count: u16, padding_bytes: usize) -> Self {
+        let ledger = Ledger::new(member_count);
+        let ledgers = HashMap::from([(ledger.compute_root(), ledger)]);
+        Self { genesis_root, padding_bytes, ledgers, results: HashMap::new() }
+    }
+
+    /// Returns `None` if the chain is empty or no execution yields its base root.
+    pub fn prove_task(&mut self, task: &ProveTask) -> Option<BatchProof> {
+        let mut roots = (task.base_root, task.base_root);
+        for entry in &task.chain {
+            let key = (roots.1, entry.batch_digest);
+            if !self.results.contains_key(&key) {
+                let mut ledger = self.ledgers.get(&roots.1)?.clone();
+                let outcomes = ledger.execute_batch(&entry.batch);
+                let new_root = ledger.compute_root();
+                self.results.insert(key, (new_root, outcomes));
+                self.ledgers.insert(new_root, ledger);
+            }
+            roots = (roots.1, self.results[&key].0);
+        }
+        let entry = task.chain.last()?;
+        let (previous_root, new_root) = roots;
+        let (genesis_root, height) = (self.genesis_root, entry.height);
+        let transition = Transition { genesis_root, height, previous_root, new_root };
+        let outcomes = self.results[&(previous_root, entry.batch_digest)].1.clone();
+        let mut stark = vec![0; self.padding_bytes];
+        stark.extend(compute_tag(&transition, &entry.batch.collect_operations(), &outcomes).0);
+        let (block_id, batch_digest) = (entry.block_id, entry.batch_digest);
+        Some(BatchProof { block_id, batch_digest, transition, outcomes, stark })
+    }
+}
+
+fn compute_tag(
+    transition: &Transition,
+    operations: &[MemberOperation],
+    outcomes: &[Outcome],
+) -> Digest {
+    let operations: Vec<_> = operations.iter().map(|it| (it.member, it.operation)).collect();
+    Digest::compute("simulated proof", &(transition, operations, outcomes))
+}

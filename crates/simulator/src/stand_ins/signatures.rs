@@ -1,0 +1,134 @@
+//! A signature is the product of the signer's key and the message modulo 2^128, so votes add like
+//! BLS signatures. Adversaries see only the traits, and therefore cannot forge one.
+
+use std::sync::Arc;
+
+use silverbrook_types::{
+    BlsSignature, Committee, Digest, Ed25519Signature, GenesisRoot, MemberIndex, Request, Signable,
+    SignatureScheme, SignedRequest, ValidatorIndex, ValidatorSigner,
+};
+
+use super::{CpuMeter, Ledger};
+
+const PAIRING_US: u64 = 450;
+const VOTE_SIGNING_US: u64 = 150;
+const IDENTITY_CHECK_US: u64 = 35;
+const REQUEST_CHECK_US: u64 = 15;
+
+#[derive(Clone, Copy)]
+enum KeyRole {
+    Voting = 1,
+    Identity,
+    Transfer,
+}
+
+pub struct SignatureStandIn {
+    validator_count: u16,
+    meter: Arc<CpuMeter>,
+}
+
+pub struct SignerStandIn {
+    pub index: ValidatorIndex,
+    pub meter: Arc<CpuMeter>,
+}
+
+/// The genesis root, and with it the leader order, depends on `seed`.
+pub fn create_committee(seed: u64, validator_count: u16, meter: Arc<CpuMeter>) -> Committee {
+    Committee::with_scheme(
+        GenesisRoot(Digest::compute("simulated genesis", &seed).0),
+        Ledger::new(validator_count).compute_root(),
+        validator_count,
+        Arc::new(SignatureStandIn { validator_count, meter }),
+    )
+}
+
+pub fn sign_request(request: Request, genesis_root: GenesisRoot) -> SignedRequest {
+    let message = request.get_signing_digest(genesis_root);
+    let product = compute_product(KeyRole::Transfer, request.key.member.0, message);
+    SignedRequest { request, signature: Ed25519Signature(pad_product(product)) }
+}
+
+impl ValidatorSigner for SignerStandIn {
+    fn sign_vote(&self, message: Digest) -> BlsSignature {
+        self.meter.charge(VOTE_SIGNING_US);
+        BlsSignature(pad_product(compute_product(KeyRole::Voting, self.index.0, message)))
+    }
+
+    fn sign_identity(&self, message: Digest) -> Ed25519Signature {
+        Ed25519Signature(pad_product(compute_product(KeyRole::Identity, self.index.0, message)))
+    }
+}
+
+impl SignatureStandIn {
+    fn is_valid(&self, role: KeyRole, index: u16, message: Digest, signature: &[u8; 64]) -> bool {
+        index < self.validator_count
+            && *signature == pad_product(compute_product(role, index, message))
+    }
+}
+
+impl SignatureScheme for SignatureStandIn {
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        self.meter.charge(signatures.len() as u64);
+        let sum = signatures.iter().try_fold(0u128, |sum, signature| {
+            let product = read_prefix(&signature.0);
+            (signature.0 == pad_product(product)).then_some(sum.wrapping_add(product))
+        })?;
+        (!signatures.is_empty()).then(|| BlsSignature(pad_product(sum)))
+    }
+
+    fn verify_votes(
+        &self,
+        groups: &[(Digest, Vec<ValidatorIndex>)],
+        aggregate: &BlsSignature,
+    ) -> bool {
+        self.meter.charge(PAIRING_US * (groups.len() as u64 + 1));
+        let mut sum = 0u128;
+        for (message, validators) in groups {
+            if validators.is_empty() || validators.iter().any(|it| it.0 >= self.validator_count) {
+                return false;
+            }
+            for validator in validators {
+                sum = sum.wrapping_add(compute_product(KeyRole::Voting, validator.0, *message));
+            }
+        }
+        !groups.is_empty() && aggregate.0 == pad_product(sum)
+    }
+
+    fn verify_identity(
+        &self,
+        validator: ValidatorIndex,
+        message: Digest,
+        signature: &Ed25519Signature,
+    ) -> bool {
+        self.meter.charge(IDENTITY_CHECK_US);
+        self.is_valid(KeyRole::Identity, validator.0, message, &signature.0)
+    }
+
+    fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
+        self.meter.charge(REQUEST_CHECK_US * items.len() as u64);
+        items.iter().all(|(member, message, signature)| {
+            self.is_valid(KeyRole::Transfer, member.0, *message, &signature.0)
+        })
+    }
+}
+
+fn compute_product(role: KeyRole, index: u16, message: Digest) -> u128 {
+    const MULTIPLIER: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
+    let mut key = (role as u128) << 16 | u128::from(index);
+    // The shifts keep sums of different sets of keys apart.
+    for _ in 0..2 {
+        key = key.wrapping_mul(MULTIPLIER);
+        key ^= key >> 61;
+    }
+    (key | 1).wrapping_mul(read_prefix(&message.0))
+}
+
+fn read_prefix(bytes: &[u8]) -> u128 {
+    u128::from_le_bytes(*bytes.first_chunk().expect("digests and signatures exceed 16 bytes"))
+}
+
+fn pad_product<const LENGTH: usize>(product: u128) -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    bytes[..16].copy_from_slice(&product.to_le_bytes());
+    bytes
+}

@@ -1,0 +1,112 @@
+//! Seeded runs with crash, network, disk and clock faults. Each run applies every checker.
+
+use rayon::prelude::*;
+use silverbrook_simulator::{Direction, Fault, Profile, Report, Scenario, run_scenario};
+
+/// Runs `seed_count` seeds at 4 and at 7 validators, and one at 16.
+fn run_profile(profile: Profile, seed_count: u64) -> Vec<Report> {
+    let small = (0..seed_count).flat_map(|seed| [(seed, 4), (seed, 7)]);
+    let runs: Vec<_> = small.chain([(0, 16)]).collect();
+    let run = |(seed, validator_count)| {
+        run_scenario(&profile.generate_scenario(seed, validator_count)).unwrap_or_else(
+            |violation| {
+                panic!("{profile:?}, seed {seed}, {validator_count} validators: {violation}")
+            },
+        )
+    };
+    let reports: Vec<_> = runs.into_par_iter().map(run).collect();
+    assert!(reports.iter().all(|report| report.saved_count > 0));
+    reports
+}
+
+#[test]
+fn run_depends_only_on_its_scenario() {
+    let run = |seed| run_scenario(&Profile::Combined.generate_scenario(seed, 7)).unwrap();
+    assert_eq!(run(1), run(1));
+    assert_ne!(run(1), run(2));
+}
+
+#[test]
+fn votes_and_certificates_per_batch_are_at_most_eight_per_validator() {
+    for validator_count in [4, 16, 100] {
+        let mut scenario = Scenario::new(0, validator_count);
+        scenario.workload.end_ms = 5000;
+        let report = run_scenario(&scenario).unwrap();
+        assert!(report.batch_count >= 20, "{report}");
+        let expected = 2 * u64::from(validator_count - 1)..=8 * u64::from(validator_count);
+        assert!(expected.contains(&report.count_votes_per_batch()), "{report}");
+    }
+}
+
+#[test]
+fn committees_of_one_to_three_validators_finalize() {
+    for validator_count in 1..=3 {
+        let report = run_scenario(&Profile::Crashes.generate_scenario(0, validator_count)).unwrap();
+        assert!(report.saved_count > 0);
+    }
+}
+
+#[test]
+fn promises_hold_through_crashes_pauses_and_power_loss() {
+    run_profile(Profile::Crashes, 25);
+}
+
+#[test]
+fn promises_hold_through_partitions_loss_and_reordering() {
+    run_profile(Profile::Network, 25);
+}
+
+#[test]
+fn promises_hold_through_wiped_and_rolled_back_disks() {
+    let reports = run_profile(Profile::Disks, 25);
+    assert!(reports.iter().any(|report| report.recovery_count > 0));
+    assert!(reports.iter().any(|report| report.state_sync_count > 0));
+}
+
+#[test]
+fn promises_hold_through_clock_steps() {
+    run_profile(Profile::Clocks, 15);
+}
+
+#[test]
+fn promises_hold_through_all_faults_at_once() {
+    run_profile(Profile::Combined, 25);
+}
+
+#[test]
+fn promises_hold_with_a_third_of_the_validators_run_as_twins() {
+    run_profile(Profile::Twins, 25);
+}
+
+#[test]
+fn finality_resumes_within_five_seconds_after_an_hour_without_quorum() {
+    run_profile(Profile::Outage, 3);
+}
+
+#[test]
+fn requests_expire_unsaved_while_more_than_a_third_is_cut_off() {
+    let mut scenario = Scenario::new(0, 7);
+    let (isolated, direction) = (vec![0, 1, 2], Direction::Both);
+    scenario.faults = vec![
+        (0, Fault::Partition { isolated, direction, closes_links: true }),
+        (80_000, Fault::Heal),
+    ];
+    let report = run_scenario(&scenario).unwrap();
+    assert_eq!(report.saved_count, 0);
+    assert!(report.expired_count > 300);
+}
+
+#[test]
+fn rolled_back_validator_detects_its_stale_record() {
+    let mut scenario = Scenario::new(0, 4);
+    // With validator 3 stopped, every certificate carries the vote of validator 0.
+    scenario.faults = vec![
+        (2000, Fault::BackUpDisk(0)),
+        (2000, Fault::Crash(3)),
+        (4000, Fault::Restart(3)),
+        (5000, Fault::Crash(0)),
+        (5000, Fault::RollBackDisk(0)),
+        (5100, Fault::Restart(0)),
+    ];
+    assert_eq!(run_scenario(&scenario).unwrap().recovery_count, 1);
+}
