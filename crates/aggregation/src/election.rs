@@ -15,6 +15,8 @@ use crate::{Config, Position};
 const DISCONNECTION_TIMEOUT_MS: u64 = 3_000;
 /// The timeout grows by half of its least value per failed period, up to this many times.
 const MAX_FAILED_PERIODS: u64 = 30;
+/// A unit of the genesis proof takes several times as long as a step.
+const GENESIS_FAILED_PERIODS: u64 = 4;
 /// Rank `r` works alone after `r + 1` times this many timeouts without any progress.
 const TIMEOUTS_PER_BACKUP_RANK: u64 = 6;
 
@@ -63,7 +65,7 @@ impl Election {
             ranking,
             term: 0,
             period_start: now,
-            failed_periods: 0,
+            failed_periods: if now.aggregate_end == 0 { GENESIS_FAILED_PERIODS } else { 0 },
             contact_time_ms: now.time_ms,
             last_progress: now,
             backup_target: 0,
@@ -122,8 +124,10 @@ impl Election {
         let start = self.period_start;
         let timeout_ms = self.config.coordinator_timeout_ms * (2 + self.failed_periods) / 2;
         if now.aggregate_end >= start.head {
-            // The timeout shrinks only with ample margin, or a steady lag would fail it again.
-            if start.aggregate_end < start.head && now.time_ms < start.time_ms + timeout_ms / 2 {
+            // The last increase is undone only with ample margin, or a steady lag near the least
+            // timeout would replace one correct coordinator after another.
+            let has_margin = now.time_ms < start.time_ms + timeout_ms / 2;
+            if start.aggregate_end < start.head && (has_margin || self.failed_periods > 1) {
                 self.failed_periods = self.failed_periods.saturating_sub(1);
             }
             self.period_start = now;

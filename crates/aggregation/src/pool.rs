@@ -49,7 +49,7 @@ impl Pool {
     }
 
     /// The pool is the first `pool_size` of `ranking` that are not suspended. Returns its fastest
-    /// idle worker, and this validator before any other, since its inputs need no transfer.
+    /// idle worker. This validator counts as twice as fast, since its inputs need no transfer.
     pub fn select_worker(
         &self,
         now_ms: u64,
@@ -66,7 +66,8 @@ impl Pool {
                 worker.assignment.is_none_or(|job| job.is_overdue && !job.is_verifying)
             })
             .min_by_key(|&(index, worker)| {
-                (index != self.index, worker.duration_ms.unwrap_or(unknown_duration_ms))
+                let duration_ms = worker.duration_ms.unwrap_or(unknown_duration_ms);
+                if index == self.index { duration_ms / 2 } else { duration_ms }
             })
             .map(|(index, _)| index)
     }

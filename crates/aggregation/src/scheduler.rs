@@ -41,6 +41,8 @@ pub struct Scheduler {
     aggregate: Option<RangeProof>,
     aggregate_time_ms: u64,
     requested_position: Position,
+    /// The head at which the chain was last found idle, and when.
+    idle_flush: (Position, u64),
     /// The coordinator's job, held until this validator has finalized its end.
     waiting_job: Option<(ValidatorIndex, Job)>,
     is_proving: bool,
@@ -61,7 +63,8 @@ impl Scheduler {
         seed: u64,
         now_ms: u64,
     ) -> Self {
-        let progress = Progress { time_ms: now_ms, aggregate_end: 0, head };
+        let aggregate_end = aggregate.as_ref().map_or(0, |aggregate| aggregate.span.end);
+        let progress = Progress { time_ms: now_ms, aggregate_end, head };
         let mut scheduler = Self {
             config,
             index,
@@ -75,6 +78,7 @@ impl Scheduler {
             aggregate: None,
             aggregate_time_ms: now_ms,
             requested_position: 0,
+            idle_flush: (head, now_ms),
             waiting_job: None,
             is_proving: false,
             announcement: None,
@@ -90,6 +94,13 @@ impl Scheduler {
     pub fn handle_head(&mut self, now_ms: u64, head: Position) {
         self.lag.record_head(now_ms, head);
         self.lag.record_aggregate(self.get_aggregate_end());
+    }
+
+    /// A verified aggregate was stored by other means, such as a state sync.
+    pub fn handle_stored_aggregate(&mut self, now_ms: u64, aggregate: RangeProof) {
+        if aggregate.span.end > self.get_aggregate_end() {
+            self.set_aggregate(now_ms, aggregate);
+        }
     }
 
     /// A client waits for an aggregate that reaches `position`.
@@ -234,7 +245,7 @@ impl Scheduler {
         if !is_coordinator && !self.election.is_backup_active() {
             return;
         }
-        let flush_target = self.get_flush_target(now_ms);
+        let flush_target = self.update_flush_target(now_ms);
         loop {
             let running = self.pool.list_running_spans();
             let ranking = self.election.list_ranking().filter(|validator| {
@@ -249,24 +260,25 @@ impl Scheduler {
         }
     }
 
-    fn get_flush_target(&self, now_ms: u64) -> Position {
-        // The second condition keeps a trickle of batches from costing one step each.
-        if now_ms >= self.lag.head_time_ms + self.config.idle_delay_ms && self.may_publish(now_ms) {
-            return self.lag.head;
+    /// The position up to which a step that is not full is worth its cost.
+    fn update_flush_target(&mut self, now_ms: u64) -> Position {
+        let (idle_head, flush_time_ms) = self.idle_flush;
+        // The interval keeps a trickle of batches from costing one step each.
+        if self.lag.head > idle_head
+            && now_ms >= self.lag.head_time_ms + self.config.idle_delay_ms
+            && now_ms >= flush_time_ms + self.config.publish_interval_ms
+        {
+            self.idle_flush = (self.lag.head, now_ms);
         }
         let overdue = self.lag.find_position_older_than(now_ms, self.config.flush_delay_ms);
-        overdue.max(self.requested_position).min(self.lag.head)
-    }
-
-    fn may_publish(&self, now_ms: u64) -> bool {
-        now_ms >= self.aggregate_time_ms + self.config.publish_interval_ms
+        overdue.max(self.idle_flush.0).max(self.requested_position).min(self.lag.head)
     }
 
     fn publish_prefix(&mut self, now_ms: u64) {
         let aggregate_end = self.get_aggregate_end();
         if let Some(prefix) =
             self.plan.get_prefix().filter(|prefix| prefix.span.end > aggregate_end)
-            && (self.may_publish(now_ms)
+            && (now_ms >= self.aggregate_time_ms + self.config.publish_interval_ms
                 || prefix.span.end >= self.lag.head
                 || self.requested_position > aggregate_end)
         {

@@ -9,7 +9,7 @@ use silverbrook_aggregation::*;
 use silverbrook_types::*;
 
 pub const STEP_LENGTH: u64 = 6;
-pub const STEP_RANGES: usize = 4;
+pub const STEP_RANGES: usize = 6;
 pub const TICK_MS: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -28,7 +28,7 @@ fn genesis_proof_is_shared_out_and_an_idle_chain_then_costs_nothing() {
         let mut cluster = Cluster::new(size, 16, 0);
         cluster.run_until_stored(cluster.head, timeout_ms);
         let (step_count, coordinator) = (cluster.count_steps(), cluster.get_coordinator());
-        assert!((21..=23).contains(&step_count), "{step_count} steps");
+        assert!((19..=21).contains(&step_count), "{step_count} steps");
         assert_eq!(cluster.run_for(600_000), 0);
         assert_eq!((cluster.count_steps(), cluster.get_coordinator()), (step_count, coordinator));
     }
@@ -195,7 +195,11 @@ fn worker_declines_malformed_jobs_and_jobs_of_other_validators() {
     assert!(!is_accepted(coordinator, (u64::MAX, 1), &[]));
     assert!(!is_accepted(coordinator, (0, 12), &[(0, 6), (7, 12)]));
     assert!(!is_accepted(coordinator, (0, 12), &[(0, 6), (6, 13)]));
-    assert!(!is_accepted(coordinator, (0, 5), &[(0, 1), (1, 2), (2, 3), (3, 4), (4, 5)]));
+    assert!(!is_accepted(
+        coordinator,
+        (0, 7),
+        &[0, 1, 2, 3, 4, 5, 6].map(|start| (start, start + 1))
+    ));
     assert!(is_accepted(coordinator, (0, 12), &[(0, 6), (6, 12)]));
     assert!(!is_accepted(coordinator, (12, 18), &[]), "one job at a time");
 }

@@ -1,0 +1,53 @@
+# Transport between validators
+
+## Problem
+
+Each of 400 validators holds 399 links within a budget of half a core and 512 MiB for the whole
+process. Votes must not wait for bulk data, and 133 peers may flood, trickle or stop reading.
+
+## Decisions
+
+**One TCP connection per pair, with interleaved chunks.** A second connection for votes would double
+the sockets, TLS state and keepalives. Frames are cut into 16 KiB chunks instead, and the writer picks
+a lane for each chunk. That is not enough by itself, because the kernel accepts megabytes into its
+send buffer; `TCP_NOTSENT_LOWAT` limits it to 32 KiB unsent. The price is head-of-line blocking for
+one round trip after a lost packet.
+
+**Background lanes drop instead of blocking.** On a shared connection, back-pressure from a slow
+aggregation or state sync consumer would stop that peer's votes too. Only the replica's inbox stops
+the socket.
+
+**Total bounds as well as per-peer bounds.** The first design had only per-peer bounds. Each must
+admit a 4 MiB frame, so 133 peers could hold 133 x 4 lanes x 4 MiB = 2.1 GiB in unfinished inbound
+frames, and twice that in send queues. A shared semaphore would let them hold all its permits while
+honest frames wait. Both directions now evict the oldest holder at 64 MiB. A frame sent to many peers
+is counted once.
+
+**Both sides dial, and the lower index selects.** If only one side dialed, a restarted validator would
+wait up to 2 s for its peers' backoff. If each side simply took the first connection to finish, a
+simultaneous dial would make each cancel the one that the other kept.
+
+**Application keepalives.** The kernel answers TCP keepalives for a paused process. All links of a
+process tick at the same instant, so an idle process wakes once per period to send. Silence is counted
+in the process's own ticks, so a validator that was itself paused does not time out its peers.
+
+**Raw public keys (RFC 7250), with the genesis root in ALPN.** This needs no X.509 generation or
+parsing. The first version used the `ring` provider, which compiles faster; rustls has deprecated it
+for lack of post-quantum key exchange, so the provider is `aws-lc-rs`.
+
+## Measurements
+
+`cargo run --release -p silverbrook-network --example link_cost`: one single-threaded validator with
+399 loopback peers in another process, on a shared 32-core Zen 5 machine, one run. On loopback the
+sender also pays for the receiver's kernel path.
+
+| Phase | CPU | Peak memory |
+| --- | --- | --- |
+| Open 399 links | 0.3 s at 0.9 cores | 27 MB |
+| Idle | 0.026 cores | 27 MB |
+| Leader, collector and relay at 10 batches/s: 9,300 frames/s each way | 0.24 cores | 27 MB |
+
+That is 13 µs per frame, which is the cost of the system calls and TLS for one message per write. Only
+fewer messages would lower it. The idle cost grows with the square of the committee when all
+validators share a machine: by extrapolation 0.65 cores for 100 validators and 10 cores for 400. A
+longer `silence_timeout` lowers it in proportion.
