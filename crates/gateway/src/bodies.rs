@@ -1,0 +1,71 @@
+//! JSON bodies. Every 64-bit value that a caller chooses is a decimal string.
+
+use serde::{Deserialize, Serialize};
+use silverbrook_types::{AccountId, Amount, Height, Operation, Outcome, RequestId, Transfer};
+use utoipa::ToSchema;
+
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TransferList {
+    /// Executed in this order, in one batch.
+    #[schema(min_items = 1, max_items = 1024)]
+    pub transfers: Vec<TransferBody>,
+}
+
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TransferBody {
+    #[schema(value_type = u32, format = Int64, maximum = 4294967295_u32)]
+    pub from: AccountId,
+    #[schema(value_type = u32, format = Int64, maximum = 4294967295_u32)]
+    pub to: AccountId,
+    /// Below 2^64.
+    #[schema(value_type = String, pattern = "^[0-9]+$", example = "250")]
+    pub amount: Amount,
+    /// The caller's own number below 2^64, which statements and feeds repeat.
+    #[serde(default)]
+    #[schema(value_type = String, pattern = "^[0-9]+$", required = false)]
+    pub reference: Amount,
+    /// This transfer and the next apply together or not at all.
+    #[serde(default)]
+    pub linked: bool,
+}
+
+/// A finalized submission, verified against the genesis root.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct SavedSubmission {
+    #[schema(value_type = u64)]
+    pub height: Height,
+    pub timestamp_ms: u64,
+    /// The ledger request that carried the operations, possibly with those of other calls.
+    #[schema(value_type = String)]
+    pub request_id: RequestId,
+    /// One per operation. A saved operation may have been rejected: check its `status`.
+    pub results: Vec<OperationResult>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct OperationResult {
+    /// `applied`, `invalid`, `unknown_account`, `not_owner`, `insufficient_funds`, `linked_failed`
+    /// or `quota_exceeded`.
+    pub status: &'static str,
+    /// Position within the batch.
+    pub index: u32,
+    /// The id of an opened account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
+    pub account: Option<AccountId>,
+}
+
+impl From<TransferBody> for Operation {
+    fn from(TransferBody { from, to, amount, reference, linked }: TransferBody) -> Self {
+        Self::Transfer(Transfer { from, to, amount, reference: reference.0, linked })
+    }
+}
+
+impl OperationResult {
+    pub fn new(index: u32, outcome: Outcome) -> Self {
+        let account = if let Outcome::Opened(account) = outcome { Some(account) } else { None };
+        Self { status: outcome.as_str(), index, account }
+    }
+}

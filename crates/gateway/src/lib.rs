@@ -1,0 +1,40 @@
+//! A member's gateway: JSON over HTTP in, signed requests out. It holds the transfer key, batches,
+//! fails over and verifies, so that the member's own systems need no cryptography.
+//!
+//! Invariants: an idempotency key and the signed request that carries its operations are fsynced
+//! together before the request is sent; those operations are signed again only after a proof that
+//! the request expired; every result and balance is verified against the genesis root.
+
+mod bodies;
+mod reads;
+mod server;
+mod store;
+mod submissions;
+mod writes;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+pub use server::{GatewayConfig, TlsFiles, run_gateway};
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error(
+        "the token has {0} characters, expected at least {1}; create one with `openssl rand -hex 32`"
+    )]
+    ShortToken(usize, usize),
+    #[error(
+        "{0} is not a loopback address, so the token needs TLS; give a certificate and its key"
+    )]
+    Unencrypted(SocketAddr),
+    #[error("{} holds no gateway data. On the first start, create it explicitly; a gateway that has lost its data would execute retried keys again", .0.display())]
+    MissingStore(PathBuf),
+    #[error("the gateway data belongs to another ledger, member or format version")]
+    ForeignStore,
+    #[error("gateway storage failed: {0}")]
+    Store(#[from] fjall::Error),
+    #[error("{0}: {1}")]
+    Io(String, #[source] std::io::Error),
+    #[error(transparent)]
+    Client(#[from] silverbrook_client::ClientError),
+}

@@ -1,0 +1,231 @@
+//! Exactly-once submission: one task assigns idempotency keys to requests, stores both, and only
+//! then sends. Being the only writer of keys, it also serializes concurrent calls with one key.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::{Digest, Height, Operation, RequestId, SignedRequest};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, timeout_at};
+
+use crate::GatewayError;
+use crate::store::{Location, Resolution, Store};
+
+const MAX_QUEUED_CALLS: usize = 8_192;
+const MAX_PENDING_REQUESTS: usize = 2_048;
+const RETRY_AFTER_MS: u64 = 500;
+
+pub struct Submissions {
+    pub client: Client,
+    pub signer: RequestSigner,
+    pub store: Store,
+    queue: mpsc::Sender<Call>,
+    /// Each sender is dropped once its request's resolution is stored.
+    pending: Mutex<HashMap<RequestId, watch::Sender<Option<Arc<Resolution>>>>>,
+    stored_height: tokio::sync::Mutex<Height>,
+    failures: mpsc::UnboundedSender<GatewayError>,
+}
+
+struct Call {
+    key: String,
+    operations: Vec<Operation>,
+    operations_digest: Digest,
+    reply: oneshot::Sender<Result<Location, Problem>>,
+}
+
+impl Submissions {
+    /// Resumes the stored requests. An error on the returned channel must stop the gateway.
+    pub fn start(
+        client: Client,
+        signer: RequestSigner,
+        store: Store,
+        linger: Duration,
+    ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<GatewayError>), GatewayError> {
+        let (queue, calls) = mpsc::channel(MAX_QUEUED_CALLS);
+        let (failures, failure_receiver) = mpsc::unbounded_channel();
+        let height = store.read_verified_height()?;
+        client.raise_verified_height(height);
+        let (pending, stored_height) = (Mutex::default(), height.into());
+        let submissions =
+            Arc::new(Self { client, signer, store, queue, pending, stored_height, failures });
+        for request in submissions.store.read_pending_requests()? {
+            submissions.send_request(request);
+        }
+        let writer = submissions.clone();
+        tokio::spawn(async move {
+            if let Err(error) = writer.assign_calls(calls, linger).await {
+                writer.report_failure(error);
+            }
+        });
+        Ok((submissions, failure_receiver))
+    }
+
+    /// Returns where the operations of `key` are, once that is durable.
+    pub async fn submit_operations(
+        &self,
+        key: String,
+        operations: Vec<Operation>,
+    ) -> Result<Location, Problem> {
+        let operations = (self.signer.check_operations(operations))
+            .map_err(|error| Problem::new(ErrorCode::InvalidRequest, error))?;
+        let operations_digest = Digest::compute("gateway operations", &operations);
+        let (reply, location) = oneshot::channel();
+        (self.queue.try_send(Call { key, operations, operations_digest, reply }))
+            .map_err(|_| describe_overload())?;
+        location.await.map_err(|_| Problem::new(ErrorCode::NotReady, "the gateway is stopping"))?
+    }
+
+    /// `None` if the request is still pending after `timeout`.
+    pub async fn wait_for_resolution(
+        &self,
+        id: RequestId,
+        timeout: Duration,
+    ) -> Result<Option<Arc<Resolution>>, Problem> {
+        let receiver = self.pending.lock().get(&id).map(watch::Sender::subscribe);
+        let Some(mut receiver) = receiver else {
+            let stored = self.store.read_resolution(id).map_err(|error| self.report_failure(error));
+            return Ok(stored?.map(Arc::new));
+        };
+        let resolution = tokio::time::timeout(timeout, receiver.wait_for(Option::is_some)).await;
+        Ok(resolution.ok().and_then(|it| it.ok()?.clone()))
+    }
+
+    /// Makes reads after a restart start from at least `height`. One fsync per height.
+    pub async fn record_height(&self, height: Height) -> Result<(), Problem> {
+        let mut stored_height = self.stored_height.lock().await;
+        if height > *stored_height {
+            let height = self.client.get_verified_height().max(height);
+            block_in_place(|| self.store.write_verified_height(height))
+                .map_err(|error| self.report_failure(error))?;
+            *stored_height = height;
+        }
+        Ok(())
+    }
+
+    pub fn report_failure(&self, error: GatewayError) -> Problem {
+        let problem = Problem::new(ErrorCode::Internal, &error);
+        // Sending fails only if the gateway is already stopping.
+        _ = self.failures.send(error);
+        problem
+    }
+
+    async fn assign_calls(
+        self: &Arc<Self>,
+        mut calls: mpsc::Receiver<Call>,
+        linger: Duration,
+    ) -> Result<(), GatewayError> {
+        let (mut group, mut operation_count) = (Vec::<Call>::new(), 0);
+        let mut group_keys = HashSet::new();
+        let mut next_send_at = Instant::now();
+        loop {
+            let call = match calls.try_recv() {
+                Ok(call) => Some(call),
+                Err(_) if group.is_empty() => calls.recv().await,
+                // Tokio's timers have a granularity of 1 ms, which an idle gateway must not wait for.
+                Err(_) if Instant::now() >= next_send_at => None,
+                Err(_) => timeout_at(next_send_at, calls.recv()).await.ok().flatten(),
+            };
+            let fits_group = call.as_ref().is_some_and(|call| {
+                operation_count + call.operations.len() <= MAX_REQUEST_OPERATIONS
+                    && !group_keys.contains(&call.key)
+            });
+            if !fits_group && !group.is_empty() {
+                next_send_at = Instant::now() + linger;
+                block_in_place(|| self.store_group(std::mem::take(&mut group)))?;
+                group_keys.clear();
+                operation_count = 0;
+            }
+            if let Some(call) = call.map(|call| self.answer_known_call(call)).transpose()?.flatten()
+            {
+                operation_count += call.operations.len();
+                group_keys.insert(call.key.clone());
+                group.push(call);
+            }
+        }
+    }
+
+    /// Returns the call if its operations need signing.
+    fn answer_known_call(&self, call: Call) -> Result<Option<Call>, GatewayError> {
+        let answer = match self.store.read_location(&call.key)? {
+            Some(location) if location.operations_digest != call.operations_digest => {
+                let detail = "this Idempotency-Key was used with another body; use a new key";
+                Err(Problem::new(ErrorCode::RequestConflict, detail))
+            }
+            Some(location) if !self.is_expired(location.request_id)? => Ok(location),
+            _ if self.pending.lock().len() >= MAX_PENDING_REQUESTS => Err(describe_overload()),
+            _ => return Ok(Some(call)),
+        };
+        // The caller may have disconnected.
+        _ = call.reply.send(answer);
+        Ok(None)
+    }
+
+    fn is_expired(&self, id: RequestId) -> Result<bool, GatewayError> {
+        Ok(matches!(self.store.read_resolution(id)?, Some(Resolution::Expired)))
+    }
+
+    fn store_group(self: &Arc<Self>, calls: Vec<Call>) -> Result<(), GatewayError> {
+        let operations = calls.iter().flat_map(|call| call.operations.iter().copied()).collect();
+        let request = self.signer.sign_request(operations, DEFAULT_EXPIRY)?;
+        let (request_id, mut end) = (request.request.key.id, 0);
+        let locate = |call: &Call| {
+            let range = end..end + call.operations.len() as u32;
+            end = range.end;
+            Location { operations_digest: call.operations_digest, request_id, range }
+        };
+        let locations: Vec<_> = calls.iter().map(locate).collect();
+        let keys = calls.iter().map(|call| call.key.as_str());
+        self.store.write_request(&request, &keys.zip(locations.clone()).collect::<Vec<_>>())?;
+        self.send_request(request);
+        for (call, location) in calls.into_iter().zip(locations) {
+            _ = call.reply.send(Ok(location));
+        }
+        Ok(())
+    }
+
+    fn send_request(self: &Arc<Self>, request: SignedRequest) {
+        let id = request.request.key.id;
+        self.pending.lock().insert(id, watch::Sender::new(None));
+        let submissions = self.clone();
+        tokio::spawn(async move {
+            let resolution = submissions.resolve_request(request).await;
+            if let Err(error) =
+                block_in_place(|| submissions.store.write_resolution(id, &resolution))
+            {
+                submissions.report_failure(error);
+            } else if let Some(waiters) = submissions.pending.lock().remove(&id) {
+                waiters.send_replace(Some(Arc::new(resolution)));
+            }
+        });
+    }
+
+    async fn resolve_request(&self, request: SignedRequest) -> Resolution {
+        loop {
+            match self.client.submit_request(request.clone(), 2 * DEFAULT_EXPIRY).await {
+                Completion::Saved(saved) => {
+                    return Resolution::Saved {
+                        height: saved.height(),
+                        timestamp_ms: saved.receipt().header().timestamp_ms,
+                        first_index: saved.first_index(),
+                        outcomes: saved.outcomes().to_vec(),
+                    };
+                }
+                Completion::Expired => return Resolution::Expired,
+                Completion::Unknown { cause, .. } => {
+                    tracing::warn!(id = %request.request.key.id, cause, "a request is still unresolved");
+                }
+            }
+        }
+    }
+}
+
+fn describe_overload() -> Problem {
+    let detail = "too many submissions are pending; this call changed nothing";
+    Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
+}

@@ -1,0 +1,145 @@
+//! Routes that submit operations and return their results.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use silverbrook_api::server::{Path, ProblemResponse, Query};
+use silverbrook_api::{DEFAULT_WAIT_MS, ErrorCode, MAX_WAIT_MS, Problem, WaitQuery};
+use silverbrook_client::ProofFile;
+use silverbrook_types::Operation;
+use utoipa::IntoParams;
+
+use crate::bodies::{OperationResult, SavedSubmission, TransferList};
+use crate::reads::{READ_TIMEOUT, describe_client_error};
+use crate::server::Gateway;
+use crate::store::{Location, Resolution};
+
+const MAX_KEY_LENGTH: usize = 255;
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, names("Idempotency-Key"))]
+pub struct IdempotencyKey(
+    /// Chosen by the caller, once per submission. Retries repeat it.
+    #[param(pattern = "^[!-~]{1,255}$")]
+    String,
+);
+
+type Saved = Result<Json<SavedSubmission>, Problem>;
+
+/// Submit transfers
+///
+/// Executes at most once per key. After any 5xx response or a lost connection, repeat the call with
+/// the same key and body.
+#[utoipa::path(post, path = "/v1/transfers", params(IdempotencyKey, WaitQuery), request_body = TransferList,
+    responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
+pub async fn submit_transfers(
+    State(gateway): State<Gateway>,
+    IdempotencyKey(key): IdempotencyKey,
+    Query(query): Query<WaitQuery>,
+    body: Result<Json<TransferList>, JsonRejection>,
+) -> Saved {
+    let Json(list) = body.map_err(|rejection| match rejection.status() {
+        StatusCode::PAYLOAD_TOO_LARGE => {
+            Problem::new(ErrorCode::BodyTooLarge, "the body exceeds the limit of 1 MiB")
+        }
+        _ => Problem::new(ErrorCode::Malformed, rejection.body_text()),
+    })?;
+    let operations = list.transfers.into_iter().map(Operation::from).collect();
+    wait_for_result(&gateway, gateway.submit_operations(key, operations).await?, query).await
+}
+
+/// Open an account
+#[utoipa::path(post, path = "/v1/accounts", params(IdempotencyKey, WaitQuery),
+    responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
+pub async fn open_account(
+    State(gateway): State<Gateway>,
+    IdempotencyKey(key): IdempotencyKey,
+    Query(query): Query<WaitQuery>,
+) -> Saved {
+    let location = gateway.submit_operations(key, vec![Operation::OpenAccount]).await?;
+    wait_for_result(&gateway, location, query).await
+}
+
+/// Look up the result of an idempotency key
+#[utoipa::path(get, path = "/v1/submissions/{key}", params(("key" = String, Path), WaitQuery),
+    responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
+pub async fn get_submission(
+    State(gateway): State<Gateway>,
+    Path(key): Path<String>,
+    Query(query): Query<WaitQuery>,
+) -> Saved {
+    wait_for_result(&gateway, find_location(&gateway, &key)?, query).await
+}
+
+/// Download a receipt that `silverbrook verify` checks offline
+///
+/// It covers the whole ledger request, so it may show operations of other calls to this gateway.
+#[utoipa::path(get, path = "/v1/submissions/{key}/receipt", params(("key" = String, Path), WaitQuery),
+    responses((status = OK, description = "The receipt file", content_type = "application/octet-stream"), ProblemResponse))]
+pub async fn get_receipt(
+    State(gateway): State<Gateway>,
+    Path(key): Path<String>,
+    Query(query): Query<WaitQuery>,
+) -> Result<Vec<u8>, Problem> {
+    let location = find_location(&gateway, &key)?;
+    let stored = gateway.store.read_request(location.request_id);
+    let signed = stored.map_err(|error| gateway.report_failure(error))?;
+    let signed =
+        signed.ok_or_else(|| Problem::new(ErrorCode::Internal, "the request is not stored"))?;
+    let Json(_) = wait_for_result(&gateway, location, query).await?;
+    let receipt = gateway.client.get_receipt(signed.request, READ_TIMEOUT).await;
+    Ok(ProofFile::from_receipt(gateway.client.genesis(), &receipt.map_err(describe_client_error)?)
+        .encode())
+}
+
+impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let header = parts.headers.get("idempotency-key").and_then(|value| value.to_str().ok());
+        Ok(Self(check_key(header.unwrap_or_default())?.to_owned()))
+    }
+}
+
+fn check_key(key: &str) -> Result<&str, Problem> {
+    if (1..=MAX_KEY_LENGTH).contains(&key.len()) && key.bytes().all(|it| it.is_ascii_graphic()) {
+        return Ok(key);
+    }
+    let detail =
+        format!("expected an Idempotency-Key of 1 to {MAX_KEY_LENGTH} visible ASCII characters");
+    Err(Problem::new(ErrorCode::Malformed, detail))
+}
+
+fn find_location(gateway: &Gateway, key: &str) -> Result<Location, Problem> {
+    let location = gateway.store.read_location(check_key(key)?);
+    (location.map_err(|error| gateway.report_failure(error))?)
+        .ok_or_else(|| Problem::new(ErrorCode::UnknownRequest, "no submission has this key"))
+}
+
+async fn wait_for_result(gateway: &Gateway, location: Location, query: WaitQuery) -> Saved {
+    let timeout = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS));
+    let Location { request_id, range, .. } = location;
+    let (code, detail) = match gateway.wait_for_resolution(request_id, timeout).await?.as_deref() {
+        Some(&Resolution::Saved { height, timestamp_ms, first_index, ref outcomes }) => {
+            gateway.record_height(height).await?;
+            let indexed =
+                (first_index..).zip(outcomes).skip(range.start as usize).take(range.len());
+            let results =
+                indexed.map(|(index, &outcome)| OperationResult::new(index, outcome)).collect();
+            return Ok(Json(SavedSubmission { height, timestamp_ms, request_id, results }));
+        }
+        Some(Resolution::Expired) => (
+            ErrorCode::RequestExpired,
+            "the submission expired without executing; post it again with the same key",
+        ),
+        None => (
+            ErrorCode::ResultPending,
+            "the submission is stored and may still execute; ask again with the same key",
+        ),
+    };
+    Err(Problem::new(code, detail).with_retry_after(0))
+}
