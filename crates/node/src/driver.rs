@@ -153,6 +153,9 @@ impl Driver {
             if services.driver.is_heartbeat_requested.swap(false, Ordering::Relaxed) {
                 self.replica.handle_heartbeat_request(self.get_time());
             }
+            let interval_ms = services.config.replica.batch_interval_ms;
+            self.replica
+                .set_batch_interval_ms(services.aggregation.get_batch_interval_ms(interval_ms));
             self.replica.handle_tick(self.get_time());
             self.route_outputs()?;
 

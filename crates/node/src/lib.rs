@@ -8,6 +8,7 @@
 //! thread stops the node with an error.
 
 mod admission;
+mod aggregation;
 mod config;
 mod driver;
 mod error;

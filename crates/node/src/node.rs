@@ -14,6 +14,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{broadcast, watch};
 
+use crate::aggregation::{AggregationHandle, run_aggregation};
 use crate::driver::{Driver, DriverHandle, Workers, get_finalized_head, get_time};
 use crate::identity::Identity;
 use crate::metrics::Metrics;
@@ -123,6 +124,7 @@ impl Node {
             finalized_events: broadcast::Sender::new(FINALIZED_EVENT_CAPACITY),
             finalized_head: watch::Sender::new(head),
             aggregated_height: watch::Sender::new(aggregated_height),
+            aggregation: AggregationHandle::default(),
             started_at,
         });
 
@@ -136,9 +138,12 @@ impl Node {
         let prover = ProverHandle::start(&services)?;
         let workers = Workers { writer, jobs, prover, runtime: peer_handle };
         let driver = Driver::new(services.clone(), context, workers, replica);
-        let Inboxes { replica: replica_inbox, .. } = inboxes;
+        let Inboxes { replica: replica_inbox, aggregation: aggregation_inbox, .. } = inboxes;
         let drive = move || driver.run(&driver_inputs, replica_inbox);
         supervisor.spawn_thread("replica", Priority::Voting, drive)?;
+        let shared = services.clone();
+        let aggregate = move || run_aggregation(shared, aggregation_inbox);
+        supervisor.spawn_thread("aggregation", Priority::Serving, aggregate)?;
         http::start_server(&services, api_listener, &api_handle)?;
 
         tracing::info!(

@@ -10,6 +10,7 @@ use silverbrook_types::{FinalizedBatch, Height};
 use tokio::sync::{broadcast, watch};
 
 use crate::NodeConfig;
+use crate::aggregation::AggregationHandle;
 use crate::driver::DriverHandle;
 use crate::identity::Identity;
 use crate::metrics::Metrics;
@@ -37,6 +38,7 @@ pub(crate) struct Services {
     pub finalized_head: watch::Sender<FinalizedHead>,
     /// The height that the stored aggregate proof covers.
     pub aggregated_height: watch::Sender<Height>,
+    pub aggregation: AggregationHandle,
     pub started_at: Instant,
 }
 

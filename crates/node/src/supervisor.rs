@@ -19,6 +19,7 @@ pub(crate) enum Priority {
     Voting = 0,
     Serving = 3,
     Proving = 10,
+    Aggregating = 19,
 }
 
 /// Cheap to clone.

@@ -9,6 +9,7 @@ use silverbrook_api::{
     Cursor, ErrorCode, FeedEntry, FeedPage, FeedQuery, OperationRecord, ReadQuery, RequestRecord,
     StatementEntry, StatementFormat, StatementPage, StatementQuery, TransferRecord, paths,
 };
+use silverbrook_audit::Bundle;
 use silverbrook_storage::{self as storage, BalanceAnchor, Position};
 use silverbrook_types::{
     AccountId, Height, MemberIndex, Operation, Outcome, RequestId, RequestKey,
@@ -19,6 +20,7 @@ use super::accounts::read_account;
 use super::limits::{compute_deadline, read_state};
 use super::requests::create_unknown_request_error;
 use super::response::{ApiError, Binary};
+use crate::services::Services;
 
 const DEFAULT_PAGE_ENTRIES: usize = 100;
 const CSV_COLUMNS: [&str; 9] = [
@@ -161,13 +163,37 @@ pub(super) async fn get_audit_bundle(
     State(api): ApiState,
     Query(query): Query<ReadQuery>,
 ) -> Result<Response, ApiError> {
-    let detail = format!(
-        "no audit bundle covers height {} yet: this validator does not aggregate proofs, and its \
-         aggregate is at height {}",
-        query.min_height,
-        *api.services.aggregated_height.borrow()
-    );
-    Err(ApiError::new_retryable(ErrorCode::BundleNotReady, detail))
+    let Services { read_store, aggregation, aggregated_height, .. } = &*api.services;
+    let (min_height, deadline) = (query.min_height, compute_deadline(query.wait_ms));
+    if api.wait_for_height(read_store.height(), min_height, deadline).await? {
+        aggregation.request_height(min_height);
+    }
+    if !api.wait_for_height(&aggregation.has_aggregate, true, deadline).await? {
+        let detail = "the genesis proof is not complete yet; retry later";
+        return Err(ApiError::new_retryable(ErrorCode::BundleNotReady, detail));
+    }
+    if !api.wait_for_height(aggregated_height, min_height, deadline).await? {
+        let (aggregated, finalized) = (*aggregated_height.borrow(), *read_store.height().borrow());
+        let detail = format!(
+            "the aggregate proof covers height {aggregated}, below {min_height}, and the finalized \
+             height is {finalized}; retry later"
+        );
+        return Err(ApiError::new_retryable(ErrorCode::BundleNotReady, detail));
+    }
+    let bundle = api.run_blocking(read_audit_bundle).await?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], bundle).into_response())
+}
+
+fn read_audit_bundle(services: &Services) -> Result<Vec<u8>, ApiError> {
+    let stored = services.storage.read_aggregate()?;
+    let (height, bytes) = stored.ok_or_else(|| ApiError::new_internal("the aggregate is gone"))?;
+    let certificate = (height > Height(0)).then(|| services.storage.read_certificate(height));
+    let bundle = Bundle {
+        descriptor: services.identity.genesis.clone(),
+        aggregate: borsh::from_slice(&bytes).map_err(ApiError::new_internal)?,
+        certificate: certificate.transpose()?,
+    };
+    Ok(bundle.encode())
 }
 
 /// The fields of the page that are not rows travel in headers.

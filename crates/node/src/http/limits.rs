@@ -92,10 +92,10 @@ impl Api {
     }
 
     /// Waits until `height` is at least `min_height`, and returns whether it is by `deadline`.
-    pub async fn wait_for_height(
+    pub async fn wait_for_height<T: Ord>(
         &self,
-        height: &watch::Sender<Height>,
-        min_height: Height,
+        height: &watch::Sender<T>,
+        min_height: T,
         deadline: Instant,
     ) -> Result<bool, ApiError> {
         if *height.borrow() < min_height && Instant::now() < deadline {
