@@ -1,0 +1,243 @@
+//! A cluster of validators on loopback, and a blocking HTTP client for it.
+
+use std::fs::Permissions;
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant, SystemTime};
+
+use borsh::BorshDeserialize;
+use reqwest::blocking::{Client, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use silverbrook_api::{Certified, ErrorCode, NodeStatus, Problem, RequestStatus, paths};
+use silverbrook_node::{Node, NodeConfig, ThreadConfig, init_data_dir};
+use silverbrook_state::{AccountProof, State};
+use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
+use silverbrook_types::{
+    Account, AccountId, Amount, Committee, Digest, GenesisDescriptor, Height, Member, MemberIndex,
+    Operation, Receipt, Request, RequestId, RequestKey, Signable, SignedRequest, Transfer,
+    TransferKey, ValidatorKeys, encode,
+};
+use tempfile::TempDir;
+
+/// Account `i` belongs to member `i % validator_count`.
+pub const ACCOUNT_COUNT: u32 = 8;
+/// Above 2^53, where a JSON number would lose precision.
+pub const GENESIS_BALANCE: u64 = (1 << 53) + 1;
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+
+pub struct Cluster {
+    nodes: Vec<Option<Node>>,
+    pub configs: Vec<NodeConfig>,
+    pub committee: Committee,
+    pub http: Client,
+    _directory: TempDir,
+}
+
+impl Cluster {
+    pub fn start(validator_count: u8) -> Self {
+        Self::start_with(validator_count, |_| {})
+    }
+
+    pub fn start_with(validator_count: u8, configure: impl Fn(&mut NodeConfig)) -> Self {
+        let mut cluster = Self::create(validator_count);
+        cluster.configs.iter_mut().for_each(configure);
+        (0..cluster.nodes.len()).for_each(|index| cluster.start_node(index));
+        (0..cluster.nodes.len()).for_each(|index| cluster.wait_until_ready(index));
+        cluster
+    }
+
+    /// Writes the files of all validators, and starts none.
+    pub fn create(validator_count: u8) -> Self {
+        tracing_subscriber::fmt().with_test_writer().try_init().ok();
+        let directory = TempDir::new().unwrap();
+        let path = |name: &str| directory.path().join(name);
+        let (genesis, accounts) = create_genesis(validator_count);
+        std::fs::write(path("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+        std::fs::write(path("accounts.bin"), encode(&accounts)).unwrap();
+        let listeners = (0..validator_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let listeners: Vec<_> = listeners.collect();
+        let peers: Vec<_> = listeners.iter().map(|socket| socket.local_addr().unwrap()).collect();
+        let create_config = |index: u8| {
+            let key_file = path(&format!("key-{index}"));
+            std::fs::write(&key_file, hex::encode([index; 32]) + "\n").unwrap();
+            std::fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
+            let (prover, job, io) = (Some(2), Some(1), Some(1));
+            let config = NodeConfig {
+                data_dir: path(&format!("data-{index}")),
+                key_file,
+                genesis_file: path("genesis.json"),
+                accounts_file: path("accounts.bin"),
+                api_listen: "127.0.0.1:0".parse().unwrap(),
+                peer_listen: peers[usize::from(index)],
+                peers: peers.iter().map(SocketAddr::to_string).collect(),
+                threads: ThreadConfig { prover, job, io, ..Default::default() },
+                replica: Default::default(),
+                limits: Default::default(),
+                storage: Default::default(),
+            };
+            init_data_dir(&config).unwrap();
+            config
+        };
+        Self {
+            nodes: (0..validator_count).map(|_| None).collect(),
+            configs: (0..validator_count).map(create_config).collect(),
+            committee: Committee::new(&genesis).unwrap(),
+            http: Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap(),
+            _directory: directory,
+        }
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        self.nodes[index] = Some(Node::start(self.configs[index].clone()).unwrap());
+    }
+
+    pub fn take_node(&mut self, index: usize) -> Node {
+        self.nodes[index].take().unwrap()
+    }
+
+    pub fn stop_node(&mut self, index: usize) {
+        self.take_node(index).stop().unwrap();
+    }
+
+    pub fn wait_until_ready(&self, index: usize) {
+        wait_until("readiness", || self.get(index, paths::READY).status().is_success());
+    }
+
+    pub fn get_address(&self, index: usize) -> SocketAddr {
+        self.nodes[index].as_ref().unwrap().api_address()
+    }
+
+    pub fn get_url(&self, index: usize, path: &str) -> String {
+        format!("http://{}{path}", self.get_address(index))
+    }
+
+    pub fn get(&self, index: usize, path: &str) -> Response {
+        self.http.get(self.get_url(index, path)).send().unwrap()
+    }
+
+    pub fn get_status(&self, index: usize) -> NodeStatus {
+        parse_json(self.get(index, paths::STATUS))
+    }
+
+    /// The balance, verified against the certificate.
+    pub fn get_balance(&self, index: usize, account: u32, min_height: Height) -> Option<u64> {
+        let path = paths::format_account_proof(AccountId(account));
+        let response = self.get(index, &format!("{path}?min_height={min_height}&wait_ms=60000"));
+        let Certified::<AccountProof> { certificate, value } = parse_borsh(response);
+        let header = certificate.verify(&self.committee).unwrap().statement;
+        assert!(header.height >= min_height);
+        value.verify(header.state_root, AccountId(account)).unwrap().map(|found| found.balance.0)
+    }
+
+    pub fn sign_request(&self, member: u8, id: u8, operations: Vec<Operation>) -> SignedRequest {
+        self.sign_with_expiry(member, id, operations, get_unix_ms() + 110_000)
+    }
+
+    pub fn sign_with_expiry(
+        &self,
+        member: u8,
+        id: u8,
+        operations: Vec<Operation>,
+        expiry_ms: u64,
+    ) -> SignedRequest {
+        let key = RequestKey { member: MemberIndex(member.into()), id: RequestId([id; 16]) };
+        let request = Request { key, expiry_ms, operations };
+        request.sign(self.committee.genesis_root(), &create_transfer_key(member))
+    }
+
+    pub fn prepare_post(&self, index: usize, body: Vec<u8>, wait_ms: u64) -> RequestBuilder {
+        let url = self.get_url(index, &format!("{}?wait_ms={wait_ms}", paths::REQUESTS));
+        self.http.post(url).body(body)
+    }
+
+    pub fn submit(&self, index: usize, request: &SignedRequest) -> Response {
+        self.prepare_post(index, encode(request), 60_000).send().unwrap()
+    }
+
+    /// Submits `request` and returns its verified receipt.
+    pub fn save(&self, index: usize, request: &SignedRequest) -> Receipt {
+        let status = parse_borsh(self.submit(index, request));
+        let RequestStatus::Saved(saved) = status else { panic!("expected a receipt: {status:?}") };
+        let header = saved.certificate.verify(&self.committee).unwrap().statement;
+        assert!(saved.value.is_included_in(&header));
+        let digest = request.request.get_signing_digest(self.committee.genesis_root());
+        assert_eq!(saved.value.leaf.request_digest, digest);
+        saved.value
+    }
+}
+
+pub fn create_transfer(from: u32, to: u32, amount: u64) -> Operation {
+    let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
+    Operation::Transfer(Transfer { from, to, amount, reference: u64::MAX, linked: false })
+}
+
+pub fn get_unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting for {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn parse_borsh<T: BorshDeserialize>(response: Response) -> T {
+    borsh::from_slice(&read_success(response)).unwrap()
+}
+
+pub fn parse_json<T: DeserializeOwned>(response: Response) -> T {
+    serde_json::from_slice(&read_success(response)).unwrap()
+}
+
+#[track_caller]
+pub fn expect_problem(response: Response, expected: ErrorCode) -> Problem {
+    assert_eq!(response.status().as_u16(), expected.get_http_status(), "expected {expected:?}");
+    assert_eq!(response.headers()["content-type"], "application/problem+json");
+    let has_retry_header = response.headers().contains_key("retry-after");
+    let problem: Problem = serde_json::from_slice(&response.bytes().unwrap()).unwrap();
+    assert_eq!(problem.code, expected, "{problem}");
+    assert_eq!(has_retry_header, problem.retry_after_ms.is_some());
+    problem
+}
+
+fn read_success(response: Response) -> Vec<u8> {
+    let (status, body) = (response.status(), response.bytes().unwrap());
+    assert!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
+    body.into()
+}
+
+fn create_transfer_key(member: u8) -> TransferKey {
+    TransferKey::from_seed(&[100 + member; 32])
+}
+
+fn create_genesis(validator_count: u8) -> (GenesisDescriptor, Vec<Account>) {
+    let create_account = |id| Account {
+        owner: MemberIndex((id % u32::from(validator_count)) as u16),
+        balance: Amount(GENESIS_BALANCE),
+    };
+    let create_member = |index| {
+        let keys = ValidatorKeys::from_seed(&[index; 32]);
+        Member {
+            name: format!("<b>Utility {index}</b>"),
+            transfer_key: create_transfer_key(index).get_public_key(),
+            identity_key: keys.get_identity_key(),
+            voting_key: keys.get_voting_key(),
+            account_quota: 1,
+        }
+    };
+    let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+    let state = State::new(accounts.clone(), vec![1; validator_count.into()]).unwrap();
+    let genesis = GenesisDescriptor {
+        format_version: FORMAT_VERSION,
+        rules_version: RULES_VERSION,
+        proof_parameters: Digest::default(),
+        account_root: Digest(state.account_root()),
+        state_root: state.root(),
+        account_count: ACCOUNT_COUNT,
+        total_supply: Amount(GENESIS_BALANCE * u64::from(ACCOUNT_COUNT)),
+        members: (0..validator_count).map(create_member).collect(),
+    };
+    (genesis, accounts)
+}

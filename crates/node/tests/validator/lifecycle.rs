@@ -1,0 +1,89 @@
+//! Starting, stopping and restarting.
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
+use silverbrook_api::{ErrorCode, RequestStatus, paths};
+use silverbrook_node::{Node, NodeConfig, NodeError, init_data_dir};
+use silverbrook_types::{Account, AccountId, Amount, encode};
+
+use crate::cluster::*;
+
+fn get_start_error(config: &NodeConfig) -> String {
+    Node::start(config.clone()).err().expect("the start should fail").to_string()
+}
+
+#[test]
+fn restarted_cluster_keeps_its_balances_and_receipts() {
+    let mut cluster = Cluster::start(4);
+    let first = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let receipt = cluster.save(0, &first);
+    (0..4).for_each(|index| cluster.stop_node(index));
+
+    cluster.start_node(0);
+    expect_problem(cluster.get(0, paths::READY), ErrorCode::NotReady);
+    expect_problem(cluster.get(0, &paths::format_account(AccountId(0))), ErrorCode::NotReady);
+    (1..4).for_each(|index| cluster.start_node(index));
+    (0..4).for_each(|index| cluster.wait_until_ready(index));
+    assert_eq!(cluster.save(2, &first), receipt);
+    let second = cluster.save(0, &cluster.sign_request(0, 2, vec![create_transfer(0, 1, 7)]));
+    assert_eq!(cluster.get_balance(3, 0, second.height), Some(GENESIS_BALANCE - 12));
+}
+
+#[test]
+fn validator_without_its_data_dir_catches_up_before_it_answers() {
+    let mut cluster = Cluster::start(4);
+    cluster.save(0, &cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]));
+    cluster.stop_node(3);
+    std::fs::remove_dir_all(&cluster.configs[3].data_dir).unwrap();
+    let request = cluster.sign_request(0, 2, vec![create_transfer(0, 1, 7)]);
+    let receipt = cluster.save(0, &request);
+
+    cluster.start_node(3);
+    cluster.wait_until_ready(3);
+    assert_eq!(cluster.get_balance(3, 0, Default::default()), Some(GENESIS_BALANCE - 12));
+    assert_eq!(cluster.save(3, &request), receipt);
+}
+
+#[test]
+fn stop_answers_the_calls_that_are_waiting() {
+    let mut cluster = Cluster::start(4);
+    (2..4).for_each(|index| cluster.stop_node(index));
+    let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let call = cluster.prepare_post(0, encode(&request), 60_000);
+    let waiter = std::thread::spawn(|| call.send().unwrap());
+    wait_until("a pending operation", || cluster.get_status(0).pending_operations == 1);
+    cluster.stop_node(0);
+    assert_eq!(parse_borsh::<RequestStatus>(waiter.join().unwrap()), RequestStatus::Pending);
+}
+
+#[test]
+fn start_refuses_wrong_files_and_names_them() {
+    let cluster = Cluster::create(1);
+    let config = &cluster.configs[0];
+    assert!(matches!(init_data_dir(config), Err(NodeError::Storage(_))));
+    let without_peers = NodeConfig { peers: vec![], ..config.clone() };
+    assert!(get_start_error(&without_peers).contains("peers has 0 addresses"));
+
+    let account = Account { balance: Amount(1), ..Default::default() };
+    std::fs::write(&config.accounts_file, encode(&vec![account])).unwrap();
+    assert!(get_start_error(config).contains("accounts.bin: these are not the accounts of"));
+
+    std::fs::write(&config.key_file, "ab".repeat(32)).unwrap();
+    assert!(get_start_error(config).contains("key-0: no validator in"));
+    std::fs::write(&config.key_file, "ab".repeat(31) + "a%").unwrap();
+    assert!(get_start_error(config).ends_with("key-0: expected 64 hexadecimal digits"));
+    std::fs::set_permissions(&config.key_file, Permissions::from_mode(0o644)).unwrap();
+    assert!(get_start_error(config).contains("chmod 600"));
+}
+
+#[test]
+fn configuration_resolves_relative_paths_and_refuses_unknown_keys() {
+    let cluster = Cluster::create(1);
+    let path = cluster.configs[0].genesis_file.with_file_name("node.toml");
+    let relative = NodeConfig { data_dir: "data-0".into(), ..cluster.configs[0].clone() };
+    std::fs::write(&path, relative.to_toml().unwrap()).unwrap();
+    assert_eq!(NodeConfig::load(&path).unwrap().data_dir, cluster.configs[0].data_dir);
+    std::fs::write(&path, format!("peer = 1\n{}", relative.to_toml().unwrap())).unwrap();
+    assert!(NodeConfig::load(&path).unwrap_err().to_string().contains("unknown field `peer`"));
+}

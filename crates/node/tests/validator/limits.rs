@@ -1,0 +1,60 @@
+//! Each limit refuses at once with a retry delay, and frees up again.
+
+use std::io::Read;
+use std::net::TcpStream;
+
+use silverbrook_api::{ErrorCode, paths};
+use silverbrook_types::encode;
+
+use crate::cluster::*;
+
+#[test]
+fn calls_past_the_rate_limit_are_refused() {
+    let mut cluster = Cluster::create(1);
+    cluster.configs[0].limits.max_calls_per_second = 1.try_into().unwrap();
+    cluster.start_node(0);
+    wait_until("a refusal", || {
+        let response = cluster.get(0, paths::HEALTH);
+        !response.status().is_success()
+            && expect_problem(response, ErrorCode::RateLimited).retry_after_ms.is_some()
+    });
+    wait_until("the limit to free up", || cluster.get(0, paths::HEALTH).status().is_success());
+}
+
+#[test]
+fn connection_past_the_limit_is_refused() {
+    let mut cluster = Cluster::create(1);
+    cluster.configs[0].limits.max_connections_per_address = 2.try_into().unwrap();
+    cluster.start_node(0);
+    let connect = || TcpStream::connect(cluster.get_address(0)).unwrap();
+    let (admitted, mut refusal) = ([connect(), connect()], String::new());
+    connect().read_to_string(&mut refusal).unwrap();
+    assert!(refusal.starts_with("HTTP/1.1 503"), "{refusal}");
+    assert!(refusal.contains("max_connections_per_address, which is 2"), "{refusal}");
+    drop(admitted);
+    wait_until("the limit to free up", || {
+        let response = cluster.http.get(cluster.get_url(0, paths::HEALTH)).send();
+        response.is_ok_and(|response| response.status().is_success())
+    });
+}
+
+#[test]
+fn waiter_past_the_limit_is_refused_and_its_request_is_not_taken() {
+    let mut cluster = Cluster::start_with(4, |config| {
+        config.limits.max_waiters = 1.try_into().unwrap();
+    });
+    (2..4).for_each(|index| cluster.stop_node(index));
+    let [first, second] =
+        [1, 2].map(|id| cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]));
+    let call = cluster.prepare_post(0, encode(&first), 60_000);
+    let waiter = std::thread::spawn(|| call.send().unwrap());
+    wait_until("a pending operation", || cluster.get_status(0).pending_operations == 1);
+    let problem = expect_problem(cluster.submit(0, &second), ErrorCode::Overloaded);
+    assert!(problem.detail.contains("max_waiters is 1") && problem.retry_after_ms.is_some());
+
+    cluster.start_node(2);
+    assert!(waiter.join().unwrap().status().is_success());
+    let height = cluster.save(0, &first).height;
+    assert_eq!(cluster.get_balance(0, 0, height), Some(GENESIS_BALANCE - 5));
+    cluster.save(0, &second);
+}

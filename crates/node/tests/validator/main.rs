@@ -1,0 +1,8 @@
+//! Real validators in this process, with real sockets, disks and proofs, driven over HTTP.
+
+mod cluster;
+mod history;
+mod lifecycle;
+mod limits;
+mod operator;
+mod requests;

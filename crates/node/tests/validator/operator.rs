@@ -1,0 +1,52 @@
+//! Status, metrics and the OpenAPI document.
+
+use serde_json::Value;
+use silverbrook_api::paths;
+use silverbrook_types::{GenesisDescriptor, ValidatorIndex, encode};
+
+use crate::cluster::*;
+
+#[test]
+fn status_explains_a_lost_quorum() {
+    let mut cluster = Cluster::start(4);
+    wait_until("all links", || cluster.get_status(0).validators.quorum_margin == 1);
+    (2..4).for_each(|index| cluster.stop_node(index));
+    let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    cluster.prepare_post(0, encode(&request), 0).send().unwrap();
+    let has_stall = |text: &String| text.starts_with("Stalled for");
+    wait_until("a stall", || cluster.get_status(0).diagnoses.iter().any(has_stall));
+    let status = cluster.get_status(0);
+    assert_eq!(status.validators.missing, [2, 3].map(ValidatorIndex));
+    assert!(status.diagnoses[0].starts_with("No quorum: 2 of 4"), "{:?}", status.diagnoses);
+    assert!(status.disk.total_bytes > 0);
+}
+
+#[test]
+fn metrics_time_every_stage() {
+    let cluster = Cluster::start(1);
+    let receipt = cluster.save(0, &cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]));
+    let stages =
+        ["submit_to_ordered", "execution", "proving", "verification", "fsync", "finality", "apply"];
+    let mut expected =
+        stages.map(|stage| format!("stage_seconds_count{{stage=\"{stage}\"}}")).to_vec();
+    expected.push(format!("height{{stage=\"applied\"}} {}", receipt.height));
+    expected.push("finalized_operations_total 1".into());
+    for line in expected {
+        let line = format!("\nsilverbrook_{line}");
+        wait_until(&line, || cluster.get(0, paths::METRICS).text().unwrap().contains(&line));
+    }
+}
+
+#[test]
+fn served_documents_are_consistent() {
+    let cluster = Cluster::start(1);
+    let genesis: GenesisDescriptor = parse_json(cluster.get(0, paths::GENESIS));
+    assert_eq!(genesis.compute_root(), cluster.committee.genesis_root());
+    let document: Value = parse_json(cluster.get(0, paths::OPENAPI));
+    assert!(document["paths"][paths::REQUESTS]["post"]["responses"]["default"].is_object());
+    let text = document.to_string();
+    for reference in text.split("\"$ref\":\"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");
+    }
+}
