@@ -10,6 +10,8 @@ pub const BORSH_CONTENT_TYPE: &str = "application/octet-stream";
 pub const DEFAULT_WAIT_MS: u64 = 10_000;
 /// A validator reduces a larger `wait_ms` to this value.
 pub const MAX_WAIT_MS: u64 = 60_000;
+/// Bound on the headers in one response.
+pub const MAX_HEADER_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -29,6 +31,17 @@ pub struct ReadQuery {
     pub min_height: Height,
     /// How long to wait for `min_height`. Default 10,000, at most 60,000.
     pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct HeadersQuery {
+    /// The first height.
+    #[param(value_type = u64)]
+    pub from: Height,
+    /// The number of headers, unless the finalized height comes first. Default and at most 1,024.
+    pub limit: Option<usize>,
 }
 
 /// A value with the certificate of the header that commits to it. The certificate has 334 bytes at

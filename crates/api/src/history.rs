@@ -73,6 +73,7 @@ pub struct RequestRecord {
     #[schema(value_type = u64)]
     pub height: Height,
     pub timestamp_ms: u64,
+    pub expiry_ms: u64,
     pub operations: Vec<OperationRecord>,
 }
 

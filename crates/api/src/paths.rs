@@ -20,6 +20,8 @@ pub const STATEMENT: &str = "/v1/accounts/{account}/statement";
 pub const ACCOUNTS: &str = "/v1/accounts";
 /// `GET` with `ReadQuery`. Returns the Borsh `FinalityCertificate` of the last finalized height.
 pub const CERTIFICATE: &str = "/v1/certificate";
+/// `GET` with `HeadersQuery`. Returns a Borsh `Vec<FinalityHeader>` of consecutive heights.
+pub const HEADERS: &str = "/v1/headers";
 /// `GET`. Returns the JSON `GenesisDescriptor`.
 pub const GENESIS: &str = "/v1/genesis";
 /// `GET` with `ReadQuery`. Returns the bytes of an audit bundle.

@@ -6,20 +6,22 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{
-    Cursor, ErrorCode, FeedEntry, FeedPage, FeedQuery, OperationRecord, ReadQuery, RequestRecord,
-    StatementEntry, StatementFormat, StatementPage, StatementQuery, TransferRecord, paths,
+    Cursor, ErrorCode, FeedEntry, FeedPage, FeedQuery, HeadersQuery, MAX_HEADER_COUNT,
+    OperationRecord, ReadQuery, RequestRecord, StatementEntry, StatementFormat, StatementPage,
+    StatementQuery, TransferRecord, paths,
 };
 use silverbrook_audit::Bundle;
 use silverbrook_storage::{self as storage, BalanceAnchor, Position};
 use silverbrook_types::{
-    AccountId, Height, MemberIndex, Operation, Outcome, RequestId, RequestKey,
+    AccountId, FinalityCertificate, FinalityHeader, Height, MemberIndex, Operation, Outcome,
+    RequestId, RequestKey,
 };
 
 use super::ApiState;
 use super::accounts::read_account;
 use super::limits::{compute_deadline, read_state};
 use super::requests::create_unknown_request_error;
-use super::response::{ApiError, Binary};
+use super::response::{ApiError, Binary, Borsh};
 use crate::services::Services;
 
 const DEFAULT_PAGE_ENTRIES: usize = 100;
@@ -60,7 +62,8 @@ pub(super) async fn get_request(
             opened_account: if let Outcome::Opened(id) = outcome { Some(id) } else { None },
         });
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
-    Ok(Json(RequestRecord { member, id, height, timestamp_ms, operations: operations.collect() }))
+    let (expiry_ms, operations) = (rest[0].request.expiry_ms, operations.collect());
+    Ok(Json(RequestRecord { member, id, height, timestamp_ms, expiry_ms, operations }))
 }
 
 /// Read a page of an account's statement
@@ -151,6 +154,29 @@ pub(super) async fn get_feed(
         Ok(Json(FeedPage { entries: entries.collect(), next_cursor, height, is_caught_up }))
     });
     read.await
+}
+
+/// Read consecutive finality headers
+///
+/// Each holds the digest of the one before, so a certificate for the last vouches for all.
+#[utoipa::path(get, path = paths::HEADERS, tag = "ledger", params(HeadersQuery),
+    responses(ProblemResponse, (status = 200, description = "A Borsh `Vec<FinalityHeader>`",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn get_headers(
+    State(api): ApiState,
+    Query(query): Query<HeadersQuery>,
+) -> Result<Borsh<Vec<FinalityHeader>>, ApiError> {
+    api.get_ready_height()?;
+    let read = api.run_blocking(move |services| {
+        let last_height = services.finalized_head.borrow().height.max(query.from);
+        let count = query.limit.unwrap_or(MAX_HEADER_COUNT).min(MAX_HEADER_COUNT);
+        let read_header = |height| match height {
+            0 => Ok(FinalityCertificate::genesis(&services.identity.committee).statement),
+            _ => Ok(services.storage.read_certificate(Height(height))?.statement),
+        };
+        (query.from.0..=last_height.0).take(count).map(read_header).collect()
+    });
+    read.await.map(Borsh)
 }
 
 /// Read the audit bundle

@@ -86,6 +86,7 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(history::get_request))
         .routes(routes!(history::get_statement))
         .routes(routes!(history::get_feed))
+        .routes(routes!(history::get_headers))
         .routes(routes!(history::get_audit_bundle))
         .routes(routes!(operator::get_genesis))
         .routes(routes!(operator::get_status))

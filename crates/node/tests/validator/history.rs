@@ -1,8 +1,8 @@
 //! Statements, feeds and look-ups.
 
 use serde_json::{Value, json};
-use silverbrook_api::{Cursor, FeedPage, StatementPage, paths};
-use silverbrook_types::{AccountId, Operation};
+use silverbrook_api::{Cursor, ErrorCode, FeedPage, StatementPage, paths};
+use silverbrook_types::{AccountId, FinalityHeader, Operation};
 
 use crate::cluster::*;
 
@@ -90,4 +90,17 @@ fn json_carries_64_bit_values_as_decimal_strings() {
     assert_eq!(record["operations"], expected);
     let account: Value = parse_json(cluster.get(0, &paths::format_account(AccountId(0))));
     assert_eq!(account["balance"], "9007199254740993");
+}
+
+#[test]
+fn headers_chain_from_genesis_to_the_finalized_height() {
+    let cluster = Cluster::start(1);
+    cluster.save(0, &cluster.sign_request(0, 1, vec![create_transfer(0, 1, 1)]));
+    let last = cluster.save(0, &cluster.sign_request(0, 2, vec![create_transfer(0, 1, 1)]));
+    let headers: Vec<FinalityHeader> = parse_borsh(cluster.get(0, "/v1/headers?from=0"));
+    assert!(headers.windows(2).all(|pair| pair[1].parent == pair[0].compute_digest()));
+    assert!(last.is_included_in(&headers[last.height.0 as usize]));
+    let page: Vec<FinalityHeader> = parse_borsh(cluster.get(0, "/v1/headers?from=1&limit=1"));
+    assert_eq!(page, headers[1..2]);
+    expect_problem(cluster.get(0, "/v1/headers?from=1000"), ErrorCode::HeightNotReached);
 }
