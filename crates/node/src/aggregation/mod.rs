@@ -10,6 +10,7 @@ use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
 use silverbrook_aggregation::{Config, Message, Output, RangeProof, Scheduler, Task, TaskResult};
 use silverbrook_network::{Event, Inbox, Lane};
 use silverbrook_recursion::{MAX_RANGE_PROOF_BYTES, MAX_STEP_BATCHES, MAX_STEP_RANGES};
@@ -30,6 +31,10 @@ const THROTTLE_LAG_MS: std::ops::Range<u64> = 18_000..28_000;
 /// Aggregation costs the same for a batch of any size, so fewer batches let it catch up. Full
 /// batches at this interval still carry 40,000 operations a second, if it stalls for another reason.
 const THROTTLED_BATCH_INTERVAL_MS: u64 = 400;
+
+/// A job takes over 1 GB and outlives its node. A process that starts several nodes runs one job at
+/// a time, and the waiting job of a stopped node fails at its first read.
+static JOB_LOCK: Mutex<()> = Mutex::new(());
 
 const _: () = assert!(
     (MAX_STEP_RANGES + 1) * MAX_RANGE_PROOF_BYTES <= MAX_MESSAGE_BYTES,
@@ -183,6 +188,7 @@ impl Service {
         let (history, job_sender) = (self.history.clone(), self.job_sender.clone());
         // Dropping a pool ends its threads once its jobs have finished.
         pool.spawn(move || {
+            let _guard = JOB_LOCK.lock();
             let start = Instant::now();
             let shape = task.get_job().map(|job| (job.span, job.ranges.len()));
             let result = task.run(&*history);
