@@ -79,6 +79,7 @@ impl Code {
     }
 }
 
-pub(crate) fn hash_shard(data: &[u8]) -> Digest {
+/// The Merkle leaf of a shard.
+pub fn hash_shard(data: &[u8]) -> Digest {
     Digest::compute("shard", &data)
 }

@@ -13,4 +13,5 @@ mod coding;
 mod message;
 
 pub use broadcaster::{BroadcastOutput, Broadcaster};
+pub use coding::hash_shard;
 pub use message::{BroadcastMessage, Shard, ShardHeader, Topic};

@@ -2,13 +2,14 @@
 //! another until a validator answers with a receipt or the request expires.
 
 use rand::RngExt;
+use silverbrook_adversary::Kind;
 use silverbrook_replica::SubmitError;
 use silverbrook_types::{
     AccountId, Amount, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest,
     Transfer,
 };
 
-use crate::machine::{Input, START_UNIX_MS};
+use crate::machine::{Input, Machine, START_UNIX_MS};
 use crate::simulation::{Event, Simulation};
 use crate::stand_ins::{ACCOUNTS_PER_MEMBER, sign_request};
 
@@ -106,8 +107,13 @@ impl Simulation<'_> {
         let signed = self.clients.requests[index].signed.clone();
         let verified = signed.verify(&self.committee).expect("clients sign valid requests");
         let now = self.machines[machine].get_time(self.now_ms);
+        let Machine { attack, context, .. } = &self.machines[machine];
+        let is_lying =
+            attack.is_some_and(|it| it.is_active(Kind::LyingReads, context.index, now.unix_ms));
         let process = self.machines[machine].process_mut();
         match process.replica.handle_request(now, verified) {
+            // The receipt does not verify.
+            Ok(()) if is_lying => self.schedule_attempt(index, RETRY_MS),
             Ok(()) => {
                 process.accepted.push((index, self.now_ms));
                 self.answer_clients(machine);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
+use silverbrook_adversary::Participant;
 use silverbrook_finality::FinalityMessage;
 use silverbrook_replica::{HistoryResponse, Message, Replica};
 use silverbrook_types::{
@@ -90,6 +91,8 @@ impl Simulation<'_> {
             machine.get_time(self.now_ms),
         );
         let replica = replica.expect("the configuration and the disk are valid");
+        let replica =
+            Participant::new(replica, &machine.context, machine.attack, self.rng.random());
         machine.incarnation += 1;
         machine.process = Some(Process::new(replica, self.now_ms, machine.disk.get_height()));
         self.update_read_floor(index, true);

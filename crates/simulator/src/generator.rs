@@ -1,15 +1,17 @@
 //! Draws a scenario from a seed. Every fault that it draws also ends.
 
+use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use silverbrook_adversary::Kind;
 
 use crate::{Direction, Fault, Noise, Scenario};
 
 const FAULTS_START_MS: u64 = 1000;
 const FAULTS_END_MS: u64 = 25_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
     FaultFree,
     /// Crashes, pauses and power loss, on any number of machines.
@@ -26,6 +28,9 @@ pub enum Profile {
     Outage,
     /// A third of the validators run twice, under changing partitions.
     Twins,
+    /// A third of the validators follow random strategies, and all may suffer crashes and
+    /// network faults.
+    Byzantine,
 }
 
 struct Generator {
@@ -58,6 +63,11 @@ impl Profile {
             }
             Self::Outage => generator.add_outage(),
             Self::Twins => generator.add_twins(),
+            Self::Byzantine => {
+                generator.add_adversaries();
+                generator.add_episodes(15_000, Generator::add_crash);
+                generator.add_network_faults(5000);
+            }
         }
         generator.scenario
     }
@@ -201,6 +211,16 @@ impl Generator {
             let end_ms = generator.add_fault(start_ms, fault) + generator.draw_duration() / 2;
             generator.add_fault(end_ms, Fault::Heal)
         });
+    }
+
+    fn add_adversaries(&mut self) {
+        self.scenario = self.scenario.clone().with_adversaries(Kind::Mixed, 0);
+        let shared_kind = draw_item(&mut self.rng, Kind::value_variants());
+        for adversary in &mut self.scenario.adversaries {
+            let own_kind = draw_item(&mut self.rng, Kind::value_variants());
+            adversary.kind = draw_item(&mut self.rng, &[shared_kind, own_kind]);
+            adversary.onset_ms = self.rng.random_range(0..8000);
+        }
     }
 
     fn add_fault(&mut self, time_ms: u64, fault: Fault) -> u64 {

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use silverbrook_replica::{Context, JobResult, ProveTask, Replica};
+use silverbrook_adversary::{Attack, Participant};
+use silverbrook_replica::{Context, JobResult, ProveTask};
 use silverbrook_types::{BatchProof, Height, Record, Time, ValidatorIndex};
 
 use crate::disk::Disk;
@@ -21,6 +22,7 @@ pub struct Machine {
     pub meter: Arc<CpuMeter>,
     /// False for an adversary or a twin, whose outputs the checkers do not judge.
     pub is_honest: bool,
+    pub attack: Option<Attack>,
     pub disk: Disk,
     pub backup: Option<Disk>,
     pub clock_offset_ms: i64,
@@ -32,7 +34,7 @@ pub struct Machine {
 }
 
 pub struct Process {
-    pub replica: Replica,
+    pub replica: Participant,
     pub start_ms: u64,
     pub inbox: VecDeque<Input>,
     pub paused_until_ms: u64,
@@ -108,7 +110,7 @@ impl Machine {
 }
 
 impl Process {
-    pub fn new(replica: Replica, now_ms: u64, height: Height) -> Self {
+    pub fn new(replica: Participant, now_ms: u64, height: Height) -> Self {
         Self {
             replica,
             start_ms: now_ms,

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
+use silverbrook_adversary::Kind;
 use silverbrook_simulator::{Profile, Report, Scenario, run_scenario};
 
 /// Simulates validators under faults and checks the ledger's promises. All times are simulated.
@@ -24,6 +25,10 @@ struct Arguments {
     /// Stop the load after this many seconds.
     #[arg(long)]
     duration: Option<u64>,
+    /// A third of the validators, the leader among them, turn this kind after 3 s. The figures
+    /// cover the time from 10 s after that.
+    #[arg(long, value_enum)]
+    byzantine: Option<Kind>,
     /// Print the faults, and the replicas' logs with simulated times.
     #[arg(long)]
     trace: bool,
@@ -62,6 +67,9 @@ fn main() -> ExitCode {
 impl Arguments {
     fn create_scenario(&self, seed: u64) -> Scenario {
         let mut scenario = self.profile.generate_scenario(seed, self.validators);
+        if let Some(kind) = self.byzantine {
+            scenario = scenario.with_attack(kind);
+        }
         if let Some(seconds) = self.duration {
             scenario.workload.end_ms = seconds.saturating_mul(1000);
         }

@@ -1,8 +1,12 @@
 //! The complete description of one run.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use silverbrook_adversary::Kind;
 use silverbrook_replica::Config;
+
+use crate::stand_ins::create_committee;
 
 /// Machine `i` runs validator `i`. Twins follow, at indices from `validator_count` on.
 #[derive(Clone, Debug)]
@@ -14,11 +18,19 @@ pub struct Scenario {
     pub prover: ProverModel,
     /// Each fault with its time in milliseconds.
     pub faults: Vec<(u64, Fault)>,
+    pub adversaries: Vec<Adversary>,
     /// This many of the highest-numbered validators run on two machines with the same keys.
     pub twin_count: u16,
     /// Heights for which machines keep proofs. A validator further behind needs state sync.
     pub proof_retention: u64,
     pub planted_bug: Option<PlantedBug>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Adversary {
+    pub machine: usize,
+    pub kind: Kind,
+    pub onset_ms: u64,
 }
 
 /// Open-loop load, spread over all members.
@@ -120,6 +132,7 @@ impl Scenario {
             },
             prover: ProverModel { base_ms: 60, per_operation_us: 75, proof_bytes: 64 },
             faults: Vec::new(),
+            adversaries: Vec::new(),
             twin_count: 0,
             proof_retention: 256,
             planted_bug: None,
@@ -132,6 +145,24 @@ impl Scenario {
         self.workload.operations_per_request = 30;
         self.prover.proof_bytes = 330_000;
         self
+    }
+
+    /// A third of the validators, the first leader among them, turn `kind` at `onset_ms`.
+    pub fn with_adversaries(mut self, kind: Kind, onset_ms: u64) -> Self {
+        let committee = create_committee(self.seed, self.validator_count, Arc::default());
+        let leader = committee.shuffle_validators("leader order")[0];
+        let mut validators = committee.shuffle_validators("adversaries");
+        validators.sort_by_key(|&validator| validator != leader);
+        let faulty = validators.into_iter().take(self.get_max_faulty().into());
+        self.adversaries =
+            faulty.map(|it| Adversary { machine: it.as_usize(), kind, onset_ms }).collect();
+        self
+    }
+
+    /// The adversaries turn after 3 s. The report covers 12 s, from 10 s after that.
+    pub fn with_attack(mut self, kind: Kind) -> Self {
+        (self.workload.measure_from_ms, self.workload.end_ms) = (13_000, 25_000);
+        self.with_adversaries(kind, 3000)
     }
 
     pub fn count_machines(&self) -> usize {

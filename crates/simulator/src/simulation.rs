@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use silverbrook_adversary::Attack;
 use silverbrook_replica::Context;
 use silverbrook_types::{BatchProof, Committee, ValidatorIndex};
 
 use crate::checkers::{LivenessChecker, SafetyChecker};
 use crate::clients::Clients;
 use crate::disk::Disk;
-use crate::machine::{Input, Machine};
+use crate::machine::{Input, Machine, START_UNIX_MS};
 use crate::network::Network;
 use crate::stand_ins::{CpuMeter, ProofOracle, ProofStandIn, SignerStandIn, create_committee};
 use crate::{Fault, PlantedBug, Report, Scenario, Violation};
@@ -239,6 +240,9 @@ impl<'a> Simulation<'a> {
 
 fn create_machine(scenario: &Scenario, machine: usize) -> Machine {
     let Scenario { seed, validator_count, twin_count, .. } = *scenario;
+    let adversary = scenario.adversaries.iter().find(|it| it.machine == machine);
+    let attack =
+        adversary.map(|it| Attack { kind: it.kind, onset_unix_ms: START_UNIX_MS + it.onset_ms });
     let machine = machine as u16;
     let index =
         ValidatorIndex(if machine < validator_count { machine } else { machine - twin_count });
@@ -252,7 +256,8 @@ fn create_machine(scenario: &Scenario, machine: usize) -> Machine {
             proof_system: Arc::new(ProofStandIn { meter: meter.clone(), skips_check }),
         },
         meter,
-        is_honest: index.0 < validator_count - twin_count,
+        is_honest: index.0 < validator_count - twin_count && attack.is_none(),
+        attack,
         disk: Disk::initialize(),
         backup: None,
         clock_offset_ms: 0,

@@ -1,7 +1,8 @@
 //! Checks each output of an honest replica against its disk and against the global history.
 
+use silverbrook_adversary::Participant;
 use silverbrook_consensus::ConsensusMessage;
-use silverbrook_replica::{Evidence, Message, Output, Replica};
+use silverbrook_replica::{Evidence, Message, Output};
 use silverbrook_types::{AnyVote, Height, Record};
 
 use crate::disk::HistoryEntry;
@@ -53,7 +54,7 @@ impl Simulation<'_> {
         &mut self,
         index: usize,
         height: Height,
-        replica: Replica,
+        replica: Participant,
     ) -> Result<(), Violation> {
         let machine = &self.machines[index];
         if !machine.is_honest {

@@ -1,0 +1,156 @@
+//! What strategies share: the validator's keys, what it has seen, and its queue of outputs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use silverbrook_broadcast::{BroadcastMessage, Topic};
+use silverbrook_consensus::{Certificates, ConsensusMessage, ProposalMessage};
+use silverbrook_replica::{BatchPayload, Context, Message, Output, Status};
+use silverbrook_types::{
+    AnyVote, Ballot, Batch, BlockStatement, Collected, FinalizedBatch, Record, Signable, Signed,
+    SignedProof, StoredBlock, Throttle, Time, ValidatorIndex, Vote, VoteCollector, encode,
+};
+
+pub struct Attacker {
+    pub context: Context,
+    pub now: Time,
+    pub rng: StdRng,
+    /// The replica's status at the last tick.
+    pub status: Status,
+    pub tick: Throttle,
+    /// The newest block that the replica stored.
+    pub last_block: Option<Arc<StoredBlock>>,
+    pub last_finalized: Option<(Arc<FinalizedBatch>, Arc<SignedProof>)>,
+    peers: Vec<ValidatorIndex>,
+    /// The last forged block and its votes, which the honest replica would ignore.
+    forged: Option<(BlockStatement, VoteCollector<BlockStatement>)>,
+    /// By the monotonic time at which they are due.
+    outputs: BTreeMap<u64, VecDeque<Output>>,
+}
+
+impl Attacker {
+    pub fn new(context: Context, seed: u64) -> Self {
+        Self {
+            peers: context.committee.validators().filter(|&it| it != context.index).collect(),
+            context,
+            now: Time::default(),
+            rng: StdRng::seed_from_u64(seed),
+            status: Status::default(),
+            tick: Throttle::default(),
+            last_block: None,
+            last_finalized: None,
+            forged: None,
+            outputs: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.status.leader == self.context.index
+    }
+
+    /// The same one of `variants` at every call. Neighbouring validators get different ones.
+    pub fn select_variant<T: Copy>(&self, variants: &[T]) -> T {
+        variants[self.context.index.as_usize() % variants.len()]
+    }
+
+    pub fn sample_peers(&mut self, count: usize) -> Vec<ValidatorIndex> {
+        self.peers.sample(&mut self.rng, count).copied().collect()
+    }
+
+    /// The topic of `message`, if it is a broadcast that this validator originates.
+    pub fn get_own_topic(&self, message: &Message) -> Option<Topic> {
+        let Message::Broadcast(message) = message else { return None };
+        (message.origin(self.context.index) == self.context.index).then(|| message.topic())
+    }
+
+    pub fn sign_vote<T: Signable>(&self, statement: T) -> Vote<T> {
+        let message = statement.get_signing_digest(self.context.committee.genesis_root());
+        Vote { signature: self.context.signer.sign_vote(message), statement }
+    }
+
+    pub fn sign_value<T: Signable>(&self, value: T) -> Signed<T> {
+        let Context { committee, index, signer, .. } = &self.context;
+        Signed::new(value, committee.genesis_root(), *index, &**signer)
+    }
+
+    pub fn send(&mut self, to: Vec<ValidatorIndex>, message: Message) {
+        self.send_after(0, to, message);
+    }
+
+    pub fn send_after(&mut self, delay_ms: u64, mut to: Vec<ValidatorIndex>, message: Message) {
+        to.retain(|&it| it != self.context.index);
+        self.push_output(delay_ms, Output::Send { to, message });
+    }
+
+    /// Signs the altered block of `message` with `batch` as its payload, sends both to `to`, and
+    /// certifies the block if a quorum votes for it.
+    pub fn propose_forgery(
+        &mut self,
+        to: Vec<ValidatorIndex>,
+        mut message: ProposalMessage,
+        batch: Option<Arc<Batch>>,
+    ) {
+        let mut block = message.proposal.value;
+        if let (Some(payload), Some(batch)) = (&mut block.payload, &batch) {
+            payload.batch_digest = batch.compute_digest();
+        }
+        let statement = block.compute_statement();
+        message.proposal = self.sign_value(block);
+        self.forged = Some((statement, VoteCollector::default()));
+        let own_vote = Message::Vote(AnyVote::Ordering(self.sign_vote(statement)));
+        self.collect_vote(self.context.index, &own_vote);
+        self.send(to.clone(), Message::Consensus(ConsensusMessage::Proposal(message.clone())));
+        if let Some(batch) = batch {
+            let payload = encode(&BatchPayload { message, batch });
+            let topic = Topic::Batch(statement.round);
+            self.send(to, Message::Broadcast(BroadcastMessage::Direct { topic, payload }));
+        }
+    }
+
+    /// The batch of the replica's own proposal, which it stores before it sends the proposal.
+    pub fn find_batch(&self, message: &ProposalMessage) -> Option<Arc<Batch>> {
+        self.last_block.as_ref().filter(|it| it.proposal == message.proposal)?.batch.clone()
+    }
+
+    pub(crate) fn collect_vote(&mut self, voter: ValidatorIndex, message: &Message) {
+        if let Message::Vote(AnyVote::Ordering(vote)) = message
+            && let Some((_, votes)) = self.forged.as_mut().filter(|it| it.0 == vote.statement)
+            && let ballot = (Ballot { voter, vote: vote.clone(), is_checked: false })
+            && let Collected::Certified(quorum) = votes.add_vote(&self.context.committee, ballot)
+        {
+            let certificates =
+                Certificates { quorum: quorum.into_inner(), timeout: None, term: None };
+            self.send(self.peers.clone(), Message::Consensus(ConsensusMessage::Sync(certificates)));
+            self.forged = None;
+        }
+    }
+
+    pub(crate) fn observe_output(&mut self, output: &Output) {
+        match output {
+            Output::Store { record: Record::Block(block), .. } => {
+                self.last_block = Some(block.clone())
+            }
+            Output::Store { record: Record::Finalized { batch, proof }, .. } => {
+                self.last_finalized = Some((batch.clone(), proof.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn push_output(&mut self, delay_ms: u64, output: Output) {
+        self.outputs.entry(self.now.monotonic_ms + delay_ms).or_default().push_back(output);
+    }
+
+    pub(crate) fn poll_output(&mut self) -> Option<Output> {
+        let mut entry =
+            self.outputs.first_entry().filter(|it| *it.key() <= self.now.monotonic_ms)?;
+        let output = entry.get_mut().pop_front();
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        output
+    }
+}

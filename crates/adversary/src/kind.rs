@@ -1,0 +1,97 @@
+//! The catalogue of strategies.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use silverbrook_types::ValidatorIndex;
+
+use crate::strategies::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// Sends proofs that fail only at their last check, when asked to prove and when not.
+    JunkProofs,
+    /// Sends valid proofs of other statements.
+    ForeignProofs,
+    /// Proposes two blocks per round, and votes for every block.
+    Equivocate,
+    /// Announces blocks, but sends no batch, proof, vote, shard or answer.
+    Withhold,
+    /// Sends votes with invalid signatures.
+    BadVotes,
+    /// Omits the requests of every fourth member.
+    Censor,
+    /// Delays its proposals and certificates, but stays within the leader timeout.
+    SlowLeader,
+    /// Delays its proofs until shortly before or after their deadline.
+    SlowProver,
+    /// Gives clients corrupt or stale answers.
+    LyingReads,
+    /// Never completes a proof.
+    SilentProver,
+    /// Relays no shards.
+    SilentRelay,
+    /// Collects votes, but sends no finality or term certificate.
+    SilentCollector,
+    /// Sends each message to only some of its recipients.
+    Selective,
+    /// Signs shards that encode no payload, and corrupts the shards that it relays.
+    InconsistentShards,
+    /// Stays honest until it holds a role in its own time slot, and then falls silent.
+    Sleeper,
+    /// Sends votes for future rounds, terms and heights, and every kind of query.
+    Flood,
+    /// Reports false heights, and serves false history and snapshots.
+    FalseHeights,
+    /// Forwards and proposes requests that are already finalized.
+    Replay,
+    /// Proposes timestamps in the future or in the past.
+    BadTimestamps,
+    /// Keeps its links open, but reads nothing.
+    StopReading,
+    /// Each validator takes one of the other kinds, by its index.
+    Mixed,
+}
+
+impl Kind {
+    /// The kind that `validator` follows, which is never `Mixed`.
+    pub fn resolve(self, validator: ValidatorIndex) -> Self {
+        let kinds = Self::value_variants();
+        // A step that is coprime to the count gives neighbours unrelated kinds.
+        if self == Self::Mixed { kinds[validator.as_usize() * 7 % (kinds.len() - 1)] } else { self }
+    }
+
+    pub(crate) fn create_strategy(self, validator: ValidatorIndex) -> Box<dyn Strategy> {
+        match self {
+            Self::JunkProofs => Box::<junk_proofs::JunkProofs>::default(),
+            Self::ForeignProofs => Box::new(foreign_proofs::ForeignProofs),
+            Self::Equivocate => Box::new(equivocate::Equivocate),
+            Self::Withhold => Box::new(withhold::Withhold),
+            Self::BadVotes => Box::new(bad_votes::BadVotes),
+            Self::Censor => Box::new(censor::Censor),
+            Self::SlowLeader => Box::new(slow_leader::SlowLeader),
+            Self::SlowProver => Box::new(slow_prover::SlowProver),
+            Self::LyingReads => Box::new(lying_reads::LyingReads),
+            Self::SilentProver => Box::new(silent_prover::SilentProver),
+            Self::SilentRelay => Box::new(silent_relay::SilentRelay),
+            Self::SilentCollector => Box::new(silent_collector::SilentCollector),
+            Self::Selective => Box::new(selective::Selective),
+            Self::InconsistentShards => Box::<inconsistent_shards::InconsistentShards>::default(),
+            Self::Sleeper => Box::<sleeper::Sleeper>::default(),
+            Self::Flood => Box::new(flood::Flood),
+            Self::FalseHeights => Box::new(false_heights::FalseHeights),
+            Self::Replay => Box::<replay::Replay>::default(),
+            Self::BadTimestamps => Box::new(bad_timestamps::BadTimestamps),
+            Self::StopReading => Box::new(stop_reading::StopReading),
+            Self::Mixed => self.resolve(validator).create_strategy(validator),
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}

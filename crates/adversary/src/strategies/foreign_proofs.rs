@@ -1,0 +1,31 @@
+//! Sends a valid STARK with a statement that it does not prove.
+
+use silverbrook_types::{BatchProof, Outcome, Transition};
+
+use super::Strategy;
+use crate::attacker::Attacker;
+
+pub struct ForeignProofs;
+
+impl Strategy for ForeignProofs {
+    fn filter_proof(&mut self, attacker: &mut Attacker, proof: BatchProof) -> Option<BatchProof> {
+        let earlier = attacker.last_finalized.as_ref()?.1.value.clone();
+        let BatchProof { block_id, transition, .. } = proof;
+        Some(match attacker.select_variant(&[0, 1, 2, 3]) {
+            // An earlier batch's whole statement, under this block's name.
+            0 => {
+                let transition = Transition { height: transition.height, ..earlier.transition };
+                BatchProof { block_id, transition, ..earlier }
+            }
+            1 => BatchProof { stark: earlier.stark, ..proof },
+            2 => BatchProof {
+                outcomes: vec![Outcome::InsufficientFunds; proof.outcomes.len()],
+                ..proof
+            },
+            _ => {
+                let new_root = attacker.context.committee.genesis_state_root();
+                BatchProof { transition: Transition { new_root, ..transition }, ..proof }
+            }
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! Corrupts the end of each own proof, so that the verifier does nearly all of its work first. Also
+//! sends such a proof for every block, whether or not the block names this validator.
+
+use silverbrook_broadcast::{BroadcastMessage, Topic};
+use silverbrook_replica::Message;
+use silverbrook_types::{BatchProof, Outcome, Round, encode};
+
+use super::Strategy;
+use crate::attacker::Attacker;
+
+/// With proofs of real size, this uses a fifth of a 1 Gbit/s link.
+const TARGETS_PER_BLOCK: usize = 8;
+
+#[derive(Default)]
+pub struct JunkProofs {
+    last_round: Round,
+}
+
+impl Strategy for JunkProofs {
+    fn filter_proof(&mut self, _: &mut Attacker, mut proof: BatchProof) -> Option<BatchProof> {
+        // The low bit of the last field element, which stays canonical.
+        let index = proof.stark.len().checked_sub(4)?;
+        proof.stark[index] ^= 1;
+        Some(proof)
+    }
+
+    fn handle_tick(&mut self, attacker: &mut Attacker) {
+        let (Some(stored), Some((_, template))) = (&attacker.last_block, &attacker.last_finalized)
+        else {
+            return;
+        };
+        let block = &stored.proposal.value;
+        let (Some(payload), Some(batch)) = (&block.payload, &stored.batch) else { return };
+        if std::mem::replace(&mut self.last_round, block.round) == block.round {
+            return;
+        }
+        let mut proof = BatchProof {
+            block_id: block.compute_id(),
+            batch_digest: payload.batch_digest,
+            outcomes: vec![Outcome::Applied; batch.count_operations()],
+            ..template.value.clone()
+        };
+        proof.transition.height = block.height;
+        let topic = Topic::Proof(block.height, proof.block_id);
+        let payload = encode(&attacker.sign_value(proof));
+        let to = attacker.sample_peers(TARGETS_PER_BLOCK);
+        attacker.send(to, Message::Broadcast(BroadcastMessage::Direct { topic, payload }));
+    }
+}

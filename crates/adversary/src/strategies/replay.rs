@@ -1,0 +1,46 @@
+//! Tries to have a finalized request executed again: it forwards the request, reports it as
+//! overdue, and adds it to its own batches.
+
+use std::sync::Arc;
+
+use silverbrook_broadcast::Topic;
+use silverbrook_consensus::ConsensusMessage;
+use silverbrook_replica::Message;
+use silverbrook_types::{SignedRequest, Throttle, ValidatorIndex};
+
+use super::Strategy;
+use crate::attacker::Attacker;
+
+const RESEND_INTERVAL_MS: u64 = 200;
+
+#[derive(Default)]
+pub struct Replay {
+    finalized_request: Option<SignedRequest>,
+    resend: Throttle,
+}
+
+impl Strategy for Replay {
+    fn send_message(&mut self, attacker: &mut Attacker, to: Vec<ValidatorIndex>, message: Message) {
+        let Some(signed) = &self.finalized_request else { return attacker.send(to, message) };
+        if let Message::Consensus(ConsensusMessage::Proposal(proposed)) = &message
+            && let Some(mut batch) = attacker.find_batch(proposed)
+        {
+            Arc::make_mut(&mut batch).requests.push(signed.clone());
+            attacker.propose_forgery(to, proposed.clone(), Some(batch));
+        } else if !matches!(attacker.get_own_topic(&message), Some(Topic::Batch(_))) {
+            attacker.send(to, message);
+        }
+    }
+
+    fn handle_tick(&mut self, attacker: &mut Attacker) {
+        if !self.resend.try_acquire(attacker.now, RESEND_INTERVAL_MS) {
+            return;
+        }
+        let newest = attacker.last_finalized.as_ref().and_then(|it| it.0.batch.requests.first());
+        let Some(signed) = newest.or(self.finalized_request.as_ref()).cloned() else { return };
+        let to = attacker.sample_peers(8);
+        attacker.send(to, Message::Overdue(signed.clone()));
+        attacker.send(vec![attacker.status.leader], Message::Forward(vec![signed.clone()]));
+        self.finalized_request = Some(signed);
+    }
+}
