@@ -46,7 +46,7 @@ impl Client {
         let preferred = ValidatorIndex(rand::random_range(0..committee.size() as u16));
         let route = Arc::new(Route::with_failover(preferred, &committee));
         let shared = Shared {
-            endpoints: urls.iter().map(|url| Endpoint::new(url)).collect::<Result<_, _>>()?,
+            endpoints: Endpoint::create_all(urls)?,
             certificates: CertificateCache::default(),
             suspensions: Suspensions::new(committee.size()),
             finality_delay: Mutex::default(),

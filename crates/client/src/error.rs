@@ -13,8 +13,10 @@ pub enum ClientError {
     Genesis(#[from] GenesisError),
     #[error("{actual} validator URLs were given, but genesis has {expected} validators")]
     UrlCount { actual: usize, expected: usize },
-    #[error("{0:?} is not a URL of the form http://HOST:PORT")]
+    #[error("{0:?} is not a URL of the form http://HOST:PORT or https://HOST")]
     Url(String),
+    #[error("cannot set up TLS: {0}")]
+    Tls(String),
     #[error("validator {index} is not in genesis, which has {count} validators")]
     UnknownValidator { index: ValidatorIndex, count: usize },
     #[error("no member in genesis has this transfer key; check the key file and the genesis file")]

@@ -31,20 +31,25 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// An `http` URL must be the validator itself, or a proxy that accepts cleartext HTTP/2. An
+    /// `https` URL is checked against the system's root certificates, and may serve HTTP/1.1.
     pub fn new(url: &str) -> Result<Self, ClientError> {
-        let parsed = Url::parse(url).ok().filter(|url| url.scheme() == "http");
-        let parsed = parsed.ok_or_else(|| ClientError::Url(url.to_owned()))?;
-        let http = reqwest::Client::builder()
-            .http2_prior_knowledge()
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_TIMEOUT)
-            .connect_timeout(CONNECT_TIMEOUT)
-            // A faulty validator must not be able to direct the client at another host.
-            .redirect(redirect::Policy::none())
-            .no_proxy()
-            .build()
-            .expect("building fails only in TLS or proxy setup, and neither is configured");
-        Ok(Self { http, base_url: parsed.as_str().trim_end_matches('/').to_owned() })
+        Ok(Self::create_all(&[url.to_owned()])?.remove(0))
+    }
+
+    /// Endpoints of one scheme share an HTTP client, so the root certificates are loaded once.
+    pub(crate) fn create_all(urls: &[String]) -> Result<Vec<Self>, ClientError> {
+        let mut clients = [None, None];
+        let create_endpoint = |url: &String| {
+            let parsed = parse_api_url(url)?;
+            let is_tls = parsed.scheme() == "https";
+            let http = match &mut clients[usize::from(is_tls)] {
+                Some(http) => http,
+                empty => empty.insert(build_http_client(is_tls)?),
+            };
+            Ok(Self { http: http.clone(), base_url: parsed.as_str().trim_end_matches('/').to_owned() })
+        };
+        urls.iter().map(create_endpoint).collect()
     }
 
     /// `path` may include a query.
@@ -57,7 +62,7 @@ impl Endpoint {
         Ok(serde_json::from_slice(&body).map_err(|e| ProofError::Malformed(e.to_string()))?)
     }
 
-    pub(crate) async fn get_borsh<T: BorshDeserialize>(
+    pub async fn get_borsh<T: BorshDeserialize>(
         &self,
         path: &str,
         max_bytes: usize,
@@ -102,10 +107,30 @@ impl Endpoint {
     }
 
     fn convert_error(&self, error: &reqwest::Error) -> CallError {
-        let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
-        let root_cause = causes.last().unwrap_or(error);
-        CallError::Transport(format!("cannot reach {}: {root_cause}", self.base_url))
+        CallError::Transport(format!("cannot reach {}: {}", self.base_url, find_root_cause(error)))
     }
+}
+
+pub fn parse_api_url(url: &str) -> Result<Url, ClientError> {
+    let parsed = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    parsed.ok_or_else(|| ClientError::Url(url.to_owned()))
+}
+
+fn build_http_client(is_tls: bool) -> Result<reqwest::Client, ClientError> {
+    let builder = reqwest::Client::builder()
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_timeout(PING_TIMEOUT)
+        .connect_timeout(CONNECT_TIMEOUT)
+        // A faulty validator must not be able to direct the client at another host.
+        .redirect(redirect::Policy::none())
+        .no_proxy();
+    let builder = if is_tls { builder } else { builder.http2_prior_knowledge().tls_certs_only([]) };
+    builder.build().map_err(|error| ClientError::Tls(find_root_cause(&error)))
+}
+
+fn find_root_cause(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
+    causes.last().unwrap_or(error).to_string()
 }
 
 pub(crate) fn decode_borsh<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, ProofError> {
