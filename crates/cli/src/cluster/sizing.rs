@@ -1,0 +1,96 @@
+//! Fits the pipeline's parameters to the cores that a devnet's validators share.
+
+use silverbrook_node::NodeConfig;
+
+/// CPU time of one batch that does not depend on its size: the smallest proof and its aggregation.
+const BATCH_FIXED_CORE_MS: usize = 1_500;
+/// CPU time of one batch on each validator: shards, votes, certificates and proof verification.
+const BATCH_VALIDATOR_CORE_MS: usize = 15;
+/// The fixed costs may take one part in this many of all cores.
+const FIXED_COST_DIVISOR: usize = 3;
+const CORES_PER_PROVER: usize = 8;
+
+/// Machines of equal size, with the validators spread evenly over them.
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    pub cores_per_host: usize,
+    pub host_count: usize,
+    pub validator_count: usize,
+}
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Sizing (the defaults follow the number of cores)")]
+pub struct SizingOverrides {
+    /// Threads with which each validator proves
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    prover_threads: Option<u16>,
+    /// Validators on proving duty
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    prover_pool_size: Option<u16>,
+    /// Least time between batches under load
+    #[arg(long, value_name = "MS")]
+    batch_interval_ms: Option<u64>,
+    /// Bound on batches that are ordered but not finalized
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
+    max_unproved_batches: Option<u64>,
+    /// Any other key of node.toml, such as replica.leader_timeout_ms=2000. May be repeated
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    assignments: Vec<toml::Table>,
+}
+
+impl Hardware {
+    pub fn size_config(self, config: &mut NodeConfig) {
+        let Self { cores_per_host, host_count, validator_count } = self;
+        let total_cores = cores_per_host * host_count;
+        let validators_per_host = validator_count.div_ceil(host_count);
+        let pool_size = (total_cores / CORES_PER_PROVER).clamp(2, 32).min(validator_count);
+        // Provers are idle part of the time, so those on one host overcommit its cores twofold.
+        let prover_threads = 2 * cores_per_host / pool_size.div_ceil(host_count);
+        let prover_threads = prover_threads.clamp(1, cores_per_host);
+        let service_threads = (cores_per_host / validators_per_host).clamp(1, 4);
+        config.threads.prover = Some(prover_threads);
+        config.threads.job = Some(service_threads);
+        config.threads.io = Some(service_threads);
+
+        let batch_core_ms = BATCH_FIXED_CORE_MS + BATCH_VALIDATOR_CORE_MS * validator_count;
+        let interval_ms = (FIXED_COST_DIVISOR * batch_core_ms / total_cores).clamp(100, 1_500);
+        let replica = &mut config.replica;
+        replica.prover_pool_size = pool_size;
+        replica.batch_interval_ms = interval_ms as u64;
+        replica.max_unproved_batches = (2 * pool_size).clamp(4, 32) as u64;
+        // A timeout that fires only because processes wait for a core adds work to a full machine.
+        if validators_per_host > cores_per_host {
+            replica.leader_timeout_ms *= 3;
+        }
+        replica.proof_timeout_ms = replica.proof_timeout_ms.max(16_000 / prover_threads as u64);
+    }
+}
+
+impl SizingOverrides {
+    pub fn override_config(&self, config: &mut NodeConfig) -> anyhow::Result<()> {
+        let replica = &mut config.replica;
+        replica.prover_pool_size =
+            self.prover_pool_size.map_or(replica.prover_pool_size, usize::from);
+        replica.batch_interval_ms = self.batch_interval_ms.unwrap_or(replica.batch_interval_ms);
+        replica.max_unproved_batches =
+            self.max_unproved_batches.unwrap_or(replica.max_unproved_batches);
+        config.threads.prover = self.prover_threads.map(usize::from).or(config.threads.prover);
+        let mut table = toml::Table::try_from(&*config)?;
+        for assignment in &self.assignments {
+            merge_tables(&mut table, assignment);
+        }
+        *config = table.try_into()?;
+        Ok(config.replica.validate()?)
+    }
+}
+
+fn merge_tables(target: &mut toml::Table, source: &toml::Table) {
+    for (key, value) in source {
+        match (target.get_mut(key), value) {
+            (Some(toml::Value::Table(target)), toml::Value::Table(source)) => {
+                merge_tables(target, source)
+            }
+            _ => _ = target.insert(key.clone(), value.clone()),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! `init`: a member's configuration for an assembled genesis, and its validator's first start.
+
+use std::fmt::Write;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use itertools::Itertools;
+use serde_json::json;
+use silverbrook_client::parse_api_url;
+use silverbrook_node::{NodeConfig, init_data_dir};
+use silverbrook_types::{GenesisRoot, ValidatorIndex, ValidatorKeys};
+
+use crate::cluster::directory::{CONFIG_FILE, DATA_DIRECTORY};
+use crate::error::{InputContext, InputError, ensure_input};
+use crate::files::{print_json, read_json, write_file};
+use crate::genesis::contribution::{Declaration, check_contributions, parse_port};
+use crate::genesis::directory::{GenesisDirectory, create_descriptor};
+use crate::keys::{TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file};
+use crate::session::Profile;
+
+const PROFILE_FILE: &str = "profile.toml";
+/// The API's port behind a TLS proxy.
+const PROXIED_API_PORT: u16 = 7400;
+
+/// The comment above each key or table of the two files.
+const COMMENTS: &[(&str, &str)] = &[
+    ("genesis_root", "Identifies the ledger. Every receipt and balance is verified against it."),
+    (
+        "genesis_file",
+        "The genesis descriptor. A relative path resolves against this file's directory.",
+    ),
+    (
+        "transfer_key_file",
+        "Signs the member's transfers. The validator does not need it. Omit it for read-only use.",
+    ),
+    ("preferred_validator", "The validator that is called first."),
+    ("validator_urls", "Every validator's API, in genesis order."),
+    (
+        "data_dir",
+        "All mutable state. If it is lost, start the node again: it recovers from its peers.",
+    ),
+    (
+        "key_file",
+        "The validator's voting and identity keys. Never run two validators with one key.",
+    ),
+    ("accounts_file", "The genesis accounts."),
+    ("api_listen", "The HTTP API, status page and metrics."),
+    ("peer_listen", "TLS links from the other validators."),
+    (
+        "peers",
+        "Every validator's peer address, in genesis order. Keys are pinned, so an address may change.",
+    ),
+    (
+        "[threads]",
+        "Thread counts `prover`, `job` and `io`. By default they follow the number of cores.",
+    ),
+    ("allow_scalar_prover", "Permits a build without SIMD, which proves 12 times slower."),
+    ("[replica]", "Ordering and proving. Each commented key shows its default."),
+    ("batch_interval_ms", "Least time between batches under load."),
+    ("max_batch_operations", "Largest batch that this validator proposes."),
+    (
+        "max_unproved_batches",
+        "The leader pauses while this many ordered batches are not finalized.",
+    ),
+    ("prover_pool_size", "Provers that this validator keeps on duty when it leads."),
+    ("leader_timeout_ms", "How long the leader may go without progress."),
+    ("proof_timeout_ms", "Least deadline of a prover."),
+    ("term_duration_ms", "A leader is replaced after this long."),
+    ("max_pending_operations", "Bound on the operations that wait for a batch."),
+    (
+        "[limits]",
+        "A call to the API past one of these limits is refused at once, with a retry delay.",
+    ),
+    ("max_calls_per_second", "For each client address."),
+    ("proof_margin", "Heights of batch proofs kept below the aggregate, for peers that lag."),
+];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The member's directory from `genesis contribute`, which receives node.toml and profile.toml
+    #[arg(long)]
+    dir: PathBuf,
+    /// The output of `genesis assemble`
+    #[arg(long, value_name = "DIR")]
+    genesis: PathBuf,
+    /// The root that the members agreed on
+    #[arg(long, value_name = "HEX")]
+    genesis_root: GenesisRoot,
+    /// Where the validator keeps its state [default: DIR/data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// [default: the API URL's port on all interfaces; 127.0.0.1:7400 behind an https proxy]
+    #[arg(long, value_name = "IP:PORT")]
+    api_listen: Option<SocketAddr>,
+    /// [default: the peer address's port on all interfaces]
+    #[arg(long, value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// This validator has run before and its machine was lost, so it must recover from its peers
+    #[arg(long)]
+    recover: bool,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (config_path, profile_path) = (self.dir.join(CONFIG_FILE), self.dir.join(PROFILE_FILE));
+        ensure_input!(
+            !config_path.exists(),
+            "{} exists, so this validator is initialized. After a lost disk, only start `node` again",
+            config_path.display()
+        );
+        let genesis =
+            GenesisDirectory(self.genesis.canonicalize().blame_input(self.genesis.display())?);
+        let declarations = self.verify_genesis(&genesis)?;
+        let key_path = self.dir.join(VALIDATOR_KEY_FILE);
+        let identity_key = ValidatorKeys::from_seed(&read_key_file(&key_path)?).get_identity_key();
+        let own = declarations.iter().find(|d| d.member.identity_key == identity_key);
+        let own = own.ok_or_else(|| {
+            InputError(format!("no member in genesis has the key {}", key_path.display()))
+        })?;
+
+        let api_url = parse_api_url(&own.api_url)?;
+        let default_api_listen = match api_url.port_or_known_default() {
+            Some(port) if api_url.scheme() == "http" => (Ipv4Addr::UNSPECIFIED, port),
+            _ => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT),
+        };
+        let peer_port = parse_port(&own.peer_address).expect("the contribution was verified");
+        let config = NodeConfig {
+            data_dir: self
+                .data_dir
+                .as_ref()
+                .map_or(Ok(DATA_DIRECTORY.into()), std::path::absolute)?,
+            key_file: VALIDATOR_KEY_FILE.into(),
+            genesis_file: genesis.get_descriptor_path(),
+            accounts_file: genesis.get_accounts_path(),
+            api_listen: self.api_listen.unwrap_or(default_api_listen.into()),
+            peer_listen: self.peer_listen.unwrap_or((Ipv4Addr::UNSPECIFIED, peer_port).into()),
+            peers: declarations.iter().map(|d| d.peer_address.clone()).collect(),
+            threads: Default::default(),
+            replica: Default::default(),
+            limits: Default::default(),
+            storage: Default::default(),
+        };
+        let profile = Profile {
+            genesis_root: self.genesis_root,
+            genesis_file: genesis.get_descriptor_path(),
+            transfer_key_file: Some(TRANSFER_KEY_FILE.into()),
+            preferred_validator: Some(ValidatorIndex(own.index.0)),
+            validator_urls: declarations.iter().map(|d| d.api_url.clone()).collect(),
+        };
+        let config_text = add_comments(&toml::to_string_pretty(&config)?);
+        write_file(&profile_path, add_comments(&toml::to_string_pretty(&profile)?))?;
+        if !self.recover {
+            init_data_dir(&NodeConfig {
+                data_dir: self.dir.join(&config.data_dir),
+                key_file: key_path,
+                ..config
+            })?;
+        }
+        write_file(&config_path, config_text)?;
+        tracing::info!(
+            "start the validator with `silverbrook node --config {}`",
+            config_path.display()
+        );
+        print_json(&json!({ "index": own.index, "config": config_path, "profile": profile_path }))
+    }
+
+    /// Repeats the assembly, so that a directory received from another member needs no trust.
+    fn verify_genesis(&self, directory: &GenesisDirectory) -> Result<Vec<Declaration>, InputError> {
+        let contributions = check_contributions(read_json(&directory.get_contributions_path())?)?;
+        let declarations = contributions.into_iter().map(|c| c.declaration).collect_vec();
+        let members = declarations.iter().map(|d| d.member.clone()).collect();
+        let assembled = create_descriptor(members, &directory.read_accounts()?)?;
+        for actual in [assembled.compute_root(), directory.read_descriptor()?.compute_root()] {
+            ensure_input!(
+                actual == self.genesis_root,
+                "the files in {} give the genesis root {actual}, but --genesis-root is {}",
+                directory.0.display(),
+                self.genesis_root
+            );
+        }
+        Ok(declarations)
+    }
+}
+
+/// Explains each key, and comments out those in tables, so that they follow the release's defaults.
+fn add_comments(toml_text: &str) -> String {
+    let mut output = String::new();
+    let mut is_in_table = false;
+    for line in toml_text.lines().filter(|line| !line.is_empty()) {
+        let key = line.split(" = ").next().unwrap_or(line);
+        let is_header = line.starts_with('[');
+        match COMMENTS.iter().find(|(name, _)| *name == key) {
+            Some((_, comment)) => _ = write!(output, "\n# {comment}\n"),
+            None if is_header => output.push('\n'),
+            None => {}
+        }
+        is_in_table |= is_header;
+        _ = writeln!(output, "{}{line}", if is_in_table && !is_header { "#" } else { "" });
+    }
+    output.trim_start().to_owned()
+}

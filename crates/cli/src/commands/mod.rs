@@ -1,0 +1,110 @@
+//! One module per command. Each has an `Arguments` struct with a `run` method.
+
+mod audit;
+mod balance;
+mod balances;
+mod bench;
+mod completions;
+mod demo;
+mod devnet;
+mod export_proof;
+mod feed;
+mod genesis;
+mod init;
+mod node;
+mod open_account;
+mod replay;
+mod statement;
+mod status;
+mod submit;
+mod transfer;
+mod verify;
+
+/// Enough for 100,000 transfers a second, and few enough to share a machine with validators.
+const MAX_RUNTIME_THREADS: usize = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start four validators, transfer credits, verify the receipts, audit the ledger and stop
+    Demo(demo::Arguments),
+    /// Run a test network, one process per validator
+    Devnet(devnet::Arguments),
+    /// Launch a ledger: generate a member's keys, or assemble genesis
+    #[command(subcommand)]
+    Genesis(genesis::Arguments),
+    /// Write a member's node.toml and profile.toml, and prepare its validator's first start
+    Init(init::Arguments),
+    /// Run a validator
+    Node(node::Arguments),
+    /// Show a validator's heights and peers, and what delays finality
+    Status(status::Arguments),
+    /// Transfer credits, and wait for the verified receipt
+    Transfer(transfer::Arguments),
+    /// Submit a CSV file of transfers. Rerunning it never executes a row twice
+    Submit(submit::Arguments),
+    /// Open an account with balance zero
+    OpenAccount(open_account::Arguments),
+    /// Read one verified balance
+    Balance(balance::Arguments),
+    /// Export every balance at one finalized height
+    Balances(balances::Arguments),
+    /// List an account's transfers, with its opening and closing balances
+    Statement(statement::Arguments),
+    /// List a member's outgoing and incoming transfers from a cursor
+    Feed(feed::Arguments),
+    /// Save an audit bundle
+    ExportProof(export_proof::Arguments),
+    /// Check the whole history, trusting only the genesis root
+    Audit(audit::Arguments),
+    /// Check a saved receipt or balance proof offline
+    Verify(verify::Arguments),
+    /// Send open-loop load, and report latency and throughput
+    Bench(bench::Arguments),
+    /// Merge the receipts of a bench run, and check them by sequential replay
+    Replay(replay::Arguments),
+    /// Print a shell completion script
+    Completions(completions::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Demo(arguments) => block_on(arguments.run()),
+            Self::Devnet(arguments) => block_on(arguments.run()),
+            Self::Genesis(arguments) => arguments.run(),
+            Self::Init(arguments) => arguments.run(),
+            Self::Node(arguments) => arguments.run(),
+            Self::Status(arguments) => block_on(arguments.run()),
+            Self::Transfer(arguments) => block_on(arguments.run()),
+            Self::Submit(arguments) => block_on(arguments.run()),
+            Self::OpenAccount(arguments) => block_on(arguments.run()),
+            Self::Balance(arguments) => block_on(arguments.run()),
+            Self::Balances(arguments) => block_on(arguments.run()),
+            Self::Statement(arguments) => block_on(arguments.run()),
+            Self::Feed(arguments) => block_on(arguments.run()),
+            Self::ExportProof(arguments) => block_on(arguments.run()),
+            Self::Audit(arguments) => arguments.run(),
+            Self::Verify(arguments) => arguments.run(),
+            Self::Bench(arguments) => block_on(arguments.run()),
+            Self::Replay(arguments) => block_on(arguments.run()),
+            Self::Completions(arguments) => arguments.run(),
+        }
+    }
+}
+
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_RUNTIME_THREADS);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(thread_count).enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A name lookup that hangs must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// A bar of `length` transfers on standard error, shown only on a terminal.
+fn create_progress_bar(length: usize) -> indicatif::ProgressBar {
+    let template = "{wide_bar} {human_pos}/{human_len} transfers, {elapsed}";
+    let style = indicatif::ProgressStyle::with_template(template).expect("the template is valid");
+    indicatif::ProgressBar::new(length as u64).with_style(style)
+}

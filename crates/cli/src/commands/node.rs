@@ -1,0 +1,20 @@
+//! `node`: one validator, in the foreground.
+
+use std::path::PathBuf;
+
+use silverbrook_node::{NodeConfig, run_node};
+
+use crate::error::InputContext;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node.toml that `init` or `devnet` wrote
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        Ok(run_node(NodeConfig::load(&self.config).blame_input("--config")?)?)
+    }
+}

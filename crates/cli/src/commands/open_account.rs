@@ -1,0 +1,22 @@
+//! `open-account`: a new account for the signing member.
+
+use silverbrook_types::Operation;
+
+use super::transfer::SubmissionArguments;
+use crate::session::LedgerArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let session = self.ledger.open_session()?;
+        let signer = session.load_signer(self.submission.member)?;
+        self.submission.submit_operations(&session, &signer, vec![Operation::OpenAccount]).await
+    }
+}

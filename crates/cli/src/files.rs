@@ -1,0 +1,111 @@
+//! Atomic file output, and JSON on standard output.
+
+use std::fs::{File, Permissions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+
+use crate::error::{InputContext, InputError, ensure_input};
+
+/// A file that replaces its target only when it is complete. Creating it before the work starts
+/// reports an unusable path while nothing is lost yet.
+pub struct OutputFile {
+    file: NamedTempFile,
+    path: PathBuf,
+}
+
+impl OutputFile {
+    pub fn create(path: &Path) -> Result<Self, InputError> {
+        ensure_input!(
+            path.is_file() || !path.exists(),
+            "cannot write {}: it is not a regular file",
+            path.display()
+        );
+        let mut builder = tempfile::Builder::new();
+        let file = builder.permissions(Permissions::from_mode(0o666)).tempfile_in(get_parent(path));
+        let file = file.blame_input(format_args!("cannot write {}", path.display()))?;
+        Ok(Self { file, path: path.to_owned() })
+    }
+
+    /// Makes the contents durable under the target path.
+    pub fn commit(self) -> anyhow::Result<()> {
+        let Self { file, path } = self;
+        let persist = || -> io::Result<()> {
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            sync_parent(&path)
+        };
+        persist().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn commit_bytes(mut self, bytes: &[u8]) -> anyhow::Result<()> {
+        self.write_all(bytes).with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.commit()
+    }
+}
+
+impl Write for OutputFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    OutputFile::create(path)?.commit_bytes(contents.as_ref())
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    write_file(path, serde_json::to_string_pretty(value)? + "\n")
+}
+
+pub fn read_file(path: &Path) -> Result<Vec<u8>, InputError> {
+    std::fs::read(path).blame_input(format_args!("cannot read {}", path.display()))
+}
+
+/// Reads at most one byte more than `max_bytes`, which is enough for a decoder to refuse the file.
+pub fn read_limited_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>, InputError> {
+    let mut bytes = Vec::new();
+    let read =
+        File::open(path).and_then(|file| file.take(max_bytes as u64 + 1).read_to_end(&mut bytes));
+    read.blame_input(format_args!("cannot read {}", path.display()))?;
+    Ok(bytes)
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, InputError> {
+    serde_json::from_slice(&read_file(path)?).blame_input(path.display())
+}
+
+/// Prints a command's result as one line of standard output.
+pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?)
+}
+
+/// Excludes other runs of `command` until the returned file is closed.
+pub fn lock_file(path: &Path, command: &str) -> anyhow::Result<File> {
+    let file = File::create(path).blame_input(format_args!("cannot create {}", path.display()))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            bail!("{command} is already running in {}", get_parent(path).display())
+        }
+        Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
+    }
+}
+
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}
+
+pub fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

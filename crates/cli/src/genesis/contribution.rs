@@ -1,0 +1,251 @@
+//! A member's signed public keys and addresses, and the checks on a whole set of them.
+
+use std::collections::HashMap;
+
+use borsh::BorshSerialize;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use silverbrook_client::parse_api_url;
+use silverbrook_types::limits::{FORMAT_VERSION, MAX_MEMBERS};
+use silverbrook_types::{
+    BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, Member, MemberIndex, TransferKey,
+    ValidatorKeys, ValidatorSigner,
+};
+
+use crate::error::{InputContext, InputError, ensure_input};
+
+const MAX_TEXT_BYTES: usize = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contribution {
+    pub format_version: u16,
+    pub declaration: Declaration,
+    /// Proof of possession of the voting key.
+    pub possession_proof: BlsSignature,
+    pub identity_signature: Ed25519Signature,
+    pub transfer_signature: Ed25519Signature,
+}
+
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Declaration {
+    /// The number that the accounts CSV uses for this member.
+    pub index: MemberIndex,
+    pub member: Member,
+    pub api_url: String,
+    pub peer_address: String,
+}
+
+pub fn create_member(
+    name: String,
+    account_quota: u32,
+    keys: &ValidatorKeys,
+    transfer_key: &TransferKey,
+) -> Member {
+    Member {
+        name,
+        transfer_key: transfer_key.get_public_key(),
+        identity_key: keys.get_identity_key(),
+        voting_key: keys.get_voting_key(),
+        account_quota,
+    }
+}
+
+/// Verifies each contribution and their consistency, and returns them in index order.
+pub fn check_contributions(
+    mut contributions: Vec<Contribution>,
+) -> Result<Vec<Contribution>, InputError> {
+    let count = contributions.len();
+    ensure_input!(
+        (1..=MAX_MEMBERS).contains(&count),
+        "found {count} contributions, expected 1 to {MAX_MEMBERS}"
+    );
+    contributions.sort_by_key(|contribution| contribution.declaration.index);
+    let results: Vec<_> = contributions.par_iter().map(Contribution::verify).collect();
+    results.into_iter().collect::<Result<(), _>>()?;
+
+    let mut first_users: HashMap<Vec<u8>, (&Declaration, &str)> = HashMap::new();
+    for (expected_index, Contribution { declaration, .. }) in contributions.iter().enumerate() {
+        let Declaration { index, member, api_url, peer_address } = declaration;
+        for (field, value) in [
+            ("index", format!("index {index}").into_bytes()),
+            ("name", format!("name {}", member.name.to_lowercase()).into_bytes()),
+            ("transfer key", member.transfer_key.0.to_vec()),
+            ("identity key", member.identity_key.0.to_vec()),
+            ("voting key", member.voting_key.0.to_vec()),
+            ("API URL", api_url.clone().into_bytes()),
+            ("peer address", peer_address.clone().into_bytes()),
+        ] {
+            if let Some((other, other_field)) = first_users.insert(value, (declaration, field)) {
+                let (label, other_label) = (declaration.get_label(), other.get_label());
+                return Err(InputError(format!(
+                    "the {field} of {label} equals the {other_field} of {other_label}"
+                )));
+            }
+        }
+        ensure_input!(
+            index.as_usize() == expected_index,
+            "no contribution has index {expected_index}, but {} follows; indices must be dense from 0",
+            declaration.get_label()
+        );
+    }
+    Ok(contributions)
+}
+
+impl Contribution {
+    pub fn new(declaration: Declaration, keys: &ValidatorKeys, transfer_key: &TransferKey) -> Self {
+        let digest = declaration.compute_digest();
+        Self {
+            format_version: FORMAT_VERSION,
+            declaration,
+            possession_proof: keys.prove_possession(),
+            identity_signature: keys.sign_identity(digest),
+            transfer_signature: transfer_key.sign_digest(digest),
+        }
+    }
+
+    pub fn verify(&self) -> Result<(), InputError> {
+        self.check_fields().blame_input(self.declaration.get_label())
+    }
+
+    fn check_fields(&self) -> Result<(), InputError> {
+        let Declaration { index, member, api_url, peer_address } = &self.declaration;
+        let version = self.format_version;
+        ensure_input!(
+            version == FORMAT_VERSION,
+            "format version {version}, expected {FORMAT_VERSION}"
+        );
+        ensure_input!(index.as_usize() < MAX_MEMBERS, "the index must be below {MAX_MEMBERS}");
+        for (field, text) in
+            [("name", &member.name), ("API URL", api_url), ("peer address", peer_address)]
+        {
+            ensure_input!(
+                (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control),
+                "the {field} must be 1 to {MAX_TEXT_BYTES} bytes without control characters"
+            );
+        }
+        parse_api_url(api_url).blame_input("the API URL")?;
+        ensure_input!(
+            parse_port(peer_address).is_some(),
+            "the peer address is {peer_address:?}, expected HOST:PORT"
+        );
+        let digest = self.declaration.compute_digest();
+        for (field, key, signature) in [
+            ("identity key", member.identity_key, &self.identity_signature),
+            ("transfer key", member.transfer_key, &self.transfer_signature),
+        ] {
+            ensure_input!(
+                has_prime_order(key),
+                "the {field} is not an Ed25519 point of prime order; anyone can sign for a small-order key"
+            );
+            ensure_input!(
+                key.verify_signature(digest, signature),
+                "the signature by the {field} is invalid; the file was changed after it was signed"
+            );
+        }
+        // The parser also accepts a compressed point followed by arbitrary bytes, with which one
+        // key could pass as two.
+        ensure_input!(
+            member.voting_key.0[0] & 0x80 == 0
+                && member.voting_key.verify_possession(&self.possession_proof),
+            "the proof of possession of the voting key is invalid"
+        );
+        Ok(())
+    }
+}
+
+impl Declaration {
+    fn compute_digest(&self) -> Digest {
+        Digest::compute("genesis contribution", &(FORMAT_VERSION, self))
+    }
+
+    fn get_label(&self) -> String {
+        format!("member {} ({:?})", self.index, self.member.name)
+    }
+}
+
+/// The port of `HOST:PORT`.
+pub fn parse_port(address: &str) -> Option<u16> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse().ok().filter(|&port| port != 0 && !host.is_empty() && !host.contains('/'))
+}
+
+/// Also refuses a non-canonical encoding and a key with a torsion component, either of which would
+/// let one secret pass the duplicate check twice.
+fn has_prime_order(key: Ed25519PublicKey) -> bool {
+    CompressedEdwardsY(key.0).decompress().is_some_and(|point| {
+        !point.is_small_order() && point.is_torsion_free() && point.compress().0 == key.0
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_contribution(
+        index: u16,
+        validator_seed: u8,
+        transfer_seed: u8,
+        edit: fn(&mut Declaration),
+    ) -> Contribution {
+        let keys = ValidatorKeys::from_seed(&[validator_seed; 32]);
+        let transfer_key = TransferKey::from_seed(&[transfer_seed; 32]);
+        let mut declaration = Declaration {
+            index: MemberIndex(index),
+            member: create_member(
+                format!("m{validator_seed}{transfer_seed}"),
+                0,
+                &keys,
+                &transfer_key,
+            ),
+            api_url: format!("http://127.0.0.1:1{validator_seed}{transfer_seed}"),
+            peer_address: format!("127.0.0.1:2{validator_seed}{transfer_seed}"),
+        };
+        edit(&mut declaration);
+        Contribution::new(declaration, &keys, &transfer_key)
+    }
+
+    #[test]
+    fn order_of_contributions_is_irrelevant() {
+        let contributions = [1, 0].map(|i| create_contribution(i, i as u8, i as u8, |_| {}));
+        let checked = check_contributions(contributions.to_vec()).unwrap();
+        assert_eq!(checked[0].declaration.member.name, "m00");
+    }
+
+    #[test]
+    fn bad_contribution_is_refused_naming_the_member() {
+        let first = create_contribution(0, 0, 0, |_| {});
+        let valid = create_contribution(1, 1, 1, |_| {});
+        let mut altered = valid.clone();
+        altered.declaration.member.account_quota = 9;
+        // ZIP-215 accepts this signature of any message by the neutral element.
+        let mut small_order = create_contribution(1, 1, 1, |d| {
+            d.member.transfer_key = Ed25519PublicKey(std::array::from_fn(|i| u8::from(i == 0)));
+        });
+        small_order.transfer_signature =
+            Ed25519Signature(std::array::from_fn(|i| u8::from(i == 0)));
+        for (second, expected) in [
+            (
+                create_contribution(1, 1, 0, |_| {}),
+                r#"transfer key of member 1 ("m10") equals the transfer key of member 0"#,
+            ),
+            (create_contribution(1, 0, 1, |_| {}), r#"identity key of member 1 ("m01") equals"#),
+            (create_contribution(0, 1, 1, |_| {}), r#"index of member 0 ("m11") equals"#),
+            (create_contribution(2, 1, 1, |_| {}), "no contribution has index 1"),
+            (
+                Contribution { possession_proof: first.possession_proof, ..valid },
+                r#"member 1 ("m11"): the proof of possession"#,
+            ),
+            (altered, r#"member 1 ("m11"): the signature by the identity key"#),
+            (
+                small_order,
+                r#"member 1 ("m11"): the transfer key is not an Ed25519 point of prime order"#,
+            ),
+        ] {
+            let message = check_contributions(vec![first.clone(), second]).unwrap_err().0;
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The public files of a genesis: the descriptor and the accounts that it commits to.
+
+use std::path::PathBuf;
+
+use silverbrook_audit::get_proof_parameters;
+use silverbrook_state::State;
+use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
+use silverbrook_types::{Account, Amount, Digest, GenesisDescriptor, Member, encode};
+
+use crate::error::{InputContext, InputError};
+use crate::files::{read_file, read_json, write_file, write_json};
+
+pub const DESCRIPTOR_FILE: &str = "genesis.json";
+pub const ACCOUNTS_FILE: &str = "accounts.bin";
+
+pub struct GenesisDirectory(pub PathBuf);
+
+/// Commits to `accounts`, whose balances sum to at most `MAX_SUPPLY`.
+pub fn create_descriptor(
+    members: Vec<Member>,
+    accounts: &[Account],
+) -> Result<GenesisDescriptor, InputError> {
+    let quotas = members.iter().map(|member| member.account_quota).collect();
+    let state = State::new(accounts.to_vec(), quotas).blame_input("genesis")?;
+    let descriptor = GenesisDescriptor {
+        format_version: FORMAT_VERSION,
+        rules_version: RULES_VERSION,
+        proof_parameters: get_proof_parameters(),
+        account_root: Digest(state.account_root()),
+        state_root: state.root(),
+        account_count: state.account_count(),
+        total_supply: Amount(accounts.iter().map(|account| account.balance.0).sum()),
+        members,
+    };
+    descriptor.validate().blame_input("genesis")?;
+    Ok(descriptor)
+}
+
+impl GenesisDirectory {
+    pub fn get_descriptor_path(&self) -> PathBuf {
+        self.0.join(DESCRIPTOR_FILE)
+    }
+
+    pub fn get_accounts_path(&self) -> PathBuf {
+        self.0.join(ACCOUNTS_FILE)
+    }
+
+    /// The signed contributions, which hold the validators' addresses. A devnet has none.
+    pub fn get_contributions_path(&self) -> PathBuf {
+        self.0.join("contributions.json")
+    }
+
+    /// Writes the descriptor last, so its presence shows that the directory is complete.
+    pub fn write_genesis(
+        &self,
+        descriptor: &GenesisDescriptor,
+        accounts: &[Account],
+    ) -> anyhow::Result<()> {
+        write_file(&self.get_accounts_path(), encode(&accounts))?;
+        write_json(&self.get_descriptor_path(), descriptor)
+    }
+
+    pub fn read_descriptor(&self) -> Result<GenesisDescriptor, InputError> {
+        read_json(&self.get_descriptor_path())
+    }
+
+    pub fn read_accounts(&self) -> Result<Vec<Account>, InputError> {
+        let path = self.get_accounts_path();
+        borsh::from_slice(&read_file(&path)?).blame_input(path.display())
+    }
+}

@@ -1,0 +1,4 @@
+//! The genesis ceremony: members' signed contributions, and the files assembled from them.
+
+pub mod contribution;
+pub mod directory;

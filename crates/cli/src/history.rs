@@ -1,0 +1,82 @@
+//! Reads of history. They carry no proof, so they go to one validator that the caller trusts.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use serde::de::DeserializeOwned;
+use silverbrook_client::{CallError, Endpoint};
+use silverbrook_types::{Height, ValidatorIndex};
+
+use crate::arguments::parse_seconds;
+use crate::error::InputError;
+use crate::session::{LedgerArguments, Session};
+
+/// The largest page that a validator returns.
+pub const PAGE_LENGTH: usize = 1_000;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct HistoryArguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// The validator to ask [default: the profile's own, or 0]
+    #[arg(long, value_name = "INDEX")]
+    validator: Option<ValidatorIndex>,
+    /// Fail if one call has no result after this long
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    pub timeout: Duration,
+}
+
+pub struct HistorySource {
+    pub session: Session,
+    validator: ValidatorIndex,
+    endpoint: Endpoint,
+    timeout: Duration,
+}
+
+impl HistoryArguments {
+    pub fn open_source(&self) -> Result<HistorySource, InputError> {
+        let session = self.ledger.open_session()?;
+        let (validator, endpoint) = session.select_endpoint(self.validator)?;
+        Ok(HistorySource { session, validator, endpoint, timeout: self.timeout })
+    }
+}
+
+impl HistorySource {
+    /// Waits until the validator has reached `min_height` and every height verified before.
+    pub async fn get_height(&self, min_height: Height) -> anyhow::Result<Height> {
+        let client = self.session.client.pin_validator(self.validator)?;
+        Ok(client.get_certificate(min_height, self.timeout).await?.statement.height)
+    }
+
+    pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        retry_call(self.timeout, async || self.endpoint.get_json(path).await).await
+    }
+}
+
+/// Repeats `call` while the validator is unreachable or names a retry delay. A final refusal is
+/// returned as a [`CallError`].
+pub async fn retry_call<T>(
+    timeout: Duration,
+    call: impl AsyncFn() -> Result<T, CallError>,
+) -> anyhow::Result<T> {
+    let mut last_error = "the validator is silent or still waiting".to_owned();
+    let repeat_call = async {
+        loop {
+            let error = match call().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let delay_ms = match &error {
+                CallError::Transport(_) => Some(0),
+                CallError::Refused(problem) => problem.retry_after_ms,
+                CallError::Invalid(_) => None,
+            };
+            let Some(delay_ms) = delay_ms else { return Err(error.into()) };
+            last_error = error.to_string();
+            tokio::time::sleep(MIN_RETRY_DELAY.max(Duration::from_millis(delay_ms))).await;
+        }
+    };
+    let result = tokio::time::timeout(timeout, repeat_call).await;
+    result.unwrap_or_else(|_| Err(anyhow!("no result within {timeout:?}: {last_error}")))
+}

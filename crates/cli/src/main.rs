@@ -1,0 +1,65 @@
+//! The `silverbrook` command.
+//!
+//! Invariants: a JSON result is the last line of standard output, and everything else goes to
+//! standard error; the exit code is 0 for success, 1 for failure and 2 for bad usage or input; an
+//! output file is complete or absent; no secret is printed.
+
+mod arguments;
+mod cluster;
+mod commands;
+mod error;
+mod files;
+mod genesis;
+mod history;
+mod journal;
+mod keys;
+mod load;
+mod session;
+mod table;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about, max_term_width = 120)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    /// Format of the log on standard error. RUST_LOG sets its level
+    #[arg(long, global = true, value_enum, default_value_t, help_heading = "Logging")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+fn main() -> ExitCode {
+    let CommandLine { command, log_format } = CommandLine::parse();
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy());
+    let logger = logger.with_writer(std::io::stderr).log_internal_errors(false);
+    match log_format {
+        LogFormat::Text => {
+            logger.with_target(false).with_ansi(std::io::stderr().is_terminal()).init()
+        }
+        LogFormat::Json => logger.json().init(),
+    }
+    match command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            error::get_exit_code(&error)
+        }
+    }
+}

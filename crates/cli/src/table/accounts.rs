@@ -1,0 +1,69 @@
+//! The accounts CSV (`account,member,balance`) and the balances CSV (`account,balance`).
+
+use std::io::Write;
+use std::path::Path;
+
+use silverbrook_types::limits::MAX_SUPPLY;
+use silverbrook_types::{Account, Amount, MemberIndex};
+
+use super::reader::{Schema, read_table};
+use super::write_rows;
+use crate::error::{InputError, ensure_input};
+
+const ACCOUNTS: Schema = Schema { required: &["account", "member", "balance"], optional: &[] };
+const BALANCES: Schema = Schema { required: &["account", "balance"], optional: &[] };
+
+/// Returns the accounts in id order. The rows may be in any order.
+pub fn read_accounts(path: &Path, member_count: usize) -> Result<Vec<Account>, InputError> {
+    let mut supply = 0u128;
+    let rows = read_table(path, ACCOUNTS, |row| {
+        let id = row.parse_number("account")?;
+        let owner = MemberIndex(row.parse_number("member")?);
+        let balance = Amount(row.parse_number("balance")?);
+        if owner.as_usize() >= member_count {
+            return Err(format!("`member` is {owner}, expected 0 to {}", member_count - 1));
+        }
+        supply += u128::from(balance.0);
+        if supply > MAX_SUPPLY.into() {
+            return Err(format!(
+                "the balance of account {id} raises the total supply to {supply}, which exceeds \
+                 the limit of {MAX_SUPPLY}"
+            ));
+        }
+        Ok((id, row.line_number, Account { owner, balance }))
+    })?;
+    order_by_id(path, rows)
+}
+
+/// Returns the balances in id order.
+pub fn read_balances(path: &Path) -> Result<Vec<u64>, InputError> {
+    let rows = read_table(path, BALANCES, |row| {
+        Ok((row.parse_number("account")?, row.line_number, row.parse_number("balance")?))
+    })?;
+    order_by_id(path, rows)
+}
+
+pub fn write_balances(output: impl Write, accounts: &[Account]) -> csv::Result<()> {
+    let rows = accounts.iter().map(|account| account.balance.0).enumerate();
+    write_rows(output, BALANCES.required, rows)
+}
+
+/// Sorts `(id, line number, value)` rows, and checks that the ids are dense from 0.
+fn order_by_id<T>(path: &Path, mut rows: Vec<(u32, usize, T)>) -> Result<Vec<T>, InputError> {
+    let path = path.display();
+    ensure_input!(!rows.is_empty(), "{path}: no accounts below the header");
+    rows.sort_by_key(|&(id, _, _)| id);
+    for (index, &(id, line_number, _)) in rows.iter().enumerate() {
+        ensure_input!(
+            id as usize >= index,
+            "{path}: line {line_number}: account {id} is already on line {}",
+            rows[index - 1].1
+        );
+        ensure_input!(
+            id as usize == index,
+            "{path}: line {line_number}: account {id} is present but account {index} is missing; \
+             ids must be dense from 0"
+        );
+    }
+    Ok(rows.into_iter().map(|(_, _, value)| value).collect())
+}
