@@ -21,6 +21,7 @@ use crate::admission::Submission;
 use crate::proving::{ProverCommand, ProverHandle};
 use crate::services::{FinalizedEvent, FinalizedHead, Services, get_unix_ms};
 use crate::stage_timer::StageTimer;
+use crate::state_sync::StateSyncHandle;
 use crate::storage_writer::{StorageWriter, Watermark};
 
 /// Timers run after at most this many peer messages.
@@ -41,7 +42,6 @@ pub(crate) enum Input {
         watermark: Watermark,
     },
     /// Storage has moved ahead through a state sync: build a new replica from it.
-    #[expect(dead_code, reason = "no state sync sends it")]
     Rebuild,
 }
 
@@ -64,6 +64,7 @@ pub(crate) struct Workers {
     pub writer: StorageWriter,
     pub jobs: ThreadPool,
     pub prover: ProverHandle,
+    pub state_sync: StateSyncHandle,
     /// Its blocking pool runs the rare disk accesses.
     pub runtime: tokio::runtime::Handle,
 }
@@ -273,7 +274,7 @@ impl Driver {
                         Ok(())
                     });
                 }
-                Output::NeedStateSync => tracing::warn!("far behind the other validators"),
+                Output::NeedStateSync => self.workers.state_sync.request_sync(),
                 Output::Evidence(evidence) => {
                     self.spawn_disk_task(move |services| store_evidence(services, &evidence));
                 }

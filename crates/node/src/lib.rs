@@ -22,6 +22,7 @@ mod read_store;
 mod receipts;
 mod services;
 mod stage_timer;
+mod state_sync;
 mod status;
 mod storage_writer;
 mod supervisor;

@@ -23,6 +23,7 @@ use crate::proving::ProverHandle;
 use crate::read_store::{CertifiedState, ReadStore, run_applier};
 use crate::receipts::{Receipts, run_notifier};
 use crate::services::{FINALIZED_EVENT_CAPACITY, Services};
+use crate::state_sync::StateSyncHandle;
 use crate::storage_writer::StorageWriter;
 use crate::supervisor::{Priority, Supervisor, build_runtime};
 use crate::{NodeConfig, NodeError, http};
@@ -136,13 +137,13 @@ impl Node {
         supervisor.spawn_thread("applier", Priority::Serving, apply)?;
         let writer = StorageWriter::start(&services)?;
         let prover = ProverHandle::start(&services)?;
-        let workers = Workers { writer, jobs, prover, runtime: peer_handle };
+        let state_sync = StateSyncHandle::start(&services, inboxes.state_sync, &peer_handle)?;
+        let workers = Workers { writer, jobs, prover, state_sync, runtime: peer_handle };
         let driver = Driver::new(services.clone(), context, workers, replica);
-        let Inboxes { replica: replica_inbox, aggregation: aggregation_inbox, .. } = inboxes;
-        let drive = move || driver.run(&driver_inputs, replica_inbox);
+        let drive = move || driver.run(&driver_inputs, inboxes.replica);
         supervisor.spawn_thread("replica", Priority::Voting, drive)?;
         let shared = services.clone();
-        let aggregate = move || run_aggregation(shared, aggregation_inbox);
+        let aggregate = move || run_aggregation(shared, inboxes.aggregation);
         supervisor.spawn_thread("aggregation", Priority::Serving, aggregate)?;
         http::start_server(&services, api_listener, &api_handle)?;
 

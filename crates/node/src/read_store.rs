@@ -18,7 +18,7 @@ use crate::supervisor::Priority;
 use crate::{NodeConfig, NodeError};
 
 /// A replay hashes the tree once for this many operations, not once for each batch.
-const REPLAY_CHUNK_OPERATIONS: usize = 1 << 19;
+pub(crate) const REPLAY_CHUNK_OPERATIONS: usize = 1 << 19;
 
 pub(crate) struct ReadStore {
     /// `None` after a failed update, so that no read returns an unchecked state.

@@ -15,7 +15,7 @@ use crate::{Result, Storage, StorageError};
 
 pub const MAX_PAGE_ENTRIES: usize = 1000;
 /// A page ends early once it has read this much, in units of one decoded operation.
-const MAX_PAGE_COST: usize = 600_000;
+const MAX_PAGE_COST: usize = 400_000;
 const REQUEST_COST: usize = 4;
 const BATCH_COST: usize = 500;
 

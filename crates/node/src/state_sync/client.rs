@@ -1,0 +1,267 @@
+//! One attempt at a state sync, and one step of backfill.
+//!
+//! Nothing is installed before the state that results from the fetched snapshot and batches has the
+//! root that the aggregate proves. Certificates alone never move the finalized height.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use rand::seq::IndexedRandom;
+use silverbrook_state::State;
+use silverbrook_storage::{SNAPSHOT_CHUNK_ACCOUNTS, StagedHistory, Storage};
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::{
+    Committee, FinalityCertificate, FinalityHeader, FinalizedBatch, Height, ValidatorIndex,
+};
+
+use super::batches::fetch_batches;
+use super::protocol::{Offer, Request, Response, SyncError, Transport};
+use crate::read_store::{REPLAY_CHUNK_OPERATIONS, apply_certified_outcomes};
+
+/// With a third of the peers faulty, all of a sample are faulty once in 2,000 attempts.
+const OFFER_SAMPLE_SIZE: usize = 7;
+/// Once there is one valid offer, the others get this much longer.
+const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// A whole snapshot must arrive at this many chunks, of 640 KiB, per `timeout`.
+const MIN_CHUNKS_PER_TIMEOUT: u32 = 6;
+/// A download of batches fails after this many timeouts without progress.
+const STALL_TIMEOUT_COUNT: u32 = 3;
+
+/// Checks that an encoded aggregate proves the state root of a certificate from genesis, and that the
+/// certificate is valid.
+pub(super) type VerifyAggregate<'a> = &'a dyn Fn(&[u8], &FinalityCertificate) -> Result<(), String>;
+
+pub(super) struct Client<'a> {
+    pub transport: &'a dyn Transport,
+    pub storage: &'a Storage,
+    pub committee: &'a Committee,
+    pub verify_aggregate: VerifyAggregate<'a>,
+    /// For one response.
+    pub timeout: Duration,
+    /// Bounds the memory that a false snapshot can take.
+    pub max_account_count: u32,
+}
+
+/// The accounts from which a sync starts, and the header that certifies them.
+pub(super) type BaseState = (State, FinalityHeader);
+
+impl Client<'_> {
+    /// Installs history and a snapshot up to the best aggregate that peers offer, and returns that
+    /// offer. Returns `None` if this validator has already reached it.
+    pub fn sync_state(
+        &self,
+        get_own_state: impl FnOnce() -> Option<BaseState>,
+    ) -> Result<Option<Offer>, SyncError> {
+        let mut offers = self.collect_offers()?;
+        let best = offers.iter().max_by_key(|(_, offer)| offer.certificate.statement.height);
+        let (_, best) = best.cloned().ok_or(SyncError::Unavailable("an aggregate".into()))?;
+        let (target, own_height) =
+            (best.certificate.statement, self.storage.get_finalized_height());
+        if target.height <= own_height {
+            return Ok(None);
+        }
+        tracing::info!(from = %own_height, to = %target.height, "state sync started");
+
+        offers.sort_by_key(|(_, offer)| Reverse(offer.snapshot.statement.height));
+        let (state, base) = match self.fetch_newer_snapshot(&offers, own_height)? {
+            Some(fetched) => fetched,
+            None => get_own_state().ok_or(SyncError::Stopped)?,
+        };
+        if base.height > target.height {
+            return Ok(None);
+        }
+        // The own history already holds the part of the window that is at or below `own_height`.
+        let first_height = best.window_boundary[0].statement.height.max(own_height.next());
+        let (state, staged) =
+            self.advance_state(state, base, first_height.min(base.height.next()), &target)?;
+        // Recovery ignores a snapshot above the stored history, so the second step commits both.
+        let accounts = state.accounts().iter().copied();
+        self.storage.write_snapshot(target.height, state.quotas(), accounts)?;
+        self.storage.install_history(staged)?;
+        Ok(Some(best))
+    }
+
+    /// Fetches and installs `heights`, which are below the finalized height.
+    pub fn backfill_history(&self, heights: Range<Height>) -> Result<(), SyncError> {
+        let staged = self.stage_batches(heights, |_| Ok(()))?;
+        Ok(self.storage.install_history(staged)?)
+    }
+
+    fn collect_offers(&self) -> Result<Vec<(ValidatorIndex, Offer)>, SyncError> {
+        let peers = self.transport.list_peers();
+        let mut asked: Vec<_> =
+            peers.sample(&mut rand::rng(), OFFER_SAMPLE_SIZE).copied().collect();
+        asked.iter().for_each(|&peer| self.transport.send_request(peer, Request::Offer));
+        let (mut offers, mut deadline) = (Vec::new(), Instant::now() + self.timeout);
+        while !asked.is_empty()
+            && let Some((peer, response)) = self.receive_until(deadline)?
+        {
+            match response {
+                Response::Offer(offer) if asked.contains(&peer) => match self.check_offer(&offer) {
+                    Ok(()) => {
+                        // An old offer must not cut the wait for a useful one short.
+                        if offer.certificate.statement.height > self.storage.get_finalized_height()
+                        {
+                            deadline = deadline.min(Instant::now() + OFFER_GRACE_PERIOD);
+                        }
+                        offers.push((peer, *offer));
+                    }
+                    Err(reason) => tracing::warn!(%peer, reason, "a peer sent an invalid offer"),
+                },
+                Response::Refusal(Request::Offer) => {}
+                _ => continue,
+            }
+            asked.retain(|&other| other != peer);
+        }
+        Ok(offers)
+    }
+
+    fn check_offer(&self, offer: &Offer) -> Result<(), String> {
+        let header = &offer.certificate.statement;
+        if offer.snapshot.statement.height > header.height {
+            return Err("the snapshot is above the aggregate".into());
+        }
+        let [before, inside] = offer.window_boundary.each_ref().map(|found| &found.statement);
+        let window_start_ms = header.timestamp_ms.saturating_sub(MAX_EXPIRY_MS);
+        if before.height.next() != inside.height
+            || (before.height > Height(0) && before.timestamp_ms >= window_start_ms)
+            || inside.timestamp_ms < window_start_ms
+        {
+            return Err("the deduplication window does not start at its boundary".into());
+        }
+        for certificate in offer.window_boundary.iter().chain([&offer.snapshot]) {
+            certificate.clone().verify(self.committee).map_err(|error| error.to_string())?;
+        }
+        (self.verify_aggregate)(&offer.aggregate, &offer.certificate)
+    }
+
+    /// Tries the snapshots of `offers` in order. Returns `None` on reaching one that is no newer than
+    /// the validator's own state.
+    fn fetch_newer_snapshot(
+        &self,
+        offers: &[(ValidatorIndex, Offer)],
+        own_height: Height,
+    ) -> Result<Option<BaseState>, SyncError> {
+        for (peer, offer) in offers {
+            let header = offer.snapshot.statement;
+            if header.height <= own_height {
+                return Ok(None);
+            }
+            match self.fetch_snapshot(*peer, header.height)? {
+                Some(state) if state.root() == header.state_root => {
+                    return Ok(Some((state, header)));
+                }
+                _ => {
+                    tracing::warn!(%peer, height = %header.height, "no valid snapshot from a peer")
+                }
+            }
+        }
+        Err(SyncError::Unavailable("a valid snapshot".into()))
+    }
+
+    /// Only the whole can be checked, so all chunks come from one peer.
+    fn fetch_snapshot(
+        &self,
+        peer: ValidatorIndex,
+        height: Height,
+    ) -> Result<Option<State>, SyncError> {
+        let (mut accounts, started_at) = (Vec::new(), Instant::now());
+        for index in 0.. {
+            let request = Request::Chunk { height, index };
+            self.transport.send_request(peer, request);
+            let deadline =
+                started_at + self.timeout + self.timeout * index / MIN_CHUNKS_PER_TIMEOUT;
+            let chunk = loop {
+                match self.receive_until(deadline)? {
+                    Some((sender, _)) if sender != peer => {}
+                    Some((_, Response::Chunk { height, index, chunk }))
+                        if (Request::Chunk { height, index }) == request =>
+                    {
+                        break chunk;
+                    }
+                    Some((_, Response::Refusal(refused))) if refused == request => return Ok(None),
+                    Some(_) => {}
+                    None => return Ok(None),
+                }
+            };
+            let remaining_count = (chunk.account_count as usize).saturating_sub(accounts.len());
+            if chunk.account_count > self.max_account_count
+                || chunk.accounts.len() != remaining_count.min(SNAPSHOT_CHUNK_ACCOUNTS)
+            {
+                break;
+            }
+            accounts.extend(chunk.accounts);
+            if accounts.len() == chunk.account_count as usize {
+                return Ok(State::new(accounts, chunk.quotas).ok());
+            }
+        }
+        Ok(None)
+    }
+
+    /// Stages the batches from `first_height` to `target`, and applies those after `base` to `state`.
+    fn advance_state(
+        &self,
+        mut state: State,
+        base: FinalityHeader,
+        first_height: Height,
+        target: &FinalityHeader,
+    ) -> Result<(State, StagedHistory), SyncError> {
+        let (mut operations, mut outcomes, mut last) = (Vec::new(), Vec::new(), base);
+        let staged = self.stage_batches(first_height..target.height.next(), |finalized| {
+            let header = finalized.header();
+            if header.height <= base.height {
+                return Ok(());
+            }
+            check_link(&std::mem::replace(&mut last, *header), header)?;
+            operations.extend(finalized.batch.collect_operations());
+            outcomes.extend(&finalized.outcomes);
+            if header.height == target.height || operations.len() >= REPLAY_CHUNK_OPERATIONS {
+                apply_certified_outcomes(&mut state, &operations, &outcomes, header)
+                    .map_err(|error| SyncError::Contradiction(error.to_string()))?;
+                operations.clear();
+                outcomes.clear();
+            }
+            Ok(())
+        })?;
+        if last != *target || state.root() != target.state_root {
+            return Err(SyncError::Contradiction(format!(
+                "two headers at height {}",
+                target.height
+            )));
+        }
+        Ok((state, staged))
+    }
+
+    fn stage_batches(
+        &self,
+        heights: Range<Height>,
+        mut visit: impl FnMut(&FinalizedBatch) -> Result<(), SyncError>,
+    ) -> Result<StagedHistory, SyncError> {
+        let (mut staged, mut previous) = (self.storage.stage_history()?, None);
+        let stall_timeout = self.timeout * STALL_TIMEOUT_COUNT;
+        fetch_batches(self.transport, self.committee, heights, stall_timeout, |finalized| {
+            if let Some(previous) = previous.replace(*finalized.header()) {
+                check_link(&previous, finalized.header())?;
+            }
+            visit(&finalized)?;
+            Ok(staged.push(&finalized)?)
+        })?;
+        Ok(staged)
+    }
+
+    fn receive_until(
+        &self,
+        deadline: Instant,
+    ) -> Result<Option<(ValidatorIndex, Response)>, SyncError> {
+        self.transport.receive_response(deadline.saturating_duration_since(Instant::now()))
+    }
+}
+
+fn check_link(previous: &FinalityHeader, header: &FinalityHeader) -> Result<(), SyncError> {
+    if header.parent == previous.compute_digest() {
+        return Ok(());
+    }
+    let reason = format!("height {} does not follow height {}", header.height, previous.height);
+    Err(SyncError::Contradiction(reason))
+}

@@ -1,0 +1,351 @@
+//! Syncs one store from another through peers that answer from it, honestly or not.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silverbrook_executor::execute_batch;
+use silverbrook_state::State;
+use silverbrook_storage::{Options, SNAPSHOT_CHUNK_ACCOUNTS, Storage, StorageError};
+use silverbrook_types as types;
+use silverbrook_types::*;
+use tempfile::TempDir;
+
+use super::client::Client;
+use super::protocol::{Offer, Request, Response, SyncError, Transport};
+use super::server::{RequestQueue, answer_request};
+
+const LAST_HEIGHT: u64 = 300;
+const AGGREGATE_HEIGHT: u64 = 290;
+/// With a batch each second, the last height before the window of `AGGREGATE_HEIGHT`.
+const WINDOW_BOUNDARY: u64 = 169;
+const ACCOUNT_COUNT: u32 = SNAPSHOT_CHUNK_ACCOUNTS as u32 + 10;
+
+/// Changes or drops an honest response.
+type Behaviour = fn(&Source, Response) -> Option<Response>;
+
+const HONEST: Behaviour = |_, response| Some(response);
+const SILENT: Behaviour = |_, _| None;
+
+/// A validator with a complete history.
+struct Source {
+    committee: Committee,
+    genesis_state: State,
+    records: Vec<Record>,
+    storage: Storage,
+    _directory: TempDir,
+}
+
+struct MockPeers<'a> {
+    source: &'a Source,
+    behaviours: &'a [Behaviour],
+    responses: RefCell<VecDeque<(ValidatorIndex, Response)>>,
+}
+
+impl Source {
+    /// With `minting_height`, the quorum certifies a state there that has one credit too many.
+    fn generate(snapshot_height: u64, minting_height: Option<u64>) -> Self {
+        let keys = ValidatorKeys::from_seed(&[1; 32]);
+        let account = Account { owner: MemberIndex(0), balance: Amount(100) };
+        let mut state = State::new(vec![account; ACCOUNT_COUNT as usize], vec![1000]).unwrap();
+        let (genesis_state, committee) = (state.clone(), create_committee(&keys, &state));
+        let genesis_root = committee.genesis_root();
+        let (_directory, storage) = open_storage(&committee);
+        let mut header = FinalityCertificate::genesis(&committee).statement;
+        let mut records = Vec::new();
+        for height in (1..=LAST_HEIGHT).map(Height) {
+            let timestamp_ms = 1_000_000 + height.0 * 1000;
+            let batch = Arc::new(create_batch(height, timestamp_ms + limits::MAX_EXPIRY_MS));
+            let operations = batch.collect_operations();
+            let (witness, _) =
+                execute_batch(&mut state, genesis_root, height, &operations).unwrap();
+            let (transition, outcomes) = (witness.transition, witness.outcomes.clone());
+            if minting_height == Some(height.0) {
+                let mut accounts = state.accounts().to_vec();
+                accounts[0].balance.0 += 1;
+                state = State::new(accounts, state.quotas().to_vec()).unwrap();
+            }
+            header = FinalityHeader {
+                height,
+                parent: header.compute_digest(),
+                batch_digest: batch.compute_digest(),
+                timestamp_ms,
+                state_root: state.root(),
+                receipt_root: ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap().root(),
+                ..header
+            };
+            let certificate = Certificate {
+                statement: header,
+                signers: [ValidatorIndex(0)].into_iter().collect(),
+                signature: keys.sign_vote(header.get_signing_digest(genesis_root)),
+            };
+            let FinalityHeader { block_id, batch_digest, .. } = header;
+            let proof =
+                BatchProof { block_id, batch_digest, transition, outcomes: vec![], stark: vec![] };
+            records.push(Record::Finalized {
+                batch: Arc::new(FinalizedBatch { certificate, batch, outcomes }),
+                proof: Arc::new(Signed::new(proof, genesis_root, ValidatorIndex(0), &keys)),
+            });
+            if height.0 == snapshot_height {
+                storage
+                    .write_snapshot(height, state.quotas(), state.accounts().iter().copied())
+                    .unwrap();
+            }
+        }
+        storage.append(&records).unwrap();
+        let source = Self { committee, genesis_state, records, storage, _directory };
+        let proved_root = source.get_certificate(AGGREGATE_HEIGHT).statement.state_root;
+        source.storage.write_aggregate(Height(AGGREGATE_HEIGHT), &proved_root.0).unwrap();
+        source
+    }
+
+    fn get_certificate(&self, height: u64) -> FinalityCertificate {
+        self.storage.read_certificate(Height(height)).unwrap()
+    }
+
+    /// Runs `action` as the validator that has `storage`. A mock aggregate is its state root.
+    fn run_client<T>(
+        &self,
+        storage: &Storage,
+        behaviours: &[Behaviour],
+        action: impl FnOnce(&Client) -> T,
+    ) -> T {
+        let verify_aggregate = |aggregate: &[u8], certificate: &FinalityCertificate| {
+            certificate.clone().verify(&self.committee).map_err(|error| error.to_string())?;
+            let is_proved = aggregate == certificate.statement.state_root.0;
+            is_proved.then_some(()).ok_or("the aggregate is for another root".to_owned())
+        };
+        action(&Client {
+            transport: &MockPeers { source: self, behaviours, responses: RefCell::default() },
+            storage,
+            committee: &self.committee,
+            verify_aggregate: &verify_aggregate,
+            timeout: Duration::from_secs(2),
+            max_account_count: 2 * ACCOUNT_COUNT,
+        })
+    }
+
+    fn sync(&self, storage: &Storage, peers: &[Behaviour]) -> Result<Option<Offer>, SyncError> {
+        let genesis = FinalityCertificate::genesis(&self.committee).statement;
+        let get_own_state = || Some((self.genesis_state.clone(), genesis));
+        self.run_client(storage, peers, |client| client.sync_state(get_own_state))
+    }
+
+    /// Checks that `storage` now starts at the aggregate with its accounts and its whole window.
+    fn check_synced(&self, storage: &Storage) {
+        let recovered = storage.recover().unwrap();
+        let certificate = self.get_certificate(AGGREGATE_HEIGHT);
+        let snapshot = recovered.snapshot.unwrap();
+        let state = State::new(snapshot.accounts, snapshot.quotas).unwrap();
+        assert_eq!(state.root(), certificate.statement.state_root);
+        assert_eq!(recovered.state.finalized, Some(certificate));
+        assert_eq!(
+            recovered.state.recent_requests.len() as u64,
+            AGGREGATE_HEIGHT - WINDOW_BOUNDARY
+        );
+    }
+}
+
+impl Transport for MockPeers<'_> {
+    fn list_peers(&self) -> Vec<ValidatorIndex> {
+        (0..self.behaviours.len() as u16).map(ValidatorIndex).collect()
+    }
+
+    fn send_request(&self, peer: ValidatorIndex, request: Request) {
+        let honest = answer_request(&self.source.storage, &self.source.committee, request);
+        let response = self.behaviours[peer.as_usize()](self.source, honest);
+        self.responses.borrow_mut().extend(response.map(|response| (peer, response)));
+    }
+
+    fn receive_response(
+        &self,
+        timeout: Duration,
+    ) -> Result<Option<(ValidatorIndex, Response)>, SyncError> {
+        let response = self.responses.borrow_mut().pop_front();
+        if response.is_none() {
+            // Nothing can arrive, so the timeout elapses as it would on a network.
+            std::thread::sleep(timeout);
+        }
+        Ok(response)
+    }
+}
+
+fn create_committee(keys: &ValidatorKeys, state: &State) -> Committee {
+    let member = Member {
+        name: "member".into(),
+        transfer_key: TransferKey::from_seed(&[2; 32]).get_public_key(),
+        identity_key: keys.get_identity_key(),
+        voting_key: keys.get_voting_key(),
+        account_quota: 1000,
+    };
+    let genesis = GenesisDescriptor {
+        format_version: limits::FORMAT_VERSION,
+        rules_version: limits::RULES_VERSION,
+        proof_parameters: Digest::default(),
+        account_root: Digest(state.account_root()),
+        state_root: state.root(),
+        account_count: ACCOUNT_COUNT,
+        total_supply: Amount(100 * u64::from(ACCOUNT_COUNT)),
+        members: vec![member],
+    };
+    Committee::new(&genesis).unwrap()
+}
+
+fn create_batch(Height(height): Height, expiry_ms: u64) -> Batch {
+    let (from, to) = (AccountId(height as u32), AccountId(ACCOUNT_COUNT - 1));
+    let transfer = Transfer { from, to, amount: Amount(height % 120), ..Transfer::default() };
+    let key =
+        RequestKey { member: MemberIndex(0), id: RequestId(u128::from(height).to_le_bytes()) };
+    let operations = vec![Operation::Transfer(transfer), Operation::OpenAccount];
+    let request = types::Request { key, expiry_ms, operations };
+    Batch { requests: vec![SignedRequest { request, signature: Default::default() }] }
+}
+
+fn open_storage(committee: &Committee) -> (TempDir, Storage) {
+    let directory = TempDir::new().unwrap();
+    let opened = Storage::open(directory.path(), committee.genesis_root(), Options::default());
+    (directory, opened.unwrap().0)
+}
+
+fn edit_offer(mut response: Response, edit: impl FnOnce(&mut Offer)) -> Option<Response> {
+    if let Response::Offer(offer) = &mut response {
+        edit(offer);
+    }
+    Some(response)
+}
+
+/// Each lies about one thing, and so reaches the check for that lie.
+const LIARS: [Behaviour; 6] = [
+    |_, response| edit_offer(response, |offer| offer.certificate.statement.height.0 += 5),
+    |source, response| {
+        edit_offer(response, |offer| offer.certificate = source.get_certificate(299))
+    },
+    |source, response| {
+        let shortened = [250, 251].map(|height| source.get_certificate(height));
+        edit_offer(response, |offer| offer.window_boundary = shortened)
+    },
+    |_, mut response| {
+        if let Response::Chunk { chunk, .. } = &mut response {
+            chunk.accounts[3].balance.0 += 1;
+        }
+        Some(response)
+    },
+    |_, mut response| {
+        if let Response::Chunk { chunk, .. } = &mut response {
+            chunk.account_count = u32::MAX;
+        }
+        Some(response)
+    },
+    |_, mut response| {
+        if let Response::Batches { batches, .. } = &mut response {
+            batches.last_mut()?.last_mut().map(|byte| *byte ^= 1)?;
+        }
+        Some(response)
+    },
+];
+
+#[test]
+fn lagging_validator_keeps_its_records_and_ends_with_the_whole_history() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.committee);
+    let safety = SafetyRecord { last_voted_round: Round(9), ..SafetyRecord::default() };
+    storage.append(&[Record::Safety(Box::new(safety.clone()))]).unwrap();
+    storage.append(&source.records[..20]).unwrap();
+    assert!(source.sync(&storage, &[HONEST; 3]).unwrap().is_some());
+    source.check_synced(&storage);
+    assert_eq!(storage.recover().unwrap().state.safety, Some(safety));
+    assert_eq!(storage.list_gaps(), [Height(21)..Height(WINDOW_BOUNDARY)]);
+    assert!(matches!(storage.read_batch(Height(21)), Err(StorageError::Missing { .. })));
+    assert!(source.sync(&storage, &[HONEST; 3]).unwrap().is_none());
+
+    let gap = storage.list_gaps().remove(0);
+    source.run_client(&storage, &[HONEST; 3], |client| client.backfill_history(gap)).unwrap();
+    for height in (1..=AGGREGATE_HEIGHT).map(Height) {
+        assert_eq!(storage.read_batch(height).unwrap(), source.storage.read_batch(height).unwrap());
+    }
+}
+
+#[test]
+fn sync_works_wherever_the_snapshot_is() {
+    // Genesis only, before the window, at the aggregate, and above it.
+    for snapshot_height in [0, 100, AGGREGATE_HEIGHT, 295] {
+        let source = Source::generate(snapshot_height, None);
+        let (_directory, storage) = open_storage(&source.committee);
+        source.sync(&storage, &[HONEST]).unwrap();
+        source.check_synced(&storage);
+    }
+}
+
+#[test]
+fn one_honest_peer_is_enough_among_liars_and_slow_peers() {
+    let source = Source::generate(250, None);
+    let trickling: Behaviour = |_, mut response| {
+        if let Response::Batches { batches, .. } = &mut response {
+            batches.truncate(1);
+        }
+        Some(response)
+    };
+    let offering_only: Behaviour = |source, response| match response {
+        Response::Offer(_) => {
+            edit_offer(response, |offer| offer.snapshot = source.get_certificate(280))
+        }
+        _ => None,
+    };
+    for others in [&LIARS[..], &[SILENT, trickling, offering_only]] {
+        let (_directory, storage) = open_storage(&source.committee);
+        source.sync(&storage, &[others, &[HONEST]].concat()).unwrap();
+        source.check_synced(&storage);
+    }
+}
+
+#[test]
+fn no_lie_gets_anything_installed() {
+    let source = Source::generate(250, None);
+    for liar in LIARS.into_iter().chain([SILENT]) {
+        let (_directory, storage) = open_storage(&source.committee);
+        assert!(matches!(source.sync(&storage, &[liar]), Err(SyncError::Unavailable(_))));
+        let recovered = storage.recover().unwrap();
+        assert!(
+            recovered.state.finalized.is_none() && storage.list_snapshots().unwrap().is_empty()
+        );
+    }
+}
+
+#[test]
+fn certified_history_that_mints_a_credit_is_not_installed() {
+    let source = Source::generate(250, Some(270));
+    let (_directory, storage) = open_storage(&source.committee);
+    assert!(matches!(source.sync(&storage, &[HONEST]), Err(SyncError::Contradiction(_))));
+    assert!(storage.recover().unwrap().state.finalized.is_none());
+}
+
+#[test]
+fn out_of_range_requests_are_refused() {
+    let source = Source::generate(250, None);
+    let requests = [0, LAST_HEIGHT + 1, u64::MAX].map(Height).into_iter().flat_map(|height| {
+        [
+            Request::Batches { first_height: height, count: u64::MAX },
+            Request::Chunk { height, index: 0 },
+        ]
+    });
+    for request in requests {
+        let response = answer_request(&source.storage, &source.committee, request);
+        assert!(matches!(response, Response::Refusal(refused) if refused == request));
+    }
+}
+
+#[test]
+fn greedy_peer_is_served_last_and_then_refused_for_a_while() {
+    let (mut queue, now) = (RequestQueue::default(), Instant::now());
+    let (greedy, modest) = (ValidatorIndex(0), ValidatorIndex(1));
+    queue.charge(now, greedy, 200 << 20);
+    assert!(
+        [greedy, greedy, modest].map(|peer| queue.push(now, peer, Request::Offer)) == [true; 3]
+    );
+    let order: Vec<_> = std::iter::from_fn(|| queue.pop(now)).map(|(peer, _)| peer).collect();
+    assert_eq!(order, [modest, greedy]);
+    queue.charge(now, greedy, 100 << 20);
+    assert!(!queue.push(now, greedy, Request::Offer));
+    assert!(queue.push(now + Duration::from_secs(30), greedy, Request::Offer));
+}
