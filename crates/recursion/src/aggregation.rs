@@ -77,7 +77,7 @@ pub fn prove_step(
 ) -> Result<RangeProof, AggregationError> {
     let (recipe_index, witness) = assign_slots(&statement.genesis_root, children);
     let circuit = build_step(Builder::new(), &witness).pad(STEP_LOG_HEIGHTS);
-    if let Some(check) = circuit.get_failed_check() {
+    if let Some(check) = circuit.get_failed_checks().first() {
         return Err(AggregationError::Unsatisfied(check));
     }
     let key = get_proving_key(recipe_index, &circuit)?;
@@ -123,24 +123,16 @@ pub fn create_witness(child: Child) -> ChildWitness {
         [statement.start, statement.end].map(|checkpoint| checkpoint.encode().expect(VERIFIED));
     match child {
         Child::Range(proof) => {
-            let DecodedRange { key_index, key, stark, public_values } =
-                DecodedRange::new(proof).expect(VERIFIED);
+            let DecodedRange { key_index, stark, .. } = DecodedRange::new(proof).expect(VERIFIED);
             let claim = Claim::Range { span, key: KEY_SET.get_path(key_index) };
-            ChildWitness {
-                claim,
-                proof: ProofHints::new(key, stark, &public_values).expect(VERIFIED),
-            }
+            ChildWitness { claim, proof: ProofHints::new(stark) }
         }
         Child::Batch { transition, operations_digest, proof } => {
             let (class, bytes) = split_proof(proof).expect(VERIFIED);
-            let key = class.verifying_key();
+            let stark = class.verifying_key().decode_proof(bytes).expect(VERIFIED);
             let values = PublicValues::new(transition, operations_digest).expect(VERIFIED);
-            let stark = key.decode_proof(bytes).expect(VERIFIED);
             let claim = Claim::Batch { class, span, operations_digest: values.operations_digest };
-            ChildWitness {
-                claim,
-                proof: ProofHints::new(key, stark, &values.to_table_values()).expect(VERIFIED),
-            }
+            ChildWitness { claim, proof: ProofHints::new(stark) }
         }
     }
 }

@@ -257,6 +257,11 @@ impl Builder {
         scalar.as_canonical_u32()
     }
 
+    /// Returns the integer that `bits` hold, least significant first, for computing hints.
+    pub fn read_bits(&self, bits: &[Wire]) -> usize {
+        bits.iter().rfold(0, |sum, &bit| 2 * sum + usize::from(self.get_block(bit)[0] == Val::ONE))
+    }
+
     pub fn compose_bits(&mut self, bits: &[Wire]) -> Element {
         let weighted = bits.iter().zip(Val::TWO.powers());
         self.sum(weighted.map(|(&bit, weight)| Element::from(bit) * weight))

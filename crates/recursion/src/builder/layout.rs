@@ -42,14 +42,19 @@ impl Builder {
 }
 
 impl Circuit {
-    /// Returns the name of the first check that the witness fails.
-    pub fn get_failed_check(&self) -> Option<&'static str> {
-        self.builder.failed_check
+    /// Returns the names of the checks that the witness fails, sorted.
+    pub fn get_failed_checks(&self) -> Vec<&'static str> {
+        self.builder.failed_checks.iter().copied().collect()
     }
 
     /// Returns the number of rows of each table, before padding.
     pub fn get_row_counts(&self) -> [usize; TABLE_COUNT] {
         self.row_counts
+    }
+
+    #[cfg(test)]
+    pub fn get_hint_count(&self) -> usize {
+        self.builder.hint_count
     }
 
     pub fn get_public_block(&self) -> Block {

@@ -7,7 +7,7 @@ mod arithmetic;
 mod layout;
 
 use std::array;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use p3_field::{BasedVectorSpace, ExtensionField, PrimeCharacteristicRing};
 use silverbrook_stark::config::EXTENSION_DEGREE;
@@ -59,9 +59,9 @@ pub struct Builder {
     horner_steps: Vec<HornerOperation>,
     scalars_by_block: HashMap<Wire, Block<Wire>>,
     wires_by_element: HashMap<Element, Wire>,
-    failed_check: Option<&'static str>,
+    failed_checks: BTreeSet<&'static str>,
     #[cfg(test)]
-    pub hint_count: usize,
+    hint_count: usize,
     /// Index of a hint to which a dishonest prover adds 1.
     #[cfg(test)]
     pub mutated_hint: Option<usize>,
@@ -112,7 +112,7 @@ impl Builder {
             horner_steps: Vec::new(),
             scalars_by_block: HashMap::from([(Wire::ZERO, [Wire::ZERO; RATE])]),
             wires_by_element: HashMap::from([(Element::ZERO, Wire::ZERO)]),
-            failed_check: None,
+            failed_checks: BTreeSet::new(),
             #[cfg(test)]
             hint_count: 0,
             #[cfg(test)]
@@ -147,7 +147,7 @@ impl Builder {
     /// Constrains two wires to be equal by giving them one address. `check` names the failure.
     pub fn connect(&mut self, left: Wire, right: Wire, check: &'static str) {
         if self.get_block(left) != self.get_block(right) {
-            self.failed_check.get_or_insert(check);
+            self.failed_checks.insert(check);
         }
         let (left, right) = (self.find_root(left), self.find_root(right));
         self.parents[left.index().max(right.index())] = Wire(left.0.min(right.0));
@@ -228,7 +228,7 @@ impl Builder {
             .iter()
             .all(|&scalar| ExtensionField::<Val>::is_in_basefield(&self.get_value(scalar)))
         {
-            self.failed_check.get_or_insert("scalar type");
+            self.failed_checks.insert("scalar type");
         }
         self.packs.push(PackOperation { block, scalars });
         self.scalars_by_block.insert(block, scalars);

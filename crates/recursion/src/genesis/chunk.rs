@@ -11,7 +11,7 @@ use p3_field::{Algebra, PrimeCharacteristicRing};
 use p3_lookup::Count;
 use silverbrook_stark::hash::{DIGEST_LENGTH, Digest, WIDTH};
 use silverbrook_stark::poseidon2::{Poseidon2Columns, eval_permutation, fill_permutations};
-use silverbrook_stark::{ProvingKey, TableBuilder, Trace, Val, impl_columns};
+use silverbrook_stark::{ProvingKey, TableBuilder, Trace, Val, VerifyingKey, impl_columns};
 use silverbrook_state::layout::{
     SLOTS_PER_LEAF, Slot, encode_leaf, encode_owner, feed_forward, hash_pairs,
 };
@@ -105,10 +105,16 @@ impl ChunkClass {
         SLOTS_PER_ROW << self.get_log_height()
     }
 
-    /// There are no preprocessed columns, so this is cheap.
-    pub fn create_key(self) -> ProvingKey<ChunkTable> {
+    /// There are no preprocessed columns, so both keys are cheap to create.
+    pub fn create_verifying_key(self) -> VerifyingKey<ChunkTable> {
         let tables = vec![ChunkTable::Tree(self), ChunkTable::Digits];
-        ProvingKey::new(tables, &[self.get_log_height(), DIGIT_BITS])
+        VerifyingKey::with_preprocessed_root(tables, &[self.get_log_height(), DIGIT_BITS], None)
+            .expect("the chunk tables are valid")
+    }
+
+    pub fn create_proving_key(self) -> ProvingKey<ChunkTable> {
+        let key = self.create_verifying_key();
+        ProvingKey::new(key.tables().to_vec(), key.log_heights())
             .expect("the chunk tables are valid")
     }
 

@@ -44,7 +44,7 @@ pub fn verify_chunk(
 ) -> Span<Wire> {
     static SHAPES: [OnceLock<ProofShape>; ChunkClass::ALL.len()] = [const { OnceLock::new() }; _];
     let shape =
-        SHAPES[class as usize].get_or_init(|| ProofShape::new(class.create_key().verifying_key()));
+        SHAPES[class as usize].get_or_init(|| ProofShape::new(&class.create_verifying_key()));
     let summary = *ChunkSummary::from_row(&builder.hint_each(witness.summary.as_cells()));
     verify_proof(builder, shape, None, &shape.distribute_public_values(summary.as_cells()), proof);
 

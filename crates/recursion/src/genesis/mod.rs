@@ -3,7 +3,7 @@
 //! A chunk proof covers one subtree of accounts. A step turns it into a move from one
 //! [`crate::GenesisProgress`] to the next, and the last chunk moves to the state at height 0.
 
-mod chunk;
+pub mod chunk;
 mod link;
 mod plan;
 
@@ -16,7 +16,7 @@ pub use self::link::{ChunkWitness, verify_chunk};
 pub use self::plan::GenesisPlan;
 
 /// A digit is half a limb, so that a table of all digits is short.
-const DIGIT_BITS: usize = LIMB_BITS / 2;
+pub const DIGIT_BITS: usize = LIMB_BITS / 2;
 pub const DIGIT_COUNT: usize = 2 * LIMB_COUNT;
 
 /// Returns the digits of `value`, least significant first.

@@ -105,11 +105,8 @@ impl<'a> GenesisPlan<'a> {
     pub(crate) fn prove_chunk(&self, index: usize) -> ChildWitness {
         let (accounts, start) = self.chunks[index];
         let (traces, summary) = self.class.create_traces(accounts);
-        let (key, public_values) = (self.class.create_key(), summary.to_table_values());
-        let stark =
-            key.prove(&traces, &public_values).expect("traces have the dimensions of the key");
-        let proof = ProofHints::new(key.verifying_key(), stark, &public_values)
-            .expect("any accounts satisfy the chunk circuit");
+        let stark = self.class.create_proving_key().prove(&traces, &summary.to_table_values());
+        let proof = ProofHints::new(stark.expect("traces have the dimensions of the key"));
 
         let next_start = self.chunks.get(index + 1).map(|(_, progress)| progress);
         let remaining_supply = next_start.map_or(Amount(0), |progress| progress.remaining_supply);

@@ -9,7 +9,8 @@ use p3_util::reverse_bits_len;
 use silverbrook_stark::{Challenge, Val};
 
 use super::hints::{ProofHints, get_or_default, get_or_empty};
-use super::openings::{TreeClaim, check_paths, compute_input, open_trees};
+use super::merkle::check_paths;
+use super::openings::{TreeClaim, compute_input, open_trees};
 use super::transcript::Transcript;
 use crate::builder::{Builder, Element, Wire};
 use crate::hashing::{Row, hash_rows};
@@ -95,7 +96,7 @@ pub fn verify_claims(
             root,
             leaves,
             &query_bits,
-            get_or_empty(&hints.paths, trees.len() + round),
+            get_or_empty(&hints.siblings, trees.len() + round),
         );
         if let Some(input) = inputs.remove(&log_height) {
             let weight = builder.square_repeatedly(beta.into(), log_arity);
@@ -123,12 +124,9 @@ impl Query<'_> {
         siblings: &[Challenge],
     ) -> Row {
         let (low_bits, high_bits) = self.bits.split_at(log_arity);
-        let position = low_bits
-            .iter()
-            .rfold(0, |sum, &bit| 2 * sum + usize::from(builder.get_integer(bit) == 1));
         let mut values =
             (0..(1 << log_arity) - 1).map(|index| get_or_default(siblings, index)).collect_vec();
-        values.insert(position, builder.get_value(self.value));
+        values.insert(builder.read_bits(low_bits), builder.get_value(self.value));
         let coset = values.into_iter().map(|value| builder.hint_extension(value)).collect_vec();
 
         let coset_start = shift_point(builder, self.point, low_bits, |root| root.inverse());

@@ -2,7 +2,7 @@
 
 use silverbrook_stark::config::Commitment;
 use silverbrook_stark::hash::Digest;
-use silverbrook_stark::{Challenge, Proof, Table, TreeOpening, Val, VerifyError, VerifyingKey};
+use silverbrook_stark::{Challenge, Proof, Val};
 
 /// The circuit reads a missing entry as zero, so the default value serves for key generation.
 /// Trees are in the order main, quotient, preprocessed, LogUp, then one per FRI round.
@@ -25,22 +25,12 @@ pub struct ProofHints {
     pub rows: Vec<Vec<Vec<Vec<Val>>>>,
     /// The other values of the queried coset, by FRI round and query.
     pub coset_siblings: Vec<Vec<Vec<Challenge>>>,
-    /// Merkle siblings, by tree, query and level.
-    pub paths: Vec<Vec<Vec<Digest>>>,
+    /// The Merkle siblings that are on no query's path, by tree, then level and index.
+    pub siblings: Vec<Vec<Digest>>,
 }
 
 impl ProofHints {
-    /// Verifies `proof`, which also restores the Merkle siblings that its queries share.
-    pub fn new<A: Table>(
-        key: &VerifyingKey<A>,
-        proof: Proof,
-        public_values: &[Vec<Val>],
-    ) -> Result<Self, VerifyError> {
-        let openings = key.expand_openings(&proof, public_values)?;
-        Ok(Self::with_openings(proof, openings))
-    }
-
-    pub fn with_openings(proof: Proof, openings: Vec<TreeOpening>) -> Self {
+    pub fn new(proof: Proof) -> Self {
         let get_root = |commitment: &Commitment| get_or_default(commitment.roots(), 0);
         let tables = &proof.opened_values.instances;
         let get_openings = || tables.iter().map(|table| &table.base_opened_values);
@@ -54,6 +44,16 @@ impl ProofHints {
             .iter()
             .flat_map(|table| table.permutation_local.iter().chain(&table.permutation_next));
         let fri = proof.opening_proof;
+        let (rows, input_siblings): (_, Vec<_>) = fri
+            .input_openings
+            .into_iter()
+            .map(|tree| (tree.opened_values, tree.opening_proof.sibling_hashes))
+            .unzip();
+        let (coset_siblings, round_siblings): (_, Vec<_>) = fri
+            .commit_phase_openings
+            .into_iter()
+            .map(|round| (round.sibling_values, round.opening_proof.sibling_hashes))
+            .unzip();
         Self {
             main_root: get_root(&proof.commitments.main),
             permutation_root: proof
@@ -72,13 +72,9 @@ impl ProofHints {
             batch_work: fri.batch_pow_witness,
             round_work: fri.commit_pow_witnesses,
             query_work: fri.query_pow_witness,
-            rows: fri.input_openings.into_iter().map(|tree| tree.opened_values).collect(),
-            coset_siblings: fri
-                .commit_phase_openings
-                .into_iter()
-                .map(|round| round.sibling_values)
-                .collect(),
-            paths: openings.into_iter().map(|tree| tree.paths).collect(),
+            rows,
+            coset_siblings,
+            siblings: input_siblings.into_iter().chain(round_siblings).collect(),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod constraints;
 mod fri;
 mod hints;
+mod merkle;
 mod openings;
 mod shape;
 mod transcript;

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use p3_field::{Field, TwoAdicField};
-use silverbrook_stark::hash::{Digest, RATE};
+use silverbrook_stark::hash::RATE;
 use silverbrook_stark::{Challenge, Val};
 
 use super::hints::{ProofHints, get_or_default, get_or_empty};
+use super::merkle::check_paths;
 use super::shape::MatrixShape;
-use crate::builder::{Builder, Element, RightInput, Wire};
-use crate::hashing::{Row, compress_all, hash_rows};
+use crate::builder::{Builder, Element, Wire};
+use crate::hashing::{Row, hash_rows};
 
 /// Claimed evaluations of one committed matrix.
 pub struct MatrixClaim {
@@ -96,7 +97,7 @@ pub fn open_trees(
             tree.root,
             leaves_by_depth,
             query_bits,
-            get_or_empty(&hints.paths, tree_index),
+            get_or_empty(&hints.siblings, tree_index),
         );
     }
     let reduce = |(log_height, leaves): (usize, Vec<_>)| {
@@ -104,33 +105,6 @@ pub fn open_trees(
         (log_height, reduce_rows(builder, &leaves, points, alpha))
     };
     rows_by_height.into_iter().map(reduce).collect()
-}
-
-/// Checks one Merkle path per query against `root`. The deepest of `leaves_by_depth` start the
-/// paths, and the others are compressed into the node at their depth. A path follows the most
-/// significant of its query's bits.
-pub fn check_paths(
-    builder: &mut Builder,
-    root: Wire,
-    mut leaves_by_depth: BTreeMap<usize, Vec<Wire>>,
-    query_bits: &[Vec<Wire>],
-    paths: &[Vec<Digest>],
-) {
-    let (tree_depth, mut nodes) = leaves_by_depth.pop_last().expect("a tree has a matrix");
-    for (level, depth) in (0..tree_depth).rev().enumerate() {
-        let pairs = nodes.into_iter().zip(query_bits).enumerate().map(|(query, (node, bits))| {
-            let digest = get_or_default(get_or_empty(paths, query), level);
-            (node, RightInput::Sibling { digest, swap: bits[bits.len() - 1 - depth] })
-        });
-        nodes = compress_all(builder, pairs);
-        if let Some(leaves) = leaves_by_depth.remove(&depth) {
-            nodes = compress_all(
-                builder,
-                nodes.into_iter().zip(leaves.into_iter().map(RightInput::Wire)),
-            );
-        }
-    }
-    nodes.into_iter().for_each(|node| builder.connect(node, root, "Merkle root"));
 }
 
 /// Returns the FRI input of `query`, whose point is `GENERATOR·subgroup_point`.

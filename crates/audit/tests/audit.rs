@@ -1,0 +1,218 @@
+//! Audits real bundles of a ledger with 400 members.
+
+use std::sync::LazyLock;
+
+use silverbrook_audit::{AuditError, AuditReport, Bundle, MAX_BUNDLE_BYTES, verify_bundle};
+use silverbrook_recursion::testing::TestLedger;
+use silverbrook_recursion::{Checkpoint, Child, GenesisProgress, RangeProof, aggregate};
+use silverbrook_state::State;
+use silverbrook_types::{
+    Committee, Digest, FinalityCertificate, FinalityHeader, GenesisDescriptor, GenesisRoot, Height,
+    Member, Signable, StateRoot, ValidatorIndex, ValidatorKeys, ValidatorSigner, VerificationError,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MEMBER_COUNT: usize = 400;
+const QUORUM: usize = 267;
+
+struct Fixture {
+    keys: Vec<ValidatorKeys>,
+    genesis_root: GenesisRoot,
+    /// At height 2.
+    ledger: TestLedger,
+    genesis_proof: RangeProof,
+    aggregate: RangeProof,
+}
+
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let create_keys = |index| ValidatorKeys::from_seed(&Digest::compute("seed", &index).0);
+    let keys: Vec<_> = (0..MEMBER_COUNT).map(create_keys).collect();
+    let create_member = |(index, keys): (usize, &ValidatorKeys)| Member {
+        name: format!("member {index}"),
+        transfer_key: keys.get_identity_key(),
+        identity_key: keys.get_identity_key(),
+        voting_key: keys.get_voting_key(),
+        account_quota: 10,
+    };
+    let mut ledger = TestLedger::new(50, keys.iter().enumerate().map(create_member).collect());
+    let genesis_proof = ledger.prove_genesis();
+    let [first, second] = [0; 2].map(|class_index| ledger.prove_next_batch(class_index));
+    let aggregate =
+        aggregate(&[Child::Range(&genesis_proof), first.as_child(), second.as_child()]).unwrap();
+    Fixture {
+        keys,
+        genesis_root: ledger.descriptor.compute_root(),
+        ledger,
+        genesis_proof,
+        aggregate,
+    }
+});
+
+fn certify(height: u64, state_root: StateRoot, signer_count: usize) -> Option<FinalityCertificate> {
+    let committee = Committee::new(&FIXTURE.ledger.descriptor).unwrap();
+    let genesis_header = FinalityCertificate::genesis(&committee).statement;
+    let statement =
+        FinalityHeader { height: Height(height), state_root, timestamp_ms: 1234, ..genesis_header };
+    let message = statement.get_signing_digest(FIXTURE.genesis_root);
+    let votes: Vec<_> =
+        FIXTURE.keys[..signer_count].iter().map(|keys| keys.sign_vote(message)).collect();
+    let signers = (0..signer_count as u16).map(ValidatorIndex).collect();
+    Some(FinalityCertificate {
+        statement,
+        signers,
+        signature: committee.scheme().aggregate_votes(&votes).unwrap(),
+    })
+}
+
+fn create_bundle() -> Bundle {
+    Bundle {
+        descriptor: FIXTURE.ledger.descriptor.clone(),
+        aggregate: FIXTURE.aggregate.clone(),
+        certificate: certify(2, FIXTURE.ledger.state.root(), QUORUM),
+    }
+}
+
+fn audit_changed(change: impl FnOnce(&mut Bundle)) -> Result<AuditReport, AuditError> {
+    let mut bundle = create_bundle();
+    change(&mut bundle);
+    verify_bundle(FIXTURE.genesis_root, &bundle.encode())
+}
+
+/// Audits against the root of the changed descriptor, as if the ledger's founders had lied.
+fn audit_other_genesis(change: impl FnOnce(&mut GenesisDescriptor)) -> AuditError {
+    let mut bundle = create_bundle();
+    change(&mut bundle.descriptor);
+    let genesis_root = bundle.descriptor.compute_root();
+    bundle.aggregate.statement.genesis_root = genesis_root;
+    bundle.aggregate.statement.start = Checkpoint::create_origin(&bundle.descriptor);
+    bundle.verify(genesis_root).unwrap_err()
+}
+
+#[test]
+fn valid_bundle_reports_the_certified_state() {
+    let bundle = create_bundle();
+    let expected = AuditReport {
+        height: Height(2),
+        timestamp_ms: 1234,
+        state_root: FIXTURE.ledger.state.root(),
+        total_supply: FIXTURE.ledger.descriptor.total_supply,
+        header_digest: bundle.certificate.as_ref().unwrap().statement.compute_digest(),
+    };
+    assert_eq!(verify_bundle(FIXTURE.genesis_root, &bundle.encode()), Ok(expected));
+}
+
+#[test]
+fn only_height_zero_needs_no_certificate() {
+    let report = audit_changed(|bundle| {
+        (bundle.aggregate, bundle.certificate) = (FIXTURE.genesis_proof.clone(), None)
+    })
+    .unwrap();
+    assert_eq!(
+        (report.height, report.state_root),
+        (Height(0), FIXTURE.ledger.descriptor.state_root)
+    );
+    assert_eq!(
+        audit_changed(|bundle| bundle.certificate = None),
+        Err(AuditError::MissingCertificate(Height(2)))
+    );
+}
+
+#[test]
+fn minted_credit_is_refused_although_every_validator_signed() {
+    let mut accounts = FIXTURE.ledger.state.accounts().to_vec();
+    accounts[7].balance.0 += 1;
+    let minted_root = State::new(accounts, FIXTURE.ledger.descriptor.get_quotas()).unwrap().root();
+    let certificate = certify(2, minted_root, MEMBER_COUNT);
+
+    let result = audit_changed(|bundle| bundle.certificate = certificate.clone());
+    assert!(matches!(result, Err(AuditError::CertifiedRoot { .. })), "{result:?}");
+    let result = audit_changed(|bundle| {
+        bundle.certificate = certificate;
+        bundle.aggregate.statement.end = Checkpoint::State { height: Height(2), root: minted_root };
+    });
+    assert!(matches!(result, Err(AuditError::Proof(_))), "{result:?}");
+}
+
+#[test]
+fn certificate_needs_a_quorum_for_the_proved_height() {
+    let root = FIXTURE.ledger.state.root();
+    let too_few = VerificationError::TooFewSigners { actual: QUORUM - 1, expected: QUORUM };
+    assert_eq!(
+        audit_changed(|bundle| bundle.certificate = certify(2, root, QUORUM - 1)),
+        Err(too_few.into())
+    );
+    assert_eq!(
+        audit_changed(|bundle| bundle.certificate = certify(3, root, QUORUM)),
+        Err(AuditError::CertifiedHeight { certified: Height(3), proved: Height(2) })
+    );
+    let result =
+        audit_changed(|bundle| bundle.certificate.as_mut().unwrap().statement.timestamp_ms += 1);
+    assert!(matches!(result, Err(AuditError::Certificate(VerificationError::Signature(_)))));
+}
+
+#[test]
+fn aggregate_must_cover_this_ledger_from_its_origin() {
+    let result = verify_bundle(GenesisRoot([1; 32]), &create_bundle().encode());
+    assert!(matches!(result, Err(AuditError::GenesisRoot { .. })));
+    let result =
+        audit_changed(|bundle| bundle.aggregate.statement.genesis_root = GenesisRoot([1; 32]));
+    assert!(matches!(result, Err(AuditError::OtherLedger { .. })));
+
+    let Checkpoint::Genesis(origin) = FIXTURE.aggregate.statement.start else { unreachable!() };
+    let later_progress = Checkpoint::Genesis(GenesisProgress { next_account: 8192, ..origin });
+    for start in [FIXTURE.genesis_proof.statement.end, later_progress] {
+        assert_eq!(
+            audit_changed(|bundle| bundle.aggregate.statement.start = start),
+            Err(AuditError::Start(start))
+        );
+    }
+    assert_eq!(
+        audit_changed(|bundle| bundle.aggregate.statement.end = later_progress),
+        Err(AuditError::IncompleteGenesis)
+    );
+}
+
+#[test]
+fn false_genesis_descriptor_is_refused() {
+    let error = audit_other_genesis(|descriptor| descriptor.total_supply.0 -= 1);
+    assert!(matches!(error, AuditError::Proof(_)), "{error}");
+    let error = audit_other_genesis(|descriptor| descriptor.total_supply.0 = 1 << 63);
+    assert!(matches!(error, AuditError::Descriptor(_)), "{error}");
+    let error =
+        audit_other_genesis(|descriptor| descriptor.state_root = FIXTURE.ledger.state.root());
+    assert!(matches!(error, AuditError::GenesisStateRoot { .. }), "{error}");
+    let error = audit_other_genesis(|descriptor| descriptor.account_root = Digest([0xff; 32]));
+    assert!(matches!(error, AuditError::GenesisState(_)), "{error}");
+    let error = audit_other_genesis(|descriptor| descriptor.proof_parameters = Digest::default());
+    assert!(matches!(error, AuditError::ProofParameters { .. }), "{error}");
+}
+
+#[test]
+fn malformed_bytes_are_refused() {
+    let bytes = create_bundle().encode();
+    let audit = |bytes: &[u8]| verify_bundle(FIXTURE.genesis_root, bytes).unwrap_err();
+    assert_eq!(audit(&vec![0; MAX_BUNDLE_BYTES + 1]), AuditError::Size(MAX_BUNDLE_BYTES + 1));
+    assert_eq!(audit(&[]), AuditError::Magic);
+    assert_eq!(audit(&[&bytes[..8], &[2, 0], &bytes[10..]].concat()), AuditError::Version(2));
+    assert!(matches!(audit(&[&bytes[..], &[0]].concat()), AuditError::Encoding(_)));
+    for length in (8..bytes.len()).step_by(9973) {
+        assert!(matches!(audit(&bytes[..length]), AuditError::Encoding(_)), "length {length}");
+    }
+}
+
+#[test]
+fn any_flipped_bit_is_refused() {
+    let mut bytes = create_bundle().encode();
+    // Every byte of the header, the statement and the certificate, and a sample of the rest.
+    let statement_start = 10 + silverbrook_types::encode(&FIXTURE.ledger.descriptor).len();
+    let dense = (0..200)
+        .chain(statement_start..statement_start + 200)
+        .chain(bytes.len() - 330..bytes.len());
+    for index in dense.chain((0..bytes.len()).step_by(997)) {
+        bytes[index] ^= 1 << (index % 8);
+        assert!(verify_bundle(FIXTURE.genesis_root, &bytes).is_err(), "byte {index}");
+        bytes[index] ^= 1 << (index % 8);
+    }
+}
