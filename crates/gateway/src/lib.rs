@@ -20,14 +20,14 @@ pub use server::{GatewayConfig, TlsFiles, run_gateway};
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
     #[error(
-        "the token has {0} characters, expected at least {1}; create one with `openssl rand -hex 32`"
+        "the token has {0} characters, expected at least {1}"
     )]
     ShortToken(usize, usize),
     #[error(
         "{0} is not a loopback address, so the token needs TLS; give a certificate and its key"
     )]
     Unencrypted(SocketAddr),
-    #[error("{} holds no gateway data. On the first start, create it explicitly; a gateway that has lost its data would execute retried keys again", .0.display())]
+    #[error("{} holds no gateway data. On the first start, give --create; a gateway that has lost its data would execute retried keys again", .0.display())]
     MissingStore(PathBuf),
     #[error("the gateway data belongs to another ledger, member or format version")]
     ForeignStore,

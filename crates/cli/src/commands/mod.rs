@@ -9,6 +9,7 @@ mod demo;
 mod devnet;
 mod export_proof;
 mod feed;
+mod gateway;
 mod genesis;
 mod init;
 mod node;
@@ -36,6 +37,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Run a validator
     Node(node::Arguments),
+    /// Serve a member's JSON API, which signs, retries and verifies
+    Gateway(gateway::Arguments),
     /// Show a validator's heights and peers, and what delays finality
     Status(status::Arguments),
     /// Transfer credits, and wait for the verified receipt
@@ -74,6 +77,7 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(),
+            Self::Gateway(arguments) => block_on(arguments.run()),
             Self::Status(arguments) => block_on(arguments.run()),
             Self::Transfer(arguments) => block_on(arguments.run()),
             Self::Submit(arguments) => block_on(arguments.run()),

@@ -1,0 +1,71 @@
+//! `gateway`: a member's signing REST gateway.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde_json::json;
+use silverbrook_gateway::{GatewayConfig, GatewayError, TlsFiles, run_gateway};
+use silverbrook_types::MemberIndex;
+
+use crate::cluster::supervisor::listen_for_termination;
+use crate::error::InputError;
+use crate::files::print_json;
+use crate::keys::{read_key_file, write_key_file};
+use crate::session::LedgerArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// With --cluster, the member whose key signs
+    #[arg(long, value_name = "INDEX")]
+    member: Option<MemberIndex>,
+    /// Holds the idempotency keys. Without it, a retried key would execute again
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Holds the bearer token: 64 hexadecimal digits, readable only by its owner
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// First start: create the data directory and the token file if they are missing
+    #[arg(long)]
+    create: bool,
+    /// Any address other than loopback needs TLS
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8700")]
+    listen: SocketAddr,
+    /// Certificate chain, as PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// Private key of the certificate, as PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let session = self.ledger.open_session()?;
+        let signer = session.load_signer(self.member)?;
+        if self.create && !self.token_file.exists() {
+            write_key_file(&self.token_file, &rand::random())?;
+        }
+        let tls = self.tls_certificate.zip(self.tls_key);
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let config = GatewayConfig {
+            listen: self.listen,
+            data_dir: self.data_dir,
+            may_create: self.create,
+            token: hex::encode(read_key_file(&self.token_file)?),
+            tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+        };
+        // A closed standard output must not stop the service.
+        let announce = |address| _ = print_json(&json!({ "url": format!("{scheme}://{address}") }));
+        let shutdown = listen_for_termination()?;
+        match run_gateway(config, &session.client, signer, announce, shutdown).await {
+            Err(
+                error @ (GatewayError::Unencrypted(_)
+                | GatewayError::MissingStore(_)
+                | GatewayError::ForeignStore),
+            ) => Err(InputError(error.to_string()).into()),
+            result => Ok(result?),
+        }
+    }
+}
