@@ -9,6 +9,7 @@ mod cluster;
 mod commands;
 mod error;
 mod files;
+mod follower;
 mod genesis;
 mod history;
 mod journal;

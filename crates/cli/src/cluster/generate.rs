@@ -160,6 +160,11 @@ impl ClusterSettings {
     }
 
     fn load_accounts(&self, member_count: u16) -> Result<Option<Vec<Account>>, InputError> {
+        let quota_sum = u64::from(self.account_quota) * u64::from(member_count);
+        ensure_input!(
+            u64::from(self.accounts.unwrap_or_default()) + quota_sum <= MAX_ACCOUNTS.into(),
+            "--accounts and the members' --account-quota together exceed the limit of {MAX_ACCOUNTS}"
+        );
         let create_account = |id| Account {
             owner: MemberIndex((id % u32::from(member_count)) as u16),
             balance: GENERATED_BALANCE,

@@ -1,18 +1,25 @@
 //! `audit`: checks a ledger's whole history, trusting only its genesis root.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::ensure;
+use futures_util::future::join_all;
 use serde_json::{Value, json};
-use silverbrook_audit::{AuditReport, MAX_BUNDLE_BYTES, verify_bundle};
+use silverbrook_api::paths;
+use silverbrook_audit::{AuditError, AuditReport, MAX_BUNDLE_BYTES, verify_bundle};
 use silverbrook_client::Endpoint;
 use silverbrook_types::GenesisRoot;
 
 use super::block_on;
 use super::export_proof::fetch_bundle;
-use crate::arguments::ReadArguments;
-use crate::error::InputContext;
-use crate::files::{print_json, read_limited_file};
+use crate::arguments::{ReadArguments, parse_seconds};
+use crate::error::{InputContext, ensure_input};
+use crate::files::{print_json, read_json, read_limited_file, write_json};
+use crate::follower::{Follower, HistoryViolation};
+use crate::history::retry_call;
+
+const MAX_HEADER_PAGE_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,17 +29,30 @@ pub struct Arguments {
     /// A file from `export-proof`
     #[arg(long, value_name = "FILE", required_unless_present = "url", conflicts_with = "url")]
     bundle: Option<PathBuf>,
-    /// Fetch the bundle from this validator's API
+    /// Fetch the bundle from this validator's API. With --follow, may be repeated to compare validators
     #[arg(long)]
     url: Vec<String>,
     #[command(flatten)]
     read: ReadArguments,
+    /// Audit each new bundle and link it to the last, until a check fails, the ledger forks or it rolls back
+    #[arg(long, conflicts_with = "bundle")]
+    follow: bool,
+    /// Time between rounds of --follow
+    #[arg(long, value_name = "SECONDS", default_value = "5", requires = "follow", value_parser = parse_seconds)]
+    interval: Duration,
+    /// Keep the last audited headers in this file, so that --follow resumes from them
+    #[arg(long, value_name = "FILE", requires = "follow")]
+    state: Option<PathBuf>,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let endpoints = self.url.iter().map(|url| Endpoint::new(url).blame_input("--url"));
         let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
+        if self.follow {
+            return block_on(self.follow_ledger(&endpoints));
+        }
+        ensure_input!(endpoints.len() <= 1, "more than one --url needs --follow");
         let bytes = match &self.bundle {
             Some(path) => Ok(read_limited_file(path, MAX_BUNDLE_BYTES)?),
             None => block_on(fetch_bundle(&endpoints[0], self.read)),
@@ -48,6 +68,71 @@ impl Arguments {
         });
         print_json(&describe_result(&result))?;
         result.map(drop)
+    }
+
+    async fn follow_ledger(&self, endpoints: &[Endpoint]) -> anyhow::Result<()> {
+        let mut follower = match &self.state {
+            Some(path) if path.exists() => read_json(path)?,
+            _ => Follower::new(self.genesis_root),
+        };
+        ensure_input!(
+            follower.genesis_root == self.genesis_root,
+            "--state belongs to the ledger {}",
+            follower.genesis_root
+        );
+        loop {
+            let bundles =
+                join_all(endpoints.iter().map(|endpoint| fetch_bundle(endpoint, self.read))).await;
+            for (url, bytes) in self.url.iter().zip(bundles) {
+                let result = match bytes {
+                    Ok(bytes) => self.follow_bundle(&mut follower, url, &bytes).await,
+                    Err(error) => Err(error),
+                };
+                match result {
+                    Ok(None) => {}
+                    Ok(Some(line)) => {
+                        self.state.iter().try_for_each(|path| write_json(path, &follower))?;
+                        print_json(&line)?;
+                    }
+                    Err(error) if error.is::<AuditError>() || error.is::<HistoryViolation>() => {
+                        let result = Err(error.context(url.clone()));
+                        print_json(&describe_result(&result))?;
+                        return result.map(drop);
+                    }
+                    Err(error) => tracing::warn!("{url}: nothing new is audited: {error:#}"),
+                }
+            }
+            tokio::time::sleep(self.interval).await;
+        }
+    }
+
+    /// Returns the line to print, unless `url` served this header before.
+    async fn follow_bundle(
+        &self,
+        follower: &mut Follower,
+        url: &str,
+        bytes: &[u8],
+    ) -> anyhow::Result<Option<Value>> {
+        let report = verify_bundle(self.genesis_root, bytes)?;
+        if follower.is_known(url, (&report).into()) {
+            return Ok(None);
+        }
+        // The URL of the higher header may be one that only `--state` names, which is not called.
+        let fetch_headers = async |source: &str, from, count| {
+            let endpoint = Endpoint::new(
+                self.url.iter().find(|given| *given == source).map_or(url, |_| source),
+            )?;
+            let path = format!("{}?from={from}&limit={count}", paths::HEADERS);
+            retry_call(self.read.timeout, async || {
+                endpoint.get_borsh(&path, MAX_HEADER_PAGE_BYTES).await
+            })
+            .await
+        };
+        let is_linked = follower.accept_header(url, (&report).into(), fetch_headers).await?;
+        let mut line = describe_result(&Ok(report));
+        line["url"] = url.into();
+        line["linked"] = is_linked.into();
+        Ok(Some(line))
     }
 }
 

@@ -15,6 +15,7 @@ mod init;
 mod node;
 mod open_account;
 mod replay;
+mod request;
 mod statement;
 mod status;
 mod submit;
@@ -55,6 +56,8 @@ pub enum Command {
     Statement(statement::Arguments),
     /// List a member's outgoing and incoming transfers from a cursor
     Feed(feed::Arguments),
+    /// Get the verified receipt of an earlier request
+    Request(request::Arguments),
     /// Save an audit bundle
     ExportProof(export_proof::Arguments),
     /// Check the whole history, trusting only the genesis root
@@ -86,6 +89,7 @@ impl Command {
             Self::Balances(arguments) => block_on(arguments.run()),
             Self::Statement(arguments) => block_on(arguments.run()),
             Self::Feed(arguments) => block_on(arguments.run()),
+            Self::Request(arguments) => block_on(arguments.run()),
             Self::ExportProof(arguments) => block_on(arguments.run()),
             Self::Audit(arguments) => arguments.run(),
             Self::Verify(arguments) => arguments.run(),

@@ -1,0 +1,100 @@
+//! Launching a ledger without a devnet, and generating one devnet on several machines.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::{Workspace, find_free_ports, lock_machine};
+
+#[test]
+fn members_launch_a_ledger_and_trade_with_their_profiles() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let base_port = find_free_ports(8).unwrap();
+    for index in 0..4 {
+        let port = base_port + 2 * index;
+        let addresses =
+            format!("--api-url http://127.0.0.1:{port} --peer-address 127.0.0.1:{}", port + 1);
+        let member = format!("--dir m{index} --index {index} --name utility-{index}");
+        workspace.expect_json(0, &format!("genesis contribute {member} {addresses}"));
+    }
+    for name in ["m0/validator.key", "m0/transfer.key"] {
+        assert_eq!(
+            workspace.get_path(name).metadata().unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+        assert!(
+            !workspace.read_file("m0/contribution.json").contains(workspace.read_file(name).trim())
+        );
+    }
+    workspace.write_file("accounts.csv", "account,member,balance\n0,0,10\n1,1,10\n");
+    let assemble = "genesis assemble --accounts-file accounts.csv";
+    let genesis = workspace
+        .expect_json(0, &format!("{assemble} --output genesis --contributions m0 m1 m2 m3"));
+    assert_eq!(
+        workspace.expect_json(0, &format!("{assemble} --output again --contributions m3 m1 m0 m2")),
+        genesis
+    );
+    workspace.expect_error(
+        2,
+        &format!("{assemble} --output genesis --contributions m0 m1 m2"),
+        "another genesis",
+    );
+    workspace.expect_error(
+        2,
+        &format!("{assemble} --output other --contributions m0 m1 m3"),
+        "no contribution has index 2",
+    );
+
+    let init = format!(
+        "init --genesis genesis --genesis-root {}",
+        genesis["genesis_root"].as_str().unwrap()
+    );
+    let wrong_root = format!("init --dir m0 --genesis genesis --genesis-root {}", "0".repeat(64));
+    workspace.expect_error(2, &wrong_root, "but --genesis-root is");
+    let _nodes = [0, 1, 2, 3].map(|index| {
+        let port = base_port + 2 * index;
+        let listen = format!("--api-listen 127.0.0.1:{port} --peer-listen 127.0.0.1:{}", port + 1);
+        assert_eq!(
+            workspace.expect_json(0, &format!("{init} --dir m{index} {listen}"))["index"],
+            index
+        );
+        workspace.start_command(&format!("node --config m{index}/node.toml"))
+    });
+    workspace.expect_error(2, &format!("{init} --dir m0"), "is initialized");
+    assert!(workspace.read_file("m0/node.toml").contains("\n#leader_timeout_ms = "));
+
+    let transfer = "transfer --from 0 --to 1 --amount 4 --timeout 300";
+    assert_eq!(
+        workspace.expect_json(1, &format!("{transfer} --profile m1/profile.toml"))["status"],
+        "not_owner"
+    );
+    workspace.expect_json(0, &format!("{transfer} --profile m0/profile.toml"));
+    assert_eq!(
+        workspace.expect_json(0, "balance --profile m0/profile.toml --account 1")["balance"],
+        "14"
+    );
+}
+
+#[test]
+fn equal_seeds_generate_the_same_ledger_on_each_host() {
+    let workspace = Workspace::new();
+    for (directory, seed) in [("first", "one"), ("second", "one"), ("third", "two")] {
+        let arguments = "--validators 4 --accounts 8 --hosts a.invalid,b.invalid --generate-only";
+        assert_eq!(
+            workspace
+                .run_command(&format!("devnet --dir {directory} --seed {seed} {arguments}"))
+                .code,
+            0
+        );
+    }
+    assert_eq!(
+        workspace.read_file("first/genesis.json"),
+        workspace.read_file("second/genesis.json")
+    );
+    assert_ne!(
+        workspace.read_file("first/genesis.json"),
+        workspace.read_file("third/genesis.json")
+    );
+    let manifest = workspace.read_file("first/cluster.json");
+    assert!(
+        manifest.contains("http://a.invalid:7402") && manifest.contains("http://b.invalid:7404")
+    );
+}

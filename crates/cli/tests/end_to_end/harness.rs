@@ -1,0 +1,208 @@
+//! Runs the binary in a temporary directory, and stops every process that it started.
+
+#[path = "../../src/cluster/ports.rs"]
+mod ports;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+pub use ports::find_free_ports;
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_silverbrook");
+const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Proving fills a small machine, so one cluster runs at a time.
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+/// The working directory of a test's commands.
+pub struct Workspace(TempDir);
+
+pub struct Output {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+/// A background command, which receives SIGTERM when this is dropped.
+pub struct Process {
+    child: Child,
+    log_path: PathBuf,
+}
+
+/// A devnet of four validators in the directory `net`, where account `i` belongs to member `i % 4`.
+pub struct Devnet {
+    pub process: Process,
+    pub manifest: Value,
+    /// Validators that the test started again.
+    restarted: Vec<Process>,
+}
+
+pub fn lock_machine() -> MutexGuard<'static, ()> {
+    CLUSTER_LOCK.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_done() {
+        assert!(start.elapsed() < WAIT_TIMEOUT, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path(name), contents).unwrap();
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    /// `arguments` are separated by spaces.
+    pub fn run_command(&self, arguments: &str) -> Output {
+        let output = self.create_command(BINARY).args(arguments.split(' ')).output().unwrap();
+        Output {
+            code: output.status.code().unwrap(),
+            stdout: String::from_utf8(output.stdout).unwrap(),
+            stderr: String::from_utf8(output.stderr).unwrap(),
+        }
+    }
+
+    /// Returns the JSON result of a command that must exit with `expected_code`.
+    #[track_caller]
+    pub fn expect_json(&self, expected_code: i32, arguments: &str) -> Value {
+        let Output { code, stdout, stderr } = self.run_command(arguments);
+        assert_eq!(code, expected_code, "{arguments}\n{stdout}\n{stderr}");
+        serde_json::from_str(stdout.lines().last().unwrap_or(&stderr)).expect(&stderr)
+    }
+
+    #[track_caller]
+    pub fn expect_error(&self, expected_code: i32, arguments: &str, expected_message: &str) {
+        let Output { code, stderr, .. } = self.run_command(arguments);
+        assert!(
+            code == expected_code && stderr.contains(expected_message),
+            "{arguments}: exit {code}\n{stderr}"
+        );
+    }
+
+    pub fn start_command(&self, arguments: &str) -> Process {
+        self.start_process([BINARY].into_iter().chain(arguments.split(' ')))
+    }
+
+    /// Starts or resumes the devnet, and waits until it is ready.
+    pub fn start_devnet(&self, extra_arguments: &str) -> Devnet {
+        let port = find_free_ports(8).unwrap();
+        let arguments =
+            format!("--dir net --validators 4 --base-port {port} --batch-interval-ms 100");
+        let mut process = self.start_command(&format!("devnet {arguments} {extra_arguments}"));
+        wait_until("the devnet is ready", || {
+            assert!(process.child.try_wait().unwrap().is_none(), "{}", process.read_log());
+            process.read_log().lines().any(|line| line == "ready")
+        });
+        let manifest = serde_json::from_str(&self.read_file("net/cluster.json")).unwrap();
+        Devnet { process, manifest, restarted: Vec::new() }
+    }
+
+    fn start_process<'a>(&self, mut command: impl Iterator<Item = &'a str>) -> Process {
+        let log_path = self.get_path(&format!("process-{:x}.log", rand::random::<u64>()));
+        let log = File::options().create(true).append(true).open(&log_path).unwrap();
+        let mut child = self.create_command(command.next().unwrap());
+        child.args(command).stdout(log.try_clone().unwrap()).stderr(log);
+        Process { child: child.spawn().unwrap(), log_path }
+    }
+
+    fn create_command(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(self.0.path()).stdin(Stdio::null());
+        command.env_remove("SILVERBROOK_PROFILE").env_remove("RUST_LOG");
+        command
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the logs are in {}", self.0.path().display());
+        }
+    }
+}
+
+impl Process {
+    /// Standard output and standard error so far.
+    pub fn read_log(&self) -> String {
+        std::fs::read_to_string(&self.log_path).unwrap()
+    }
+
+    pub fn send_signal(&mut self, signal: Signal) {
+        if self.child.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.child), signal).unwrap();
+        }
+    }
+
+    /// The exit code, or `None` if a signal ended the process.
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until("the process exits", || self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap().code()
+    }
+
+    #[track_caller]
+    pub fn expect_json(&mut self, expected_code: i32) -> Value {
+        assert_eq!(self.wait_for_exit(), Some(expected_code), "{}", self.read_log());
+        let log = self.read_log();
+        serde_json::from_str(log.lines().rfind(|line| line.starts_with('{')).unwrap()).unwrap()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.send_signal(Signal::TERM);
+        self.child.wait().unwrap();
+    }
+}
+
+impl Devnet {
+    pub fn get_genesis_root(&self) -> &str {
+        self.manifest["genesis_root"].as_str().unwrap()
+    }
+
+    pub fn get_field(&self, index: usize, name: &str) -> &str {
+        self.manifest["validators"][index][name].as_str().unwrap()
+    }
+
+    pub fn is_running(&self, index: usize) -> bool {
+        test_kill_process(self.get_pid(index)).is_ok()
+    }
+
+    /// Sends SIGKILL to validators that the devnet started, and waits until they are gone.
+    pub fn kill_validators(&self, indices: &[usize]) {
+        indices.iter().for_each(|&index| kill_process(self.get_pid(index), Signal::KILL).unwrap());
+        wait_until("the validators exit", || indices.iter().all(|&index| !self.is_running(index)));
+    }
+
+    /// Runs the validator's `command` from `cluster.json`.
+    pub fn restart_validator(&mut self, workspace: &Workspace, index: usize) {
+        let command = self.manifest["validators"][index]["command"].as_array().unwrap();
+        self.restarted
+            .push(workspace.start_process(command.iter().map(|part| part.as_str().unwrap())));
+    }
+
+    fn get_pid(&self, index: usize) -> Pid {
+        Pid::from_raw(self.manifest["validators"][index]["pid"].as_i64().unwrap() as i32).unwrap()
+    }
+}

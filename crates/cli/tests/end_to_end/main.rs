@@ -1,0 +1,7 @@
+//! The binary as its users run it, with real validator processes, sockets, disks and proofs.
+
+mod bad_input;
+mod ceremony;
+mod commands;
+mod harness;
+mod recovery;

@@ -1,0 +1,145 @@
+//! Crashes of validators and of the client.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+fn get_finalized_height(workspace: &Workspace) -> u64 {
+    workspace.expect_json(0, "status --cluster net")["heights"]["finalized"].as_u64().unwrap()
+}
+
+/// Checks that each validator, alone, serves the same balances at `min_height` or later.
+fn expect_equal_balances(workspace: &Workspace, min_height: u64) -> String {
+    let files = [0, 1, 2, 3].map(|index| {
+        let arguments = format!("--validator {index} --min-height {min_height} --timeout 300");
+        workspace
+            .expect_json(0, &format!("balances --cluster net {arguments} --output balances.csv"));
+        workspace.read_file("balances.csv")
+    });
+    assert!(files.iter().all(|file| *file == files[0]));
+    files[0].clone()
+}
+
+#[test]
+fn load_survives_a_killed_leader_which_then_catches_up_from_an_empty_disk() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 1000");
+    let mut bench = workspace.start_command("bench --cluster net --rate 50 --duration 3 --verify");
+    wait_until("a batch is finalized", || get_finalized_height(&workspace) > 0);
+    let leader =
+        workspace.expect_json(0, "status --cluster net")["leader"].as_u64().unwrap() as usize;
+    devnet.kill_validators(&[leader]);
+    let result = bench.expect_json(0);
+    assert_eq!((&result["saved"], &result["verified"]), (&json!(150), &json!(true)));
+
+    std::fs::remove_dir_all(devnet.get_field(leader, "data_dir")).unwrap();
+    devnet.restart_validator(&workspace, leader);
+    expect_equal_balances(&workspace, result["height"].as_u64().unwrap());
+    // A quorum now needs the validator that recovered.
+    let status = format!("status --cluster net --validator {leader}");
+    wait_until("the validator votes again", || {
+        workspace.run_command(&status).stdout.contains("\"active\"")
+    });
+    devnet.kill_validators(&[(leader + 1) % 4]);
+    workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300");
+}
+
+#[test]
+fn load_survives_killing_every_validator_and_the_devnet_resumes() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 1000");
+    let mut bench = workspace.start_command("bench --cluster net --rate 50 --duration 3 --verify");
+    wait_until("a batch is finalized", || get_finalized_height(&workspace) > 0);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let result = bench.expect_json(0);
+    assert_eq!((&result["saved"], &result["verified"]), (&json!(150), &json!(true)));
+    let height = result["height"].as_u64().unwrap();
+    let expected = expect_equal_balances(&workspace, height);
+
+    let genesis_root = devnet.get_genesis_root().to_owned();
+    drop(devnet);
+    let resumed = workspace.start_devnet("--accounts 1000");
+    assert_eq!(resumed.get_genesis_root(), genesis_root);
+    assert_eq!(expect_equal_balances(&workspace, height), expected);
+    let transfer = workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1");
+    assert!(transfer["height"].as_u64().unwrap() > height);
+}
+
+#[test]
+fn transfer_without_a_quorum_is_unknown_and_later_resolves_consistently() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[2, 3]);
+    let result =
+        workspace.expect_json(1, "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 2");
+    assert_eq!((&result["status"], &result["height"]), (&json!("unknown"), &json!(null)));
+    let load = "bench --cluster net --rate 1 --duration 1 --timeout 0.5 --rejection-share 1 --receipts receipts.csv";
+    let report = workspace.expect_json(0, load);
+    assert_eq!((&report["saved"], &report["p99_ms"]), (&json!(0), &json!(null)));
+    assert_eq!(
+        workspace.read_file("receipts.csv"),
+        "row,status,height,index,latency_ms\n0,unknown,,,\n"
+    );
+    workspace.expect_error(1, "status --cluster net --all", "finality needs 3");
+
+    devnet.restart_validator(&workspace, 2);
+    let signed_request = result["signed_request"].as_str().unwrap();
+    let output = workspace
+        .run_command(&format!("request --cluster net --timeout 300 --resubmit {signed_request}"));
+    let expected = match output.code {
+        0 => "999999999",
+        _ if output.stdout.contains("expired") => "1000000000",
+        _ => panic!("{}", output.stderr),
+    };
+    workspace.expect_json(0, "transfer --cluster net --from 4 --to 5 --amount 1");
+    assert_eq!(workspace.expect_json(0, "balance --cluster net --account 0")["balance"], expected);
+}
+
+#[test]
+fn interrupted_submit_pays_each_row_once() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    workspace.write_file("pay.csv", format!("From,To,Amount\n{}", "0,1,1\n".repeat(2100)));
+    let submit = "submit --cluster net --transfers pay.csv";
+    let get_balance =
+        || workspace.expect_json(0, "balance --cluster net --account 1")["balance"].clone();
+    assert_eq!(
+        workspace.expect_json(0, &format!("{submit} --dry-run"))["statuses"]["applied"],
+        2100
+    );
+    assert_eq!(get_balance(), "1000000000");
+
+    let mut first_run = workspace.start_command(submit);
+    let entry_path = workspace.get_path("pay.csv.journal/request-000001");
+    wait_until("the second request is signed", || entry_path.exists());
+    let unresolved_entry = std::fs::read(&entry_path).unwrap();
+    first_run.send_signal(Signal::KILL);
+    first_run.wait_for_exit();
+    let result = workspace.expect_json(0, &format!("{submit} --receipts first.csv"));
+    assert_eq!(result["statuses"], json!({ "applied": 2100 }));
+
+    // This entry is now as it would be after a kill between execution and the receipt.
+    std::fs::write(&entry_path, unresolved_entry).unwrap();
+    workspace.expect_json(0, &format!("{submit} --receipts second.csv --concurrency 4"));
+    let read_positions = |name| -> Vec<_> {
+        workspace
+            .read_file(name)
+            .lines()
+            .map(|line| line.rsplit_once(',').unwrap().0.to_owned())
+            .collect()
+    };
+    assert_eq!(read_positions("first.csv"), read_positions("second.csv"));
+    assert_eq!(get_balance(), "1000002100");
+    assert_eq!(workspace.expect_json(0, "statement --cluster net --account 1")["entries"], 2100);
+
+    workspace.write_file("pay.csv", format!("from,to,amount\n{}", "0,1,1\n".repeat(2101)));
+    workspace.expect_error(2, submit, "records other transfers");
+    workspace.write_file("bad.csv", "from,to,amount,linked\n0,1,1,true\n1,0,1,\n");
+    workspace.expect_error(
+        1,
+        "submit --cluster net --transfers bad.csv --dry-run",
+        "line 3: not_owner",
+    );
+}
