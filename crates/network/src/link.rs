@@ -109,7 +109,10 @@ pub(crate) async fn maintain_link(
                 Some(replacement) = receive_replacement => replacement,
             };
         };
-        tracing::info!(%peer, %error, "link is down");
+        // Frames are delimited, so a close without TLS's closing alert is an ordinary one.
+        let is_closed = error.kind() == io::ErrorKind::UnexpectedEof;
+        let reason = if is_closed { "the peer closed it".into() } else { error.to_string() };
+        tracing::info!(%peer, reason, "link is down");
         mesh.reset_link(peer, false);
     }
 }

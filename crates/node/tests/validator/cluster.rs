@@ -232,7 +232,7 @@ fn create_genesis(validator_count: u8) -> (GenesisDescriptor, Vec<Account>) {
     let genesis = GenesisDescriptor {
         format_version: FORMAT_VERSION,
         rules_version: RULES_VERSION,
-        proof_parameters: Digest::default(),
+        proof_parameters: silverbrook_audit::get_proof_parameters(),
         account_root: Digest(state.account_root()),
         state_root: state.root(),
         account_count: ACCOUNT_COUNT,

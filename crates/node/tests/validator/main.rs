@@ -1,5 +1,6 @@
 //! Real validators in this process, with real sockets, disks and proofs, driven over HTTP.
 
+mod aggregation;
 mod cluster;
 mod history;
 mod lifecycle;

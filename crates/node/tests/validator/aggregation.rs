@@ -1,0 +1,119 @@
+//! Audit bundles from a running cluster.
+
+use std::sync::Arc;
+
+use silverbrook_aggregation::{Message, RangeProof, Span};
+use silverbrook_api::{ErrorCode, paths};
+use silverbrook_audit::{AuditReport, Bundle, verify_bundle};
+use silverbrook_network::{Event, Lane, Network, NetworkConfig, PeerConfig};
+use silverbrook_recursion::MAX_STEP_BATCHES;
+use silverbrook_types::{Height, ValidatorIndex, ValidatorKeys, encode};
+
+use crate::cluster::{
+    ACCOUNT_COUNT, Cluster, GENESIS_BALANCE, TIMEOUT, create_transfer, expect_problem, wait_until,
+};
+
+/// Aggregation has the lowest priority, so it may wait for the other tests.
+const MAX_ATTEMPTS: usize = 10;
+
+fn audit_validator(cluster: &Cluster, index: usize, min_height: Height) -> AuditReport {
+    let path = format!("{}?min_height={min_height}&wait_ms=60000", paths::AUDIT_BUNDLE);
+    let mut responses = (0..MAX_ATTEMPTS).map(|_| cluster.get(index, &path));
+    let response = responses.find(|response| response.status().is_success());
+    let bytes = response.expect("no bundle before the timeout").bytes().unwrap();
+    let report = verify_bundle(cluster.committee.genesis_root(), &bytes).unwrap();
+    assert!(report.height >= min_height);
+    assert_eq!(report.total_supply.0, GENESIS_BALANCE * u64::from(ACCOUNT_COUNT));
+    report
+}
+
+#[test]
+fn every_validator_serves_a_valid_bundle_across_restarts() {
+    let mut cluster = Cluster::start(4);
+    assert_eq!(audit_validator(&cluster, 0, Height(0)).height, Height(0));
+    let path = format!("{}?min_height=1000&wait_ms=0", paths::AUDIT_BUNDLE);
+    expect_problem(cluster.get(0, &path), ErrorCode::BundleNotReady);
+
+    // More batches than one step takes, so that workers prove ranges and a later step joins them.
+    for id in 0..7 {
+        cluster.save(0, &cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]));
+    }
+    let reports = [0, 1, 2, 3].map(|index| audit_validator(&cluster, index, Height(7)));
+    assert_eq!(reports, [reports[0]; 4]);
+
+    (0..4).for_each(|index| cluster.stop_node(index));
+    cluster.start_node(0);
+    assert_eq!(cluster.get_status(0).heights.aggregated, reports[0].height);
+    assert_eq!(audit_validator(&cluster, 0, Height(7)), reports[0]);
+
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready(0);
+    cluster.save(0, &cluster.sign_request(0, 7, vec![create_transfer(0, 1, 5)]));
+    let report = audit_validator(&cluster, 0, Height(8));
+    cluster.start_node(3);
+    assert_eq!(audit_validator(&cluster, 3, Height(8)), report);
+}
+
+#[test]
+fn valid_proof_of_another_height_is_not_stored() {
+    let mut cluster = Cluster::start(4);
+    audit_validator(&cluster, 0, Height(0));
+    let bundle = Bundle::decode(&cluster.get(0, paths::AUDIT_BUNDLE).bytes().unwrap()).unwrap();
+    // Repeats if validator 0 aggregates the transfer before it stops.
+    let mut ids = 0..;
+    let height = loop {
+        let request = cluster.sign_request(0, ids.next().unwrap(), vec![create_transfer(0, 1, 5)]);
+        cluster.save(0, &request);
+        let height = cluster.get_status(0).heights.finalized;
+        (0..4).for_each(|index| cluster.stop_node(index));
+        cluster.start_node(0);
+        if cluster.get_status(0).heights.aggregated < height {
+            break height;
+        }
+        (1..4).for_each(|index| cluster.start_node(index));
+        cluster.wait_until_ready(0);
+    };
+
+    // Validator 3 offers the genesis proof as the aggregate of `height`.
+    let span = Span { start: 0, end: MAX_STEP_BATCHES as u64 + height.0 };
+    let proof = RangeProof { span, bytes: Arc::new(encode(&bundle.aggregate)) };
+    let peers = cluster.configs[0].peers.iter().zip(&bundle.descriptor.members);
+    let peers = peers.map(|(address, member)| PeerConfig {
+        address: address.clone(),
+        identity_key: member.identity_key,
+    });
+    let config = NetworkConfig {
+        genesis_root: cluster.committee.genesis_root(),
+        index: ValidatorIndex(3),
+        identity_secret: ValidatorKeys::from_seed(&[3; 32]).get_identity_secret(),
+        peers: peers.collect(),
+        silence_timeout: silverbrook_network::DEFAULT_SILENCE_TIMEOUT,
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.spawn(serve_aggregate(config, proof));
+    wait_until("a verification", || {
+        cluster.get(0, paths::METRICS).text().unwrap().contains("range_verification")
+    });
+    runtime.shutdown_timeout(TIMEOUT);
+
+    (1..3).for_each(|index| cluster.start_node(index));
+    audit_validator(&cluster, 0, height);
+}
+
+/// Announces `proof` to every peer, and sends it on request.
+async fn serve_aggregate(config: NetworkConfig, proof: RangeProof) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (network, mut inboxes) = Network::start(config, listener).unwrap();
+    loop {
+        let (peer, reply) = match inboxes.aggregation.receive().await {
+            Event::Link { peer, .. } => {
+                (peer, Message::Status { term_vote: 0, aggregate_end: proof.span.end })
+            }
+            Event::Frame { from, frame } if frame == encode(&Message::AggregateRequest) => {
+                (from, Message::AggregateResponse(Some(proof.clone())))
+            }
+            Event::Frame { .. } => continue,
+        };
+        network.send(&[peer], Lane::Aggregation, encode(&reply).into());
+    }
+}
