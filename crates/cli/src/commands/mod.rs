@@ -18,6 +18,7 @@ mod replay;
 mod request;
 mod statement;
 mod status;
+mod storage;
 mod submit;
 mod transfer;
 mod verify;
@@ -42,6 +43,12 @@ pub enum Command {
     Gateway(gateway::Arguments),
     /// Show a validator's heights and peers, and what delays finality
     Status(status::Arguments),
+    /// Export, verify or prune a validator's history
+    #[command(subcommand)]
+    History(storage::HistoryArguments),
+    /// Back up or restore a validator's data
+    #[command(subcommand)]
+    Backup(storage::BackupArguments),
     /// Transfer credits, and wait for the verified receipt
     Transfer(transfer::Arguments),
     /// Submit a CSV file of transfers. Rerunning it never executes a row twice
@@ -82,6 +89,8 @@ impl Command {
             Self::Node(arguments) => arguments.run(),
             Self::Gateway(arguments) => block_on(arguments.run()),
             Self::Status(arguments) => block_on(arguments.run()),
+            Self::History(arguments) => arguments.run(),
+            Self::Backup(arguments) => arguments.run(),
             Self::Transfer(arguments) => block_on(arguments.run()),
             Self::Submit(arguments) => block_on(arguments.run()),
             Self::OpenAccount(arguments) => block_on(arguments.run()),
