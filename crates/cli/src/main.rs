@@ -5,6 +5,8 @@
 //! output file is complete or absent; no secret is printed.
 
 mod arguments;
+#[cfg(feature = "adversary")]
+mod byzantine;
 mod cluster;
 mod commands;
 mod error;

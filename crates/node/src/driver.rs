@@ -18,6 +18,8 @@ use silverbrook_types::{
 
 use crate::NodeError;
 use crate::admission::Submission;
+#[cfg(feature = "adversary")]
+use crate::adversary::{self, Kind, Participant, wrap_replica};
 use crate::proving::{ProverCommand, ProverHandle};
 use crate::services::{FinalizedEvent, FinalizedHead, Services, get_unix_ms};
 use crate::stage_timer::StageTimer;
@@ -73,7 +75,7 @@ pub(crate) struct Driver {
     services: Arc<Services>,
     context: Context,
     workers: Workers,
-    replica: Replica,
+    replica: Participant,
     /// Counts rebuilds, so that a result for an earlier replica is dropped.
     generation: u64,
     stage_timer: StageTimer,
@@ -130,6 +132,7 @@ impl Driver {
         replica: Replica,
     ) -> Self {
         let stage_timer = StageTimer::default();
+        let replica = wrap_replica(replica, &context);
         Self { services, context, workers, replica, generation: 0, stage_timer }
     }
 
@@ -143,8 +146,13 @@ impl Driver {
                 self.handle_input(input)?;
             }
             self.route_outputs()?;
+            #[cfg(feature = "adversary")]
+            let is_reading = !adversary::is_active(Kind::StopReading, &services);
+            #[cfg(not(feature = "adversary"))]
+            let is_reading = true;
             let mut event_count = 0;
             while event_count < MAX_BURST_EVENTS
+                && is_reading
                 && let Some(event) = inbox.poll_receive(&waker)
             {
                 self.handle_network_event(event);
@@ -152,7 +160,8 @@ impl Driver {
                 event_count += 1;
             }
             if services.driver.is_heartbeat_requested.swap(false, Ordering::Relaxed) {
-                self.replica.handle_heartbeat_request(self.get_time());
+                let now = self.get_time();
+                self.replica.handle_heartbeat_request(now);
             }
             let interval_ms = services.config.replica.batch_interval_ms;
             self.replica
@@ -239,7 +248,8 @@ impl Driver {
         let recovered = services.storage.recover()?.state;
         let head = get_finalized_head(&recovered);
         let (config, now) = (services.config.replica.clone(), self.get_time());
-        self.replica = Replica::new(self.context.clone(), config, recovered, rand::random(), now)?;
+        let replica = Replica::new(self.context.clone(), config, recovered, rand::random(), now)?;
+        self.replica = wrap_replica(replica, &self.context);
         self.generation += 1;
         for peer in services.network.list_connected_peers() {
             self.replica.handle_link(now, peer, true);
@@ -320,6 +330,14 @@ impl Driver {
             task.await.unwrap_or(Err(NodeError::Panic("disk task")))
         });
     }
+}
+
+#[cfg(not(feature = "adversary"))]
+type Participant = Replica;
+
+#[cfg(not(feature = "adversary"))]
+fn wrap_replica(replica: Replica, _: &Context) -> Participant {
+    replica
 }
 
 fn send_message(services: &Services, to: &[ValidatorIndex], message: &Message) {

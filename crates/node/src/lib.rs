@@ -8,6 +8,8 @@
 //! thread stops the node with an error.
 
 mod admission;
+#[cfg(feature = "adversary")]
+pub mod adversary;
 mod aggregation;
 mod config;
 mod driver;

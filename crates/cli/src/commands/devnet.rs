@@ -34,6 +34,9 @@ pub struct Arguments {
     recover: bool,
     #[command(flatten)]
     settings: ClusterSettings,
+    #[cfg(feature = "adversary")]
+    #[command(flatten)]
+    adversaries: crate::byzantine::DevnetAdversaries,
 }
 
 /// A prepared directory, locked against other devnets.
@@ -84,6 +87,8 @@ impl Arguments {
         let entries =
             (0..).zip(&configs).map(|(index, config)| self.create_entry(&directory, index, config));
         let validators = entries.collect::<anyhow::Result<_>>()?;
+        #[cfg(feature = "adversary")]
+        let validators = self.adversaries.extend_commands(validators)?;
         let manifest = ClusterManifest { genesis_root: genesis.compute_root(), validators };
         Ok(Devnet { directory, manifest, configs, local, is_recovering: self.recover, _lock: lock })
     }

@@ -11,10 +11,15 @@ pub struct Arguments {
     /// The node.toml that `init` or `devnet` wrote
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    #[cfg(feature = "adversary")]
+    #[command(flatten)]
+    adversary: crate::byzantine::NodeAdversary,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
+        #[cfg(feature = "adversary")]
+        self.adversary.schedule_attack();
         Ok(run_node(NodeConfig::load(&self.config).blame_input("--config")?)?)
     }
 }

@@ -67,6 +67,8 @@ pub(crate) fn start_server(
     let api = Arc::new(Api { services: services.clone(), limits, admission_queue });
     let router = Router::from(build_routes()).merge(operator::build_asset_routes());
     let router = add_fallbacks(router).with_state(api.clone());
+    #[cfg(feature = "adversary")]
+    let router = crate::adversary::add_response_forgery(router, services.clone());
     let runtime = runtime.clone();
     // A thread, so that a stop waits for the responses in flight before it ends the runtime.
     services.supervisor.spawn_thread("listener", Priority::Serving, move || {

@@ -254,6 +254,8 @@ impl Shared {
     /// Returns the size of the frame.
     fn send_message(&self, peer: ValidatorIndex, message: &Message) -> usize {
         let frame = encode(message);
+        #[cfg(feature = "adversary")]
+        let frame = crate::adversary::corrupt_sync_frame(&self.services, frame);
         let byte_count = frame.len();
         self.services.metrics.record_messages("sent", "state_sync", 1, byte_count);
         self.services.network.send(&[peer], Lane::StateSync, frame.into());

@@ -1,0 +1,73 @@
+//! Makes this process's validator misbehave. Compiled only with the `adversary` feature.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::http::header::CONTENT_LENGTH;
+use axum::middleware::{Next, from_fn};
+use axum::response::Response;
+use parking_lot::Mutex;
+pub use silverbrook_adversary::Kind;
+pub(crate) use silverbrook_adversary::Participant;
+use silverbrook_adversary::{Attack, ResponseForger};
+use silverbrook_replica::{Context, Replica};
+
+use crate::services::{Services, get_unix_ms};
+
+/// State sync frames above this size carry snapshots, bundles or history.
+const MIN_CORRUPTED_FRAME_BYTES: usize = 1024;
+
+static ATTACK: OnceLock<Attack> = OnceLock::new();
+
+/// Every validator that this process starts later follows `kind` once `delay` has passed. Only the
+/// first call has an effect.
+pub fn schedule_attack(kind: Kind, delay: Duration) {
+    tracing::warn!(%kind, ?delay, "this validator will misbehave");
+    let onset_unix_ms = get_unix_ms().saturating_add(delay.as_millis() as u64);
+    ATTACK.get_or_init(|| Attack { kind, onset_unix_ms });
+}
+
+pub(crate) fn wrap_replica(replica: Replica, context: &Context) -> Participant {
+    Participant::new(replica, context, ATTACK.get().copied(), rand::random())
+}
+
+pub(crate) fn is_active(kind: Kind, services: &Services) -> bool {
+    ATTACK.get().is_some_and(|it| it.is_active(kind, services.identity.index, get_unix_ms()))
+}
+
+pub(crate) fn corrupt_sync_frame(services: &Services, mut frame: Vec<u8>) -> Vec<u8> {
+    if frame.len() > MIN_CORRUPTED_FRAME_BYTES && is_active(Kind::FalseHeights, services) {
+        let index = frame.len() / 2;
+        frame[index] ^= 1;
+    }
+    frame
+}
+
+/// Forges the successful answers about the ledger. Operators still see the true status.
+pub(crate) fn add_response_forgery(router: Router, services: Arc<Services>) -> Router {
+    let forger = Arc::new(Mutex::new(ResponseForger::default()));
+    router.layer(from_fn(move |request: Request, next: Next| {
+        let (services, forger) = (services.clone(), forger.clone());
+        async move {
+            let path = request.uri().path().to_owned();
+            let response = next.run(request).await;
+            let is_about_ledger = path.starts_with("/v1/") && path != "/v1/status";
+            if !(is_about_ledger
+                && response.status().is_success()
+                && is_active(Kind::LyingReads, &services))
+            {
+                return response;
+            }
+            let (mut parts, body) = response.into_parts();
+            parts.headers.remove(CONTENT_LENGTH);
+            let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+            Response::from_parts(
+                parts,
+                Body::from(forger.lock().forge_response(&path, body.into())),
+            )
+        }
+    }))
+}
