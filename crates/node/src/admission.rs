@@ -79,10 +79,12 @@ pub(crate) fn run_admission(services: &Services, queue: &Receiver<Submission<Sig
         let group = std::iter::once(first).chain(queue.try_iter()).take(MAX_GROUP_REQUESTS);
         let (requests, replies): (_, Vec<_>) = group.map(|item| (item.request, item.reply)).unzip();
         let is_full = replies.len() == MAX_GROUP_REQUESTS;
-        let results = verify_each(requests, &services.identity.committee);
+        let (metrics, committee) = (&services.metrics, &services.identity.committee);
+        let results = metrics.measure_stage("request_signatures", || verify_each(requests, committee));
         let mut submissions = Vec::new();
         for (result, reply) in results.into_iter().zip(replies) {
-            match result.map(|request| (request, look_up_new_request(services, reply.summary))) {
+            let look_up = || look_up_new_request(services, reply.summary);
+            match result.map(|request| (request, metrics.measure_stage("request_lookup", look_up))) {
                 Ok((request, Admission::Undecided)) => {
                     submissions.push(Submission { request, reply });
                 }

@@ -51,6 +51,7 @@ impl StageTimer {
         self.handle_committed(height, metrics);
         let later = self.heights.split_off(&height.next());
         let times = std::mem::replace(&mut self.heights, later).remove(&height)?;
+        metrics.record_stage("proposed_to_finalized", times.proposed.elapsed());
         if let Some(proved) = times.proved {
             metrics.record_stage("finality", proved.elapsed());
         }

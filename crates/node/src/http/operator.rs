@@ -7,6 +7,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use bytes::Bytes;
 use silverbrook_api::server::ProblemResponse;
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_types::GenesisDescriptor;
@@ -16,9 +17,26 @@ use super::{Api, ApiState, build_openapi_document};
 use crate::status::build_status;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The status page loads nothing from elsewhere, and runs no inline script.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+const ASSETS: [(&str, &str, &str); 4] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../assets/index.html")),
+    ("/status.css", "text/css; charset=utf-8", include_str!("../../assets/status.css")),
+    ("/status.js", "text/javascript; charset=utf-8", include_str!("../../assets/status.js")),
+    ("/charts.js", "text/javascript; charset=utf-8", include_str!("../../assets/charts.js")),
+];
 
 pub(super) fn build_asset_routes() -> Router<Arc<Api>> {
-    Router::new().route(paths::OPENAPI, get(async || Json(build_openapi_document())))
+    let document = Bytes::from(serde_json::json!(build_openapi_document()).to_string());
+    let assets = ASSETS.map(|(path, content_type, text)| (path, content_type, Bytes::from(text)));
+    let assets = assets.into_iter().chain([(paths::OPENAPI, "application/json", document)]);
+    assets.fold(Router::new(), |router, (path, content_type, body)| {
+        let headers = [
+            (header::CONTENT_TYPE, content_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        ];
+        router.route(path, get((headers, body)))
+    })
 }
 
 /// Read the genesis descriptor
