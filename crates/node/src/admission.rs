@@ -80,11 +80,13 @@ pub(crate) fn run_admission(services: &Services, queue: &Receiver<Submission<Sig
         let (requests, replies): (_, Vec<_>) = group.map(|item| (item.request, item.reply)).unzip();
         let is_full = replies.len() == MAX_GROUP_REQUESTS;
         let (metrics, committee) = (&services.metrics, &services.identity.committee);
-        let results = metrics.measure_stage("request_signatures", || verify_each(requests, committee));
+        let results =
+            metrics.measure_stage("request_signatures", || verify_each(requests, committee));
         let mut submissions = Vec::new();
         for (result, reply) in results.into_iter().zip(replies) {
             let look_up = || look_up_new_request(services, reply.summary);
-            match result.map(|request| (request, metrics.measure_stage("request_lookup", look_up))) {
+            match result.map(|request| (request, metrics.measure_stage("request_lookup", look_up)))
+            {
                 Ok((request, Admission::Undecided)) => {
                     submissions.push(Submission { request, reply });
                 }

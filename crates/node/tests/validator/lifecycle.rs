@@ -52,7 +52,7 @@ fn stop_answers_the_calls_that_are_waiting() {
     let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
     let call = cluster.prepare_post(0, encode(&request), 60_000);
     let waiter = std::thread::spawn(|| call.send().unwrap());
-    wait_until("a pending operation", || cluster.get_status(0).pending_operations == 1);
+    wait_until("the request to be pending or ordered", || cluster.get_status(0).stalled_ms > 0);
     cluster.stop_node(0);
     assert_eq!(parse_borsh::<RequestStatus>(waiter.join().unwrap()), RequestStatus::Pending);
 }

@@ -48,7 +48,7 @@ fn waiter_past_the_limit_is_refused_and_its_request_is_not_taken() {
         [1, 2].map(|id| cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]));
     let call = cluster.prepare_post(0, encode(&first), 60_000);
     let waiter = std::thread::spawn(|| call.send().unwrap());
-    wait_until("a pending operation", || cluster.get_status(0).pending_operations == 1);
+    wait_until("the request to be pending or ordered", || cluster.get_status(0).stalled_ms > 0);
     let problem = expect_problem(cluster.submit(0, &second), ErrorCode::Overloaded);
     assert!(problem.detail.contains("max_waiters is 1") && problem.retry_after_ms.is_some());
 
