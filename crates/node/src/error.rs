@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use silverbrook_storage::StorageError;
-use silverbrook_types::{GenesisError, Height, StateRoot};
+use silverbrook_types::{Digest, GenesisError, Height, StateRoot};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -15,6 +15,11 @@ pub enum NodeError {
     Config(String),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
+    #[error(
+        "genesis has the proof parameters {expected}, but this release has {actual}; run a release \
+         with the same circuits as the one that assembled genesis"
+    )]
+    ProofParameters { expected: Digest, actual: Digest },
     #[error("cannot listen on {address}: {reason}")]
     Listen { address: SocketAddr, reason: io::Error },
     #[error(transparent)]

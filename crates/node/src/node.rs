@@ -18,7 +18,7 @@ use crate::aggregation::{AggregationHandle, run_aggregation};
 use crate::driver::{Driver, DriverHandle, Workers, get_finalized_head, get_time};
 use crate::identity::Identity;
 use crate::metrics::Metrics;
-use crate::proof_system::{StarkProofSystem, check_packing_width};
+use crate::proof_system::{StarkProofSystem, check_packing_width, check_proof_parameters};
 use crate::proving::ProverHandle;
 use crate::read_store::{CertifiedState, ReadStore, run_applier};
 use crate::receipts::{Receipts, run_notifier};
@@ -75,6 +75,7 @@ impl Node {
         let started_at = Instant::now();
         let identity = Identity::load(&config)?;
         check_packing_width(config.threads)?;
+        check_proof_parameters(&identity.genesis)?;
         fit_descriptor_limit(&mut config)?;
         let (supervisor, threads) = (Supervisor::new(), config.threads);
         let genesis_root = identity.committee.genesis_root();
@@ -88,14 +89,13 @@ impl Node {
             CertifiedState::restore(&config, &identity, &storage, recovered.snapshot, head.height)
         })?;
         let metrics = Arc::new(Metrics::new());
+        let account_count = accounts.state.account_count();
+        let proof_system = jobs.install(|| StarkProofSystem::new(metrics.clone(), account_count));
         let context = Context {
             committee: identity.committee.clone(),
             index: identity.index,
             signer: identity.keys.clone(),
-            proof_system: Arc::new(StarkProofSystem {
-                metrics: metrics.clone(),
-                account_count: accounts.state.account_count(),
-            }),
+            proof_system: Arc::new(proof_system),
         };
         let (seed, now) = (rand::random(), get_time(started_at));
         let replica =

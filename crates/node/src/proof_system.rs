@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use silverbrook_circuit::{SizeClass, verify_batch};
+use silverbrook_recursion::get_proof_parameters;
 use silverbrook_replica::ProofSystem;
-use silverbrook_types::{MemberOperation, Outcome, Transition};
+use silverbrook_types::{GenesisDescriptor, MemberOperation, Outcome, Transition};
 
 use crate::metrics::Metrics;
 use crate::{NodeError, ThreadConfig};
@@ -14,9 +15,19 @@ use crate::{NodeError, ThreadConfig};
 const MIN_CUT_PERCENT: usize = 75;
 
 pub(crate) struct StarkProofSystem {
-    pub metrics: Arc<Metrics>,
+    metrics: Arc<Metrics>,
     /// Only estimates the cost of opening accounts, so the count at start-up is close enough.
-    pub account_count: u32,
+    account_count: u32,
+}
+
+impl StarkProofSystem {
+    /// Builds the verifying keys, which the first proof of each size class would otherwise wait for.
+    pub fn new(metrics: Arc<Metrics>, account_count: u32) -> Self {
+        for class in SizeClass::ALL {
+            class.verifying_key();
+        }
+        Self { metrics, account_count }
+    }
 }
 
 impl ProofSystem for StarkProofSystem {
@@ -41,6 +52,12 @@ impl ProofSystem for StarkProofSystem {
             .filter(|count| 100 * count >= MIN_CUT_PERCENT * operations.len())
             .unwrap_or(operations.len())
     }
+}
+
+/// With other circuits than its peers, a validator would reject their proofs and ban them.
+pub(crate) fn check_proof_parameters(genesis: &GenesisDescriptor) -> Result<(), NodeError> {
+    let (expected, actual) = (genesis.proof_parameters, get_proof_parameters());
+    (expected == actual).then_some(()).ok_or(NodeError::ProofParameters { expected, actual })
 }
 
 /// The proof library selects its SIMD backend at compile time, and falls back silently.

@@ -111,3 +111,125 @@ impl Speculation {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_replica::ChainEntry;
+    use silverbrook_types::{
+        Account, AccountId, Amount, BlockId, Certificate, MemberIndex, Operation, Request,
+        RequestId, RequestKey, Round, SignedRequest, StateRoot, Transfer,
+    };
+
+    use super::*;
+
+    /// A branch is the amounts that its batches move from account 0, which starts with 10.
+    type Branch<'a> = &'a [u8];
+
+    fn create_entry(branch: Branch) -> ChainEntry {
+        let amount = Amount(branch[branch.len() - 1].into());
+        let transfer = Transfer { to: AccountId(1), amount, ..Default::default() };
+        let key = RequestKey { member: MemberIndex(0), id: RequestId::default() };
+        let request =
+            Request { key, expiry_ms: 0, operations: vec![Operation::Transfer(transfer)] };
+        let requests = vec![SignedRequest { request, signature: Default::default() }];
+        let (batch, height) = (Arc::new(Batch { requests }), Height(branch.len() as u64));
+        let block_id = BlockId(Digest::compute("branch", &branch).0);
+        ChainEntry { block_id, height, batch_digest: batch.compute_digest(), batch }
+    }
+
+    fn create_genesis_state() -> State {
+        let account = Account { owner: MemberIndex(0), balance: Amount(10) };
+        State::new(vec![account; 2], vec![0]).unwrap()
+    }
+
+    /// The witness of the last batch of `branch`, from a fresh state.
+    fn execute_branch(branch: Branch) -> Witness {
+        let mut state = create_genesis_state();
+        let witnesses = (1..=branch.len()).map(|length| {
+            let entry = create_entry(&branch[..length]);
+            let operations = entry.batch.collect_operations();
+            execute_batch(&mut state, GenesisRoot::default(), entry.height, &operations).unwrap().0
+        });
+        witnesses.collect::<Vec<_>>().pop().unwrap()
+    }
+
+    fn create_header(height: Height, state_root: StateRoot) -> FinalityHeader {
+        FinalityHeader {
+            height,
+            parent: Digest::default(),
+            block_id: BlockId::default(),
+            round: Round(0),
+            batch_digest: Digest::default(),
+            timestamp_ms: 0,
+            state_root,
+            receipt_root: Digest::default(),
+        }
+    }
+
+    fn create_speculation() -> Speculation {
+        let state = create_genesis_state();
+        let base = create_header(Height(0), state.root());
+        Speculation::new(GenesisRoot::default(), state, base)
+    }
+
+    fn create_finalized(branch: Branch) -> FinalizedBatch {
+        let Witness { transition, outcomes, .. } = execute_branch(branch);
+        let ChainEntry { block_id, height, batch_digest, batch } = create_entry(branch);
+        let header = create_header(height, transition.new_root);
+        let statement = FinalityHeader { block_id, batch_digest, ..header };
+        let (signers, signature) = Default::default();
+        FinalizedBatch {
+            certificate: Certificate { statement, signers, signature },
+            batch,
+            outcomes,
+        }
+    }
+
+    /// Runs a task from genesis, and returns whether it yielded a witness, which must be right.
+    fn check_task(speculation: &mut Speculation, branch: Branch) -> bool {
+        let chain = (1..=branch.len()).map(|length| create_entry(&branch[..length])).collect();
+        let task =
+            ProveTask { base_height: Height(0), base_root: create_genesis_state().root(), chain };
+        let Some(actual) = speculation.compute_witness(&task).unwrap() else { return false };
+        let expected = execute_branch(branch);
+        assert_eq!(
+            (actual.transition, &actual.outcomes),
+            (expected.transition, &expected.outcomes)
+        );
+        true
+    }
+
+    #[test]
+    fn witness_is_right_after_any_change_of_branch() {
+        let mut speculation = create_speculation();
+        let stray = create_entry(&[7]);
+        speculation.execute_ahead(stray.height, stray.batch_digest, &stray.batch).unwrap();
+        for branch in [&[1, 2, 8][..], &[1], &[1, 1, 8], &[2, 1, 8], &[1, 2, 8, 3]] {
+            assert!(check_task(&mut speculation, branch));
+        }
+    }
+
+    #[test]
+    fn task_with_an_old_base_skips_finalized_batches_and_lost_branches() {
+        let mut speculation = create_speculation();
+        assert!(check_task(&mut speculation, &[1, 2, 3]));
+        speculation.advance_base(&create_finalized(&[1])).unwrap();
+        speculation.advance_base(&create_finalized(&[1, 5])).unwrap();
+        assert!(check_task(&mut speculation, &[1, 5, 3]));
+        for obsolete in [&[1][..], &[1, 5], &[1, 2, 3]] {
+            assert!(!check_task(&mut speculation, obsolete));
+        }
+    }
+
+    #[test]
+    fn certified_root_that_differs_from_the_executed_one_is_an_error() {
+        let mut speculation = create_speculation();
+        assert!(check_task(&mut speculation, &[1]));
+        let mut finalized = create_finalized(&[1]);
+        finalized.certificate.statement.state_root = StateRoot::default();
+        assert!(matches!(
+            speculation.advance_base(&finalized),
+            Err(NodeError::RootMismatch { .. })
+        ));
+    }
+}

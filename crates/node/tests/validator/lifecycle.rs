@@ -5,7 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 
 use silverbrook_api::{ErrorCode, RequestStatus, paths};
 use silverbrook_node::{Node, NodeConfig, NodeError, init_data_dir};
-use silverbrook_types::{Account, AccountId, Amount, encode};
+use silverbrook_storage::Storage;
+use silverbrook_types::{Account, AccountId, Amount, Digest, GenesisDescriptor, Height, encode};
 
 use crate::cluster::*;
 
@@ -28,6 +29,34 @@ fn restarted_cluster_keeps_its_balances_and_receipts() {
     assert_eq!(cluster.save(2, &first), receipt);
     let second = cluster.save(0, &cluster.sign_request(0, 2, vec![create_transfer(0, 1, 7)]));
     assert_eq!(cluster.get_balance(3, 0, second.height), Some(GENESIS_BALANCE - 12));
+}
+
+/// Stores a snapshot at `height` in which `amount` has moved from account 0 to account 1.
+fn write_snapshot(cluster: &Cluster, height: Height, amount: u64) {
+    let (directory, root) = (&cluster.configs[0].data_dir, cluster.committee.genesis_root());
+    let (storage, _) = Storage::open(directory, root, Default::default()).unwrap();
+    let mut accounts = storage.read_snapshot(Height(0)).unwrap().unwrap().accounts;
+    accounts[0].balance.0 -= amount;
+    accounts[1].balance.0 += amount;
+    storage.write_snapshot(height, &[1], accounts.into_iter()).unwrap();
+}
+
+#[test]
+fn restart_replays_the_log_onto_a_snapshot_and_refuses_a_wrong_one() {
+    let mut cluster = Cluster::start(1);
+    let [first, second] = [1, 2].map(|id| {
+        cluster.save(0, &cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)])).height
+    });
+    cluster.stop_node(0);
+    write_snapshot(&cluster, first, 5);
+    cluster.start_node(0);
+    cluster.wait_until_ready(0);
+    assert_eq!(cluster.get_balance(0, 0, second), Some(GENESIS_BALANCE - 10));
+
+    cluster.stop_node(0);
+    write_snapshot(&cluster, second, 9);
+    let error = Node::start(cluster.configs[0].clone()).err();
+    assert!(matches!(error, Some(NodeError::RootMismatch { height, .. }) if height == second));
 }
 
 #[test]
@@ -68,6 +97,11 @@ fn start_refuses_wrong_files_and_names_them() {
     let account = Account { balance: Amount(1), ..Default::default() };
     std::fs::write(&config.accounts_file, encode(&vec![account])).unwrap();
     assert!(get_start_error(config).contains("accounts.bin: these are not the accounts of"));
+
+    let genesis = serde_json::from_slice(&std::fs::read(&config.genesis_file).unwrap()).unwrap();
+    let genesis = GenesisDescriptor { proof_parameters: Digest::default(), ..genesis };
+    std::fs::write(&config.genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    assert!(get_start_error(config).contains("genesis has the proof parameters 0000"));
 
     std::fs::write(&config.key_file, "ab".repeat(32)).unwrap();
     assert!(get_start_error(config).contains("key-0: no validator in"));
