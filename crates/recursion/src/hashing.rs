@@ -50,6 +50,11 @@ impl Row {
                 };
                 scalars.truncate(columns.end - start);
                 scalars[..columns.start.saturating_sub(start)].fill(Wire::ZERO);
+                if accumulator == Wire::ZERO && scalars.len() <= 2 {
+                    // One gate is cheaper than a pack row and a Horner row.
+                    let sum = builder.evaluate_polynomial(&scalars, point.wire.into());
+                    return builder.materialize(sum);
+                }
                 builder.pack(&scalars)
             };
             builder.fold_block(accumulator, block, point)

@@ -11,9 +11,9 @@ use silverbrook_circuit::SizeClass;
 
 use crate::genesis::ChunkClass;
 
-const SLOT_COUNT: usize = 6;
+const SLOT_COUNT: usize = 8;
 /// One step aggregates this many batches, if they are of at most two neighbouring size classes
-/// and not all of the largest.
+/// other than the largest.
 pub const MAX_STEP_BATCHES: usize = SLOT_COUNT;
 /// One step aggregates this many range proofs.
 pub const MAX_STEP_RANGES: usize = SLOT_COUNT;
@@ -25,11 +25,12 @@ pub static RECIPES: LazyLock<Vec<Recipe>> = LazyLock::new(|| {
     recipes.extend(
         ChunkClass::ALL.map(|class| Recipe(vec![(ChildKind::Chunk(class), MAX_STEP_CHUNKS)])),
     );
-    let batch_kinds = SizeClass::ALL.map(ChildKind::Batch);
+    let [batch_kinds @ .., largest_kind] = SizeClass::ALL.map(ChildKind::Batch);
+    // The largest class is for worst-case batches. Its proofs take more rows than a slot has.
+    recipes.push(Recipe(vec![(largest_kind, SLOT_COUNT - 1)]));
+    recipes.push(Recipe(vec![(ChildKind::Range, 1), (largest_kind, SLOT_COUNT - 2)]));
     for (index, &kind) in batch_kinds.iter().enumerate() {
-        // Six proofs of the largest class exceed the permutation table by 1%.
-        let is_largest = index + 1 == batch_kinds.len();
-        recipes.push(Recipe(vec![(kind, SLOT_COUNT - usize::from(is_largest))]));
+        recipes.push(Recipe(vec![(kind, SLOT_COUNT)]));
         recipes.push(Recipe(vec![(ChildKind::Range, 1), (kind, SLOT_COUNT - 1)]));
         // Steady load alternates between neighbouring classes, so those have every split.
         for (distance, &larger_kind) in batch_kinds[index..].iter().enumerate().skip(1) {

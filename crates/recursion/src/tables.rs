@@ -4,6 +4,7 @@
 //! blocks whose remaining elements are zero. Every use of a wire is a *port*: a bus message
 //! `(value, address)` with a preprocessed address and multiplicity. Of the `n` ports of a wire, one
 //! has multiplicity `n - 1` and the others `-1`, so the bus balances only if all hold one value.
+//! Only the tops of Merkle trees have addresses and multiplicities that depend on the witness.
 
 use std::array;
 use std::sync::Arc;
@@ -69,9 +70,15 @@ pub struct PermutationWiring<T> {
     pub left: Port<T>,
     pub right: Port<T>,
     pub swap: Port<T>,
-    pub outputs: [Port<T>; 2],
+    pub output_offset: Port<T>,
+    /// The two halves of the output.
+    pub digest: Port<T>,
+    pub capacity: Port<T>,
     /// Added to the first element of `right`. The transcript binds its input length with it.
     pub length_tag: T,
+    /// Flags for a node of a tree top, and for such a node other than the root.
+    pub is_shared_node: T,
+    pub has_parent: T,
 }
 impl_columns!(PermutationWiring);
 
@@ -80,6 +87,10 @@ pub struct PermutationColumns<T> {
     pub input: [T; WIDTH],
     /// If 1, the wire of `left` enters as the right half and the left half is a free sibling.
     pub swap: T,
+    /// Added to the address of the digest, where a Merkle path enters a tree top.
+    pub output_offset: T,
+    /// The number of paths through each child of a node of a tree top.
+    pub path_counts: [T; 2],
     pub rounds: Poseidon2Columns<T>,
     pub output: [T; WIDTH],
 }
@@ -215,12 +226,20 @@ fn eval_permutation_row<AB: TableBuilder>(
     let left: Block<AB::Expr> = array::from_fn(|index| row.input[index].into());
     let mut right: Block<AB::Expr> = array::from_fn(|index| row.input[RATE + index].into());
     right[0] -= wiring.length_tag.into();
-    push_message(builder, wiring.left.address, &left, wiring.left.multiplicity - swapped.clone());
-    push_message(builder, wiring.right.address, &right, wiring.right.multiplicity + swapped);
+
+    // Prevents an ordinary row from providing a value of its own for a wire that it should read.
+    builder.when(AB::Expr::ONE - wiring.is_shared_node).assert_zeros(row.path_counts);
+    let [left_paths, right_paths] = row.path_counts;
+    let left_count = wiring.left.multiplicity - swapped.clone() + left_paths;
+    let right_count = wiring.right.multiplicity + swapped + right_paths;
+    let digest_count = wiring.digest.multiplicity - wiring.has_parent * (left_paths + right_paths);
+    let (digest, capacity) = row.output.split_at(RATE);
+    push_message(builder, wiring.left.address.into(), &left, left_count);
+    push_message(builder, wiring.right.address.into(), &right, right_count);
+    push_message(builder, wiring.digest.address + row.output_offset, digest, digest_count);
+    push_port(builder, wiring.capacity, capacity);
     push_port(builder, wiring.swap, &[row.swap]);
-    for (port, half) in wiring.outputs.into_iter().zip(row.output.chunks(RATE)) {
-        push_port(builder, port, half);
-    }
+    push_port(builder, wiring.output_offset, &[row.output_offset]);
 }
 
 fn eval_gate<AB: TableBuilder>(
@@ -309,18 +328,18 @@ fn multiply<T: PrimeCharacteristicRing>(left: &Extension<T>, right: &Extension<T
 }
 
 fn push_port<AB: TableBuilder>(builder: &mut AB, port: Port<AB::Var>, value: &[AB::Var]) {
-    push_message(builder, port.address, value, port.multiplicity.into());
+    push_message(builder, port.address.into(), value, port.multiplicity.into());
 }
 
 /// Pads `value` with zeros, so a port for a scalar or an extension element also checks the type.
 fn push_message<AB: TableBuilder>(
     builder: &mut AB,
-    address: AB::Var,
+    address: AB::Expr,
     value: &[impl Into<AB::Expr> + Clone],
     multiplicity: AB::Expr,
 ) {
     // LogUp combines the fields by Horner's rule, in which leading zeros cost nothing.
     let get_field = |index| value.get(index).cloned().map_or(AB::Expr::ZERO, Into::into);
-    let fields = (0..RATE).rev().map(get_field).chain([address.into()]);
+    let fields = (0..RATE).rev().map(get_field).chain([address]);
     builder.push_interaction(BUS, fields, Count::bounded(multiplicity, 1));
 }

@@ -189,14 +189,19 @@ impl Builder {
         inverse
     }
 
-    /// Returns `numerator / denominator`. The caller has constrained `denominator` to be a nonzero
-    /// scalar.
-    pub fn divide_by_scalar(&mut self, numerator: Element, denominator: Element) -> Element {
+    /// Returns `numerator / denominator`. If `denominator` is zero, this constrains `numerator` to
+    /// be zero and the result is free.
+    pub fn divide_by_scalar(
+        &mut self,
+        numerator: Element,
+        denominator: Element,
+        check: &'static str,
+    ) -> Element {
         let scalar: Val = self.get_value(denominator).as_basis_coefficients_slice()[0];
         let quotient = self.get_value(numerator) * scalar.try_inverse().unwrap_or_default();
         let quotient = self.hint_extension(quotient).into();
         let product = self.mul(quotient, denominator);
-        self.assert_equal(product, numerator, "division");
+        self.assert_equal(product, numerator, check);
         quotient
     }
 
@@ -221,7 +226,10 @@ impl Builder {
 
     pub fn hint_bit(&mut self, value: bool) -> Wire {
         let bit = self.hint(&[Val::from_bool(value)]);
-        self.assert_bit(bit.into(), "bit");
+        if ![Challenge::ZERO, Challenge::ONE].contains(&self.get_value(bit)) {
+            self.failed_checks.insert("bit");
+        }
+        self.unchecked_bits.insert(bit);
         bit
     }
 
@@ -245,9 +253,9 @@ impl Builder {
         let (low, high) = (self.compose_bits(low_bits), self.compose_bits(high_bits));
         let composed = self.mul_add(high, Val::from_u32(1 << FIELD_TWO_ADICITY), low);
         self.assert_equal(composed, scalar, "bit decomposition");
-        // Prevents the second decomposition `x + p`: if every high bit is set, the rest is zero.
-        let excess = high_bits.iter().fold(low, |product, &bit| self.mul(product, bit));
-        self.assert_zero(excess, "canonical bit decomposition");
+        // Prevents the second decomposition `x + p`: if every high bit is set, `low` is zero.
+        let distance = high + -Val::from_u32(Val::ORDER_U32 >> FIELD_TWO_ADICITY);
+        self.divide_by_scalar(low, distance, "canonical bit decomposition");
         bits
     }
 

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use silverbrook_stark::poseidon2::fill_permutations;
 use silverbrook_stark::{Challenge, Trace, Val};
 
+use super::tree_top::TreeTopRole;
 use super::{
     Builder, GateOperation, HornerOperation, PackOperation, PermutationOperation, RightInput, Wire,
 };
@@ -28,6 +29,9 @@ pub struct Circuit {
 impl Builder {
     /// Makes `public_block` the public value.
     pub fn finish(mut self, public_block: Wire) -> Circuit {
+        for bit in take(&mut self.unchecked_bits) {
+            self.assert_bit(bit.into(), "bit");
+        }
         self.scalars_by_block.remove(&public_block);
         self.unpack(public_block);
         self.packs.rotate_right(1);
@@ -118,7 +122,13 @@ impl Circuit {
             |(row, operation), &rounds, &output| {
                 let input = builder.get_input_state(operation.left, operation.right);
                 let swap = builder.get_block(operation.get_swap())[0];
-                **row = PermutationColumns { input, swap, rounds, output };
+                let output_offset = builder.get_block(operation.get_output_offset())[0];
+                let path_counts = match operation.role {
+                    TreeTopRole::Node { path_counts, .. } => path_counts.map(Val::from_u32),
+                    TreeTopRole::None | TreeTopRole::PathEnd { .. } => [Val::ZERO; 2],
+                };
+                **row =
+                    PermutationColumns { input, swap, output_offset, path_counts, rounds, output };
             },
         );
 
@@ -172,8 +182,31 @@ impl Circuit {
                 RightInput::Sibling { .. } => (Port { multiplicity: Val::ZERO, ..left }, Val::ZERO),
             };
             let swap = create_port(operation.get_swap());
-            let outputs = operation.outputs.map(&mut create_port);
-            *row = PermutationWiring { left, right, swap, outputs, length_tag };
+            let create_node_port =
+                |node: Wire, multiplicity| Port { address: Val::from_u32(node.0), multiplicity };
+            let digest = match operation.role {
+                TreeTopRole::PathEnd { first_node, .. } => {
+                    create_node_port(first_node, Val::NEG_ONE)
+                }
+                TreeTopRole::Node { node: Some(node), .. } => create_node_port(node, Val::ZERO),
+                TreeTopRole::Node { node: None, .. } | TreeTopRole::None => {
+                    create_port(operation.outputs[0])
+                }
+            };
+            *row = PermutationWiring {
+                left,
+                right,
+                swap,
+                output_offset: create_port(operation.get_output_offset()),
+                digest,
+                capacity: create_port(operation.outputs[1]),
+                length_tag,
+                is_shared_node: Val::from_bool(matches!(operation.role, TreeTopRole::Node { .. })),
+                has_parent: Val::from_bool(matches!(
+                    operation.role,
+                    TreeTopRole::Node { node: Some(_), .. }
+                )),
+            };
         }
         for (row, gate) in
             GateWiring::from_rows_mut(&mut gates.values).iter_mut().zip(&builder.gates)
@@ -204,6 +237,13 @@ impl Circuit {
 }
 
 impl PermutationOperation {
+    fn get_output_offset(&self) -> Wire {
+        match self.role {
+            TreeTopRole::PathEnd { index, .. } => index,
+            TreeTopRole::None | TreeTopRole::Node { .. } => Wire::ZERO,
+        }
+    }
+
     fn get_swap(&self) -> Wire {
         match self.right {
             RightInput::Sibling { swap, .. } => swap,

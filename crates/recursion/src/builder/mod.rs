@@ -5,9 +5,10 @@
 
 mod arithmetic;
 mod layout;
+mod tree_top;
 
-use std::array;
 use std::collections::{BTreeSet, HashMap};
+use std::{array, iter};
 
 use p3_field::{BasedVectorSpace, ExtensionField, PrimeCharacteristicRing};
 use silverbrook_stark::config::EXTENSION_DEGREE;
@@ -16,10 +17,12 @@ use silverbrook_stark::{Challenge, Val};
 
 pub use self::arithmetic::Element;
 pub use self::layout::Circuit;
+use self::tree_top::TreeTopRole;
+pub use self::tree_top::{Level, TREE_TOP_DEPTH};
 use crate::tables::{Block, Coefficients, Extension};
 
 /// Names one block of the witness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Wire(u32);
 
 impl Wire {
@@ -45,7 +48,7 @@ pub enum RightInput {
 
 /// An evaluation point for [`Builder::fold_block`], with its powers 0 to 8.
 pub struct HornerPoint {
-    wire: Wire,
+    pub wire: Wire,
     powers: [Challenge; RATE + 1],
 }
 
@@ -59,6 +62,8 @@ pub struct Builder {
     horner_steps: Vec<HornerOperation>,
     scalars_by_block: HashMap<Wire, Block<Wire>>,
     wires_by_element: HashMap<Element, Wire>,
+    /// Bit hints that still need a gate. The permutation table checks those that are swaps.
+    unchecked_bits: BTreeSet<Wire>,
     failed_checks: BTreeSet<&'static str>,
     #[cfg(test)]
     hint_count: usize,
@@ -72,6 +77,7 @@ struct PermutationOperation {
     left: Wire,
     right: RightInput,
     outputs: [Wire; 2],
+    role: TreeTopRole,
 }
 
 #[derive(Clone, Copy)]
@@ -112,6 +118,7 @@ impl Builder {
             horner_steps: Vec::new(),
             scalars_by_block: HashMap::from([(Wire::ZERO, [Wire::ZERO; RATE])]),
             wires_by_element: HashMap::from([(Element::ZERO, Wire::ZERO)]),
+            unchecked_bits: BTreeSet::new(),
             failed_checks: BTreeSet::new(),
             #[cfg(test)]
             hint_count: 0,
@@ -188,24 +195,7 @@ impl Builder {
         &mut self,
         inputs: impl IntoIterator<Item = (Wire, RightInput)>,
     ) -> Vec<[Wire; 2]> {
-        let mut inputs: Vec<_> = inputs.into_iter().collect();
-        for (_, right) in &mut inputs {
-            if let RightInput::Sibling { digest, .. } = right {
-                *digest = self.take_hint(*digest);
-            }
-        }
-        let mut states: Vec<_> =
-            inputs.iter().map(|&(left, right)| self.get_input_state(left, right)).collect();
-        match states.as_mut_slice() {
-            [state] => *state = permute(*state),
-            states => permute_many(states),
-        }
-        let push_operation = |((left, right), state): (_, [Val; WIDTH])| {
-            let outputs = [0, RATE].map(|start| self.allocate(pad_block(&state[start..][..RATE])));
-            self.permutations.push(PermutationOperation { left, right, outputs });
-            outputs
-        };
-        inputs.into_iter().zip(states).map(push_operation).collect()
+        self.permute_with_roles(inputs.into_iter().collect(), iter::repeat(TreeTopRole::None))
     }
 
     pub fn create_horner_point(&self, wire: Wire) -> HornerPoint {
@@ -221,6 +211,31 @@ impl Builder {
             self.allocate_extension(self.get_value(accumulator) * point.powers[RATE] + sum);
         self.horner_steps.push(HornerOperation { block, point: point.wire, accumulator, output });
         output
+    }
+
+    fn permute_with_roles(
+        &mut self,
+        mut inputs: Vec<(Wire, RightInput)>,
+        roles: impl Iterator<Item = TreeTopRole>,
+    ) -> Vec<[Wire; 2]> {
+        for (_, right) in &mut inputs {
+            if let RightInput::Sibling { digest, swap } = right {
+                *digest = self.take_hint(*digest);
+                self.unchecked_bits.remove(swap);
+            }
+        }
+        let mut states: Vec<_> =
+            inputs.iter().map(|&(left, right)| self.get_input_state(left, right)).collect();
+        match states.as_mut_slice() {
+            [state] => *state = permute(*state),
+            states => permute_many(states),
+        }
+        let push_operation = |((left, right), state, role): (_, [Val; WIDTH], _)| {
+            let outputs = [0, RATE].map(|start| self.allocate(pad_block(&state[start..][..RATE])));
+            self.permutations.push(PermutationOperation { left, right, outputs, role });
+            outputs
+        };
+        itertools::izip!(inputs, states, roles).map(push_operation).collect()
     }
 
     fn push_pack(&mut self, block: Wire, scalars: Block<Wire>) {

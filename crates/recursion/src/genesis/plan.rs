@@ -70,7 +70,7 @@ impl<'a> GenesisPlan<'a> {
         Ok(Self { genesis_root: descriptor.compute_root(), class, chunks, levels })
     }
 
-    /// Returns the unit count without the accounts. A unit covers up to 1,572,864 of them.
+    /// Returns the unit count without the accounts. A unit covers up to 2,097,152 of them.
     pub fn count_units(descriptor: &GenesisDescriptor) -> usize {
         let account_count = descriptor.account_count as usize;
         account_count

@@ -42,7 +42,8 @@ fn every_layer_has_100_proven_bits() {
     let step = step_key.compute_security_bits();
     println!("step: {step:.2}, chunks: {chunks:.2?}, batches: {batches:.2?}");
     assert!(chunks.into_iter().chain(batches).chain([step]).all(|bits| bits >= 100.0));
-    assert!(step_key.max_proof_size() < MAX_RANGE_PROOF_BYTES);
+    let size_bound = step_key.max_proof_size();
+    assert!(size_bound < MAX_RANGE_PROOF_BYTES, "a proof can have {size_bound} bytes");
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::step::{assert_states, build_chain};
 use crate::builder::Builder;
 use crate::genesis::chunk::{ChunkSummary, Totals, TreeColumns, hash_rows};
 use crate::genesis::{ChunkClass, ChunkWitness, DIGIT_BITS, split_digits};
+use crate::recipe::MAX_STEP_CHUNKS;
 use crate::step::{ChildWitness, Claim};
 use crate::testing::TestLedger;
 use crate::{AggregationError, Checkpoint, GenesisPlan};
@@ -206,7 +207,7 @@ fn link_hints_are_constrained_or_part_of_the_statement() {
 #[test]
 fn chunk_boundaries_and_large_chunks_satisfy_the_circuit() {
     let slot_count = CLASS.get_slot_count() as u32;
-    for account_count in [0, 1, slot_count, 6 * slot_count + 1] {
+    for account_count in [0, 1, slot_count, MAX_STEP_CHUNKS as u32 * slot_count + 1] {
         let ledger = TestLedger::without_keys(account_count);
         let plan = GenesisPlan::new(&ledger.descriptor, &ledger.genesis_accounts).unwrap();
         let statement = plan.get_statement(0).unwrap();
@@ -219,7 +220,7 @@ fn chunk_boundaries_and_large_chunks_satisfy_the_circuit() {
 
 #[test]
 fn units_are_adjacent() {
-    let ledger = TestLedger::without_keys(2_000_000);
+    let ledger = TestLedger::without_keys(2_100_000);
     let plan = GenesisPlan::new(&ledger.descriptor, &ledger.genesis_accounts).unwrap();
     assert_eq!([plan.get_unit_count(), GenesisPlan::count_units(&ledger.descriptor)], [2; 2]);
     let [first, second] = [0, 1].map(|index| plan.get_statement(index).unwrap());

@@ -7,6 +7,7 @@ mod aggregation;
 mod genesis;
 mod step;
 mod tables;
+mod tree_top;
 mod verifier;
 
 use std::sync::LazyLock;

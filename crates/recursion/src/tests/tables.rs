@@ -14,7 +14,7 @@ use crate::tables::{PermutationColumns, TABLE_COUNT, TableKind, distribute_publi
 
 const LOG_HEIGHTS: [usize; TABLE_COUNT] = [6, 7, 6, 6];
 
-fn create_values<const N: usize>(seed: u64) -> [Val; N] {
+pub fn create_values<const N: usize>(seed: u64) -> [Val; N] {
     array::from_fn(|index| Val::from_u64(seed + index as u64).exp_u64(77))
 }
 
@@ -35,7 +35,7 @@ fn build_sample(seed: u64) -> Circuit {
     builder.finish(digest).pad(LOG_HEIGHTS)
 }
 
-fn check_circuit(circuit: &Circuit, traces: &[Trace]) -> Result<(), Violation> {
+pub fn check_circuit(circuit: &Circuit, traces: &[Trace]) -> Result<(), Violation> {
     check_traces(
         &circuit.create_tables(),
         traces,
@@ -91,8 +91,7 @@ fn merkle_step_on_the_wrong_side_is_refused() {
     // Nothing reads the output, so only the swap can be at fault.
     let mut builder = Builder::new();
     let leaf = builder.pack_constants(&create_values::<8>(1));
-    let swap = builder.hint_bit(false);
-    compute_root(&mut builder, leaf, &[swap], &[create_values(20)]);
+    compute_root(&mut builder, leaf, &[Wire::ZERO], &[create_values(20)]);
     let circuit = builder.finish(leaf).pad(LOG_HEIGHTS);
     assert_eq!(check_circuit(&circuit, &circuit.create_traces()), Ok(()));
     for swap in [Val::ZERO, Val::ONE, Val::TWO] {
@@ -157,6 +156,20 @@ fn extension_element_cannot_be_packed_as_a_scalar() {
         builder.mul(extension, extension);
     });
     assert_eq!(checks, ["scalar type"]);
+}
+
+#[test]
+fn bit_hint_is_checked_with_or_without_a_merkle_step() {
+    for is_swap in [false, true] {
+        let checks = find_failed_checks(|builder| {
+            builder.mutated_hint = Some(0);
+            let bit = builder.hint_bit(true);
+            if is_swap {
+                compute_root(builder, Wire::ZERO, &[bit], &[Default::default()]);
+            }
+        });
+        assert_eq!(checks, ["bit"]);
+    }
 }
 
 #[test]

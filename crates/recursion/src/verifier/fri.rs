@@ -9,7 +9,7 @@ use p3_util::reverse_bits_len;
 use silverbrook_stark::{Challenge, Val};
 
 use super::hints::{ProofHints, get_or_default, get_or_empty};
-use super::merkle::check_paths;
+use super::merkle::{QueryIndices, check_paths};
 use super::openings::{TreeClaim, compute_input, open_trees};
 use super::transcript::Transcript;
 use crate::builder::{Builder, Element, Wire};
@@ -72,16 +72,17 @@ pub fn verify_claims(
     let query_bits = (0..shape.num_queries)
         .map(|_| transcript.sample_bits(builder, shape.index_bits))
         .collect_vec();
+    let indices = QueryIndices::new(builder, query_bits);
 
     let mut inputs =
-        open_trees(builder, trees, shape.log_blowup, &query_bits, [zeta, alpha.into()], hints);
+        open_trees(builder, trees, shape.log_blowup, &indices, [zeta, alpha.into()], hints);
     let (mut log_height, first_input) = inputs.pop_last().expect("a proof has a matrix");
     let start_query = |(index, bits): (usize, _)| {
         let point = shift_point(builder, Element::ONE, bits, |root| root);
         Query { bits, point, value: compute_input(builder, &first_input, index, point) }
     };
     let mut queries =
-        query_bits.iter().map(Vec::as_slice).enumerate().map(start_query).collect_vec();
+        indices.bits.iter().map(Vec::as_slice).enumerate().map(start_query).collect_vec();
 
     for (round, (&log_arity, (root, beta))) in shape.log_arities.iter().zip(rounds).enumerate() {
         log_height -= log_arity;
@@ -95,7 +96,7 @@ pub fn verify_claims(
             builder,
             root,
             leaves,
-            &query_bits,
+            &indices,
             get_or_empty(&hints.siblings, trees.len() + round),
         );
         if let Some(input) = inputs.remove(&log_height) {
@@ -130,7 +131,7 @@ impl Query<'_> {
         let coset = values.into_iter().map(|value| builder.hint_extension(value)).collect_vec();
 
         let coset_start = shift_point(builder, self.point, low_bits, |root| root.inverse());
-        let mut ratio = builder.divide_by_scalar(beta, coset_start);
+        let mut ratio = builder.divide_by_scalar(beta, coset_start, "coset ratio");
         let mut selected = coset.iter().copied().map(Element::from).collect_vec();
         let mut folded = selected.clone();
         for (level, &bit) in low_bits.iter().enumerate() {

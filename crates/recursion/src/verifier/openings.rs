@@ -11,7 +11,7 @@ use silverbrook_stark::hash::RATE;
 use silverbrook_stark::{Challenge, Val};
 
 use super::hints::{ProofHints, get_or_default, get_or_empty};
-use super::merkle::check_paths;
+use super::merkle::{QueryIndices, check_paths};
 use super::shape::MatrixShape;
 use crate::builder::{Builder, Element, Wire};
 use crate::hashing::{Row, hash_rows};
@@ -62,12 +62,12 @@ impl MatrixClaim {
     }
 }
 
-/// Checks the rows of every tree at `query_bits`. Returns the sums by trace log height.
+/// Checks the rows of every tree at `queries`. Returns the sums by trace log height.
 pub fn open_trees(
     builder: &mut Builder,
     trees: &[TreeClaim],
     log_blowup: usize,
-    query_bits: &[Vec<Wire>],
+    queries: &QueryIndices,
     [zeta, alpha]: [Element; 2],
     hints: &ProofHints,
 ) -> BTreeMap<usize, Vec<PointSum>> {
@@ -87,7 +87,7 @@ pub fn open_trees(
                 };
                 Row::hint(builder, &indices.iter().flat_map(get_values).collect::<Vec<_>>())
             };
-            let rows: Vec<_> = (0..query_bits.len()).map(hint_row).collect();
+            let rows: Vec<_> = (0..queries.bits.len()).map(hint_row).collect();
             leaves_by_depth.insert(log_height + log_blowup, hash_rows(builder, &rows));
             let matrices: Vec<_> = indices.iter().map(|&index| tree.matrices[index]).collect();
             rows_by_height.entry(log_height).or_default().push((matrices, rows));
@@ -96,7 +96,7 @@ pub fn open_trees(
             builder,
             tree.root,
             leaves_by_depth,
-            query_bits,
+            queries,
             get_or_empty(&hints.siblings, tree_index),
         );
     }
