@@ -1,13 +1,14 @@
 //! Admission, forwarding order and batch selection.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet};
 
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
-    Batch, BlockId, ChainBlock, FinalizedBatch, MemberIndex, RequestKey, SignedRequest, Time,
-    ValidatorIndex, Verified,
+    Batch, BlockId, ChainBlock, FinalizedBatch, RequestKey, SignedRequest, Time, ValidatorIndex,
+    Verified,
 };
 
+use crate::fairness::FairShares;
 use crate::ordered::{OrderedRequests, iterate_expiries};
 use crate::queue::{Entry, Queue};
 
@@ -20,8 +21,7 @@ pub struct Mempool {
     urgent: BTreeMap<ValidatorIndex, (RequestKey, u64)>,
     /// Local entries below this sequence number were forwarded to the leader.
     forwarded_sequence: u64,
-    /// The member after the last one that a batch served.
-    next_member: MemberIndex,
+    shares: FairShares,
     finalized_timestamp_ms: u64,
     capacity: usize,
     member_share: usize,
@@ -69,7 +69,7 @@ impl Mempool {
             chain: Vec::new(),
             urgent: BTreeMap::new(),
             forwarded_sequence: 0,
-            next_member: MemberIndex(0),
+            shares: FairShares::default(),
             finalized_timestamp_ms,
             capacity,
             member_share: (capacity / member_count).clamp(1, MAX_REQUEST_OPERATIONS),
@@ -151,6 +151,7 @@ impl Mempool {
             let entries = batch.requests.iter().filter_map(|it| self.queue.remove(it.request.key));
             let local_entries = entries.filter(|entry| entry.is_local).collect();
             self.chain.push((*id, local_entries));
+            self.shares.charge_batch(batch, &self.queue);
         }
     }
 
@@ -224,23 +225,18 @@ impl Mempool {
         requests.min_by_key(|request| request.since_ms)
     }
 
-    /// Selects requests for a batch at `timestamp_ms` on the current chain: urgent ones, oldest
-    /// first, then one per member in rotation. Any prefix of the result is a fair batch too.
+    /// Selects requests for a batch at `timestamp_ms` on the current chain. Urgent ones, oldest
+    /// first, get at most about half of it, because faulty validators can report their own
+    /// requests as urgent. Any prefix of the result is a fair batch too.
     pub fn select_requests(&self, timestamp_ms: u64, operation_limit: usize) -> Vec<SignedRequest> {
-        let members = self.queue.members();
-        let rotation = members.range(self.next_member..).chain(members.range(..self.next_member));
-        let mut queues: VecDeque<_> = rotation.map(|(_, member)| member.entries.values()).collect();
-        let in_rotation = std::iter::from_fn(|| {
-            loop {
-                let mut entries = queues.pop_front()?;
-                if let Some(entry) = entries.next() {
-                    queues.push_back(entries);
-                    return Some(entry);
-                }
-            }
-        });
-        let (mut requests, mut keys, mut operation_count) = (Vec::new(), HashSet::new(), 0);
-        for entry in self.iterate_urgent().chain(in_rotation) {
+        let (mut urgent, mut ordinary) =
+            (self.iterate_urgent(), self.shares.iterate_entries(&self.queue));
+        let (mut requests, mut keys) = (Vec::new(), HashSet::new());
+        let (mut operation_count, mut urgent_count) = (0, 0);
+        loop {
+            let urgent_entry =
+                (2 * urgent_count <= operation_count).then(|| urgent.next()).flatten();
+            let Some(entry) = urgent_entry.or_else(|| ordinary.next()) else { break };
             let request = &entry.signed.request;
             if request.check_expiry(timestamp_ms).is_err()
                 || self.ordered.contains(request.key, timestamp_ms)
@@ -249,19 +245,13 @@ impl Mempool {
                 continue;
             }
             operation_count += entry.count_operations();
+            urgent_count += urgent_entry.map_or(0, Entry::count_operations);
             if operation_count > operation_limit {
                 break;
             }
             requests.push(entry.signed.clone());
         }
         requests
-    }
-
-    /// Makes the next selection start after the member that `batch` served last.
-    pub fn advance_rotation(&mut self, batch: &Batch) {
-        if let Some(last) = batch.requests.last() {
-            self.next_member = MemberIndex(last.request.key.member.0.wrapping_add(1));
-        }
     }
 
     fn iterate_urgent(&self) -> impl Iterator<Item = &Entry> {
