@@ -108,6 +108,12 @@ impl Consensus {
         }
     }
 
+    /// The timestamp of the block that awaits this validator's vote.
+    pub fn get_candidate_timestamp_ms(&self) -> Option<u64> {
+        let id = self.follower.get_candidate(self.get_round())?;
+        self.tree.get_block(id).map(|block| block.timestamp_ms)
+    }
+
     /// Votes for the candidate `id`, whose requests the caller has checked.
     pub fn vote(&mut self, now: Time, id: BlockId) {
         let Some(candidate) = self.follower.candidate.take_if(|it| it.id == id) else { return };
@@ -149,7 +155,9 @@ impl Consensus {
     ) -> Result<(), Fault> {
         let round = certificates.get_round();
         self.absorb(now, from, certificates)?;
-        if from != self.get_leader(0) || round != self.get_round() {
+        let leader = self.get_leader(0);
+        self.term.awaited_round.take_if(|_| from == leader);
+        if from != leader || round != self.get_round() {
             self.send(from, ConsensusMessage::Sync(self.get_certificates()));
             return Ok(());
         }

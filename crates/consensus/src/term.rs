@@ -1,8 +1,8 @@
 //! Leader replacement: complaints go to the next leaders, and to everyone after repeated failure.
 
 use silverbrook_types::{
-    AnyVote, AvailablePeers, Ballot, Complaint, Recipients, Signable, TermCertificate, Throttle,
-    Time, Verified, Vote, VoteCollector,
+    AnyVote, AvailablePeers, Ballot, Complaint, Recipients, Round, Signable, TermCertificate,
+    Throttle, Time, Verified, Vote, VoteCollector,
 };
 
 use crate::leader::Leader;
@@ -22,6 +22,8 @@ pub struct TermState {
     /// Rounds in which this validator timed out at the request of this term's leader.
     pub timeout_count: u32,
     has_leader_resigned: bool,
+    /// The round at which this validator, having complained, entered the term. Cleared when the leader asks for timeouts.
+    pub awaited_round: Option<Round>,
     complaints: VoteCollector<Complaint>,
     own_complaint: Option<Vote<Complaint>>,
     relay_count: usize,
@@ -35,6 +37,7 @@ impl TermState {
             failed_term_count,
             timeout_count: 0,
             has_leader_resigned: false,
+            awaited_round: None,
             complaints: VoteCollector::default(),
             own_complaint: None,
             relay_count: RELAY_COUNT,
@@ -78,12 +81,16 @@ impl Consensus {
         is_first
     }
 
-    /// Replaces a leader that is unreachable, banned or has resigned, without waiting for a timeout.
+    /// Replaces a leader that is unreachable, banned, silent or has resigned, without waiting for a timeout.
     pub(crate) fn check_leader_presence(&mut self, now: Time, peers: &AvailablePeers) {
         let leader = self.get_leader(0);
         let has_quorum = peers.as_slice().len() + 1 >= self.committee.quorum();
         let must_resign = leader == self.index && self.get_phase() == Phase::Recovering;
-        let is_absent = !peers.contains(leader) || self.term.has_leader_resigned || must_resign;
+        // A new leader asks for timeouts at once, whatever the load.
+        let is_silent = self.term.awaited_round == Some(self.get_round())
+            && now.since(self.term.start_ms) > self.get_leader_timeout_ms() * 2 / 5;
+        let is_absent =
+            !peers.contains(leader) || is_silent || self.term.has_leader_resigned || must_resign;
         if has_quorum && is_absent && self.get_phase() != Phase::Booting {
             self.complain(now);
         }
@@ -117,7 +124,9 @@ impl Consensus {
 
     pub(crate) fn enter_term(&mut self, now: Time, certificate: Verified<TermCertificate>) {
         self.safety.observe_term(certificate);
-        self.term = TermState::new(now, self.term.failed_term_count + 1);
+        let awaited_round = self.term.own_complaint.is_some().then(|| self.get_round());
+        self.term =
+            TermState { awaited_round, ..TermState::new(now, self.term.failed_term_count + 1) };
         self.leader = Leader::default();
         self.follower.discard_candidate();
     }

@@ -3,24 +3,26 @@
 //! No agreement is needed: the block carries the leader's choice, and every validator sees the same
 //! proofs and misses, so a new leader starts with nearly the same record.
 
-use std::collections::VecDeque;
-
-use silverbrook_types::{
-    AvailablePeers, BlockId, Committee, Height, Payload, Time, ValidatorIndex,
-};
+use silverbrook_types::{AvailablePeers, BlockId, Committee, Height, Time, ValidatorIndex};
 
 use crate::FinalityConfig;
-use crate::schedule::get_primaries;
+use crate::schedule::{FIRST_UNNAMED_COUNT, get_primaries};
+use crate::state::Slot;
+use crate::timing::ProvingTimes;
 
 const BACKUP_COUNT: usize = 2;
-/// Batches below this size are given the same deadline.
-const BASE_OPERATION_COUNT: usize = 4096;
-const DURATION_SAMPLE_COUNT: usize = 15;
+/// A prover with this many slow proofs in a row ranks like one with a miss. Its first may be slow
+/// only because it had to load the accounts.
+const SLOW_PROOF_LIMIT: u64 = 2;
+/// A primary's proof is still received this many deadlines after the start, even once it is not
+/// needed, because only a whole proof shows that the prover works.
+const EXPECTATION_DEADLINE_COUNT: u64 = 4;
 /// A prover that misses is off duty for this long, times its number of misses.
 const SUSPENSION_MS: u64 = 30_000;
 /// Misses are forgotten this long after the last one.
 const MISS_MEMORY_MS: u64 = 3_600_000;
-/// After any miss, each batch gets a second primary for this long.
+/// After a miss, each batch gets a second primary for this long per prover that is still silent,
+/// so provers that fail one at a time have to wait ever longer for a batch of their own.
 const REDUNDANCY_MS: u64 = 8_000;
 /// In a larger committee the leader does not prove, so that it keeps its CPU for votes.
 const MAX_SIZE_WITH_PROVING_LEADER: usize = 8;
@@ -31,8 +33,7 @@ pub struct ProverBook {
     /// Indexed by validator.
     records: Vec<ProverRecord>,
     expectations: Vec<Expectation>,
-    /// Recent proving times, scaled to `BASE_OPERATION_COUNT`.
-    durations_ms: VecDeque<u64>,
+    times: ProvingTimes,
     redundant_until_ms: u64,
     assignment_count: u64,
 }
@@ -45,13 +46,23 @@ struct ProverRecord {
     last_miss_ms: u64,
     /// Whether it has sent no proof since its last miss.
     is_silent: bool,
+    /// Consecutive slow proofs, and the time of the last.
+    slow_proofs: (u64, u64),
     last_assignment: u64,
+    /// When its last ordering vote or timeout arrived. Only the leader receives those.
+    last_vote_ms: u64,
 }
 
 struct Expectation {
     prover: ValidatorIndex,
     block_id: BlockId,
-    due_ms: u64,
+    height: Height,
+    operation_count: usize,
+    start_ms: u64,
+    deadline_ms: u64,
+    /// Whether the prover had an earlier batch to finish first.
+    is_queued: bool,
+    is_missed: bool,
 }
 
 impl ProverBook {
@@ -66,51 +77,64 @@ impl ProverBook {
             config,
             records,
             expectations: Vec::new(),
-            durations_ms: VecDeque::new(),
+            times: ProvingTimes::new(config.proof_timeout_ms),
             redundant_until_ms: 0,
             assignment_count: 0,
         }
     }
 
-    /// Twice the median proving time, which a slow third cannot raise, scaled to the batch.
     pub fn get_deadline_ms(&self, operation_count: usize) -> u64 {
-        let mut durations_ms = Vec::from(self.durations_ms.clone());
-        durations_ms.sort_unstable();
-        let median_ms = durations_ms.get(durations_ms.len() / 2).copied().unwrap_or(0);
-        let base_ms = self.config.proof_timeout_ms.max(2 * median_ms);
-        base_ms * operation_count.max(BASE_OPERATION_COUNT) as u64 / BASE_OPERATION_COUNT as u64
-    }
-
-    pub fn record_duration(&mut self, duration_ms: u64, operation_count: usize) {
-        if self.durations_ms.len() == DURATION_SAMPLE_COUNT {
-            self.durations_ms.pop_front();
-        }
-        let divisor = operation_count.max(BASE_OPERATION_COUNT) as u64;
-        self.durations_ms.push_back(duration_ms * BASE_OPERATION_COUNT as u64 / divisor);
+        self.times.get_deadline_ms(operation_count)
     }
 
     /// The turn of `validator` among the unnamed backups of `height`.
     pub fn get_rank(&self, validator: ValidatorIndex, height: Height) -> u64 {
         let position = self.records.get(validator.as_usize()).map_or(0, |record| record.position);
-        (position as u64).wrapping_add(height.0) % self.records.len() as u64
+        (position as u64).wrapping_add(height.0.wrapping_mul(FIRST_UNNAMED_COUNT))
+            % self.records.len() as u64
     }
 
-    pub fn expect_proofs(
-        &mut self,
-        now: Time,
-        block_id: BlockId,
-        payload: &Payload,
-        deadline_ms: u64,
-    ) {
-        let due_ms = now.monotonic_ms + deadline_ms;
-        let primaries = get_primaries(payload).iter();
-        self.expectations.extend(primaries.map(|&prover| Expectation { prover, block_id, due_ms }));
+    pub fn expect_proofs(&mut self, slot: &Slot) {
+        for &prover in get_primaries(&slot.payload) {
+            self.expectations.push(Expectation {
+                prover,
+                block_id: slot.entry.block_id,
+                height: slot.entry.height,
+                operation_count: slot.operation_count,
+                start_ms: slot.start_ms,
+                deadline_ms: slot.deadline_ms,
+                is_queued: self.expectations.iter().any(|it| it.prover == prover),
+                is_missed: false,
+            });
+        }
     }
 
-    pub fn note_delivery(&mut self, prover: ValidatorIndex, block_id: BlockId) {
-        self.expectations.retain(|it| (it.prover, it.block_id) != (prover, block_id));
-        if let Some(record) = self.records.get_mut(prover.as_usize()) {
+    pub fn record_vote(&mut self, now: Time, voter: ValidatorIndex) {
+        if let Some(record) = self.records.get_mut(voter.as_usize()) {
+            record.last_vote_ms = now.monotonic_ms;
+        }
+    }
+
+    pub fn is_expected(&self, prover: ValidatorIndex, height: Height, block_id: BlockId) -> bool {
+        self.expectations
+            .iter()
+            .any(|it| (it.prover, it.height, it.block_id) == (prover, height, block_id))
+    }
+
+    /// Notes a whole proof that `prover` itself sent.
+    pub fn record_delivery(&mut self, now: Time, prover: ValidatorIndex, block_id: BlockId) {
+        let Some(record) = self.records.get_mut(prover.as_usize()) else { return };
+        for expected in
+            self.expectations.extract_if(.., |it| (it.prover, it.block_id) == (prover, block_id))
+        {
+            let duration_ms = now.since(expected.start_ms);
             record.is_silent = false;
+            if !self.times.is_slow(duration_ms, expected.operation_count) {
+                record.slow_proofs.0 = 0;
+            } else if !expected.is_queued {
+                record.slow_proofs = (record.slow_proofs.0 + 1, now.monotonic_ms);
+            }
+            self.times.add_sample(duration_ms, expected.deadline_ms, expected.operation_count);
         }
     }
 
@@ -119,14 +143,25 @@ impl ProverBook {
         self.expectations.retain(|expectation| expectation.block_id != block_id);
     }
 
-    pub fn record_misses(&mut self, now: Time) {
-        for missed in self.expectations.extract_if(.., |it| it.due_ms <= now.monotonic_ms) {
+    pub fn record_misses(&mut self, now: Time, finalized_height: Height) {
+        // A prover skips a queued batch that is finalized in the meantime.
+        self.expectations.retain(|it| it.height > finalized_height || !it.is_queued);
+        for missed in &mut self.expectations {
+            if missed.is_missed || now.since(missed.start_ms) < missed.deadline_ms {
+                continue;
+            }
+            missed.is_missed = true;
             let Some(record) = self.records.get_mut(missed.prover.as_usize()) else { continue };
             record.miss_count = record.count_misses(now) + u64::from(!record.is_suspended(now));
             record.last_miss_ms = now.monotonic_ms;
             record.is_silent = true;
-            self.redundant_until_ms = now.monotonic_ms + REDUNDANCY_MS;
+            let silent_count = self.records.iter().filter(|it| it.is_suspended(now)).count() as u64;
+            self.redundant_until_ms = now.monotonic_ms + REDUNDANCY_MS * silent_count;
         }
+        self.expectations.retain(|it| {
+            it.height > finalized_height
+                || now.since(it.start_ms) < EXPECTATION_DEADLINE_COUNT * it.deadline_ms
+        });
     }
 
     /// `busy` lists a prover once for each batch that it is working on.
@@ -145,14 +180,27 @@ impl ProverBook {
         }
         candidates.sort_by_key(|validator| {
             let record = get_record(validator);
-            (record.is_suspended(now), record.count_misses(now), record.position)
+            (record.is_suspended(now), record.count_faults(now), record.position)
         });
         let on_duty_count =
             candidates.iter().take_while(|it| !get_record(it).is_suspended(now)).count();
         let pool_size = self.config.prover_pool_size.min(on_duty_count).max(1);
-        candidates[..pool_size].sort_by_key(|it| (count_tasks(it), get_record(it).last_assignment));
+        // A validator that has stopped voting has probably stopped proving too.
+        let last_vote_ms = self.records.iter().map(|record| record.last_vote_ms).max().unwrap_or(0);
+        let is_absent =
+            |record: &ProverRecord| record.last_vote_ms + self.config.timeout_ms / 2 < last_vote_ms;
+        candidates[..pool_size].sort_by_key(|validator| {
+            let record = get_record(validator);
+            (
+                count_tasks(validator),
+                is_absent(&record),
+                record.count_faults(now),
+                record.last_assignment,
+            )
+        });
+        let first = get_record(&candidates[0]);
         let is_doubtful =
-            now.monotonic_ms < self.redundant_until_ms || get_record(&candidates[0]).is_silent;
+            now.monotonic_ms < self.redundant_until_ms || first.is_silent || is_absent(&first);
         let has_idle_partner = pool_size > 1 && count_tasks(&candidates[1]) == 0;
         let primary_count = 1 + usize::from(is_doubtful && has_idle_partner);
         candidates.truncate(primary_count + BACKUP_COUNT);
@@ -167,6 +215,12 @@ impl ProverBook {
 impl ProverRecord {
     fn count_misses(&self, now: Time) -> u64 {
         if now.since(self.last_miss_ms) < MISS_MEMORY_MS { self.miss_count } else { 0 }
+    }
+
+    fn count_faults(&self, now: Time) -> u64 {
+        let (slow_count, last_slow_ms) = self.slow_proofs;
+        let is_slow = slow_count >= SLOW_PROOF_LIMIT && now.since(last_slow_ms) < MISS_MEMORY_MS;
+        self.count_misses(now) + u64::from(is_slow)
     }
 
     fn is_suspended(&self, now: Time) -> bool {

@@ -14,6 +14,7 @@ mod message;
 mod proofs;
 mod schedule;
 mod state;
+mod timing;
 mod verify;
 
 pub use message::*;

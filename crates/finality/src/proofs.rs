@@ -22,6 +22,15 @@ impl ProofInbox {
         self.entries.retain(|(entry_height, _, _), _| *entry_height > height);
     }
 
+    /// An abandoned block may yet be certified, and its prover does not send the proof twice.
+    pub fn requeue_proof(&mut self, slot: &Slot) {
+        let (height, block_id) = (slot.entry.height, slot.entry.block_id);
+        self.entries.retain(|(_, id, _), proof| *id != block_id || proof.is_some());
+        if let Some(proof) = slot.proof.as_ref().map(VerifiedProof::signed) {
+            self.entries.insert((height, block_id, proof.signer), Some(proof.clone()));
+        }
+    }
+
     pub fn has_unverified(&self, block_id: BlockId) -> bool {
         self.entries.iter().any(|((_, id, _), proof)| *id == block_id && proof.is_some())
     }
@@ -45,13 +54,18 @@ impl Finality {
         self.is_in_window(block.height) && (is_named || self.find_slot(id).is_some_and(is_due))
     }
 
-    /// Notes that `prover` has started to send its proof, which may never be needed or verified.
-    pub fn note_delivery(&mut self, prover: ValidatorIndex, block_id: BlockId) {
-        self.provers.note_delivery(prover, block_id);
+    /// Whether `prover` is a primary of the block and has not sent its proof, needed or not.
+    pub fn is_expected(&self, prover: ValidatorIndex, height: Height, block_id: BlockId) -> bool {
+        self.provers.is_expected(prover, height, block_id)
     }
 
-    /// Queues a proof that an eligible `sender` broadcast, or that it was asked for.
-    pub fn handle_proof(&mut self, sender: ValidatorIndex, proof: Arc<SignedProof>) {
+    /// Takes a proof that its eligible or expected signer broadcast.
+    pub fn handle_proof(&mut self, now: Time, proof: Arc<SignedProof>) {
+        self.provers.record_delivery(now, proof.signer, proof.value.block_id);
+        self.queue_proof(proof.signer, proof);
+    }
+
+    fn queue_proof(&mut self, sender: ValidatorIndex, proof: Arc<SignedProof>) {
         let (height, block_id) = (proof.value.transition.height, proof.value.block_id);
         if self.is_in_window(height) {
             self.inbox.entries.entry((height, block_id, sender)).or_insert(Some(proof));
@@ -59,12 +73,7 @@ impl Finality {
     }
 
     /// `verified` is `None` if the proof failed; the caller deals with the culprit.
-    pub fn handle_proof_verdict(
-        &mut self,
-        now: Time,
-        block_id: BlockId,
-        verified: Option<VerifiedProof>,
-    ) {
+    pub fn handle_proof_verdict(&mut self, block_id: BlockId, verified: Option<VerifiedProof>) {
         self.inbox.verification_count = self.inbox.verification_count.saturating_sub(1);
         let Some(index) = self.slots.iter().position(|it| it.entry.block_id == block_id) else {
             return;
@@ -72,11 +81,6 @@ impl Finality {
         self.slots[index].is_verifying = false;
         let Some(proof) = verified.filter(|_| self.slots[index].proof.is_none()) else { return };
         let slot = &self.slots[index];
-        let stage = self.get_stage(slot, proof.signed().signer);
-        // A backup that replaced an unreachable prover started at once.
-        let elapsed_ms = now.since(slot.start_ms);
-        let proving_ms = elapsed_ms.checked_sub(stage * slot.deadline_ms).unwrap_or(elapsed_ms);
-        self.provers.record_duration(proving_ms, slot.operation_count);
         // A primary finishes regardless, since its silence would count as a miss.
         if slot.is_proving && self.get_stage(slot, self.index) > 0 {
             self.outputs.push_back(Output::CancelProof(block_id));
@@ -90,8 +94,8 @@ impl Finality {
             (slot.entry.block_id, slot.entry.height)
                 == (proof.value.block_id, proof.value.transition.height)
         });
-        if slot.is_some_and(|slot| slot.pull_target.take_if(|target| *target == from).is_some()) {
-            self.handle_proof(from, proof);
+        if slot.is_some_and(|slot| slot.pull_targets.contains(from)) {
+            self.queue_proof(from, proof);
         }
     }
 

@@ -1,7 +1,7 @@
 //! When this validator proves. Stage 0 is the block's primaries, stage 1 its named backups, and
 //! each later stage doubles the number of other validators, until all are eligible.
 
-use silverbrook_types::{Payload, Time, ValidatorIndex};
+use silverbrook_types::{Payload, Recipients, Time, ValidatorIndex};
 
 use crate::state::Slot;
 use crate::{Finality, FinalityMessage, Output, ProveTask, View};
@@ -9,6 +9,12 @@ use crate::{Finality, FinalityMessage, Output, ProveTask, View};
 /// Unnamed validators help only with this many of the lowest unproved heights. Later heights are
 /// probably late because they queue behind those.
 const OPEN_SLOT_COUNT: usize = 2;
+
+/// Validators in the first stage after the named ones. With a third faulty, all are in 1% of cases.
+pub const FIRST_UNNAMED_COUNT: u64 = 4;
+/// Proofs are pulled for this many heights at once, each from at most this many peers at once.
+const PULL_SLOT_COUNT: usize = 4;
+const MAX_PULL_TARGETS: usize = 3;
 
 impl Finality {
     /// The leader's choice of provers for the next batch: the list and the number of primaries.
@@ -19,6 +25,11 @@ impl Finality {
         self.provers.choose_provers(view.now, view.peers, &busy)
     }
 
+    /// Notes that `voter` takes part in ordering, which makes it a better choice of prover.
+    pub fn record_vote(&mut self, now: Time, voter: ValidatorIndex) {
+        self.provers.record_vote(now, voter);
+    }
+
     pub(crate) fn get_stage(&self, slot: &Slot, validator: ValidatorIndex) -> u64 {
         if get_primaries(&slot.payload).contains(&validator) {
             0
@@ -26,12 +37,12 @@ impl Finality {
             1
         } else {
             let rank = self.provers.get_rank(validator, slot.entry.height);
-            2 + u64::from((rank / 2 + 1).ilog2())
+            2 + u64::from((rank / FIRST_UNNAMED_COUNT + 1).ilog2())
         }
     }
 
     pub(crate) fn schedule_provers(&mut self, view: &View) {
-        self.provers.record_misses(view.now);
+        self.provers.record_misses(view.now, self.tip.height);
         let unproved: Vec<_> =
             (0..self.slots.len()).filter(|&index| self.slots[index].proof.is_none()).collect();
         for (position, index) in unproved.into_iter().enumerate() {
@@ -44,7 +55,7 @@ impl Finality {
             if is_due && !slot.is_proving && !is_certified && (is_awaited || stage == 0) {
                 self.start_proving(index);
             }
-            if is_awaited && position < OPEN_SLOT_COUNT {
+            if is_awaited && position < PULL_SLOT_COUNT {
                 self.pull_proof(view, index);
             }
             self.report_late_provers(view.now, index);
@@ -60,15 +71,19 @@ impl Finality {
         }));
     }
 
-    /// A faulty prover may have sent its proof to only some validators.
+    /// A faulty prover may have sent its proof to only some validators, and a validator that was
+    /// stopped or cut off has missed the broadcast.
     fn pull_proof(&mut self, view: &View, index: usize) {
         let slot = &mut self.slots[index];
-        if slot.pull.try_acquire(view.now, self.config.timeout_ms / 4)
-            && let Some(target) = view.peers.sample(&mut self.rng, 1).pop()
-        {
-            slot.pull_target = Some(target);
+        let is_due = slot.is_late
+            || view.now.since(slot.start_ms) >= slot.deadline_ms
+            || self.certificates.contains_key(&slot.entry.height);
+        if is_due && slot.pull.try_acquire(view.now, self.config.timeout_ms / 4) {
+            let count = (slot.pull_targets.count_signers() + 1).min(MAX_PULL_TARGETS);
+            let targets = view.peers.sample(&mut self.rng, count);
+            targets.iter().for_each(|&target| slot.pull_targets.insert(target));
             let message = FinalityMessage::ProofRequest(slot.entry.block_id);
-            self.send(target, message);
+            self.send(Recipients::Listed(targets), message);
         }
     }
 

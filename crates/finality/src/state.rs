@@ -9,7 +9,8 @@ use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
     AnyVote, AvailablePeers, Ballot, Batch, BlockId, ChainBlock, Committee, FinalityCertificate,
     FinalityHeader, FinalizedBatch, Height, Payload, Recipients, Record, Round, SignedProof,
-    Throttle, Time, ValidatorIndex, ValidatorSigner, VerificationError, Verified, VoteCollector,
+    SignerSet, Throttle, Time, ValidatorIndex, ValidatorSigner, VerificationError, Verified,
+    VoteCollector,
 };
 
 use crate::assignment::ProverBook;
@@ -110,11 +111,13 @@ pub(crate) struct Slot {
     /// Each stage of provers gets this long.
     pub deadline_ms: u64,
     pub proof: Option<VerifiedProof>,
+    /// Whether the block arrived so long after its timestamp that its proofs may have passed.
+    pub is_late: bool,
     pub is_verifying: bool,
     pub is_proving: bool,
     pub is_reported_late: bool,
     pub pull: Throttle,
-    pub pull_target: Option<ValidatorIndex>,
+    pub pull_targets: SignerSet,
     /// Present once the batch is committed and its proof starts at the parent's verified root.
     pub header: Option<FinalityHeader>,
     pub vote: Option<OwnVote>,
@@ -226,6 +229,7 @@ impl Finality {
     pub(crate) fn abandon_slots(&mut self, retained_count: usize) {
         for slot in self.slots.drain(retained_count..) {
             self.provers.cancel_expectations(slot.entry.block_id);
+            self.inbox.requeue_proof(&slot);
             if slot.is_proving {
                 self.outputs.push_back(Output::CancelProof(slot.entry.block_id));
             }
@@ -241,8 +245,7 @@ impl Finality {
         let (Some(payload), Some(batch)) = (&block.payload, chain_block.batch()) else { return };
         let operation_count = batch.count_operations();
         let deadline_ms = self.provers.get_deadline_ms(operation_count);
-        self.provers.expect_proofs(now, chain_block.id, payload, deadline_ms);
-        self.slots.push_back(Slot {
+        let slot = Slot {
             entry: ChainEntry {
                 block_id: chain_block.id,
                 height: block.height,
@@ -256,13 +259,18 @@ impl Finality {
             start_ms: now.monotonic_ms,
             deadline_ms,
             proof: None,
+            is_late: now.unix_ms.saturating_sub(block.timestamp_ms) > self.config.timeout_ms,
             is_verifying: false,
             is_proving: false,
             is_reported_late: false,
-            pull: Throttle::after(now, deadline_ms),
-            pull_target: None,
+            pull: Throttle::default(),
+            pull_targets: SignerSet::default(),
             header: None,
             vote: None,
-        });
+        };
+        if !slot.is_late {
+            self.provers.expect_proofs(&slot);
+        }
+        self.slots.push_back(slot);
     }
 }

@@ -21,6 +21,11 @@ impl Replica {
         if reply_bytes > 0 && !self.peers.try_charge(now, from, reply_bytes) {
             return;
         }
+        if let Message::Vote(AnyVote::Ordering(_))
+        | Message::Consensus(ConsensusMessage::Timeout { .. }) = message
+        {
+            self.finality.record_vote(now, from);
+        }
         if let Err(fault) = self.dispatch_message(now, from, message) {
             self.ban(now, from, fault);
         }
@@ -61,7 +66,7 @@ impl Replica {
                     // The sender is the prover, or passed the proof on as verified.
                     self.ban(now, sender, error);
                 }
-                self.finality.handle_proof_verdict(now, block_id, result.ok());
+                self.finality.handle_proof_verdict(block_id, result.ok());
             }
             Verdict::History { sender, height, result } => {
                 let verified = result.map_err(|error| self.ban(now, sender, error)).ok();

@@ -24,16 +24,16 @@ pub struct BatchPayload {
 
 impl Replica {
     /// Signs and broadcasts a proof from the local prover. It is verified like any other.
-    pub fn handle_proof(&mut self, _now: Time, proof: BatchProof) {
+    pub fn handle_proof(&mut self, now: Time, proof: BatchProof) {
         let topic = Topic::Proof(proof.transition.height, proof.block_id);
         let index = self.context.index;
         let genesis_root = self.context.committee.genesis_root();
         let proof = Signed::new(proof, genesis_root, index, &*self.context.signer);
-        self.finality.note_delivery(index, proof.value.block_id);
+
         for (to, message) in self.encode_broadcast(topic, &proof) {
             self.outbox.send(to, message);
         }
-        self.finality.handle_proof(index, Arc::new(proof));
+        self.finality.handle_proof(now, Arc::new(proof));
     }
 
     /// The header also goes directly, so that its certificate arrives a hop earlier, and so that
@@ -56,10 +56,6 @@ impl Replica {
         message: BroadcastMessage,
     ) {
         let (origin, topic) = (message.origin(from), message.topic());
-        // A late proof is no longer admissible, but it still shows that its prover works.
-        if let Topic::Proof(_, block_id) = topic {
-            self.finality.note_delivery(origin, block_id);
-        }
         if !self.is_admissible(now, origin, topic) {
             return;
         }
@@ -83,9 +79,11 @@ impl Replica {
 
     pub(crate) fn prune_broadcasts(&mut self) {
         let (round, tip_height) = (self.consensus.get_round(), self.finality.tip().height);
-        self.broadcaster.retain(|_, topic| match topic {
+        self.broadcaster.retain(|origin, topic| match topic {
             Topic::Batch(batch_round) => is_near(batch_round, round),
-            Topic::Proof(height, _) => height > tip_height,
+            Topic::Proof(height, id) => {
+                height > tip_height || self.finality.is_expected(origin, height, id)
+            }
         });
     }
 
@@ -112,9 +110,13 @@ impl Replica {
                     origin == self.consensus.get_leader(0)
                         && is_near(round, self.consensus.get_round())
                 }
-                Topic::Proof(height, id) => self.consensus.get_block(id).is_some_and(|block| {
-                    block.height == height && self.finality.is_eligible(now, origin, id, block)
-                }),
+                Topic::Proof(height, id) => {
+                    self.finality.is_expected(origin, height, id)
+                        || self.consensus.get_block(id).is_some_and(|block| {
+                            block.height == height
+                                && self.finality.is_eligible(now, origin, id, block)
+                        })
+                }
             }
     }
 
@@ -139,7 +141,7 @@ impl Replica {
         if claim.stark.len() > MAX_PROOF_BYTES || claim.outcomes.len() > MAX_BATCH_OPERATIONS {
             return Err("the proof exceeds the size limit".into());
         }
-        self.finality.handle_proof(origin, Arc::new(proof));
+        self.finality.handle_proof(now, Arc::new(proof));
         Ok(())
     }
 }

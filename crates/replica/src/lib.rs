@@ -19,6 +19,7 @@ mod message;
 mod monitor;
 mod ordering;
 mod outbox;
+mod pace;
 mod peers;
 mod replica;
 mod requests;

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use silverbrook_types::{Recipients, Round, Term, Throttle, Time};
 
+use crate::pace::Pace;
 use crate::requests::OPERATIONS_PER_FORWARD;
 use crate::{Message, Replica};
 
@@ -19,6 +20,7 @@ const CENSORSHIP_TIMEOUT_COUNT: u64 = 10;
 
 #[derive(Default)]
 pub struct Monitor {
+    pub pace: Pace,
     term: Term,
     strikes: VecDeque<(u64, &'static str)>,
     new_strike: Option<&'static str>,
@@ -46,8 +48,9 @@ impl Replica {
     pub(crate) fn monitor_leader(&mut self, now: Time) {
         let term = self.consensus.get_term();
         if self.monitor.term != term {
+            let pace = std::mem::take(&mut self.monitor.pace).start_term();
             self.monitor =
-                Monitor { term, escalation: self.monitor.escalation, ..Monitor::default() };
+                Monitor { term, pace, escalation: self.monitor.escalation, ..Monitor::default() };
             self.prune_broadcasts();
         }
         if !self.is_window_open() {
@@ -107,6 +110,8 @@ impl Replica {
         }
         if commit_delay_ms > timeout_ms {
             Some("it does not commit")
+        } else if self.monitor.pace.check_period(now, self.config.leader_timeout_ms) {
+            Some("it commits slowly as a habit")
         } else if heartbeat_delay_ms > 2 * timeout_ms {
             Some("it ordered no empty batch on request")
         } else {

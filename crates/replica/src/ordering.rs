@@ -1,5 +1,6 @@
 //! Joins consensus with the mempool and finality: what to vote for, and what to propose.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use silverbrook_consensus::ProposalSlot;
@@ -19,6 +20,8 @@ pub struct Ordering {
     /// Monotonic time at which the chain last gained a batch.
     pub last_batch_ms: Option<u64>,
     last_batch_round: Round,
+    /// The rounds of uncommitted batches, and the times at which the chain gained them.
+    uncommitted: VecDeque<(Round, u64)>,
     /// The check of one candidate's requests, and its verdict. One runs at a time.
     check: Option<(BlockId, Option<Result<(), BatchError>>)>,
     /// Whether the chain has changed since this tick last looked at it.
@@ -58,6 +61,10 @@ impl Replica {
 
     /// An error means that the leader proposed an invalid block.
     fn consider_candidate(&mut self, now: Time) -> Result<(), String> {
+        // The vote waits until this validator's clock is near the timestamp, which delays the chain.
+        if self.consensus.get_candidate_timestamp_ms() > Some(now.unix_ms + MAX_CLOCK_DRIFT_MS) {
+            self.complain(now, "it postdated a block");
+        }
         let chain = self.consensus.get_candidate_chain(now).map_err(|fault| fault.to_string())?;
         let Some((candidate, ancestors)) = chain.as_deref().and_then(<[_]>::split_last) else {
             return Ok(());
@@ -104,6 +111,13 @@ impl Replica {
         if let Some(last) = last.filter(|it| it.block().round > self.ordering.last_batch_round) {
             self.observe_batch(now, last);
         }
+        while let Some((_, start_ms)) =
+            self.ordering.uncommitted.pop_front_if(|it| it.0 <= committed_round)
+        {
+            if start_ms >= self.consensus.get_term_start_ms() {
+                self.monitor.pace.add_sample(now.since(start_ms));
+            }
+        }
     }
 
     fn observe_batch(&mut self, now: Time, block: &ChainBlock) {
@@ -114,6 +128,8 @@ impl Replica {
         // A leader may cut a backlog at a size class, which holds at least half of it.
         if 2 * operation_count >= self.config.max_batch_operations {
             self.monitor.excuse_delay(now);
+        } else {
+            self.ordering.uncommitted.push_back((block.block().round, now.monotonic_ms));
         }
     }
 
@@ -156,7 +172,7 @@ impl Replica {
             operation_count <= length
         });
         batch.requests.truncate(fitting.count().max(1));
-        self.mempool.advance_rotation(&batch);
+
         let view = get_view(now, &self.consensus, &self.peers);
         let (provers, primary_count) = self.finality.choose_provers(&view);
         let payload = Payload { batch_digest: batch.compute_digest(), provers, primary_count };

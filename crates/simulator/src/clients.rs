@@ -15,14 +15,14 @@ use crate::stand_ins::{ACCOUNTS_PER_MEMBER, sign_request};
 
 const EXPIRY_MS: u64 = 60_000;
 /// A client tries the next validator after this long without a receipt.
-const FAILOVER_MS: u64 = 2000;
+const FAILOVER_MS: u64 = 1000;
 /// The delay after a refused connection or request.
 const RETRY_MS: u64 = 100;
 
 pub struct Clients {
     pub requests: Vec<ClientRequest>,
     pub unresolved_count: usize,
-    /// For each member, the machine that last gave it a receipt.
+    /// For each member, the machine that it tries first.
     preferred_machines: Vec<usize>,
 }
 
@@ -30,8 +30,8 @@ pub struct ClientRequest {
     pub signed: SignedRequest,
     pub created_ms: u64,
     is_resolved: bool,
-    /// The machine and the time of the next attempt.
-    next_attempt: (usize, u64),
+    last_machine: Option<usize>,
+    next_attempt_ms: u64,
 }
 
 impl Clients {
@@ -75,7 +75,8 @@ impl Simulation<'_> {
             signed: sign_request(request, self.committee.genesis_root()),
             created_ms: self.now_ms,
             is_resolved: false,
-            next_attempt: (self.clients.preferred_machines[usize::from(member)], self.now_ms),
+            last_machine: None,
+            next_attempt_ms: self.now_ms,
         });
         self.clients.unresolved_count += 1;
         self.send_request(index);
@@ -86,8 +87,8 @@ impl Simulation<'_> {
 
     pub fn send_request(&mut self, index: usize) {
         let request = &mut self.clients.requests[index];
-        let (machine, due_ms) = request.next_attempt;
-        if request.is_resolved || due_ms != self.now_ms {
+
+        if request.is_resolved || request.next_attempt_ms != self.now_ms {
             return;
         }
         if request.is_expired(self.now_ms) {
@@ -96,8 +97,12 @@ impl Simulation<'_> {
             self.report.expired_count += 1;
             return;
         }
-        // A random successor keeps a run of faulty validators from delaying one member for long.
-        request.next_attempt.0 = self.rng.random_range(0..self.machines.len());
+        let preferred =
+            &mut self.clients.preferred_machines[request.signed.request.key.member.as_usize()];
+        if request.last_machine == Some(*preferred) {
+            *preferred = self.rng.random_range(0..self.machines.len());
+        }
+        let machine = *request.last_machine.insert(*preferred);
         let is_running = self.machines[machine].process.is_some();
         self.schedule_attempt(index, if is_running { FAILOVER_MS } else { RETRY_MS });
         self.push_input(machine, Input::Request(index));
@@ -135,7 +140,7 @@ impl Simulation<'_> {
                 self.safety.get_request_height(key).is_some_and(|it| it <= process.height);
             if is_saved && !std::mem::replace(&mut request.is_resolved, true) {
                 self.clients.unresolved_count -= 1;
-                self.clients.preferred_machines[key.member.as_usize()] = machine;
+
                 self.report.saved_count += 1;
                 if request.created_ms >= self.scenario.workload.measure_from_ms {
                     self.report.latencies_ms.push(self.now_ms - request.created_ms);
@@ -146,7 +151,7 @@ impl Simulation<'_> {
     }
 
     fn schedule_attempt(&mut self, index: usize, delay_ms: u64) {
-        self.clients.requests[index].next_attempt.1 = self.now_ms + delay_ms;
+        self.clients.requests[index].next_attempt_ms = self.now_ms + delay_ms;
         self.schedule(delay_ms, Event::SendRequest(index));
     }
 

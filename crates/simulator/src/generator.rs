@@ -43,6 +43,7 @@ struct Generator {
 impl Profile {
     pub fn generate_scenario(self, seed: u64, validator_count: u16) -> Scenario {
         let mut generator = Generator::new(Scenario::new(seed, validator_count));
+
         if self != Self::FaultFree {
             generator.vary_settings();
         }
@@ -69,7 +70,11 @@ impl Profile {
                 generator.add_network_faults(5000);
             }
         }
-        generator.scenario
+        if self == Self::FaultFree {
+            generator.scenario
+        } else {
+            generator.scenario.with_sharded_proofs()
+        }
     }
 }
 
@@ -88,10 +93,6 @@ impl Generator {
         scenario.prover.base_ms = draw_item(rng, &[20, 100, 300]);
         scenario.proof_retention = draw_item(rng, &[16, 256]);
         scenario.config.term_duration_ms = draw_item(rng, &[3000, 600_000, 600_000]);
-        // Above 6 peers, this size makes proofs travel as shards.
-        if scenario.validator_count > 7 {
-            scenario.prover.proof_bytes = (2 << 20) / usize::from(scenario.validator_count - 1);
-        }
     }
 
     /// Adds episodes one after another, with gaps of up to `max_gap_ms`. `add_episode` takes the

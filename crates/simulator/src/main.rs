@@ -22,6 +22,9 @@ struct Arguments {
     /// Submit 30,000 transfers a second, with proofs of real size.
     #[arg(long)]
     peak_load: bool,
+    /// Keep the batch rate and proving time of --peak-load with small payloads. It runs ten times faster.
+    #[arg(long, conflicts_with = "peak_load")]
+    scaled_load: bool,
     /// Stop the load after this many seconds.
     #[arg(long)]
     duration: Option<u64>,
@@ -73,7 +76,11 @@ impl Arguments {
         if let Some(seconds) = self.duration {
             scenario.workload.end_ms = seconds.saturating_mul(1000);
         }
-        if self.peak_load { scenario.with_peak_load() } else { scenario }
+        match (self.peak_load, self.scaled_load) {
+            (true, _) => scenario.with_peak_load(),
+            (_, true) => scenario.with_scaled_load(),
+            _ => scenario,
+        }
     }
 }
 

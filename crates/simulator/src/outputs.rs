@@ -169,6 +169,9 @@ impl Simulation<'_> {
 
     fn start_proof(&mut self, index: usize) {
         let process = self.machines[index].process_mut();
+        process
+            .prove_queue
+            .retain(|task| task.chain.last().is_some_and(|it| it.height > process.height));
         let Some(task) = process.prove_queue.pop_front_if(|_| !process.is_proving) else { return };
         process.is_proving = true;
         let proof = self.oracle.prove_task(&task);

@@ -147,6 +147,22 @@ impl Scenario {
         self
     }
 
+    /// The batch rate and proving time of the peak load, with small payloads.
+    pub fn with_scaled_load(mut self) -> Self {
+        self.workload.requests_per_second = 200;
+        self.workload.operations_per_request = 1;
+        self.prover.base_ms = 285;
+        self.with_sharded_proofs()
+    }
+
+    /// The smallest proofs that travel as shards, if the committee is large enough to use them.
+    pub fn with_sharded_proofs(mut self) -> Self {
+        if self.validator_count > 7 {
+            self.prover.proof_bytes = (2 << 20) / usize::from(self.validator_count - 1);
+        }
+        self
+    }
+
     /// A third of the validators, the first leader among them, turn `kind` at `onset_ms`.
     pub fn with_adversaries(mut self, kind: Kind, onset_ms: u64) -> Self {
         let committee = create_committee(self.seed, self.validator_count, Arc::default());
