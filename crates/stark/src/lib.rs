@@ -11,6 +11,7 @@ mod columns;
 pub mod config;
 mod error;
 pub mod hash;
+mod lanes;
 pub mod mmcs;
 pub mod poseidon2;
 mod program;

@@ -3,10 +3,8 @@
 //! The gadget owns only the intermediate values. The table supplies the input as expressions and
 //! constrains the output elements that it needs, so truncation costs no column.
 
-use std::array;
-
 use p3_air::AirBuilder;
-use p3_field::{Algebra, PackedValue, PrimeCharacteristicRing};
+use p3_field::{Algebra, PrimeCharacteristicRing};
 use p3_koala_bear::{
     GenericPoseidon2LinearLayersKoalaBear as LinearLayers,
     KOALABEAR_POSEIDON2_RC_16_EXTERNAL_FINAL as FINAL_CONSTANTS,
@@ -19,6 +17,7 @@ use rayon::prelude::*;
 use crate::config::{PackedVal, Val};
 use crate::hash::WIDTH;
 use crate::impl_columns;
+use crate::lanes::{LANE_COUNT, pack_rows, unpack_rows};
 
 const HALF_FULL_ROUND_COUNT: usize = INITIAL_CONSTANTS.len();
 const PARTIAL_ROUND_COUNT: usize = PARTIAL_CONSTANTS.len();
@@ -69,20 +68,19 @@ pub fn fill_permutations<Row: Send>(
     get_input: impl Fn(&Row) -> [Val; WIDTH] + Sync,
     store: impl Fn(&mut Row, &Poseidon2Columns<Val>, &[Val; WIDTH]) + Sync,
 ) {
-    rows.par_chunks_mut(PackedVal::WIDTH).with_min_len(8).for_each(|chunk| {
+    rows.par_chunks_mut(8 * LANE_COUNT).for_each(|rows| {
+        let mut states = [[Val::ZERO; WIDTH]; LANE_COUNT];
+        let mut cells = [[Val::ZERO; Poseidon2Columns::WIDTH]; LANE_COUNT];
         let mut input = [PackedVal::ZERO; WIDTH];
-        for (lane, row) in chunk.iter().enumerate() {
-            for (packed, value) in input.iter_mut().zip(get_input(row)) {
-                packed.as_slice_mut()[lane] = value;
+        for chunk in rows.chunks_mut(LANE_COUNT) {
+            states.iter_mut().zip(&*chunk).for_each(|(state, row)| *state = get_input(row));
+            pack_rows(states.as_flattened(), WIDTH, |index, vector| input[index] = vector);
+            let (columns, output) = trace_permutation(input);
+            unpack_rows(columns.as_cells(), cells.as_flattened_mut());
+            unpack_rows(&output, states.as_flattened_mut());
+            for ((row, cells), output) in chunk.iter_mut().zip(&cells).zip(&states) {
+                store(row, Poseidon2Columns::from_row(cells), output);
             }
-        }
-        let (columns, output) = trace_permutation(input);
-        let packed_cells = columns.as_cells();
-        for (lane, row) in chunk.iter_mut().enumerate() {
-            let cells: [Val; Poseidon2Columns::WIDTH] =
-                array::from_fn(|index| packed_cells[index].as_slice()[lane]);
-            let output = array::from_fn(|index| output[index].as_slice()[lane]);
-            store(row, Poseidon2Columns::from_row(&cells), &output);
         }
     });
 }

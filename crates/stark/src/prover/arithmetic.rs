@@ -1,37 +1,76 @@
 //! Extension field kernels that the prover's phases share.
 
 use std::array;
+use std::ops::Range;
 
 use p3_field::{
     Algebra, BasedVectorSpace, PackedFieldExtension, PrimeCharacteristicRing,
     batch_multiplicative_inverse,
 };
 
+use super::column::{BLOCK_LENGTH, Column};
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
 
 /// A linear combination of base field vectors with extension field weights.
 pub struct LinearCombination {
-    /// Element `k` lists coefficient `k` of every weight, so that reductions can be delayed.
-    coefficients: [Vec<Val>; EXTENSION_DEGREE],
+    /// For each group of weights, coefficient `k` of every weight. The last group is zero-padded.
+    groups: Vec<[[Val; GROUP_SIZE]; EXTENSION_DEGREE]>,
 }
+
+/// Products whose sum fits in 64 bits, so that they share one modular reduction.
+const GROUP_SIZE: usize = 4;
 
 impl LinearCombination {
     pub fn new(weights: &[Challenge]) -> Self {
-        let get_coefficient = |weight: &Challenge, index: usize| -> Val {
-            weight.as_basis_coefficients_slice()[index]
+        let split_group = |group: &[Challenge]| {
+            let get_coefficient = |member: usize, index: usize| -> Val {
+                group.get(member).map_or(Val::ZERO, |w| w.as_basis_coefficients_slice()[index])
+            };
+            array::from_fn(|index| array::from_fn(|member| get_coefficient(member, index)))
         };
-        let coefficients = array::from_fn(|index| {
-            weights.iter().map(|weight| get_coefficient(weight, index)).collect()
-        });
-        Self { coefficients }
+        Self { groups: weights.chunks(GROUP_SIZE).map(split_group).collect() }
     }
 
     /// Combines `values`, which has one vector per weight.
-    #[inline]
     pub fn apply(&self, values: &[PackedVal]) -> PackedChallenge {
-        PackedChallenge::from_basis_coefficients_fn(|index| {
-            PackedVal::batched_linear_combination(values, &self.coefficients[index])
-        })
+        let mut sums = [PackedVal::ZERO; EXTENSION_DEGREE];
+        let (full, rest) = values.as_chunks();
+        for (values, group) in full.iter().zip(&self.groups) {
+            add_group(&mut sums, values, group);
+        }
+        if !rest.is_empty() {
+            let values = array::from_fn(|member| rest[member.min(rest.len() - 1)]);
+            add_group(&mut sums, &values, &self.groups[full.len()]);
+        }
+        PackedChallenge::from_basis_coefficients_fn(|index| sums[index])
+    }
+
+    /// Combines `columns`, one per weight, at `BLOCK_LENGTH` or fewer consecutive vectors.
+    pub fn apply_to_columns(
+        &self,
+        columns: &[Column],
+        range: Range<usize>,
+    ) -> impl Iterator<Item = PackedChallenge> {
+        let mut sums = [[PackedVal::ZERO; EXTENSION_DEGREE]; BLOCK_LENGTH];
+        for (columns, group) in columns.chunks(GROUP_SIZE).zip(&self.groups) {
+            let [a, b, c, d] =
+                array::from_fn(|member| &columns[member.min(columns.len() - 1)][range.clone()]);
+            for (offset, sums) in sums[..range.len()].iter_mut().enumerate() {
+                add_group(sums, &[a[offset], b[offset], c[offset], d[offset]], group);
+            }
+        }
+        sums.into_iter().map(|sums| PackedChallenge::from_basis_coefficients_fn(|k| sums[k]))
+    }
+}
+
+#[inline(always)]
+fn add_group(
+    sums: &mut [PackedVal; EXTENSION_DEGREE],
+    values: &[PackedVal; GROUP_SIZE],
+    weights: &[[Val; GROUP_SIZE]; EXTENSION_DEGREE],
+) {
+    for (sum, weights) in sums.iter_mut().zip(weights) {
+        *sum += PackedVal::mixed_dot_product(values, weights);
     }
 }
 

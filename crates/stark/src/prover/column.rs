@@ -1,47 +1,43 @@
 //! Column-major storage. Consecutive rows of one column fill the SIMD lanes.
 
-use std::array;
 use std::ops::{Deref, DerefMut};
 
-use p3_field::{BasedVectorSpace, PackedFieldPow2, PackedValue, PrimeCharacteristicRing};
+use p3_field::{BasedVectorSpace, PackedValue, PrimeCharacteristicRing};
 use p3_matrix::Matrix;
 use rayon::prelude::*;
 
 use crate::config::{EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
+use crate::lanes::{LANE_COUNT, pack_rows};
 use crate::table::Trace;
 
-pub const LANE_COUNT: usize = PackedVal::WIDTH;
 /// Vectors of each column that one parallel task processes.
 pub const BLOCK_LENGTH: usize = 16;
 
-/// A slice of vectors that do not straddle cache lines. `PackedVal` itself is 4-byte aligned.
-#[derive(Default)]
-pub struct Column {
-    storage: Vec<Val>,
-    start: usize,
-}
+/// The rows of one column. Its size is a power of two, which allocators serve without waste.
+#[derive(Clone, Default)]
+pub struct Column(Vec<PackedVal>);
 
 impl Column {
     /// Returns `length` zero vectors.
     pub fn new(length: usize) -> Self {
-        let mut storage = Val::zero_vec((length + 1) * LANE_COUNT);
-        let start = storage.as_ptr().align_offset(size_of::<PackedVal>()) % LANE_COUNT;
-        storage.truncate(start + length * LANE_COUNT);
-        Self { storage, start }
+        Self(PackedVal::zero_vec(length))
     }
 
     pub fn from_values(values: &[Val]) -> Self {
-        let mut column = Self::new(values.len() / LANE_COUNT);
-        column.as_values_mut().copy_from_slice(values);
-        column
+        Self(PackedVal::pack_slice(values).to_vec())
     }
 
     pub fn as_values(&self) -> &[Val] {
-        &self.storage[self.start..]
+        PackedVal::unpack_slice(&self.0)
     }
 
     pub fn as_values_mut(&mut self) -> &mut [Val] {
-        &mut self.storage[self.start..]
+        // The library has no mutable counterpart of `unpack_slice`.
+        #[allow(unsafe_code)]
+        // SAFETY: `PackedValue` guarantees that a vector has the layout of `[Val; LANE_COUNT]`.
+        unsafe {
+            std::slice::from_raw_parts_mut(self.0.as_mut_ptr().cast(), self.0.len() * LANE_COUNT)
+        }
     }
 
     /// Returns the rows that follow those of vector `index`. Row 0 follows the last row.
@@ -60,14 +56,26 @@ impl Deref for Column {
 
     #[inline]
     fn deref(&self) -> &[PackedVal] {
-        PackedVal::pack_slice(self.as_values())
+        &self.0
     }
 }
 
 impl DerefMut for Column {
     #[inline]
     fn deref_mut(&mut self) -> &mut [PackedVal] {
-        PackedVal::pack_slice_mut(self.as_values_mut())
+        &mut self.0
+    }
+}
+
+/// Starts to load `vector` into the L2 cache.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub fn prefetch(vector: &PackedVal) {
+    // SAFETY: the instruction is part of x86-64 and has no effect but on timing.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(vector).cast());
     }
 }
 
@@ -128,35 +136,8 @@ pub fn transpose_trace(trace: &Trace) -> Vec<Column> {
             .chunks_exact(LANE_COUNT * width)
             .take(block.len());
         for (offset, rows) in groups.enumerate() {
-            if width < LANE_COUNT {
-                for (index, column) in block.columns.iter_mut().enumerate() {
-                    column[offset] = PackedVal::from_fn(|lane| rows[lane * width + index]);
-                }
-                continue;
-            }
-            // The last square overlaps its predecessor.
-            for first in (0..width).step_by(LANE_COUNT).map(|first| first.min(width - LANE_COUNT)) {
-                let square = transpose_square(array::from_fn(|lane| {
-                    *PackedVal::from_slice(&rows[lane * width + first..][..LANE_COUNT])
-                }));
-                for (column, vector) in block.columns[first..].iter_mut().zip(square) {
-                    column[offset] = vector;
-                }
-            }
+            pack_rows(rows, width, |column, vector| block.columns[column][offset] = vector);
         }
     };
     generate_columns(width, trace.height() / LANE_COUNT, 4 * BLOCK_LENGTH, || (), fill)
-}
-
-#[inline(always)]
-pub fn transpose_square(mut rows: [PackedVal; LANE_COUNT]) -> [PackedVal; LANE_COUNT] {
-    for level in 0..LANE_COUNT.ilog2() {
-        let distance = 1 << level;
-        for pair in 0..LANE_COUNT / 2 {
-            let low = pair / distance * 2 * distance + pair % distance;
-            (rows[low], rows[low + distance]) =
-                rows[low].interleave(rows[low + distance], distance);
-        }
-    }
-    rows
 }

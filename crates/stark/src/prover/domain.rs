@@ -13,8 +13,9 @@ use p3_field::{
 };
 use rayon::prelude::*;
 
-use super::column::{Column, LANE_COUNT};
+use super::column::Column;
 use crate::config::{LOG_BLOWUP, PackedVal, Val};
+use crate::lanes::LANE_COUNT;
 
 pub const COSET_COUNT: usize = 1 << LOG_BLOWUP;
 const LOG_LANE_COUNT: usize = LANE_COUNT.ilog2() as usize;
@@ -83,7 +84,7 @@ impl Domain {
         let extend_column = |mut column: Column| {
             let mut cosets: [Column; COSET_COUNT] = Default::default();
             if let Some(index) = source {
-                cosets[index] = Column::from_values(column.as_values());
+                cosets[index] = column.clone();
             }
             inverse.interpolate(&mut column, scale.into());
             cosets.par_iter_mut().zip(&self.cosets).for_each(|(output, coset)| {

@@ -8,13 +8,14 @@ use p3_fri::{BatchMultiOpening, CommitPhaseMultiStep, FriShape, ProverTranscript
 use p3_util::reverse_bits_len;
 use rayon::prelude::*;
 
-use super::column::{BLOCK_LENGTH, Block, Column, LANE_COUNT, generate_columns, get_extension};
+use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension};
 use super::domain::Extension;
 use super::tree::{CommittedMatrices, MatrixView, Tree, locate_node};
 use crate::config::{
     Challenge, Challenger, Config, EXTENSION_DEGREE, LOG_BLOWUP, LOG_FINAL_POLYNOMIAL_LENGTH,
     MAX_LOG_ARITY, PackedChallenge, PackedVal, Val, create_fri_parameters,
 };
+use crate::lanes::LANE_COUNT;
 use crate::shape::Shape;
 
 /// Proves that `codewords`, one per distinct height in descending order, have low degree, and

@@ -4,7 +4,7 @@
 //! `journal/prover-speed.md` has the measurements.
 
 mod arithmetic;
-pub(crate) mod column;
+mod column;
 mod domain;
 mod fri;
 mod lookup;
@@ -232,7 +232,7 @@ impl<A: Table> ProvingKey<A> {
 fn copy_columns(columns: &[Column], reads: &[Vec<usize>; 2]) -> Vec<Column> {
     let copy = |(index, column): (usize, &Column)| {
         let is_read = reads.iter().any(|indices| indices.contains(&index));
-        if is_read { Column::from_values(column.as_values()) } else { Column::default() }
+        if is_read { column.clone() } else { Column::default() }
     };
     columns.par_iter().enumerate().map(copy).collect()
 }

@@ -2,13 +2,14 @@
 //!
 //! All polynomials of one height are determined by the first coset, so only that coset is read.
 
+use std::array;
+
 use p3_field::{BasedVectorSpace, Field, PrimeCharacteristicRing, TwoAdicField};
 use rayon::prelude::*;
 
 use super::arithmetic::{LinearCombination, divide_all, list_lanes};
 use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension};
 use super::domain::{Domain, Extension};
-use super::window::WindowBlock;
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
 
 /// Vectors per task. The weights of one block stay in the L1 cache while all columns use them.
@@ -40,7 +41,7 @@ impl<'a> OpeningPoints<'a> {
         let weights = generate_columns(EXTENSION_DEGREE, length, WEIGHT_BLOCK_LENGTH, || (), fill);
         // Multiplying both `z` and `x` by the generator leaves a weight unchanged.
         let shift_down = |column: &Column| {
-            let mut shifted = Column::from_values(column.as_values());
+            let mut shifted = column.clone();
             shifted.as_values_mut().rotate_right(1);
             shifted
         };
@@ -56,16 +57,9 @@ impl<'a> OpeningPoints<'a> {
         let create_sums = || PackedChallenge::zero_vec(columns.len());
         let add_block = |mut sums: Vec<PackedChallenge>, block: usize| {
             let range = block * block_length..(block + 1) * block_length;
+            let weights = array::from_fn(|index| &self.weights[point][index][range.clone()]);
             for (sum, column) in sums.iter_mut().zip(columns) {
-                *sum += PackedChallenge::from_basis_coefficients_fn(|index| {
-                    let weights = self.weights[point][index][range.clone()].as_chunks::<4>().0;
-                    let values = column[range.clone()].as_chunks().0;
-                    values
-                        .iter()
-                        .zip(weights)
-                        .map(|(x, y)| PackedVal::dot_product(x, y))
-                        .sum::<PackedVal>()
-                });
+                *sum += sum_products(&column[range.clone()], weights);
             }
             sums
         };
@@ -99,21 +93,17 @@ impl<'a> OpeningPoints<'a> {
                 }
             }
             let successor_factor = (evaluations.len() > 1).then(|| alpha.exp_u64(width as u64));
-            let reads = [(0..width).collect(), Vec::new()];
-            terms.push((&matrix[0], reads, LinearCombination::new(&weights), successor_factor));
+            terms.push((&matrix[0], LinearCombination::new(&weights), successor_factor));
         }
         let point_inverses = self.points.map(|point| point.inverse());
 
-        let create_scratch = || -> Vec<_> {
-            terms.iter().map(|(columns, reads, ..)| WindowBlock::new(columns, reads)).collect()
-        };
-        let fill = |windows: &mut Vec<WindowBlock>, block: &mut Block| {
+        let fill = |_: &mut (), block: &mut Block| {
             let mut differences = [claimed_sums.map(PackedChallenge::from); BLOCK_LENGTH];
             let differences = &mut differences[..block.len()];
-            for (window, (.., weights, successor_factor)) in windows.iter_mut().zip(&terms) {
-                window.load(block.start, differences.len());
-                for (offset, [at_zeta, at_successor]) in differences.iter_mut().enumerate() {
-                    let combination = weights.apply(window.get_rows(offset)[0]);
+            for (columns, weights, successor_factor) in &terms {
+                let rows =
+                    weights.apply_to_columns(columns, block.start..block.start + block.len());
+                for ([at_zeta, at_successor], combination) in differences.iter_mut().zip(rows) {
                     *at_zeta -= combination;
                     if let Some(factor) = successor_factor {
                         *at_successor -= combination * *factor;
@@ -130,8 +120,21 @@ impl<'a> OpeningPoints<'a> {
             }
         };
         let length = self.domain.get_length();
-        let columns =
-            generate_columns(EXTENSION_DEGREE, length, BLOCK_LENGTH, create_scratch, fill);
+        let columns = generate_columns(EXTENSION_DEGREE, length, BLOCK_LENGTH, || (), fill);
         self.domain.extend(columns, Some(0))
     }
+}
+
+/// Returns the lane-wise inner product of `values` with an extension column.
+fn sum_products(
+    values: &[PackedVal],
+    weights: [&[PackedVal]; EXTENSION_DEGREE],
+) -> PackedChallenge {
+    let mut sums = [PackedVal::ZERO; EXTENSION_DEGREE];
+    for (index, values) in values.as_chunks::<4>().0.iter().enumerate() {
+        for (sum, weights) in sums.iter_mut().zip(weights) {
+            *sum += PackedVal::dot_product(values, &weights.as_chunks().0[index]);
+        }
+    }
+    PackedChallenge::from_basis_coefficients_fn(|index| sums[index])
 }

@@ -9,12 +9,13 @@ use p3_field::{PackedValue, PrimeCharacteristicRing};
 use p3_util::reverse_bits_len;
 use rayon::prelude::*;
 
-use super::column::{BLOCK_LENGTH, LANE_COUNT};
+use super::column::{BLOCK_LENGTH, prefetch};
 use super::domain::{COSET_COUNT, Extension};
 use crate::config::{Commitment, LOG_BLOWUP, PackedVal, Val};
 use crate::hash::{
     DIGEST_LENGTH, Digest, RATE, WIDTH, permute_many, permute_packed_many, truncate,
 };
+use crate::lanes::LANE_COUNT;
 use crate::mmcs::Siblings;
 
 /// The columns of each coset of one matrix.
@@ -144,13 +145,20 @@ fn hash_level(
         let (coset, start) = (block * block_length / length, block * block_length % length);
         let mut states = [[PackedVal::ZERO; WIDTH]; BLOCK_LENGTH];
         let states = &mut states[..block_length];
-        for group in columns[coset].chunks(RATE) {
+        for (index, group) in columns[coset].chunks(RATE).enumerate() {
             for (element, column) in group.iter().enumerate() {
                 for (state, vector) in states.iter_mut().zip(&column[start..]) {
                     state[element] = *vector;
                 }
             }
-            permute_packed_many(states);
+            // Hardware prefetchers cannot follow hundreds of columns.
+            let upcoming = columns[coset].chunks(RATE).nth(index + 1).unwrap_or_default();
+            for (part, states) in states.chunks_mut(4).enumerate() {
+                for column in upcoming {
+                    column[start + 4 * part..].iter().take(states.len()).for_each(prefetch);
+                }
+                permute_packed_many(states);
+            }
         }
         if let Some(children) = children {
             let (left, right) = children[2 * length * coset + start..].split_at(length);

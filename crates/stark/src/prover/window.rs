@@ -2,7 +2,7 @@
 
 use p3_air::RowWindow;
 
-use super::column::{BLOCK_LENGTH, Column};
+use super::column::{BLOCK_LENGTH, Column, prefetch};
 use crate::config::PackedVal;
 
 /// The current and the next rows of one block. Cells that are never read stay zero.
@@ -23,7 +23,10 @@ impl<'a> WindowBlock<'a> {
     pub fn load(&mut self, start: usize, length: usize) {
         let width = self.columns.len();
         let [current, next] = self.rows.each_mut().map(|rows| &mut **rows);
-        for &index in &self.reads[0] {
+        for (position, &index) in self.reads[0].iter().enumerate() {
+            if let Some(&upcoming) = self.reads[0].get(position + 4) {
+                self.columns[upcoming][start..start + length].iter().for_each(prefetch);
+            }
             for (offset, vector) in self.columns[index][start..start + length].iter().enumerate() {
                 current[offset * width + index] = *vector;
             }

@@ -1,15 +1,19 @@
 //! Native Poseidon2 hashing, for one input ([`Val`]) or one input per SIMD lane ([`PackedVal`]).
 
+#[cfg(target_feature = "avx512f")]
+mod avx512;
+
 use std::array;
 use std::sync::LazyLock;
 
 use p3_field::integers::QuotientMap;
-use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use p3_koala_bear::default_koalabear_poseidon2_16;
 use p3_symmetric::Permutation as _;
 use silverbrook_types::{GenesisRoot, StateRoot};
 
 use crate::config::{PackedVal, Permutation, Val};
+use crate::lanes::{LANE_COUNT, pack_rows, unpack_rows};
 
 /// Field elements in the permutation's state.
 pub const WIDTH: usize = 16;
@@ -45,19 +49,29 @@ pub fn permute_packed(state: [PackedVal; WIDTH]) -> [PackedVal; WIDTH] {
 
 /// Permutes every lane of every state in place.
 pub fn permute_packed_many(states: &mut [[PackedVal; WIDTH]]) {
+    #[cfg(target_feature = "avx512f")]
+    avx512::permute_packed_many(states);
+    #[cfg(not(target_feature = "avx512f"))]
     states.iter_mut().for_each(|state| get_permutation().permute_mut(state));
 }
 
 /// Permutes every state in place, with SIMD, on the calling thread.
 pub fn permute_many(states: &mut [[Val; WIDTH]]) {
-    for chunk in states.chunks_mut(PackedVal::WIDTH) {
-        let last = chunk.len() - 1;
-        let packed = permute_packed(array::from_fn(|index| {
-            PackedVal::from_fn(|lane| chunk[lane.min(last)][index])
-        }));
-        for (lane, state) in chunk.iter_mut().enumerate() {
-            *state = array::from_fn(|index| packed[index].as_slice()[lane]);
+    const GROUP_SIZE: usize = 6;
+    let mut packed = [[PackedVal::ZERO; WIDTH]; GROUP_SIZE];
+    let mut padded = [[Val::ZERO; WIDTH]; LANE_COUNT];
+    for group in states.chunks_mut(GROUP_SIZE * LANE_COUNT) {
+        let packed = &mut packed[..group.len().div_ceil(LANE_COUNT)];
+        let (full, rest) = group.as_chunks_mut::<LANE_COUNT>();
+        padded[..rest.len()].copy_from_slice(rest);
+        for (state, rows) in packed.iter_mut().zip(full.iter().chain([&padded])) {
+            pack_rows(rows.as_flattened(), WIDTH, |index, vector| state[index] = vector);
         }
+        permute_packed_many(packed);
+        for (state, rows) in packed.iter().zip(full.iter_mut().chain([&mut padded])) {
+            unpack_rows(state, rows.as_flattened_mut());
+        }
+        rest.copy_from_slice(&padded[..rest.len()]);
     }
 }
 
@@ -113,7 +127,9 @@ pub fn split_genesis_root(root: &GenesisRoot) -> [Val; GENESIS_ROOT_LIMB_COUNT] 
 }
 
 pub(crate) fn concatenate<T: Copy>(left: Digest<T>, right: Digest<T>) -> [T; WIDTH] {
-    array::from_fn(|index| [&left, &right][index / DIGEST_LENGTH][index % DIGEST_LENGTH])
+    let mut state = [left[0]; WIDTH];
+    state.copy_from_slice([left, right].as_flattened());
+    state
 }
 
 pub(crate) fn truncate<T: Copy>(state: [T; WIDTH]) -> Digest<T> {
