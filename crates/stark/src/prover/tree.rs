@@ -6,6 +6,7 @@
 use std::array;
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
+use p3_symmetric::Permutation;
 use p3_util::reverse_bits_len;
 use rayon::prelude::*;
 
@@ -13,7 +14,8 @@ use super::column::{BLOCK_LENGTH, prefetch};
 use super::domain::{COSET_COUNT, Extension};
 use crate::config::{Commitment, LOG_BLOWUP, PackedVal, Val};
 use crate::hash::{
-    DIGEST_LENGTH, Digest, RATE, WIDTH, permute_many, permute_packed_many, truncate,
+    DIGEST_LENGTH, Digest, RATE, WIDTH, get_permutation, permute_many, permute_packed_many,
+    truncate,
 };
 use crate::lanes::LANE_COUNT;
 use crate::mmcs::Siblings;
@@ -153,11 +155,9 @@ fn hash_level(
             }
             // Hardware prefetchers cannot follow hundreds of columns.
             let upcoming = columns[coset].chunks(RATE).nth(index + 1).unwrap_or_default();
-            for (part, states) in states.chunks_mut(4).enumerate() {
-                for column in upcoming {
-                    column[start + 4 * part..].iter().take(states.len()).for_each(prefetch);
-                }
-                permute_packed_many(states);
+            for (offset, state) in states.iter_mut().enumerate() {
+                upcoming.iter().for_each(|column| prefetch(&column[start + offset]));
+                get_permutation().permute_mut(state);
             }
         }
         if let Some(children) = children {

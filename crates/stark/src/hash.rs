@@ -1,8 +1,5 @@
 //! Native Poseidon2 hashing, for one input ([`Val`]) or one input per SIMD lane ([`PackedVal`]).
 
-#[cfg(target_feature = "avx512f")]
-mod avx512;
-
 use std::array;
 use std::sync::LazyLock;
 
@@ -49,28 +46,17 @@ pub fn permute_packed(state: [PackedVal; WIDTH]) -> [PackedVal; WIDTH] {
 
 /// Permutes every lane of every state in place.
 pub fn permute_packed_many(states: &mut [[PackedVal; WIDTH]]) {
-    #[cfg(target_feature = "avx512f")]
-    avx512::permute_packed_many(states);
-    #[cfg(not(target_feature = "avx512f"))]
     states.iter_mut().for_each(|state| get_permutation().permute_mut(state));
 }
 
 /// Permutes every state in place, with SIMD, on the calling thread.
 pub fn permute_many(states: &mut [[Val; WIDTH]]) {
-    const GROUP_SIZE: usize = 6;
-    let mut packed = [[PackedVal::ZERO; WIDTH]; GROUP_SIZE];
-    let mut padded = [[Val::ZERO; WIDTH]; LANE_COUNT];
-    for group in states.chunks_mut(GROUP_SIZE * LANE_COUNT) {
-        let packed = &mut packed[..group.len().div_ceil(LANE_COUNT)];
-        let (full, rest) = group.as_chunks_mut::<LANE_COUNT>();
+    let (full, rest) = states.as_chunks_mut::<LANE_COUNT>();
+    full.iter_mut().for_each(permute_rows);
+    if !rest.is_empty() {
+        let mut padded = [[Val::ZERO; WIDTH]; LANE_COUNT];
         padded[..rest.len()].copy_from_slice(rest);
-        for (state, rows) in packed.iter_mut().zip(full.iter().chain([&padded])) {
-            pack_rows(rows.as_flattened(), WIDTH, |index, vector| state[index] = vector);
-        }
-        permute_packed_many(packed);
-        for (state, rows) in packed.iter().zip(full.iter_mut().chain([&mut padded])) {
-            unpack_rows(state, rows.as_flattened_mut());
-        }
+        permute_rows(&mut padded);
         rest.copy_from_slice(&padded[..rest.len()]);
     }
 }
@@ -134,6 +120,13 @@ pub(crate) fn concatenate<T: Copy>(left: Digest<T>, right: Digest<T>) -> [T; WID
 
 pub(crate) fn truncate<T: Copy>(state: [T; WIDTH]) -> Digest<T> {
     array::from_fn(|index| state[index])
+}
+
+fn permute_rows(rows: &mut [[Val; WIDTH]; LANE_COUNT]) {
+    let mut state = [PackedVal::ZERO; WIDTH];
+    pack_rows(rows.as_flattened(), WIDTH, |index, vector| state[index] = vector);
+    get_permutation().permute_mut(&mut state);
+    unpack_rows(&state, rows.as_flattened_mut());
 }
 
 fn absorb<T: Copy + Default>(values: &[T], permute: fn([T; WIDTH]) -> [T; WIDTH]) -> Digest<T> {
