@@ -5,3 +5,4 @@ mod ceremony;
 mod commands;
 mod harness;
 mod recovery;
+mod storage;

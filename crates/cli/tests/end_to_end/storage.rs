@@ -1,0 +1,66 @@
+//! State sync, archives and backups.
+
+use serde_json::json;
+
+use crate::harness::{Workspace, lock_machine};
+
+const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
+
+#[test]
+fn wiped_validator_syncs_from_the_aggregate_when_no_peer_has_the_batch_proofs() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let height = workspace.expect_json(0, TRANSFER)["height"].clone();
+    let url = devnet.get_field(0, "api_url");
+    let export = format!("export-proof --url {url} --output bundle --min-height {height}");
+    workspace.expect_json(0, &format!("{export} --timeout 300"));
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    for index in 0..3 {
+        std::fs::remove_dir_all(format!("{}/proofs", devnet.get_field(index, "data_dir"))).unwrap();
+    }
+    std::fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+
+    let height = workspace.expect_json(0, TRANSFER)["height"].clone();
+    let balances = format!("balances --cluster net --validator 3 --min-height {height}");
+    workspace.expect_json(0, &format!("{balances} --timeout 300 --output balances.csv"));
+    assert!(workspace.read_file("balances.csv").contains("\n1,1000000010\n"));
+    let export = "history export --config net/validator-3/node.toml --output archive";
+    assert_eq!(workspace.expect_json(0, export)["operation_count"], 2);
+}
+
+#[test]
+fn archive_verifies_offline_and_a_restored_validator_serves_again() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let height = workspace.expect_json(0, TRANSFER)["height"].clone();
+    let balance = format!("balance --cluster net --account 1 --validator 3 --min-height {height}");
+    workspace.expect_json(0, &balance);
+
+    let config = "--config net/validator-3/node.toml";
+    let export = format!("history export {config} --output archive");
+    let exported = workspace.expect_json(0, &export);
+    workspace.expect_error(2, &export, "already exists");
+    let genesis =
+        format!("--genesis-root {} --genesis-file net/genesis.json", devnet.get_genesis_root());
+    let verify = format!("history verify {genesis} --archive archive");
+    assert_eq!(workspace.expect_json(0, &format!("{verify} --transfers transfers.csv")), exported);
+    assert!(workspace.read_file("transfers.csv").ends_with(",0,1,5,0,false,applied\n"));
+    let prune = format!("history prune {config} --archive archive");
+    assert_eq!(workspace.expect_json(0, &prune), json!({ "first_height": 1, "pruned_heights": 0 }));
+    let mut bytes = std::fs::read(workspace.get_path("archive")).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    workspace.write_file("archive", bytes);
+    workspace.expect_error(1, &verify, "damaged");
+    workspace.expect_error(1, &prune, "damaged");
+
+    workspace.expect_json(0, &format!("backup create {config} --output backup"));
+    devnet.kill_validators(&[3]);
+    let restore = format!("backup restore {config} --backup backup");
+    workspace.expect_error(2, &restore, "already holds");
+    std::fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+    assert!(workspace.expect_json(0, &restore)["height"].as_u64() >= height.as_u64());
+    devnet.restart_validator(&workspace, 3);
+    let result = workspace.expect_json(0, &format!("{balance} --timeout 300"));
+    assert_eq!(result["balance"], "1000000005");
+}
