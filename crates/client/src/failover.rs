@@ -1,6 +1,7 @@
 //! Runs one idempotent call against validators until a response verifies: it honours retry delays,
 //! replaces a validator that fails, and hedges against one that stays silent.
 
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -62,7 +63,7 @@ impl Client {
         let start = Instant::now();
         let mut deadline = std::pin::pin!(sleep(schedule.timeout));
         let mut attempts = Attempts(Vec::new());
-        let mut failed: Vec<ValidatorIndex> = Vec::new();
+        let mut failed = BTreeSet::new();
         let mut launch_at = start;
         let mut hedge_count = 0u32;
         let mut backoff = MIN_RETRY_DELAY;
@@ -76,7 +77,7 @@ impl Client {
                 }
                 if attempts.0.len() == MAX_CONCURRENT_ATTEMPTS {
                     // Hedges keep moving on, but never return to a validator before the others.
-                    failed.push(attempts.0.remove(0).0);
+                    failed.insert(attempts.0.remove(0).0);
                 }
                 if failed.len() + attempts.0.len() >= route.validators().len() {
                     failed.clear();
@@ -105,7 +106,7 @@ impl Client {
                         return Err(ClientError::Validator(validator, error));
                     }
                     Err(_) => {
-                        failed.push(validator);
+                        failed.insert(validator);
                         let next = route.select_validator(suspensions, |v| attempts.contains(v));
                         let is_next_healthy = next.is_some_and(|v| suspensions.get_fault(v).is_none());
                         launch_at = Instant::now();

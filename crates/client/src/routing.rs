@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use silverbrook_types::{Committee, ValidatorIndex};
 use tokio::time::Instant;
@@ -26,7 +26,10 @@ pub(crate) enum Fault {
     Lied,
 }
 
-pub(crate) struct Suspensions(Mutex<Vec<Option<(Fault, Instant)>>>);
+pub(crate) struct Suspensions(RwLock<Vec<Suspension>>);
+
+/// A fault, and the time at which it is forgotten.
+type Suspension = Option<(Fault, Instant)>;
 
 pub(crate) struct Route {
     /// The preferred validator, then the others in an order of this route's own, so that the
@@ -49,20 +52,23 @@ impl Fault {
 
 impl Suspensions {
     pub(crate) fn new(validator_count: usize) -> Self {
-        Self(Mutex::new(vec![None; validator_count]))
+        Self(RwLock::new(vec![None; validator_count]))
     }
 
     pub(crate) fn suspend_validator(&self, validator: ValidatorIndex, fault: Fault) {
         if self.get_fault(validator) <= Some(fault) {
-            self.0.lock()[validator.as_usize()] =
+            self.0.write()[validator.as_usize()] =
                 Some((fault, Instant::now() + fault.get_duration()));
         }
     }
 
     pub(crate) fn get_fault(&self, validator: ValidatorIndex) -> Option<Fault> {
-        let (fault, end) = self.0.lock()[validator.as_usize()]?;
-        (Instant::now() < end).then_some(fault)
+        get_active_fault(self.0.read()[validator.as_usize()], Instant::now())
     }
+}
+
+fn get_active_fault(suspension: Suspension, now: Instant) -> Option<Fault> {
+    suspension.filter(|&(_, end)| now < end).map(|(fault, _)| fault)
 }
 
 impl Route {
@@ -92,8 +98,12 @@ impl Route {
         let start = if set_at.elapsed() < FAILBACK_DELAY { index } else { 0 };
         let rotated = self.order[start..].iter().chain(&self.order[..start]).copied();
         let candidates = rotated.filter(|&validator| !is_excluded(validator));
-        let unsuspended = candidates.clone().find(|&v| suspensions.get_fault(v).is_none());
-        unsuspended.or_else(|| candidates.min_by_key(|&v| suspensions.get_fault(v)))
+        // In an outage every retry scans all validators, so the lock and the clock are read once.
+        let (entries, now) = (suspensions.0.read(), Instant::now());
+        let get_fault =
+            |validator: &ValidatorIndex| get_active_fault(entries[validator.as_usize()], now);
+        let unsuspended = candidates.clone().find(|validator| get_fault(validator).is_none());
+        unsuspended.or_else(|| candidates.min_by_key(get_fault))
     }
 
     /// Moves the cursor past `validator`, unless it is no longer the first choice.

@@ -47,7 +47,10 @@ impl Endpoint {
                 Some(http) => http,
                 empty => empty.insert(build_http_client(is_tls)?),
             };
-            Ok(Self { http: http.clone(), base_url: parsed.as_str().trim_end_matches('/').to_owned() })
+            Ok(Self {
+                http: http.clone(),
+                base_url: parsed.as_str().trim_end_matches('/').to_owned(),
+            })
         };
         urls.iter().map(create_endpoint).collect()
     }
