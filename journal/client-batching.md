@@ -1,0 +1,31 @@
+# How long a client lingers before it signs
+
+**Problem.** Every validator checks every request's signature, at about 25 µs each. At 30,000 transfers/s
+from 400 members, one member has a transfer every 13 ms, so a linger that suits a small ledger batches almost
+nothing: the checks alone would take the half core that a validator may use in all.
+
+**Measurement.** `bench`, 2 million accounts, Zipf 0.99, 6 s, against a throwaway stand-in that signed a real
+certificate every 100 ms and executed nothing. The figures describe the client only. The machine (32 cores) was
+shared, at a load average near 70. One run each.
+
+| Members | Rate | Linger | Requests/s | Implied validator cores | p50 / p99 ms | Client CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 30,000 | 5 ms | 666 | 0.02 | 59 / 109 | 2.2 |
+| 4 | 250,000 | 5 ms | 671 | 0.02 | 60 / 109 | 3.6 |
+| 400 | 30,000 | 5 ms | 21,500 | 0.54 | 131 / 185 | 17.3 |
+| 400 | 30,000 | 50 ms | 7,620 | 0.19 | 142 / 210 | 9.3 |
+| 400 | 100,000 | 50 ms | 7,830 | 0.20 | 150 / 219 | 12.5 |
+| 400 | 250,000 | 50 ms | 7,700 | 0.19 | 161 / 236 | 17.0 |
+
+**Decision.** The default linger is `members / 8,000` seconds, at least 5 ms. That caps the ledger at 8,000
+requests/s at any transfer rate. At 400 members it costs 11 ms at the median and 25 ms at p99, and saves 0.35
+core on each validator. The linger runs from the previous request, not from the first queued operation, so an
+idle member waits for nothing.
+
+A fixed 50 ms was rejected because a small ledger would pay it for no gain. One request in flight at a time was
+rejected without a run: it adds up to a whole finality delay to each transfer. The linger also grows by 50 µs
+per request in flight, so a stall yields larger requests instead of thousands of waiting streams; that part was
+not measured by itself.
+
+**The load generator** keeps up with 250,000/s on four threads in every row. Its profile at 400 members is
+flat: Ed25519 signing is the largest item of the sending path, at about a tenth.
