@@ -51,3 +51,13 @@ That is 13 µs per frame, which is the cost of the system calls and TLS for one 
 fewer messages would lower it. The idle cost grows with the square of the committee when all
 validators share a machine: by extrapolation 0.65 cores for 100 validators and 10 cores for 400. A
 longer `silence_timeout` lowers it in proportion.
+
+Latency of a vote on a link that bulk frames saturate, over loopback shaped to 100 Mbit/s with `tbf`
+and no added delay, three runs of 8 s each on a busy machine:
+
+| `TCP_NOTSENT_LOWAT` | Median | p99 | Bulk throughput |
+| --- | --- | --- | --- |
+| Unlimited | 72 to 79 ms | 93, 99 and 244 ms | 91 to 94 Mbit/s |
+| 32 KiB | 12 ms | 24, 26 and 176 ms | 91 to 93 Mbit/s |
+
+Behaviour under packet loss and wide-area delay is not measured here.

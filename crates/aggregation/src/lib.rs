@@ -7,13 +7,15 @@
 //! Validators replace a coordinator that falls behind.
 //!
 //! Invariants: only a proof that passed [`Backend::verify_range`] here is stored, served or used
-//! for planning. A validator verifies only proofs that it asked for, one per request, and runs at
-//! most one job at a time. Nothing here affects finality.
+//! for planning. A validator verifies one proof per request of its own, and a bounded number per
+//! term from a coordinator. It runs at most one job at a time.
+//! Nothing here affects finality.
 
 mod backoff;
 mod config;
 mod election;
 mod exchange;
+mod handover;
 mod lag;
 mod message;
 mod plan;

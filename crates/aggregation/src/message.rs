@@ -42,6 +42,8 @@ pub enum Message {
         span: Span,
         bytes: Option<Arc<Vec<u8>>>,
     },
+    /// From a replaced coordinator to its successor.
+    Handover(RangeProof),
     AggregateRequest,
     AggregateResponse(Option<RangeProof>),
 }

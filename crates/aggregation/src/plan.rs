@@ -24,6 +24,10 @@ impl Plan {
         self.ranges.get(&0)
     }
 
+    pub fn list_ranges(&self) -> impl Iterator<Item = &RangeProof> {
+        self.ranges.values()
+    }
+
     /// Adds a verified range in place of those it overlaps, unless it adds nothing or would displace
     /// the prefix. Returns whether it was added.
     pub fn insert_range(&mut self, proof: RangeProof) -> bool {

@@ -7,11 +7,12 @@ use silverbrook_types::{Committee, ValidatorIndex};
 
 use crate::election::{Election, Progress};
 use crate::exchange::Exchange;
+use crate::handover::Handover;
 use crate::lag::LagTracker;
 use crate::plan::Plan;
 use crate::pool::Pool;
 use crate::task::Work;
-use crate::{Config, Job, Message, Position, RangeProof, Task, TaskResult};
+use crate::{Config, Job, Message, Position, RangeProof, Span, Task, TaskResult};
 
 /// The status and any open flush request are repeated this often, in case they were lost.
 const STATUS_INTERVAL_MS: u64 = 10_000;
@@ -36,6 +37,7 @@ pub struct Scheduler {
     lag: LagTracker,
     election: Election,
     exchange: Exchange,
+    handover: Handover,
     plan: Plan,
     pool: Pool,
     aggregate: Option<RangeProof>,
@@ -65,13 +67,15 @@ impl Scheduler {
     ) -> Self {
         let aggregate_end = aggregate.as_ref().map_or(0, |aggregate| aggregate.span.end);
         let progress = Progress { time_ms: now_ms, aggregate_end, head };
+        let election = Election::new(config, committee, index, progress);
         let mut scheduler = Self {
             config,
             index,
             validator_count: committee.size(),
             connected_peers: BTreeSet::new(),
             lag: LagTracker::new(now_ms, head),
-            election: Election::new(config, committee, index, progress),
+            handover: Handover::new(election.get_coordinator()),
+            election,
             exchange: Exchange::new(committee.size(), seed),
             plan: Plan::default(),
             pool: Pool::new(config, index),
@@ -144,6 +148,12 @@ impl Scheduler {
                     self.start_task(Work::VerifyJobResult { worker: from, proof });
                 }
             }
+            Message::Handover(proof) => {
+                let Span { start, end } = proof.span;
+                if start < end && end <= self.lag.head && self.handover.admit_range(now_ms, from) {
+                    self.start_task(Work::VerifyHandover { peer: from, proof });
+                }
+            }
             Message::AggregateRequest => {
                 let is_admitted = self.exchange.admit_request(now_ms, from);
                 let aggregate = self.aggregate.clone().filter(|_| is_admitted);
@@ -173,9 +183,14 @@ impl Scheduler {
             Work::VerifyJobResult { worker, proof } => {
                 self.pool.record_verification(now_ms, worker, result.is_ok());
                 if result.is_ok() {
-                    self.insert_range(proof);
+                    self.insert_range(proof.clone());
+                    if self.get_coordinator() != self.index {
+                        self.handover.queue_range(proof);
+                    }
                 }
             }
+            Work::VerifyHandover { proof, .. } if result.is_ok() => self.insert_range(proof),
+            Work::VerifyHandover { .. } => self.handover.record_invalid_range(),
             Work::VerifyAggregate { peer, proof } => {
                 self.exchange.record_verification(now_ms, peer, result.is_ok());
                 if result.is_ok() && proof.span.end > self.get_aggregate_end() {
@@ -192,6 +207,7 @@ impl Scheduler {
         let progress = Progress { time_ms: now_ms, aggregate_end, head };
         self.election.update_term(progress, &self.connected_peers);
         self.announce_status(now_ms);
+        self.send_handover(now_ms);
         let is_useful = self.create_usefulness_test();
         if let Some(peer) = self.exchange.poll_request(now_ms, &self.connected_peers, is_useful) {
             self.send_message(now_ms, peer, Message::AggregateRequest);
@@ -242,7 +258,9 @@ impl Scheduler {
 
     fn assign_jobs(&mut self, now_ms: u64) {
         let is_coordinator = self.election.get_coordinator() == self.index;
-        if !is_coordinator && !self.election.is_backup_active() {
+        if !(is_coordinator || self.election.is_backup_active())
+            || self.handover.is_in_progress(now_ms)
+        {
             return;
         }
         let flush_target = self.update_flush_target(now_ms);
@@ -326,6 +344,16 @@ impl Scheduler {
         let to = self.connected_peers.iter().copied().collect();
         self.outputs.push_back(Output::Send { to, message });
         self.send_flush_request(now_ms);
+    }
+
+    fn send_handover(&mut self, now_ms: u64) {
+        let coordinator = self.get_coordinator();
+        if self.handover.update_coordinator(now_ms, coordinator) == Some(self.index) {
+            self.plan.list_ranges().for_each(|range| self.handover.queue_range(range.clone()));
+        }
+        if let Some(range) = self.handover.poll_range(now_ms) {
+            self.send_message(now_ms, coordinator, Message::Handover(range));
+        }
     }
 
     fn send_flush_request(&mut self, now_ms: u64) {

@@ -12,7 +12,7 @@ pub trait Backend {
     fn verify_range(&self, proof: &RangeProof) -> Result<(), String>;
 }
 
-/// At most one proving task is in flight, and one verification per worker and one per pull.
+/// At most one proving task is in flight.
 #[derive(Clone, Debug)]
 pub struct Task(pub(crate) Work);
 
@@ -28,6 +28,7 @@ pub(crate) enum Work {
     Prove { coordinator: ValidatorIndex, job: Job },
     VerifyJobResult { worker: ValidatorIndex, proof: RangeProof },
     VerifyAggregate { peer: ValidatorIndex, proof: RangeProof },
+    VerifyHandover { peer: ValidatorIndex, proof: RangeProof },
 }
 
 impl Task {
@@ -42,7 +43,9 @@ impl Task {
     pub fn run(self, backend: &impl Backend) -> TaskResult {
         let result = match &self.0 {
             Work::Prove { job, .. } => backend.prove_range(job),
-            Work::VerifyJobResult { proof, .. } | Work::VerifyAggregate { proof, .. } => {
+            Work::VerifyJobResult { proof, .. }
+            | Work::VerifyAggregate { proof, .. }
+            | Work::VerifyHandover { proof, .. } => {
                 backend.verify_range(proof).map(|()| Vec::new())
             }
         };
@@ -58,6 +61,7 @@ impl TaskResult {
             Work::Prove { coordinator, job } => ("prove the job", coordinator, job.span),
             Work::VerifyJobResult { worker, proof } => ("verify the result", worker, proof.span),
             Work::VerifyAggregate { peer, proof } => ("verify the aggregate", peer, proof.span),
+            Work::VerifyHandover { peer, proof } => ("verify the range", peer, proof.span),
         };
         let (start, end) = (span.start, span.end);
         Some(format!("cannot {action} from validator {peer}, positions {start}..{end}: {error}"))

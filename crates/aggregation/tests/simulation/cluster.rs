@@ -287,7 +287,9 @@ impl Cluster {
 fn count_proofs(message: &Message) -> u64 {
     match message {
         Message::Job(job) => job.ranges.len() as u64,
-        Message::JobResult { bytes: Some(_), .. } | Message::AggregateResponse(Some(_)) => 1,
+        Message::Handover(_)
+        | Message::JobResult { bytes: Some(_), .. }
+        | Message::AggregateResponse(Some(_)) => 1,
         _ => 0,
     }
 }
@@ -305,6 +307,7 @@ fn falsify_message(message: Message, head: Position) -> Message {
             job.ranges.iter_mut().for_each(|range| range.bytes = bytes.clone());
             Message::Job(job)
         }
+        Message::Handover(range) => Message::Handover(RangeProof { bytes, ..range }),
         Message::Flush(_) | Message::AggregateRequest => Message::Flush(u64::MAX),
     }
 }

@@ -203,3 +203,43 @@ fn worker_declines_malformed_jobs_and_jobs_of_other_validators() {
     assert!(is_accepted(coordinator, (0, 12), &[(0, 6), (6, 12)]));
     assert!(!is_accepted(coordinator, (12, 18), &[]), "one job at a time");
 }
+
+#[test]
+fn starved_cluster_keeps_its_work_when_it_replaces_coordinators() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(4, 2, seed);
+        (cluster.batch_interval_ms, cluster.step_duration_ms) = (Some(1_500), 40_000);
+        let mut coordinators = vec![];
+        for _ in 0..30 {
+            cluster.run_for(10_000);
+            coordinators.push(cluster.get_coordinator());
+        }
+        coordinators.dedup();
+        cluster.batch_interval_ms = None;
+        cluster.run_until_stored(cluster.head, 1_000_000);
+        let ratio = get_step_ratio(&cluster);
+        println!("starved, {} coordinators: ratio {ratio:.3}", coordinators.len());
+        assert!(coordinators.len() > 1 && ratio <= 1.3, "step ratio {ratio}");
+    }
+}
+
+#[test]
+fn unrequested_proofs_cost_a_bounded_number_of_checks() {
+    let mut cluster = Cluster::new(4, 10, 10);
+    let coordinator = cluster.get_coordinator();
+    let scheduler = &mut cluster.nodes[(coordinator + 1) % 4].scheduler;
+    let mut count_checks = |from: usize| {
+        let proof = create_proof(Span { start: 0, end: 6 });
+        let messages = [
+            Message::JobResult { span: proof.span, bytes: Some(proof.bytes.clone()) },
+            Message::AggregateResponse(Some(proof.clone())),
+            Message::Handover(proof),
+        ];
+        for message in messages.into_iter().cycle().take(3_000) {
+            scheduler.handle_message(0, ValidatorIndex(from as u16), message);
+        }
+        let outputs = std::iter::from_fn(|| scheduler.poll_output());
+        outputs.filter(|output| matches!(output, Output::Task(_))).count()
+    };
+    assert_eq!([count_checks((coordinator + 2) % 4), count_checks(coordinator)], [0, 64]);
+}

@@ -1,5 +1,5 @@
 //! The aggregation service: one thread drives the scheduler, verifies and stores, and each proving
-//! job gets a thread pool of the lowest priority that ends with it.
+//! job gets a low-priority thread pool that ends with it.
 
 mod history;
 
@@ -26,11 +26,11 @@ use crate::supervisor::Priority;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Timers run after at most this many peer messages.
 const MAX_BURST_EVENTS: usize = 256;
-/// Over this range of lag, the batch interval grows from its configured value to the throttled one.
+/// Over this range of lag, the batch interval grows by up to `MAX_THROTTLE_MS`.
 const THROTTLE_LAG_MS: std::ops::Range<u64> = 18_000..28_000;
-/// Aggregation costs the same for a batch of any size, so fewer batches let it catch up. Full
-/// batches at this interval still carry 40,000 operations a second, if it stalls for another reason.
-const THROTTLED_BATCH_INTERVAL_MS: u64 = 400;
+/// Aggregation costs the same for a batch of any size, so fewer batches let it catch up. If it
+/// stalls for another reason, full batches every 400 ms still carry 40,000 operations a second.
+const MAX_THROTTLE_MS: u64 = 300;
 
 /// A job takes over 1 GB and outlives its node. A process that starts several nodes runs one job at
 /// a time, and the waiting job of a stopped node fails at its first read.
@@ -72,8 +72,7 @@ impl AggregationHandle {
     pub fn get_batch_interval_ms(&self, configured_ms: u64) -> u64 {
         let std::ops::Range { start, end } = THROTTLE_LAG_MS;
         let excess_ms = self.lag_ms.load(Ordering::Relaxed).clamp(start, end) - start;
-        let increase_ms = THROTTLED_BATCH_INTERVAL_MS.saturating_sub(configured_ms);
-        configured_ms + increase_ms * excess_ms / (end - start)
+        configured_ms + MAX_THROTTLE_MS * excess_ms / (end - start)
     }
 }
 
@@ -184,15 +183,19 @@ impl Service {
     fn start_job(&self, task: Task, waker: Waker) -> Result<(), NodeError> {
         let Services { supervisor, config, .. } = &*self.services;
         let thread_count = config.threads.get_prover_count();
-        let pool = supervisor.build_pool("aggregator", Priority::Aggregating, thread_count)?;
+        // Batch proofs that fill the machine would otherwise starve aggregation for ever.
+        let lag_ms = self.scheduler.get_lag_ms(get_time_ms(&self.services));
+        let is_behind = lag_ms >= THROTTLE_LAG_MS.start;
+        let priority = if is_behind { Priority::Proving } else { Priority::Aggregating };
+        let pool = supervisor.build_pool("aggregator", priority, thread_count)?;
         let (history, job_sender) = (self.history.clone(), self.job_sender.clone());
+        let (span, range_count) = task.get_job().map(|job| (job.span, job.ranges.len())).unzip();
         // Dropping a pool ends its threads once its jobs have finished.
         pool.spawn(move || {
             let _guard = JOB_LOCK.lock();
             let start = Instant::now();
-            let shape = task.get_job().map(|job| (job.span, job.ranges.len()));
             let result = task.run(&*history);
-            tracing::debug!(?shape, elapsed = ?start.elapsed(), "finished an aggregation job");
+            tracing::debug!(?span, range_count, elapsed = ?start.elapsed(), "finished an aggregation job");
             // The receiver is gone only if the node has stopped.
             job_sender.send((result, start.elapsed())).ok();
             waker.wake();
@@ -234,12 +237,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn batch_interval_grows_with_the_lag_and_never_shrinks() {
+    fn batch_interval_grows_with_the_lag_up_to_a_limit() {
         let get_intervals = |lag_ms: u64| {
             let handle = AggregationHandle { lag_ms: lag_ms.into(), ..Default::default() };
             [100, 1_000].map(|configured_ms| handle.get_batch_interval_ms(configured_ms))
         };
         let intervals = [0, 18_000, 23_000, u64::MAX].map(get_intervals);
-        assert_eq!(intervals, [[100, 1_000], [100, 1_000], [250, 1_000], [400, 1_000]]);
+        assert_eq!(intervals, [[100, 1_000], [100, 1_000], [250, 1_150], [400, 1_300]]);
     }
 }
