@@ -35,23 +35,24 @@ fn every_validator_serves_a_valid_bundle_across_restarts() {
     expect_problem(cluster.get(0, &path), ErrorCode::BundleNotReady);
 
     // More batches than one step takes, so that workers prove ranges and a later step joins them.
-    for id in 0..7 {
+    let height = Height(MAX_STEP_BATCHES as u64 + 1);
+    for id in 0..height.0 as u8 {
         cluster.save(0, &cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]));
     }
-    let reports = [0, 1, 2, 3].map(|index| audit_validator(&cluster, index, Height(7)));
+    let reports = [0, 1, 2, 3].map(|index| audit_validator(&cluster, index, height));
     assert_eq!(reports, [reports[0]; 4]);
 
     (0..4).for_each(|index| cluster.stop_node(index));
     cluster.start_node(0);
     assert_eq!(cluster.get_status(0).heights.aggregated, reports[0].height);
-    assert_eq!(audit_validator(&cluster, 0, Height(7)), reports[0]);
+    assert_eq!(audit_validator(&cluster, 0, height), reports[0]);
 
     (1..3).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready(0);
-    cluster.save(0, &cluster.sign_request(0, 7, vec![create_transfer(0, 1, 5)]));
-    let report = audit_validator(&cluster, 0, Height(8));
+    cluster.save(0, &cluster.sign_request(0, u8::MAX, vec![create_transfer(0, 1, 5)]));
+    let report = audit_validator(&cluster, 0, height.next());
     cluster.start_node(3);
-    assert_eq!(audit_validator(&cluster, 3, Height(8)), report);
+    assert_eq!(audit_validator(&cluster, 3, height.next()), report);
 }
 
 #[test]
