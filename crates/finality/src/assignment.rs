@@ -164,6 +164,13 @@ impl ProverBook {
         });
     }
 
+    pub fn is_on_duty(&self, now: Time, peers: &AvailablePeers) -> bool {
+        let get_order = |it: &ValidatorIndex| self.records[it.as_usize()].get_pool_order(now);
+        let own_order = get_order(&self.own_index);
+        let rank = peers.as_slice().iter().filter(|peer| get_order(peer) < own_order).count();
+        rank < self.config.prover_pool_size + BACKUP_COUNT
+    }
+
     /// `busy` lists a prover once for each batch that it is working on.
     pub fn choose_provers(
         &mut self,
@@ -178,10 +185,7 @@ impl ProverBook {
         if self.records.len() <= MAX_SIZE_WITH_PROVING_LEADER || candidates.is_empty() {
             candidates.push(self.own_index);
         }
-        candidates.sort_by_key(|validator| {
-            let record = get_record(validator);
-            (record.is_suspended(now), record.count_faults(now), record.position)
-        });
+        candidates.sort_by_key(|validator| get_record(validator).get_pool_order(now));
         let on_duty_count =
             candidates.iter().take_while(|it| !get_record(it).is_suspended(now)).count();
         let pool_size = self.config.prover_pool_size.min(on_duty_count).max(1);
@@ -213,6 +217,10 @@ impl ProverBook {
 }
 
 impl ProverRecord {
+    fn get_pool_order(&self, now: Time) -> (bool, u64, usize) {
+        (self.is_suspended(now), self.count_faults(now), self.position)
+    }
+
     fn count_misses(&self, now: Time) -> u64 {
         if now.since(self.last_miss_ms) < MISS_MEMORY_MS { self.miss_count } else { 0 }
     }

@@ -1,7 +1,7 @@
 //! When this validator proves. Stage 0 is the block's primaries, stage 1 its named backups, and
 //! each later stage doubles the number of other validators, until all are eligible.
 
-use silverbrook_types::{Payload, Recipients, Time, ValidatorIndex};
+use silverbrook_types::{AvailablePeers, Payload, Recipients, Time, ValidatorIndex};
 
 use crate::state::Slot;
 use crate::{Finality, FinalityMessage, Output, ProveTask, View};
@@ -23,6 +23,11 @@ impl Finality {
         let busy: Vec<_> =
             unproved.flat_map(|slot| get_primaries(&slot.payload)).copied().collect();
         self.provers.choose_provers(view.now, view.peers, &busy)
+    }
+
+    /// Whether this validator is in the pool or next in line for it, by its own record.
+    pub fn is_on_duty(&self, now: Time, peers: &AvailablePeers) -> bool {
+        self.provers.is_on_duty(now, peers)
     }
 
     /// Notes that `voter` takes part in ordering, which makes it a better choice of prover.

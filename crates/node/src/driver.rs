@@ -276,6 +276,7 @@ impl Driver {
                     });
                 }
                 Output::Prove(task) => self.workers.prover.send(ProverCommand::Prove(task)),
+                Output::StandBy => self.workers.prover.send(ProverCommand::StandBy),
                 Output::CancelProof(id) => self.workers.prover.send(ProverCommand::Cancel(id)),
                 Output::Finalized(batch) => self.publish_finalized(batch),
                 Output::ServeHistory { to, height } => {

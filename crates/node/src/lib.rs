@@ -16,6 +16,7 @@ mod driver;
 mod error;
 mod http;
 mod identity;
+mod memory;
 mod metrics;
 mod node;
 mod proof_system;

@@ -27,6 +27,8 @@ pub enum Output {
     /// Answer with `handle_proof`. Follows the `Finalized` of its base height.
     Prove(ProveTask),
     CancelProof(BlockId),
+    /// Repeats while the leader is likely to name this validator as a prover.
+    StandBy,
     /// In height order, once durable.
     Finalized(Arc<FinalizedBatch>),
     /// Read the height from storage, and send it as `Message::History`.

@@ -215,6 +215,9 @@ impl Replica {
 
     fn run_housekeeping(&mut self, now: Time) {
         self.peers.lift_expired_bans(now);
+        if self.is_ready() && self.finality.is_on_duty(now, self.peers.available()) {
+            self.outbox.push(Output::StandBy);
+        }
         self.mempool.remove_stale(now, self.is_near_leadership());
         for peer in self.peers.available().sample(&mut self.rng, 1) {
             self.send_status(peer, false);

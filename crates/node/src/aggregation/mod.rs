@@ -193,6 +193,7 @@ impl Service {
         // Dropping a pool ends its threads once its jobs have finished.
         pool.spawn(move || {
             let _guard = JOB_LOCK.lock();
+            crate::memory::retain_memory();
             let start = Instant::now();
             let result = task.run(&*history);
             tracing::debug!(?span, range_count, elapsed = ?start.elapsed(), "finished an aggregation job");

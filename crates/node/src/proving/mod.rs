@@ -19,16 +19,22 @@ use silverbrook_types::{BatchProof, BlockId, Digest, FinalizedBatch, Height, Sto
 use self::speculation::Speculation;
 use crate::NodeError;
 use crate::driver::Input;
+use crate::memory::{prefault_memory, release_idle_memory, retain_memory};
 use crate::services::Services;
 use crate::supervisor::Priority;
 
-/// After this long without a task, the state copy and the proving threads are dropped.
+/// After this long off duty and without a task, the state copy and the proving threads are dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The working memory of a proof of 8,000 transfers. A small ledger has smaller proofs.
+const MAX_PREFAULT_BYTES: usize = 768 << 20;
+const PREFAULT_BYTES_PER_ACCOUNT: usize = 1 << 10;
 const COMMAND_CAPACITY: usize = 256;
 
 pub(crate) enum ProverCommand {
     Prove(ProveTask),
     Cancel(BlockId),
+    /// The leader is likely to name this validator, so its first proof should not start cold.
+    StandBy,
     /// A proposal. Executing it now takes that work out of the latency of a later task.
     ExecuteAhead(Arc<StoredBlock>),
     Finalized(Arc<FinalizedBatch>),
@@ -105,12 +111,14 @@ impl Scheduler {
                 self.speculation = None;
                 self.idle_pools.clear();
             }
+            release_idle_memory(IDLE_TIMEOUT);
         }
     }
 
     fn handle_command(&mut self, command: ProverCommand) -> Result<(), NodeError> {
         match command {
             ProverCommand::Prove(task) => self.execute_task(&task)?,
+            ProverCommand::StandBy => self.stand_by()?,
             ProverCommand::Cancel(block_id) => self.queue.retain(|(_, id), _| *id != block_id),
             ProverCommand::ExecuteAhead(stored) => {
                 let block = &stored.proposal.value;
@@ -136,8 +144,34 @@ impl Scheduler {
         Ok(())
     }
 
+    fn stand_by(&mut self) -> Result<(), NodeError> {
+        self.last_task_at = Instant::now();
+        retain_memory();
+        if self.speculation.is_none() {
+            let finalized_height = self.services.finalized_head.borrow().height;
+            self.speculation = self.copy_state(finalized_height)?;
+        }
+        if self.idle_pools.is_empty() && self.running_count == 0 {
+            let account_count = self.services.identity.genesis.account_count as usize;
+            let byte_count = MAX_PREFAULT_BYTES.min(account_count * PREFAULT_BYTES_PER_ACCOUNT);
+            let pool = self.take_pool()?;
+            pool.spawn(move || prefault_memory(byte_count));
+            self.idle_pools.push(pool);
+        }
+        Ok(())
+    }
+
+    fn take_pool(&mut self) -> Result<Arc<ThreadPool>, NodeError> {
+        let Services { supervisor, config, .. } = &*self.services;
+        let thread_count = config.threads.get_prover_count();
+        let build =
+            || supervisor.build_pool("prover", Priority::Proving, thread_count).map(Arc::new);
+        self.idle_pools.pop().map_or_else(build, Ok)
+    }
+
     fn execute_task(&mut self, task: &ProveTask) -> Result<(), NodeError> {
         self.last_task_at = Instant::now();
+        retain_memory();
         if self.speculation.as_ref().is_none_or(|copy| copy.base_height() < task.base_height) {
             self.speculation = None;
             self.speculation = self.copy_state(task.base_height)?;
@@ -177,14 +211,7 @@ impl Scheduler {
             && let Some(((_, block_id), queued)) = self.queue.pop_first()
         {
             let (services, finished) = (self.services.clone(), self.finished.clone());
-            let pool = match self.idle_pools.pop() {
-                Some(pool) => pool,
-                None => Arc::new(services.supervisor.build_pool(
-                    "prover",
-                    Priority::Proving,
-                    threads.get_prover_count(),
-                )?),
-            };
+            let pool = self.take_pool()?;
             self.running_count += 1;
             // The proof does not keep `services`, and with it the lock on storage, past a stop.
             let services = Arc::downgrade(&services);

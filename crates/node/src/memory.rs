@@ -1,0 +1,66 @@
+//! Keeps a prover's working memory mapped between proofs.
+//!
+//! By default mimalloc returns freed memory to the system within a second. Faulting it in again
+//! can take several times as long as the proof itself, above all in a virtual machine. These
+//! functions affect only a process whose global allocator is mimalloc.
+
+use std::ffi::c_long;
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+/// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
+const PURGE_DELAY_OPTION: mi_option_t = 15;
+const DEFAULT_PURGE_DELAY_MS: c_long = 1000;
+/// Finite, because memory freed while purging is disabled is never scheduled for it.
+const RETAINING_PURGE_DELAY_MS: c_long = 24 * 3600 * 1000;
+const PREFAULT_CHUNK_BYTES: usize = 8 << 20;
+
+/// When `retain_memory` was last called, while memory is retained.
+static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Stops returning freed memory to the system, until [`release_idle_memory`] does so.
+pub(crate) fn retain_memory() {
+    let mut last_use = LAST_USE.lock();
+    if last_use.replace(Instant::now()).is_none() {
+        set_purge_delay(RETAINING_PURGE_DELAY_MS);
+    }
+}
+
+/// Returns freed memory to the system if `retain_memory` was not called within `idle_timeout`.
+pub(crate) fn release_idle_memory(idle_timeout: Duration) {
+    let mut last_use = LAST_USE.lock();
+    if last_use.take_if(|time| time.elapsed() >= idle_timeout).is_some() {
+        set_purge_delay(DEFAULT_PURGE_DELAY_MS);
+        #[expect(unsafe_code, reason = "mi_collect is thread-safe and frees only unused memory")]
+        unsafe {
+            mi_collect(true);
+        }
+    }
+}
+
+/// Maps `byte_count` bytes on the current thread pool, and leaves them with the allocator.
+pub(crate) fn prefault_memory(byte_count: usize) {
+    let chunks = (0..byte_count / PREFAULT_CHUNK_BYTES).into_par_iter();
+    black_box(chunks.map(|_| vec![1u8; PREFAULT_CHUNK_BYTES]).collect::<Vec<_>>());
+}
+
+#[expect(unsafe_code, reason = "the call stores one word, and mimalloc accepts any delay")]
+fn set_purge_delay(delay_ms: c_long) {
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_ms) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[expect(unsafe_code, reason = "reads one word")]
+    fn option_index_is_the_purge_delay() {
+        let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
+        assert!([DEFAULT_PURGE_DELAY_MS, RETAINING_PURGE_DELAY_MS].contains(&delay_ms));
+    }
+}
