@@ -1,0 +1,109 @@
+# Prometheus alert rules for a scrape job named `silverbrook`. They fire on waiting work, never on
+# silence: an idle ledger finalizes nothing.
+groups:
+  - name: silverbrook
+    rules:
+      - alert: SilverbrookValidatorDown
+        expr: up{job="silverbrook"} == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus"
+          action: "Read the last lines of its log. A failed write or a full disk stops the process."
+      - alert: SilverbrookFinalityStalled
+        expr: silverbrook_stalled_seconds > 10
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has work that is not being finalized"
+          action: "`silverbrook status` names the stage that blocks the next height."
+      - alert: SilverbrookQuorumLost
+        expr: silverbrook_quorum_margin < 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a quorum"
+          action: "Check this host's network, then the missing validators."
+      - alert: SilverbrookQuorumMarginLow
+        expr: silverbrook_quorum_margin >= 0 and silverbrook_quorum_margin < ignoring(state) silverbrook_validators{state="total"} / 20
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} sees a quorum margin under 5% of the validators"
+          action: "Postpone restarts and upgrades."
+      - alert: SilverbrookValidatorNotReady
+        expr: silverbrook_ready == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} serves no reads"
+          action: "`silverbrook status` shows whether it is catching up."
+      - alert: SilverbrookValidatorBehind
+        expr: silverbrook_height{stage="highest_certified"} - ignoring(stage) silverbrook_height{stage="applied"} > 100
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is more than 100 heights behind"
+          action: "Check its CPU, disk and bandwidth."
+      - alert: SilverbrookAggregationBehind
+        expr: silverbrook_aggregation_lag_seconds > 60
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has an audit bundle more than 60 s old"
+          action: "Aggregation lacks CPU or memory on the validators that run it."
+      - alert: SilverbrookSubmitLatencyHigh
+        expr: histogram_quantile(0.99, rate(silverbrook_stage_seconds_bucket{stage="submit_to_saved"}[5m])) > 2
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has a p99 submit-to-saved latency over 2 s"
+          action: "Compare the stages on the dashboard."
+      - alert: SilverbrookFsyncSlow
+        expr: histogram_quantile(0.99, rate(silverbrook_stage_seconds_bucket{stage="fsync"}[5m])) > 0.1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has a p99 fsync time over 100 ms"
+          action: "Every vote waits for an fsync. Give data_dir a faster or less busy disk."
+      - alert: SilverbrookDiskAlmostFull
+        expr: silverbrook_disk_bytes{kind="available"} / ignoring(kind) silverbrook_disk_bytes{kind="total"} < 0.1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has under 10% of its disk free"
+          action: "Add space, or export and prune history. The validator stops when a write fails."
+      - alert: SilverbrookDiskFillingUp
+        expr: predict_linear(silverbrook_disk_bytes{kind="available"}[6h], 3 * 86400) < 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within 3 days"
+          action: "Add space, or export and prune history."
+      - alert: SilverbrookCallsRefused
+        expr: sum without (status) (rate(silverbrook_http_responses_total{status=~"429|503"}[5m])) / sum without (status) (rate(silverbrook_http_responses_total[5m])) > 0.05
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 5% of API calls"
+          action: "The detail of each refusal names the limit. See [limits] in node.toml."
+      - alert: SilverbrookMisbehaviourRecorded
+        expr: increase(silverbrook_evidence_total[15m]) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} recorded proof that another validator misbehaved"
+          action: "The log names the offender. Tell the other members."
