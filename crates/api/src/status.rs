@@ -28,6 +28,8 @@ pub struct NodeStatus {
     pub finalized_timestamp_ms: u64,
     /// How long work has waited without a new finalized height. Zero on an idle ledger.
     pub stalled_ms: u64,
+    /// How long the oldest finalized batch outside the audit bundle has waited.
+    pub aggregation_lag_seconds: u64,
     pub account_count: u32,
     pub validators: ValidatorHealth,
     pub disk: DiskUsage,

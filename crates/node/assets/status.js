@@ -16,7 +16,8 @@ const PIPELINE = {
 };
 const STAGES = {
   submit_to_ordered: "Submit to ordered", proposed_to_ordered: "Proposed to ordered",
-  execution: "Execution", proving: "Proving", verification: "Verification",
+  execution_ahead: "Execution at proposal", execution: "Execution at task",
+  proving_queue: "Waiting for a prover", proving: "Proving", verification: "Verification",
   fsync: "Fsync", finality: "Proved to finalized", apply: "Apply",
 };
 

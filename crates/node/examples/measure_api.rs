@@ -82,7 +82,8 @@ async fn measure_calls<T>(
     build_call: impl Fn(&Client, &T) -> RequestBuilder,
     verify: impl Fn(&T, &[u8]) -> Result<()>,
 ) -> Result<()> {
-    let clients: Vec<_> = (0..CONNECTION_COUNT).map(|_| connect()).collect::<reqwest::Result<_>>()?;
+    let clients: Vec<_> =
+        (0..CONNECTION_COUNT).map(|_| connect()).collect::<reqwest::Result<_>>()?;
     let (start, mut calls) = (Instant::now(), Vec::new());
     for ((item, client), index) in items.iter().zip(clients.iter().cycle()).zip(0..) {
         let scheduled = start + Duration::from_secs(index) / rate;

@@ -20,6 +20,9 @@ use crate::services::{Services, get_unix_ms};
 /// A pause after each group, so that under load signatures are checked together at half the cost.
 const GROUP_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_GROUP_REQUESTS: usize = 256;
+/// A reused id is refused for this long. The bound keeps each new request's look-up within the
+/// index files that are in the page cache. The ledger itself deduplicates only until the expiry.
+const CONFLICT_WINDOW_MS: u64 = 600_000;
 
 /// A request on its way to the replica.
 pub(crate) struct Submission<R = Verified<SignedRequest>> {
@@ -67,6 +70,12 @@ impl Submission {
     }
 }
 
+impl RequestSummary {
+    fn is_for(self, request: &Request, services: &Services) -> bool {
+        request.get_signing_digest(services.identity.committee.genesis_root()) == self.digest
+    }
+}
+
 impl Reply {
     fn send(self, admission: Admission) {
         // The client may have gone.
@@ -106,8 +115,7 @@ pub(crate) fn run_admission(services: &Services, queue: &Receiver<Submission<Sig
 /// Looks for exactly this request in the batches that may hold it.
 pub(crate) fn look_up_request(services: &Services, summary: RequestSummary) -> Admission {
     let RequestSummary { key, digest, expiry_ms } = summary;
-    let genesis_root = services.identity.committee.genesis_root();
-    let is_same = |request: &Request| request.get_signing_digest(genesis_root) == digest;
+    let is_same = |request: &Request| summary.is_for(request, services);
     match services.storage.find_request(key, expiry_ms.saturating_sub(MAX_EXPIRY_MS), is_same) {
         Ok(RequestLookup::Found { batch, request_index }) => {
             Admission::Saved { batch, request_index }
@@ -126,11 +134,21 @@ pub(crate) fn look_up_request(services: &Services, summary: RequestSummary) -> A
 /// Also detects a reused id. A conflict ends at the expiry, so that the client can learn for
 /// certain whether its own contents executed.
 fn look_up_new_request(services: &Services, summary: RequestSummary) -> Admission {
-    if summary.expiry_ms < get_unix_ms() {
+    let now_ms = get_unix_ms();
+    if summary.expiry_ms < now_ms {
         return look_up_request(services, summary);
     }
-    match services.storage.find_request(summary.key, 0, |_| true) {
+    match services.storage.find_request(
+        summary.key,
+        now_ms.saturating_sub(CONFLICT_WINDOW_MS),
+        |_| true,
+    ) {
         Ok(RequestLookup::Absent { .. }) => Admission::Undecided,
+        Ok(RequestLookup::Found { batch, request_index })
+            if summary.is_for(&batch.batch.requests[request_index].request, services) =>
+        {
+            Admission::Saved { batch, request_index }
+        }
         Ok(RequestLookup::Found { .. }) => match look_up_request(services, summary) {
             Admission::Undecided => Admission::Conflict,
             decided => decided,

@@ -46,6 +46,17 @@ impl ReadStore {
         RwLockReadGuard::try_map(self.current.read(), Option::as_ref).ok()
     }
 
+    /// Waits out an update in progress, so that [`Self::read`] rarely blocks a runtime's thread.
+    pub async fn wait_until_unlocked(&self) {
+        if self.current.is_locked_exclusive() {
+            // Every update sends its height after it unlocks.
+            let mut updates = self.height.subscribe();
+            if self.current.is_locked_exclusive() {
+                updates.changed().await.ok();
+            }
+        }
+    }
+
     pub fn height(&self) -> &watch::Sender<Height> {
         &self.height
     }

@@ -16,7 +16,7 @@ use crate::NodeError;
 use crate::metrics::Metrics;
 use crate::services::{FinalizedEvent, Services};
 
-/// Retries after a failover ask for the same few heights.
+/// Retries after a failover ask for the heights of the last few seconds.
 const CACHED_TREE_COUNT: usize = 32;
 
 pub(crate) struct Receipts {
@@ -68,6 +68,15 @@ impl Receipts {
         request_index: usize,
     ) -> Option<Certified<Receipt>> {
         extract_receipt(&(self.get_tree(finalized)?, request_index))
+    }
+
+    /// Like [`Self::build_receipt`], if that takes no hashing.
+    pub fn get_cached_receipt(
+        &self,
+        height: Height,
+        request_index: usize,
+    ) -> Option<Certified<Receipt>> {
+        extract_receipt(&(self.trees.get(&height)?, request_index))
     }
 
     fn get_tree(&self, finalized: &FinalizedBatch) -> Option<Arc<CertifiedTree>> {

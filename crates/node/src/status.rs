@@ -13,6 +13,7 @@ use crate::services::Services;
 const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 /// A stage that is this many heights behind the one before it is reported.
 const LAG_THRESHOLD: u64 = 32;
+const AGGREGATION_LAG_THRESHOLD_SECONDS: u64 = 60;
 const LOW_DISK_PERCENT: u64 = 10;
 
 /// The replica as its thread last published it.
@@ -81,6 +82,7 @@ pub(crate) fn build_status(services: &Services) -> NodeStatus {
         pending_operations: status.pending_operations as u64,
         finalized_timestamp_ms: services.finalized_head.borrow().timestamp_ms,
         stalled_ms: waiting_since.map_or(0, |since| since.elapsed().as_millis() as u64),
+        aggregation_lag_seconds: services.metrics.aggregation_lag_seconds.get() as u64,
         account_count: services.read_store.read().map_or(0, |read| read.state.account_count()),
         validators: ValidatorHealth {
             count: committee.size(),
@@ -128,6 +130,12 @@ fn diagnose_status(status: &NodeStatus, phase: Phase) -> Vec<String> {
     if heights.finalized > heights.applied + LAG_THRESHOLD {
         let Heights { applied, finalized, .. } = heights;
         diagnoses.push(format!("Reads lag: balances are at height {applied} of {finalized}."));
+    }
+    if status.aggregation_lag_seconds > AGGREGATION_LAG_THRESHOLD_SECONDS {
+        diagnoses.push(format!(
+            "Aggregation lags: the audit bundle ends at height {}, {} s behind.",
+            heights.aggregated, status.aggregation_lag_seconds
+        ));
     }
     if quorum_margin == 0 && count > quorum {
         diagnoses.push("No margin: finality stops if one more validator does.".into());

@@ -11,6 +11,7 @@
 
 mod archive;
 mod backup;
+mod batch_cache;
 mod blobs;
 mod codec;
 mod disk;

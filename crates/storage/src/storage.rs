@@ -12,6 +12,7 @@ use silverbrook_types::{
     Account, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Record, SignedProof, encode,
 };
 
+use crate::batch_cache::BatchCache;
 use crate::blobs::{EVIDENCE_NAME, read_aggregate};
 use crate::disk::Directory;
 use crate::error::{IoContext, tolerate_loss};
@@ -71,6 +72,7 @@ pub(crate) struct Store {
     pub proofs: HeightLog,
     pub snapshots: Snapshots,
     pub index: Index,
+    pub lookup_cache: BatchCache,
     /// Held while the aggregate is replaced and while obsolete snapshots are removed.
     pub aggregate_height: Mutex<Option<Height>>,
     voting_log: Mutex<VotingLog>,
@@ -123,6 +125,7 @@ impl Storage {
             proofs: HeightLog::open(root.get_child(PROOFS_NAME), options.proof_segment_bytes)?,
             snapshots: Snapshots(root.get_child(SNAPSHOTS_NAME)),
             index: Index::open(root.get_child(INDEX_NAME), options.index_buffer_entries)?,
+            lookup_cache: BatchCache::new(),
             aggregate_height: Mutex::new(read_aggregate(&root)?.map(|(height, _)| height)),
             voting_log: Mutex::new(voting_log),
             finalizing: Mutex::new(()),

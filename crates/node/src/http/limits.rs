@@ -114,6 +114,7 @@ impl Api {
         let min_height = query.min_height.max(self.get_ready_height()?);
         let height = self.services.read_store.height();
         if self.wait_for_height(height, min_height, compute_deadline(query.wait_ms)).await? {
+            self.services.read_store.wait_until_unlocked().await;
             return Ok(());
         }
         let detail = format!("the validator is at height {}, below {min_height}", *height.borrow());

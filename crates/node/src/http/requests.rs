@@ -158,6 +158,10 @@ impl Api {
         batch: Arc<FinalizedBatch>,
         request_index: usize,
     ) -> Result<Certified<Receipt>, ApiError> {
+        let height = batch.header().height;
+        if let Some(receipt) = self.services.receipts.get_cached_receipt(height, request_index) {
+            return Ok(receipt);
+        }
         let build = self.run_blocking(move |all| {
             let receipt = all.receipts.build_receipt(&batch, request_index);
             receipt.ok_or_else(|| ApiError::new_internal("a stored batch lacks its outcomes"))
