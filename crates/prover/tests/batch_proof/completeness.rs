@@ -196,3 +196,50 @@ fn last_account_id_can_be_opened_and_credited() {
     witness.account_count = last_id.0;
     assert_eq!(check_constraints(&generate_traces(&witness)), Ok(()));
 }
+
+/// Every member opens accounts, and every second member exceeds its quota.
+#[test]
+fn largest_batch_of_opens_by_every_member_verifies() {
+    let opens_per_member = (MAX_BATCH_OPERATIONS / MAX_MEMBERS) as u32;
+    let quotas = (0..MAX_MEMBERS as u32).map(|member| opens_per_member - member % 2).collect();
+    let operations: Vec<_> =
+        (0..=LAST_MEMBER).cycle().take(MAX_BATCH_OPERATIONS).map(create_open).collect();
+    let witness = execute_operations(State::new(Vec::new(), quotas).unwrap(), &operations);
+    let rejections = witness.outcomes.iter().filter(|&&outcome| outcome == Outcome::QuotaExceeded);
+    assert_eq!(rejections.count(), MAX_MEMBERS / 2);
+    let proof = prove_batch(&witness);
+    assert_eq!(verify_batch(&witness.transition, &operations, &witness.outcomes, &proof), Ok(()));
+}
+
+/// The class is chosen before the outcomes are known, and a rejected open shifts the later ids.
+#[test]
+fn full_class_holds_opens_whatever_their_outcomes() {
+    let mut operations = create_scattered_batch(1000);
+    for (index, operation) in operations.iter_mut().enumerate().step_by(3) {
+        *operation = create_open((index * 37 % MAX_MEMBERS) as u16);
+    }
+    let patterns: [fn(u32) -> u32; 3] = [|_| 0, |member| member % 2, |_| 1];
+    for get_quota in patterns {
+        let quotas = (0..MAX_MEMBERS as u32).map(get_quota).collect();
+        let state = State::new(create_state().accounts().to_vec(), quotas).unwrap();
+        for class in SizeClass::ALL.into_iter().take(3) {
+            let length = class.count_fitting_operations(&operations, state.account_count());
+            let traces = generate_traces(&execute_operations(state.clone(), &operations[..length]));
+            assert_eq!(traces.class, class);
+            assert_eq!(check_constraints(&traces), Ok(()));
+        }
+    }
+}
+
+/// After the first failure, the tentative values wrap below zero and above 2^66.
+#[test]
+fn failed_group_whose_tentative_values_wrap_satisfies_the_constraints() {
+    let mut operations = vec![link_transfer(create_transfer(0, 0, 1, u64::MAX)); 20];
+    operations.extend([create_transfer(0, 1, 7, u64::MAX), create_transfer(0, 0, 1, 100)]);
+    let witness = execute_operations(create_state(), &operations);
+    assert_eq!(witness.outcomes[0], Outcome::InsufficientFunds);
+    assert_eq!(witness.outcomes[21], Outcome::Applied);
+    let traces = generate_traces(&witness);
+    assert_eq!(check_constraints(&traces), Ok(()));
+    assert_eq!(traces.transition, witness.transition);
+}

@@ -1,8 +1,11 @@
 //! States, operations and traces that the tests share.
 
+use p3_field::Field;
+use silverbrook_circuit::tables::OperationColumns;
 use silverbrook_circuit::{BatchTable, SizeClass};
 use silverbrook_executor::{Witness, execute_batch};
 use silverbrook_prover::{BatchTraces, MemoryTraces};
+use silverbrook_stark::Val;
 use silverbrook_stark::testing::{Violation, check_traces};
 use silverbrook_state::State;
 use silverbrook_types::{
@@ -67,4 +70,19 @@ pub fn generate_traces(witness: &Witness) -> BatchTraces {
 
 pub fn check_constraints(traces: &BatchTraces) -> Result<(), Violation> {
     check_traces(&BatchTable::ALL, &traces.traces, &traces.encode_public_values())
+}
+
+/// Returns the inverse columns that `row` multiplies by zero. `column` holds each column's index.
+pub fn list_free_inverses(
+    row: &OperationColumns<Val>,
+    column: &OperationColumns<usize>,
+) -> impl Iterator<Item = usize> {
+    let inverses = [
+        (row.is_valid, column.validity_inverse),
+        (row.are_accounts, column.owner_tags_inverse),
+        (row.is_foreign, column.owner_difference_inverse),
+        (row.from.is_first_in_group, column.from.group_difference_inverse),
+        (row.to.is_first_in_group, column.to.group_difference_inverse),
+    ];
+    inverses.into_iter().filter(|(flag, _)| flag.is_zero()).map(|(_, index)| index)
 }

@@ -5,15 +5,12 @@
 //! the only defence.
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
+use silverbrook_circuit::OperationsDigest;
 use silverbrook_circuit::tables::{
-    AccessColumns, LeafColumns, OPERATION_LEAF_LEVEL, OperationColumns, TreeColumns, join_pieces,
-    split_pieces,
+    AccessColumns, OPERATION_LEAF_LEVEL, TreeColumns, join_pieces, split_pieces,
 };
-use silverbrook_circuit::{BatchError, OperationsDigest, SizeClass, verify_transition};
-use silverbrook_executor::{Witness, collect_witness};
-use silverbrook_prover::{BatchTraces, MemoryTraces};
 use silverbrook_stark::Val;
-use silverbrook_stark::testing::Violation;
+use silverbrook_stark::hash::DIGEST_LENGTH;
 use silverbrook_state::layout::{FIRST_QUOTA_ADDRESS, LIMB_BITS};
 use silverbrook_types::Outcome::{
     Applied, InsufficientFunds, Invalid, LinkedFailed, NotOwner, Opened, QuotaExceeded,
@@ -22,66 +19,12 @@ use silverbrook_types::Outcome::{
 use silverbrook_types::{AccountId, MemberOperation, Outcome};
 
 use crate::fixtures::*;
-
-type Row = OperationColumns<Val>;
-type LeafRow = LeafColumns<Val>;
-
-/// What must detect a forgery.
-#[derive(Debug, PartialEq)]
-enum Defence<'a> {
-    TreeRow,
-    OperationRow,
-    Bus(&'a str),
-}
-
-/// Returns a witness with `outcomes` instead of the executor's.
-fn claim_outcomes(operations: &[MemberOperation], outcomes: &[Outcome]) -> Witness {
-    collect_witness(&create_state(), GENESIS_ROOT, HEIGHT, operations, outcomes.to_vec())
-}
-
-fn forge_traces(witness: &Witness, edit: impl FnOnce(&mut [Row], &mut [LeafRow])) -> BatchTraces {
-    let mut traces = MemoryTraces::generate(witness, SizeClass::ALL[0]);
-    let (rows, leaf_rows) = traces.get_rows_mut();
-    edit(rows, leaf_rows);
-    traces.complete(&witness.transition, &witness.siblings)
-}
-
-#[track_caller]
-fn assert_rejected(traces: &BatchTraces, expected: Defence) {
-    let violation = check_constraints(traces).expect_err("the forgery satisfies the circuit");
-    let actual = match &violation {
-        Violation::Constraint { table: 0, .. } => Defence::TreeRow,
-        Violation::Constraint { table: 1, .. } => Defence::OperationRow,
-        Violation::Constraint { .. } => panic!("no forgery edits this constraint: {violation}"),
-        Violation::Bus { bus, .. } => Defence::Bus(bus),
-    };
-    assert_eq!(actual, expected, "{violation}");
-    let result = verify_transition(&traces.transition, &traces.operations_digest, &traces.prove());
-    assert!(matches!(result, Err(BatchError::Proof(_))), "{result:?}");
-}
+use crate::forging::*;
 
 #[track_caller]
 fn assert_outcomes_rejected(operations: &[MemberOperation], outcomes: &[Outcome]) {
     let traces = forge_traces(&claim_outcomes(operations, outcomes), |_, _| {});
     assert_rejected(&traces, Defence::OperationRow);
-}
-
-/// Makes an applied `access` write `limb` as its low limb, with no carry or borrow.
-fn set_result(access: &mut AccessColumns<Val>, limb: Val) {
-    access.result = [split_pieces(limb.as_canonical_u32()), [Val::ZERO; 2], [Val::ZERO; 2]];
-    access.carries = [Val::ZERO; 3];
-    access.new_committed = access.result.map(join_pieces);
-}
-
-/// Makes `access` of `row`, at `time`, the last one to its slot. Leaves 0, 1, ... must be loaded.
-fn store_access(leaf_rows: &mut [LeafRow], row: &Row, access: &AccessColumns<Val>, time: u32) {
-    let address = access.address.as_canonical_u32() as usize;
-    let leaf = &mut leaf_rows[address / 2];
-    let slot = &mut leaf.final_slots[address % 2];
-    slot.committed = access.new_committed;
-    slot.tentative = access.result.map(join_pieces);
-    slot.group = row.group;
-    leaf.final_times[address % 2] = Val::from_u32(time);
 }
 
 /// Makes `access`, of `group`, read what `writer` wrote as its group's last value.
@@ -116,17 +59,23 @@ fn mint_in_the_neighbouring_slot_is_rejected() {
 }
 
 #[test]
-fn mint_in_a_subtree_that_is_not_accessed_is_rejected() {
-    let witness = claim_outcomes(&[create_transfer(0, 0, 1, 10)], &[Applied]);
-    let mut richer = witness.clone();
-    richer.siblings[0][1] += Val::ONE;
-    let (mut traces, richer) = (generate_traces(&witness), generate_traces(&richer));
-    let rows = TreeColumns::from_rows_mut(&mut traces.traces[0].values);
-    for (row, source) in rows.iter_mut().zip(TreeColumns::from_rows(&richer.traces[0].values)) {
-        row.hashes[1] = source.hashes[1];
+fn change_to_any_element_of_a_subtree_that_is_not_accessed_is_rejected() {
+    // The first sibling is the right child for account 0, and the left child for account 3.
+    for (from, to) in [(0, 1), (3, 2)] {
+        let witness = claim_outcomes(&[create_transfer(0, from, to, 10)], &[Applied]);
+        for index in 0..DIGEST_LENGTH {
+            let mut changed = witness.clone();
+            changed.siblings[0][index] += Val::ONE;
+            let (mut traces, changed) = (generate_traces(&witness), generate_traces(&changed));
+            let rows = TreeColumns::from_rows_mut(&mut traces.traces[0].values);
+            let sources = TreeColumns::from_rows(&changed.traces[0].values);
+            for (row, source) in rows.iter_mut().zip(sources) {
+                row.hashes[1] = source.hashes[1];
+            }
+            traces.transition.new_root = changed.transition.new_root;
+            assert_rejected(&traces, Defence::TreeRow);
+        }
     }
-    traces.transition.new_root = richer.transition.new_root;
-    assert_rejected(&traces, Defence::TreeRow);
 }
 
 #[test]
@@ -251,32 +200,6 @@ fn spend_before_receive_is_rejected() {
         store_access(leaf_rows, spend, &spend.from, 1);
     });
     assert_rejected(&traces, Defence::Bus("range"));
-}
-
-#[test]
-fn leaf_loaded_twice_is_rejected() {
-    let operations = [create_transfer(0, 0, 2, 100); 2];
-    let witness = claim_outcomes(&operations, &[Applied; 2]);
-    let mut second_load = LeafRow::default();
-    let mut traces = forge_traces(&witness, |rows, leaf_rows| {
-        let [first, second, ..] = rows else { unreachable!() };
-        second.from = AccessColumns {
-            time_gap: split_pieces(2),
-            group_difference_inverse: second.group.inverse(),
-            ..first.from
-        };
-        second.has_passed = Val::ONE;
-        store_access(leaf_rows, second, &second.from, 3);
-        second_load = leaf_rows[0];
-        store_access(leaf_rows, first, &first.from, 1);
-    });
-    LeafColumns::from_rows_mut(&mut traces.traces[2].values)[2] = second_load;
-    assert_rejected(&traces, Defence::Bus("tree"));
-
-    // A padding row of the tree table receives the second copy.
-    let rows = TreeColumns::from_rows_mut(&mut traces.traces[0].values);
-    rows[rows.len() - 1] = TreeColumns { is_active: Val::ZERO, ..rows[0] };
-    assert_rejected(&traces, Defence::TreeRow);
 }
 
 #[test]

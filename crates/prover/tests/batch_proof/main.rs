@@ -2,9 +2,14 @@
 
 #![cfg(test)]
 
+mod bus_forgeries;
 mod completeness;
+mod determinism;
 mod fixtures;
 mod forgeries;
+mod forging;
 mod mutations;
+mod operation_forgeries;
 mod reference_model;
 mod statement;
+mod validator;

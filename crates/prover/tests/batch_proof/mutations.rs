@@ -33,15 +33,7 @@ fn list_free_columns(table: BatchTable, row: &[Val], columns: &[usize]) -> Vec<u
         BatchTable::Operation => {
             let (row, column) =
                 (OperationColumns::from_row(row), OperationColumns::from_row(columns));
-            // The inverse of zero is multiplied by zero.
-            let inverses = [
-                (row.is_valid, column.validity_inverse),
-                (row.are_accounts, column.owner_tags_inverse),
-                (row.is_foreign, column.owner_difference_inverse),
-                (row.from.is_first_in_group, column.from.group_difference_inverse),
-                (row.to.is_first_in_group, column.to.group_difference_inverse),
-            ];
-            free.extend(inverses.iter().filter(|(flag, _)| flag.is_zero()).map(|(_, index)| index));
+            free.extend(list_free_inverses(row, column));
             // A padding row has no memory message, reads no tentative value and has no amount.
             if (row.is_transfer + row.is_open).is_zero() {
                 free.extend(column.from.previous.tentative);

@@ -1,0 +1,105 @@
+//! A validator's own check of a finalized height, with real signatures and the real verifier.
+
+use std::sync::Arc;
+
+use p3_field::PrimeCharacteristicRing;
+use silverbrook_circuit::verify_batch;
+use silverbrook_executor::collect_witness;
+use silverbrook_finality::{ProofError, ProofSystem, VerifiedHistory};
+use silverbrook_stark::Val;
+use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
+use silverbrook_types::{
+    Amount, Batch, BatchProof, Committee, Digest, FinalityCertificate, FinalityHeader,
+    FinalizedBatch, GenesisDescriptor, Height, Member, MemberOperation, Outcome, ReceiptTree,
+    Request, RequestId, RequestKey, Signable, Signed, TransferKey, Transition, ValidatorIndex,
+    ValidatorKeys, ValidatorSigner,
+};
+
+use crate::fixtures::*;
+use crate::forging::forge_traces;
+
+struct StarkVerifier;
+
+impl ProofSystem for StarkVerifier {
+    fn verify_batch(
+        &self,
+        transition: &Transition,
+        operations: &[MemberOperation],
+        outcomes: &[Outcome],
+        stark: &[u8],
+    ) -> Result<(), String> {
+        verify_batch(transition, operations, outcomes, stark).map_err(|error| error.to_string())
+    }
+}
+
+fn create_committee(keys: &[ValidatorKeys], transfer_key: &TransferKey) -> Committee {
+    let state = create_state();
+    let create_member = |(keys, &account_quota): (&ValidatorKeys, _)| Member {
+        name: "member".into(),
+        transfer_key: transfer_key.get_public_key(),
+        identity_key: keys.get_identity_key(),
+        voting_key: keys.get_voting_key(),
+        account_quota,
+    };
+    let descriptor = GenesisDescriptor {
+        format_version: FORMAT_VERSION,
+        rules_version: RULES_VERSION,
+        proof_parameters: Digest::default(),
+        account_root: Digest(state.account_root()),
+        state_root: state.root(),
+        account_count: state.account_count(),
+        total_supply: Amount(state.accounts().iter().map(|account| account.balance.0).sum()),
+        members: keys.iter().zip(state.quotas()).map(create_member).collect(),
+    };
+    Committee::new(&descriptor).unwrap()
+}
+
+/// Every validator certifies one transfer whose recipient gets `minted_amount` more than was sent.
+fn verify_certified_height(minted_amount: u32) -> Result<VerifiedHistory, ProofError> {
+    let keys = [1, 2].map(|seed| ValidatorKeys::from_seed(&[seed; 32]));
+    let transfer_key = TransferKey::from_seed(&[3; 32]);
+    let committee = create_committee(&keys, &transfer_key);
+    let (genesis_root, height) = (committee.genesis_root(), Height(1));
+
+    let transfer = create_transfer(0, 0, 1, 10);
+    let key = RequestKey { member: transfer.member, id: RequestId::default() };
+    let request = Request { key, expiry_ms: 0, operations: vec![transfer.operation] };
+    let batch = Batch { requests: vec![request.sign(genesis_root, &transfer_key)] };
+    let outcomes = vec![Outcome::Applied];
+    let witness =
+        collect_witness(&create_state(), genesis_root, height, &[transfer], outcomes.clone());
+    let traces = forge_traces(&witness, |_, leaf_rows| {
+        leaf_rows[0].final_slots[1].committed[0] += Val::from_u32(minted_amount);
+    });
+
+    let header = FinalityHeader {
+        height,
+        batch_digest: batch.compute_digest(),
+        state_root: traces.transition.new_root,
+        receipt_root: ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap().root(),
+        ..FinalityCertificate::genesis(&committee).statement
+    };
+    let votes = keys.each_ref().map(|keys| keys.sign_vote(header.get_signing_digest(genesis_root)));
+    let certificate = FinalityCertificate {
+        statement: header,
+        signers: committee.validators().collect(),
+        signature: committee.scheme().aggregate_votes(&votes).unwrap(),
+    };
+    let proof = BatchProof {
+        block_id: header.block_id,
+        batch_digest: header.batch_digest,
+        transition: traces.transition,
+        outcomes: outcomes.clone(),
+        stark: traces.prove(),
+    };
+    let proof = Arc::new(Signed::new(proof, genesis_root, ValidatorIndex(0), &keys[0]));
+    let finalized = FinalizedBatch { certificate, batch: Arc::new(batch), outcomes };
+    VerifiedHistory::verify(&committee, &StarkVerifier, &finalized, proof)
+}
+
+#[test]
+fn minted_credit_is_refused_although_every_validator_signed() {
+    assert_eq!(verify_certified_height(0).err(), None);
+    let result = verify_certified_height(1);
+    assert!(matches!(result, Err(ProofError::Unsound(_))), "{result:?}");
+}
