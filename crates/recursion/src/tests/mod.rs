@@ -4,7 +4,10 @@
 //! the bus unbalanced, so the two are equally strict.
 
 mod aggregation;
+mod bits;
+mod false_children;
 mod genesis;
+mod inversion;
 mod step;
 mod tables;
 mod tree_top;
