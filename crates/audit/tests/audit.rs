@@ -7,18 +7,17 @@ use silverbrook_recursion::testing::TestLedger;
 use silverbrook_recursion::{Checkpoint, Child, GenesisProgress, RangeProof, aggregate};
 use silverbrook_state::State;
 use silverbrook_types::{
-    Committee, Digest, FinalityCertificate, FinalityHeader, GenesisDescriptor, GenesisRoot, Height,
-    Member, Signable, StateRoot, ValidatorIndex, ValidatorKeys, ValidatorSigner, VerificationError,
+    Digest, FinalityCertificate, GenesisDescriptor, GenesisRoot, Height, StateRoot,
+    VerificationError,
 };
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const MEMBER_COUNT: usize = 400;
-const QUORUM: usize = 267;
+const MEMBER_COUNT: u16 = 400;
+const QUORUM: u16 = 267;
 
 struct Fixture {
-    keys: Vec<ValidatorKeys>,
     genesis_root: GenesisRoot,
     /// At height 2.
     ledger: TestLedger,
@@ -27,43 +26,16 @@ struct Fixture {
 }
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    let create_keys = |index| ValidatorKeys::from_seed(&Digest::compute("seed", &index).0);
-    let keys: Vec<_> = (0..MEMBER_COUNT).map(create_keys).collect();
-    let create_member = |(index, keys): (usize, &ValidatorKeys)| Member {
-        name: format!("member {index}"),
-        transfer_key: keys.get_identity_key(),
-        identity_key: keys.get_identity_key(),
-        voting_key: keys.get_voting_key(),
-        account_quota: 10,
-    };
-    let mut ledger = TestLedger::new(50, keys.iter().enumerate().map(create_member).collect());
+    let mut ledger = TestLedger::new(50, MEMBER_COUNT);
     let genesis_proof = ledger.prove_genesis();
     let [first, second] = [0; 2].map(|class_index| ledger.prove_next_batch(class_index));
     let aggregate =
         aggregate(&[Child::Range(&genesis_proof), first.as_child(), second.as_child()]).unwrap();
-    Fixture {
-        keys,
-        genesis_root: ledger.descriptor.compute_root(),
-        ledger,
-        genesis_proof,
-        aggregate,
-    }
+    Fixture { genesis_root: ledger.descriptor.compute_root(), ledger, genesis_proof, aggregate }
 });
 
-fn certify(height: u64, state_root: StateRoot, signer_count: usize) -> Option<FinalityCertificate> {
-    let committee = Committee::new(&FIXTURE.ledger.descriptor).unwrap();
-    let genesis_header = FinalityCertificate::genesis(&committee).statement;
-    let statement =
-        FinalityHeader { height: Height(height), state_root, timestamp_ms: 1234, ..genesis_header };
-    let message = statement.get_signing_digest(FIXTURE.genesis_root);
-    let votes: Vec<_> =
-        FIXTURE.keys[..signer_count].iter().map(|keys| keys.sign_vote(message)).collect();
-    let signers = (0..signer_count as u16).map(ValidatorIndex).collect();
-    Some(FinalityCertificate {
-        statement,
-        signers,
-        signature: committee.scheme().aggregate_votes(&votes).unwrap(),
-    })
+fn certify(height: u64, state_root: StateRoot, signer_count: u16) -> Option<FinalityCertificate> {
+    Some(FIXTURE.ledger.certify(Height(height), state_root, signer_count))
 }
 
 fn create_bundle() -> Bundle {
@@ -95,7 +67,7 @@ fn valid_bundle_reports_the_certified_state() {
     let bundle = create_bundle();
     let expected = AuditReport {
         height: Height(2),
-        timestamp_ms: 1234,
+        timestamp_ms: 200,
         state_root: FIXTURE.ledger.state.root(),
         total_supply: FIXTURE.ledger.descriptor.total_supply,
         header_digest: bundle.certificate.as_ref().unwrap().statement.compute_digest(),
@@ -138,7 +110,7 @@ fn minted_credit_is_refused_although_every_validator_signed() {
 #[test]
 fn certificate_needs_a_quorum_for_the_proved_height() {
     let root = FIXTURE.ledger.state.root();
-    let too_few = VerificationError::TooFewSigners { actual: QUORUM - 1, expected: QUORUM };
+    let too_few = VerificationError::TooFewSigners { actual: 266, expected: 267 };
     assert_eq!(
         audit_changed(|bundle| bundle.certificate = certify(2, root, QUORUM - 1)),
         Err(too_few.into())

@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let account_count = arguments.next().map_or(Ok(1000), |text| text.parse())?;
     let class_index = arguments.next().map_or(Ok(0), |text| text.parse())?;
-    let mut ledger = TestLedger::without_keys(account_count);
+    let mut ledger = TestLedger::new(account_count, 1);
     let mut ranges = vec![measure("genesis", || Ok(ledger.prove_genesis()))?];
     for _ in 0..3 {
         let batches: Vec<_> =

@@ -6,8 +6,9 @@ use silverbrook_prover::MemoryTraces;
 use silverbrook_state::State;
 use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
 use silverbrook_types::{
-    Account, AccountId, Amount, Digest, GenesisDescriptor, Height, Member, MemberIndex,
-    MemberOperation, Operation, Transfer, Transition,
+    Account, AccountId, Amount, Committee, Digest, FinalityCertificate, FinalityHeader,
+    GenesisDescriptor, Height, Member, MemberIndex, MemberOperation, Operation, Signable,
+    StateRoot, Transfer, Transition, ValidatorIndex, ValidatorKeys, ValidatorSigner,
 };
 
 use crate::{Child, GenesisPlan, RangeProof, aggregate, get_proof_parameters};
@@ -30,7 +31,8 @@ pub struct ProvedBatch {
 
 impl TestLedger {
     /// Member 0 owns every account. Balances differ and use all three limbs.
-    pub fn new(account_count: u32, members: Vec<Member>) -> Self {
+    pub fn new(account_count: u32, member_count: u16) -> Self {
+        let members: Vec<_> = (0..member_count).map(create_member).collect();
         let create_account = |index: u32| Account {
             owner: MemberIndex(0),
             balance: Amount(
@@ -54,16 +56,25 @@ impl TestLedger {
         Self { descriptor, genesis_accounts: accounts, state, height: Height(0) }
     }
 
-    /// Returns a ledger with one member whose keys are unusable.
-    pub fn without_keys(account_count: u32) -> Self {
-        let member = Member {
-            name: "member".into(),
-            transfer_key: Default::default(),
-            identity_key: Default::default(),
-            voting_key: Default::default(),
-            account_quota: 0,
-        };
-        Self::new(account_count, vec![member])
+    /// Returns a certificate that the first `signer_count` members signed.
+    pub fn certify(
+        &self,
+        height: Height,
+        state_root: StateRoot,
+        signer_count: u16,
+    ) -> FinalityCertificate {
+        let committee = Committee::new(&self.descriptor).expect("the descriptor is valid");
+        let genesis_header = FinalityCertificate::genesis(&committee).statement;
+        let statement =
+            FinalityHeader { height, state_root, timestamp_ms: 100 * height.0, ..genesis_header };
+        let message = statement.get_signing_digest(committee.genesis_root());
+        let votes: Vec<_> =
+            (0..signer_count).map(|index| create_keys(index).sign_vote(message)).collect();
+        FinalityCertificate {
+            statement,
+            signers: (0..signer_count).map(ValidatorIndex).collect(),
+            signature: committee.scheme().aggregate_votes(&votes).expect("there is a signer"),
+        }
     }
 
     pub fn prove_genesis(&self) -> RangeProof {
@@ -100,5 +111,20 @@ impl ProvedBatch {
             operations_digest: &self.operations_digest,
             proof: &self.proof,
         }
+    }
+}
+
+fn create_keys(member_index: u16) -> ValidatorKeys {
+    ValidatorKeys::from_seed(&Digest::compute("test seed", &member_index).0)
+}
+
+fn create_member(index: u16) -> Member {
+    let keys = create_keys(index);
+    Member {
+        name: format!("member {index}"),
+        transfer_key: keys.get_identity_key(),
+        identity_key: keys.get_identity_key(),
+        voting_key: keys.get_voting_key(),
+        account_quota: 10,
     }
 }

@@ -118,7 +118,7 @@ fn invalid_children_are_named_before_any_proving() {
             Err(AggregationError::NotAdjacent { index: 1, .. })
         ));
     }
-    let foreign = TestLedger::without_keys(3).prove_next_batch(0);
+    let foreign = TestLedger::new(3, 1).prove_next_batch(0);
     assert!(matches!(
         aggregate(&[range, foreign.as_child()]),
         Err(AggregationError::OtherLedger { index: 1, .. })

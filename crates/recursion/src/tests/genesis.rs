@@ -21,7 +21,7 @@ use crate::{AggregationError, Checkpoint, GenesisPlan};
 const CLASS: ChunkClass = ChunkClass::Small;
 const ACCOUNT_COUNT: u32 = 2 * CLASS.get_slot_count() as u32 + 5;
 
-static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| TestLedger::without_keys(ACCOUNT_COUNT));
+static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| TestLedger::new(ACCOUNT_COUNT, 1));
 static CHUNKS: LazyLock<[ChildWitness; 3]> = LazyLock::new(|| {
     let plan = GenesisPlan::new(&LEDGER.descriptor, &LEDGER.genesis_accounts).unwrap();
     [0, 1, 2].map(|index| plan.prove_chunk(index))
@@ -208,7 +208,7 @@ fn link_hints_are_constrained_or_part_of_the_statement() {
 fn chunk_boundaries_and_large_chunks_satisfy_the_circuit() {
     let slot_count = CLASS.get_slot_count() as u32;
     for account_count in [0, 1, slot_count, MAX_STEP_CHUNKS as u32 * slot_count + 1] {
-        let ledger = TestLedger::without_keys(account_count);
+        let ledger = TestLedger::new(account_count, 1);
         let plan = GenesisPlan::new(&ledger.descriptor, &ledger.genesis_accounts).unwrap();
         let statement = plan.get_statement(0).unwrap();
         assert_states(
@@ -220,7 +220,7 @@ fn chunk_boundaries_and_large_chunks_satisfy_the_circuit() {
 
 #[test]
 fn units_are_adjacent() {
-    let ledger = TestLedger::without_keys(2_100_000);
+    let ledger = TestLedger::new(2_100_000, 1);
     let plan = GenesisPlan::new(&ledger.descriptor, &ledger.genesis_accounts).unwrap();
     assert_eq!([plan.get_unit_count(), GenesisPlan::count_units(&ledger.descriptor)], [2; 2]);
     let [first, second] = [0, 1].map(|index| plan.get_statement(index).unwrap());

@@ -1,0 +1,36 @@
+//! Writes the bundle of a ledger with 400 members, to time `silverbrook audit` at any height.
+//!
+//! Usage: `create_bundle <batch_count> <output_path>`. Prints the genesis root.
+
+use std::error::Error;
+use std::iter::once;
+
+use silverbrook_audit::Bundle;
+use silverbrook_recursion::testing::{ProvedBatch, TestLedger};
+use silverbrook_recursion::{Child, MAX_STEP_BATCHES, aggregate};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MEMBER_COUNT: u16 = 400;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [batch_count, output_path] = &arguments[..] else {
+        return Err("expected the arguments <batch_count> <output_path>".into());
+    };
+    let batch_count: u64 = batch_count.parse()?;
+    let mut ledger = TestLedger::new(1000, MEMBER_COUNT);
+    let mut proof = ledger.prove_genesis();
+    // Each step extends the last proof, so the depth of the recursion grows with the height.
+    while ledger.height.0 < batch_count {
+        let step_length = (batch_count - ledger.height.0).min(MAX_STEP_BATCHES as u64 - 1);
+        let batches: Vec<_> = (0..step_length).map(|_| ledger.prove_next_batch(0)).collect();
+        let children = once(Child::Range(&proof)).chain(batches.iter().map(ProvedBatch::as_child));
+        proof = aggregate(&children.collect::<Vec<_>>())?;
+    }
+    let certificate = Some(ledger.certify(ledger.height, ledger.state.root(), MEMBER_COUNT));
+    println!("{}", ledger.descriptor.compute_root());
+    let bundle = Bundle { descriptor: ledger.descriptor, aggregate: proof, certificate };
+    Ok(std::fs::write(output_path, bundle.encode())?)
+}
