@@ -20,7 +20,8 @@ pub const MAX_RANGE_PROOF_BYTES: usize = 465_000;
 /// The heights of the permutation, gate, pack and Horner tables of every step.
 pub const STEP_LOG_HEIGHTS: [usize; TABLE_COUNT] = [17, 16, 16, 16];
 pub const KEY_SET_DEPTH: usize = 7;
-/// A proving key takes about 300 MB. An aggregator alternates between a few recipes.
+/// A proving key holds over 150 MB and takes a sixth of a step to build.
+/// An aggregator alternates between a few recipes.
 const CACHED_PROVING_KEY_COUNT: usize = 3;
 
 pub static KEY_SET: LazyLock<KeySet> = LazyLock::new(|| {
@@ -28,6 +29,11 @@ pub static KEY_SET: LazyLock<KeySet> = LazyLock::new(|| {
     let keys = include_str!("keys.txt").lines().map(parse_line).collect::<Option<_>>();
     KeySet::new(keys.expect("each line of keys.txt starts with a digest"))
 });
+
+/// Recipe indices and their keys, most recently used first. The lock is not held while a key is
+/// built, because rayon can run another caller's task on the thread that holds it.
+static PROVING_KEYS: Mutex<VecDeque<(usize, Arc<ProvingKey<CircuitTable>>)>> =
+    Mutex::new(VecDeque::new());
 
 /// A Merkle tree of keys. Its root is part of every step's statement.
 pub struct KeySet {
@@ -49,6 +55,11 @@ pub struct KeyPath {
 /// The step keys depend on the parameters and on the constraints of every circuit.
 pub fn get_proof_parameters() -> silverbrook_types::Digest {
     silverbrook_types::Digest::compute("proof parameters", &encode_state_root(KEY_SET.get_root()))
+}
+
+/// Frees the cached proving keys. The next step builds its key again.
+pub fn clear_proving_keys() {
+    PROVING_KEYS.lock().clear();
 }
 
 /// Computes the content of `keys.txt`: the key, name and row counts of each recipe.
@@ -120,12 +131,7 @@ pub fn get_proving_key(
     index: usize,
     circuit: &Circuit,
 ) -> Result<Arc<ProvingKey<CircuitTable>>, AggregationError> {
-    /// The most recently used key is first. The lock is not held while a key is built, because
-    /// rayon can run another caller's task on the thread that holds it.
-    static CACHE: Mutex<VecDeque<(usize, Arc<ProvingKey<CircuitTable>>)>> =
-        Mutex::new(VecDeque::new());
-
-    let cached = CACHE.lock().iter().find(|(key_index, _)| *key_index == index).cloned();
+    let cached = PROVING_KEYS.lock().iter().find(|(key_index, _)| *key_index == index).cloned();
     let key = cached.map_or_else(
         || {
             Arc::new(
@@ -137,7 +143,7 @@ pub fn get_proving_key(
     if key.verifying_key().preprocessed_root() != Some(KEY_SET.get_path(index).key) {
         return Err(AggregationError::StaleKey(RECIPES[index].format_name()));
     }
-    let mut cache = CACHE.lock();
+    let mut cache = PROVING_KEYS.lock();
     cache.retain(|(key_index, _)| *key_index != index);
     cache.push_front((index, key.clone()));
     cache.truncate(CACHED_PROVING_KEY_COUNT);

@@ -28,6 +28,8 @@ mod verifier;
 pub use aggregation::{Child, aggregate, verify_range};
 pub use error::{AggregationError, RangeError};
 pub use genesis::GenesisPlan;
-pub use keys::{MAX_RANGE_PROOF_BYTES, generate_key_file, get_proof_parameters};
+pub use keys::{
+    MAX_RANGE_PROOF_BYTES, clear_proving_keys, generate_key_file, get_proof_parameters,
+};
 pub use recipe::{MAX_STEP_BATCHES, MAX_STEP_RANGES};
 pub use statement::{Checkpoint, GenesisProgress, RangeProof, RangeStatement};
