@@ -34,7 +34,6 @@ pub struct ProverBook {
     records: Vec<ProverRecord>,
     expectations: Vec<Expectation>,
     times: ProvingTimes,
-    redundant_until_ms: u64,
     assignment_count: u64,
 }
 
@@ -78,7 +77,6 @@ impl ProverBook {
             records,
             expectations: Vec::new(),
             times: ProvingTimes::new(config.proof_timeout_ms),
-            redundant_until_ms: 0,
             assignment_count: 0,
         }
     }
@@ -155,13 +153,18 @@ impl ProverBook {
             record.miss_count = record.count_misses(now) + u64::from(!record.is_suspended(now));
             record.last_miss_ms = now.monotonic_ms;
             record.is_silent = true;
-            let silent_count = self.records.iter().filter(|it| it.is_suspended(now)).count() as u64;
-            self.redundant_until_ms = now.monotonic_ms + REDUNDANCY_MS * silent_count;
         }
         self.expectations.retain(|it| {
             it.height > finalized_height
                 || now.since(it.start_ms) < EXPECTATION_DEADLINE_COUNT * it.deadline_ms
         });
+    }
+
+    /// A late proof ends its prover's silence: a second primary would only slow a busy pool further.
+    fn needs_redundancy(&self, now: Time) -> bool {
+        let silent = || self.records.iter().filter(|record| record.is_suspended(now));
+        let last_miss_ms = silent().map(|record| record.last_miss_ms).max();
+        last_miss_ms.is_some_and(|it| now.since(it) < REDUNDANCY_MS * silent().count() as u64)
     }
 
     pub fn is_on_duty(&self, now: Time, peers: &AvailablePeers) -> bool {
@@ -203,8 +206,7 @@ impl ProverBook {
             )
         });
         let first = get_record(&candidates[0]);
-        let is_doubtful =
-            now.monotonic_ms < self.redundant_until_ms || first.is_silent || is_absent(&first);
+        let is_doubtful = self.needs_redundancy(now) || first.is_silent || is_absent(&first);
         let has_idle_partner = pool_size > 1 && count_tasks(&candidates[1]) == 0;
         let primary_count = 1 + usize::from(is_doubtful && has_idle_partner);
         candidates.truncate(primary_count + BACKUP_COUNT);

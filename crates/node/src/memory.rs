@@ -14,13 +14,21 @@ use rayon::prelude::*;
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-const DEFAULT_PURGE_DELAY_MS: c_long = 1000;
+/// Every validator allocates the same buffers for each batch, and should not fault them in again.
+const IDLE_PURGE_DELAY_MS: c_long = 60_000;
 /// Finite, because memory freed while purging is disabled is never scheduled for it.
 const RETAINING_PURGE_DELAY_MS: c_long = 24 * 3600 * 1000;
 const PREFAULT_CHUNK_BYTES: usize = 8 << 20;
 
 /// When `retain_memory` was last called, while memory is retained.
 static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Call once at start.
+pub(crate) fn configure_allocator() {
+    if LAST_USE.lock().is_none() {
+        set_purge_delay(IDLE_PURGE_DELAY_MS);
+    }
+}
 
 /// Stops returning freed memory to the system, until [`release_idle_memory`] does so.
 pub(crate) fn retain_memory() {
@@ -34,7 +42,7 @@ pub(crate) fn retain_memory() {
 pub(crate) fn release_idle_memory(idle_timeout: Duration) {
     let mut last_use = LAST_USE.lock();
     if last_use.take_if(|time| time.elapsed() >= idle_timeout).is_some() {
-        set_purge_delay(DEFAULT_PURGE_DELAY_MS);
+        set_purge_delay(IDLE_PURGE_DELAY_MS);
         #[expect(unsafe_code, reason = "mi_collect is thread-safe and frees only unused memory")]
         unsafe {
             mi_collect(true);
@@ -61,6 +69,6 @@ mod tests {
     #[expect(unsafe_code, reason = "reads one word")]
     fn option_index_is_the_purge_delay() {
         let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
-        assert!([DEFAULT_PURGE_DELAY_MS, RETAINING_PURGE_DELAY_MS].contains(&delay_ms));
+        assert_eq!(delay_ms, 1000, "expected the documented default");
     }
 }

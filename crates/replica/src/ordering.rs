@@ -77,6 +77,7 @@ impl Replica {
                 }
                 Some((_, None)) => return Ok(()),
                 _ => {
+                    batch.check_form(&self.context.committee).map_err(|error| error.to_string())?;
                     let (block_id, batch) = (candidate.id, batch.clone());
                     self.ordering.check = Some((block_id, None));
                     self.start_job(Task::Batch { block_id, timestamp_ms, batch });
@@ -99,7 +100,8 @@ impl Replica {
         let Some(chain) = self.consensus.get_chain() else { return };
         let committed_round = self.consensus.get_committed_round(&chain);
         self.mempool.set_chain(now, &chain);
-        self.finality.set_chain(now, &chain, committed_round);
+        let proving_chain = self.get_chain_under_check(now);
+        self.finality.set_chain(now, proving_chain.as_ref().unwrap_or(&chain), committed_round);
         let committed = &chain[..chain.partition_point(|it| it.block().round <= committed_round)];
         // A finality vote promises the batch, also if this validator did not vote to order it.
         self.consensus.store_chain(committed);
@@ -118,6 +120,13 @@ impl Replica {
                 self.monitor.pace.add_sample(now.since(start_ms));
             }
         }
+    }
+
+    /// The chain of the candidate whose signatures are being checked. Provers need not wait for them.
+    fn get_chain_under_check(&self, now: Time) -> Option<Vec<ChainBlock>> {
+        let (block_id, None) = self.ordering.check.as_ref()? else { return None };
+        let chain = self.consensus.get_candidate_chain(now).ok()??;
+        (chain.last()?.id == *block_id).then_some(chain)
     }
 
     fn observe_batch(&mut self, now: Time, block: &ChainBlock) {

@@ -42,11 +42,17 @@ impl Batch {
         operations.collect()
     }
 
-    /// Checks all that depends only on the batch and its timestamp. A batch that passes is provable.
-    pub fn check(&self, committee: &Committee, timestamp_ms: u64) -> Result<(), BatchError> {
+    /// Checks the size and each request's form. A batch that passes is provable.
+    pub fn check_form(&self, committee: &Committee) -> Result<(), BatchError> {
         if self.count_operations() > MAX_BATCH_OPERATIONS {
             return Err(BatchError::OperationCount(self.count_operations()));
         }
+        Ok(self.requests.iter().try_for_each(|signed| signed.request.check_form(committee))?)
+    }
+
+    /// Checks all that depends only on the batch and its timestamp.
+    pub fn check(&self, committee: &Committee, timestamp_ms: u64) -> Result<(), BatchError> {
+        self.check_form(committee)?;
         let mut keys = HashSet::new();
         for SignedRequest { request, .. } in &self.requests {
             request.check_expiry(timestamp_ms)?;
