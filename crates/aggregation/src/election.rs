@@ -13,6 +13,8 @@ use crate::{Config, Position};
 
 /// How long the link to the coordinator may be down while there is work.
 const DISCONNECTION_TIMEOUT_MS: u64 = 3_000;
+/// Least time between repetitions of a vote, which goes to every peer.
+const VOTE_INTERVAL_MS: u64 = 10_000;
 /// The timeout grows by half of its least value per failed period, up to this many times.
 const MAX_FAILED_PERIODS: u64 = 30;
 /// A unit of the genesis proof takes several times as long as a step.
@@ -35,6 +37,7 @@ pub(crate) struct Election {
     /// By validator index.
     votes: Vec<u64>,
     pub term: u64,
+    next_repeat_time_ms: u64,
     /// The start of the period on which the coordinator is being judged.
     period_start: Progress,
     failed_periods: u64,
@@ -64,6 +67,7 @@ impl Election {
             votes: vec![0; ranking.len()],
             ranking,
             term: 0,
+            next_repeat_time_ms: 0,
             period_start: now,
             failed_periods: if now.aggregate_end == 0 { GENESIS_FAILED_PERIODS } else { 0 },
             contact_time_ms: now.time_ms,
@@ -95,17 +99,22 @@ impl Election {
         *vote = term.max(*vote);
     }
 
-    /// Votes against a failing coordinator, and enters the term that has enough votes.
-    pub fn update_term(&mut self, now: Progress, connected_peers: &BTreeSet<ValidatorIndex>) {
-        let index = self.index;
+    /// Votes against a failing coordinator, and enters the term that has enough votes. Returns
+    /// whether to send this validator's vote to all peers.
+    pub fn update_term(
+        &mut self,
+        now: Progress,
+        connected_peers: &BTreeSet<ValidatorIndex>,
+    ) -> bool {
+        let (index, previous_vote) = (self.index, self.get_own_vote());
         let is_reachable = |validator| validator == index || connected_peers.contains(&validator);
         if now.aggregate_end >= now.head || is_reachable(self.get_coordinator()) {
             self.contact_time_ms = now.time_ms;
         }
         self.update_backup(now);
-        if self.has_failed_period(now)
-            || now.time_ms >= self.contact_time_ms + DISCONNECTION_TIMEOUT_MS
-        {
+        let has_failed = self.has_failed_period(now)
+            || now.time_ms >= self.contact_time_ms + DISCONNECTION_TIMEOUT_MS;
+        if has_failed {
             let terms = (1..=self.ranking.len() as u64).map(|step| self.term.saturating_add(step));
             let term = terms.into_iter().find(|&term| is_reachable(self.get_coordinator_of(term)));
             self.record_vote(index, term.unwrap_or(self.term));
@@ -116,6 +125,12 @@ impl Election {
             self.record_vote(index, self.term);
             (self.period_start, self.contact_time_ms) = (now, now.time_ms);
         }
+        let must_send = self.get_own_vote() > previous_vote
+            || (has_failed && now.time_ms >= self.next_repeat_time_ms);
+        if must_send {
+            self.next_repeat_time_ms = now.time_ms + VOTE_INTERVAL_MS;
+        }
+        must_send
     }
 
     /// A period succeeds if the aggregate reaches the head of the period's start, or gains on the

@@ -1,17 +1,23 @@
-//! Spreads the aggregate: a validator pulls it from a random peer that announced a newer one.
+//! Spreads the aggregate by gossip: a validator announces a new one to a few fixed successors, and
+//! they pull it. While it lags, it also probes a random peer, in case all its predecessors are faulty.
+//!
+//! Announcements from any other peer are ignored. Otherwise a faulty third could fill the list of
+//! holders, and each would cost a timeout.
 
 use std::collections::BTreeSet;
 
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use silverbrook_types::ValidatorIndex;
+use rand::seq::IteratorRandom;
+use silverbrook_types::{Committee, Digest, ValidatorIndex};
 
 use crate::Position;
 use crate::backoff::Backoff;
 
-/// Pulls are spread over this times the committee size, so that early holders serve later ones.
-const PULL_SPREAD_MS_PER_VALIDATOR: u64 = 5;
+/// Each pseudo-random ring of the committee gives a validator one successor and one predecessor.
+/// With a third faulty, 0.4% of the validators have no honest predecessor.
+const RING_COUNT: u8 = 5;
+const PROBE_INTERVAL_MS: u64 = 2_000;
 /// A peer is served once in this times the committee size, which bounds what faulty peers can pull.
 const SERVE_INTERVAL_MS_PER_VALIDATOR: u64 = 25;
 const PULL_TIMEOUT_MS: u64 = 2_000;
@@ -23,6 +29,10 @@ pub(crate) struct Exchange {
     rng: StdRng,
     /// By validator index.
     peers: Vec<Peer>,
+    pub successors: BTreeSet<ValidatorIndex>,
+    predecessors: BTreeSet<ValidatorIndex>,
+    probed_peer: Option<ValidatorIndex>,
+    next_probe_time_ms: u64,
     state: PullState,
     /// Consecutive pulls that timed out.
     timeout_count: u64,
@@ -38,23 +48,55 @@ struct Peer {
 #[derive(Clone, Copy)]
 enum PullState {
     Idle,
-    Scheduled { time_ms: u64 },
     Requested { peer: ValidatorIndex, deadline_ms: u64 },
     Verifying,
 }
 
 impl Exchange {
-    pub fn new(validator_count: usize, seed: u64) -> Self {
+    pub fn new(committee: &Committee, index: ValidatorIndex, seed: u64) -> Self {
+        let (mut successors, mut predecessors) = (BTreeSet::new(), BTreeSet::new());
+        let mut ring: Vec<_> = committee.validators().collect();
+        for ring_index in 0..RING_COUNT {
+            ring.sort_by_cached_key(|validator| {
+                Digest::compute("gossip ring", &(committee.genesis_root(), ring_index, validator))
+            });
+            let own_offset = ring.iter().take_while(|&&validator| validator != index).count();
+            ring.rotate_left(own_offset);
+            // A committee this small announces to everyone.
+            let count = if ring.len() <= 1 + usize::from(RING_COUNT) { ring.len() } else { 1 };
+            successors.extend(ring[1..].iter().take(count));
+            predecessors.extend(ring[1..].iter().rev().take(count));
+        }
         Self {
             rng: StdRng::seed_from_u64(seed),
-            peers: vec![Peer::default(); validator_count],
+            peers: vec![Peer::default(); committee.size()],
+            successors,
+            predecessors,
+            probed_peer: None,
+            next_probe_time_ms: 0,
             state: PullState::Idle,
             timeout_count: 0,
         }
     }
 
     pub fn record_announcement(&mut self, peer: ValidatorIndex, aggregate_end: Position) {
-        self.peers[peer.as_usize()].announced_end = aggregate_end;
+        if self.predecessors.contains(&peer) || self.probed_peer == Some(peer) {
+            self.peers[peer.as_usize()].announced_end = aggregate_end;
+        }
+    }
+
+    /// Returns a peer to ask for its status, if a probe is due.
+    pub fn poll_probe(
+        &mut self,
+        now_ms: u64,
+        connected_peers: &BTreeSet<ValidatorIndex>,
+    ) -> Option<ValidatorIndex> {
+        if now_ms < self.next_probe_time_ms {
+            return None;
+        }
+        self.next_probe_time_ms = now_ms + PROBE_INTERVAL_MS;
+        self.probed_peer = connected_peers.iter().copied().choose(&mut self.rng);
+        self.probed_peer
     }
 
     /// Whether to answer `peer`'s request with the aggregate.
@@ -77,7 +119,6 @@ impl Exchange {
     ) -> Option<ValidatorIndex> {
         match self.state {
             PullState::Idle => {}
-            PullState::Scheduled { time_ms } if now_ms >= time_ms => {}
             PullState::Requested { peer, deadline_ms } if now_ms >= deadline_ms => {
                 self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_COUNT);
                 self.record_failure(now_ms, peer, 10 * MIN_RETRY_DELAY_MS);
@@ -88,16 +129,7 @@ impl Exchange {
             let peer = &self.peers[peer.as_usize()];
             is_useful(peer.announced_end) && !peer.backoff.is_active(now_ms)
         });
-        let Some(&peer) = holders.collect::<Vec<_>>().choose(&mut self.rng) else {
-            self.state = PullState::Idle;
-            return None;
-        };
-        if matches!(self.state, PullState::Idle) {
-            let spread_ms = PULL_SPREAD_MS_PER_VALIDATOR * self.peers.len() as u64;
-            let time_ms = now_ms + self.rng.random_range(0..spread_ms);
-            self.state = PullState::Scheduled { time_ms };
-            return None;
-        }
+        let peer = holders.choose(&mut self.rng)?;
         let deadline_ms = now_ms + PULL_TIMEOUT_MS * (1 + self.timeout_count);
         self.state = PullState::Requested { peer, deadline_ms };
         Some(peer)
@@ -126,6 +158,6 @@ impl Exchange {
 
     fn record_failure(&mut self, now_ms: u64, peer: ValidatorIndex, min_delay_ms: u64) {
         self.peers[peer.as_usize()].backoff.record_failure(now_ms, min_delay_ms);
-        self.state = PullState::Scheduled { time_ms: now_ms };
+        self.state = PullState::Idle;
     }
 }

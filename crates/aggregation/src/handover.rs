@@ -1,4 +1,4 @@
-//! Passes a replaced coordinator's verified ranges to its successor.
+//! Passes a replaced coordinator's verified ranges, and its workers' jobs, to its successor.
 //!
 //! An overloaded cluster replaces correct coordinators, and cannot afford to repeat their work.
 
@@ -12,6 +12,8 @@ use crate::RangeProof;
 const SEND_INTERVAL_MS: u64 = 100;
 /// The successor starts jobs once no range has arrived for this long.
 const QUIET_PERIOD_MS: u64 = 500;
+/// A worker reports its job this long into a term, when the successor has entered it too.
+const REPORT_DELAY_MS: u64 = 200;
 /// Bounds the checks, and the delay, that a faulty coordinator can cause in one term.
 const MAX_RANGES_PER_TERM: usize = 64;
 
@@ -21,6 +23,7 @@ pub(crate) struct Handover {
     unsent: VecDeque<RangeProof>,
     next_send_time_ms: u64,
     remaining_count: usize,
+    report_time_ms: Option<u64>,
     end_time_ms: u64,
 }
 
@@ -32,6 +35,7 @@ impl Handover {
             unsent: VecDeque::new(),
             next_send_time_ms: 0,
             remaining_count: MAX_RANGES_PER_TERM,
+            report_time_ms: None,
             end_time_ms: 0,
         }
     }
@@ -45,7 +49,13 @@ impl Handover {
         let predecessor = Some(self.coordinator).filter(|&previous| previous != coordinator)?;
         let end_time_ms = now_ms + QUIET_PERIOD_MS;
         *self = Self { predecessor: Some(predecessor), end_time_ms, ..Self::new(coordinator) };
+        self.report_time_ms = Some(now_ms + REPORT_DELAY_MS);
         self.predecessor
+    }
+
+    /// True once per coordinator.
+    pub fn poll_job_report(&mut self, now_ms: u64) -> bool {
+        self.report_time_ms.take_if(|time_ms| now_ms >= *time_ms).is_some()
     }
 
     pub fn queue_range(&mut self, range: RangeProof) {

@@ -34,6 +34,8 @@ pub enum Message {
         term_vote: u64,
         aggregate_end: Position,
     },
+    /// Asks for the status of a peer whose aggregate ends after this position.
+    Probe(Position),
     /// To the coordinator: a client waits for an aggregate that reaches this position.
     Flush(Position),
     Job(Job),
@@ -42,6 +44,8 @@ pub enum Message {
         span: Span,
         bytes: Option<Arc<Vec<u8>>>,
     },
+    /// To a new coordinator: the sender still runs a job of an earlier one.
+    RunningJob(Span),
     /// From a replaced coordinator to its successor.
     Handover(RangeProof),
     AggregateRequest,

@@ -82,6 +82,16 @@ impl Pool {
         });
     }
 
+    /// Waits for a job that `worker` runs for an earlier coordinator, unless it has one from here.
+    pub fn adopt_job(&mut self, now_ms: u64, worker: ValidatorIndex, span: Span) {
+        let is_busy = |worker: &Worker| {
+            worker.assignment.is_some_and(|job| !job.is_overdue || job.is_verifying)
+        };
+        if !self.workers.get(&worker).is_some_and(is_busy) {
+            self.assign_job(now_ms, worker, span);
+        }
+    }
+
     /// Whether to verify a result: only the first for the worker's own assignment is.
     pub fn admit_result(
         &mut self,

@@ -14,9 +14,6 @@ use crate::pool::Pool;
 use crate::task::Work;
 use crate::{Config, Job, Message, Position, RangeProof, Span, Task, TaskResult};
 
-/// The status and any open flush request are repeated this often, in case they were lost.
-const STATUS_INTERVAL_MS: u64 = 10_000;
-
 #[derive(Clone, Debug)]
 pub enum Output {
     /// Never to this validator. Loss is tolerated.
@@ -47,9 +44,9 @@ pub struct Scheduler {
     idle_flush: (Position, u64),
     /// The coordinator's job, held until this validator has finalized its end.
     waiting_job: Option<(ValidatorIndex, Job)>,
-    is_proving: bool,
-    /// The last status sent to all peers, and when.
-    announcement: Option<(Message, u64)>,
+    running_span: Option<Span>,
+    /// The aggregate end that the successors last heard.
+    announced_end: Position,
     outputs: VecDeque<Output>,
 }
 
@@ -76,7 +73,7 @@ impl Scheduler {
             lag: LagTracker::new(now_ms, head),
             handover: Handover::new(election.get_coordinator()),
             election,
-            exchange: Exchange::new(committee.size(), seed),
+            exchange: Exchange::new(committee, index, seed),
             plan: Plan::default(),
             pool: Pool::new(config, index),
             aggregate: None,
@@ -84,8 +81,8 @@ impl Scheduler {
             requested_position: 0,
             idle_flush: (head, now_ms),
             waiting_job: None,
-            is_proving: false,
-            announcement: None,
+            running_span: None,
+            announced_end: aggregate_end,
             outputs: VecDeque::new(),
         };
         if let Some(aggregate) = aggregate {
@@ -134,6 +131,11 @@ impl Scheduler {
                 self.election.record_vote(from, term_vote);
                 self.exchange.record_announcement(from, aggregate_end);
             }
+            Message::Probe(position) => {
+                if self.get_aggregate_end() > position {
+                    self.send_message(now_ms, from, self.create_status());
+                }
+            }
             Message::Flush(position) => {
                 // The sender may be a few batches ahead, but cannot make the request permanent.
                 let position = position.min(self.lag.head + self.config.step_length);
@@ -148,9 +150,16 @@ impl Scheduler {
                     self.start_task(Work::VerifyJobResult { worker: from, proof });
                 }
             }
+            Message::RunningJob(span) => {
+                if self.is_finalized(span)
+                    && self.handover.is_in_progress(now_ms)
+                    && self.get_coordinator() == self.index
+                {
+                    self.pool.adopt_job(now_ms, from, span);
+                }
+            }
             Message::Handover(proof) => {
-                let Span { start, end } = proof.span;
-                if start < end && end <= self.lag.head && self.handover.admit_range(now_ms, from) {
+                if self.is_finalized(proof.span) && self.handover.admit_range(now_ms, from) {
                     self.start_task(Work::VerifyHandover { peer: from, proof });
                 }
             }
@@ -175,10 +184,12 @@ impl Scheduler {
     pub fn handle_task_result(&mut self, now_ms: u64, TaskResult { work, result }: TaskResult) {
         match work {
             Work::Prove { coordinator, job } => {
-                self.is_proving = false;
+                self.running_span = None;
                 let message =
                     Message::JobResult { span: job.span, bytes: result.ok().map(Arc::new) };
-                self.send_message(now_ms, coordinator, message);
+                for to in BTreeSet::from([coordinator, self.get_coordinator()]) {
+                    self.send_message(now_ms, to, message.clone());
+                }
             }
             Work::VerifyJobResult { worker, proof } => {
                 self.pool.record_verification(now_ms, worker, result.is_ok());
@@ -205,8 +216,15 @@ impl Scheduler {
         self.publish_prefix(now_ms);
         let (aggregate_end, head) = (self.get_aggregate_end(), self.lag.head);
         let progress = Progress { time_ms: now_ms, aggregate_end, head };
-        self.election.update_term(progress, &self.connected_peers);
-        self.announce_status(now_ms);
+        let must_send_vote = self.election.update_term(progress, &self.connected_peers);
+        self.announce_status(must_send_vote);
+        if aggregate_end < head
+            && let Some(peer) = self.exchange.poll_probe(now_ms, &self.connected_peers)
+        {
+            self.send_message(now_ms, peer, Message::Probe(aggregate_end));
+            // The request may have been lost, or sent to an earlier coordinator.
+            self.send_flush_request(now_ms);
+        }
         self.send_handover(now_ms);
         let is_useful = self.create_usefulness_test();
         if let Some(peer) = self.exchange.poll_request(now_ms, &self.connected_peers, is_useful) {
@@ -237,7 +255,7 @@ impl Scheduler {
 
     fn handle_job(&mut self, now_ms: u64, from: ValidatorIndex, job: Job) {
         if (from == self.election.get_coordinator() || from == self.index)
-            && !self.is_proving
+            && self.running_span.is_none()
             && job.is_well_formed(&self.config)
             && job.span.end > self.get_aggregate_end()
         {
@@ -251,7 +269,7 @@ impl Scheduler {
     fn start_waiting_job(&mut self) {
         let ready_job = self.waiting_job.take_if(|(_, job)| job.span.end <= self.lag.head);
         if let Some((coordinator, job)) = ready_job {
-            self.is_proving = true;
+            self.running_span = Some(job.span);
             self.start_task(Work::Prove { coordinator, job });
         }
     }
@@ -333,23 +351,28 @@ impl Scheduler {
         Message::Status { term_vote, aggregate_end: self.get_aggregate_end() }
     }
 
-    fn announce_status(&mut self, now_ms: u64) {
-        let message = self.create_status();
-        if self.announcement.as_ref().is_some_and(|(announced, time_ms)| {
-            *announced == message && now_ms < time_ms + STATUS_INTERVAL_MS
-        }) {
-            return;
+    fn is_finalized(&self, span: Span) -> bool {
+        span.start < span.end && span.end <= self.lag.head
+    }
+
+    fn announce_status(&mut self, must_send_vote: bool) {
+        let peers = if must_send_vote { &self.connected_peers } else { &self.exchange.successors };
+        if must_send_vote || self.announced_end < self.get_aggregate_end() {
+            let (to, message) = (peers.iter().copied().collect(), self.create_status());
+            self.outputs.push_back(Output::Send { to, message });
+            self.announced_end = self.get_aggregate_end();
         }
-        self.announcement = Some((message.clone(), now_ms));
-        let to = self.connected_peers.iter().copied().collect();
-        self.outputs.push_back(Output::Send { to, message });
-        self.send_flush_request(now_ms);
     }
 
     fn send_handover(&mut self, now_ms: u64) {
         let coordinator = self.get_coordinator();
         if self.handover.update_coordinator(now_ms, coordinator) == Some(self.index) {
             self.plan.list_ranges().for_each(|range| self.handover.queue_range(range.clone()));
+        }
+        if self.handover.poll_job_report(now_ms)
+            && let Some(span) = self.running_span
+        {
+            self.send_message(now_ms, coordinator, Message::RunningJob(span));
         }
         if let Some(range) = self.handover.poll_range(now_ms) {
             self.send_message(now_ms, coordinator, Message::Handover(range));

@@ -124,7 +124,7 @@ async fn dial_until_connected(
 ) -> Box<Stream> {
     let address = &mesh.get_peer(peer).address;
     let extra_delay = if mesh.index < peer { Duration::ZERO } else { SECOND_DIALER_DELAY };
-    let mut has_warned = false;
+    let (start_time, mut has_warned) = (Instant::now(), false);
     loop {
         sleep(extra_delay + backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         *backoff = (2 * *backoff).min(MAX_BACKOFF);
@@ -134,13 +134,20 @@ async fn dial_until_connected(
         };
         match dial_peer.await {
             Ok((_, stream)) => return stream,
-            Err(error) if *backoff == MAX_BACKOFF && !has_warned => {
+            Err(error) if !has_warned && needs_operator(&error, start_time.elapsed()) => {
                 tracing::warn!(%peer, address, %error, "cannot connect to a peer; still retrying");
                 has_warned = true;
             }
             Err(error) => tracing::debug!(%peer, address, %error, "cannot connect to a peer"),
         }
     }
+}
+
+/// A wrong key, ledger or address needs attention at once. A peer that is still starting does not.
+fn needs_operator(error: &io::Error, downtime: Duration) -> bool {
+    const MAX_QUIET_DOWNTIME: Duration = Duration::from_secs(120);
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other)
+        || downtime >= MAX_QUIET_DOWNTIME
 }
 
 /// Authenticates the other side and, if it has the lower index, waits until it selects `socket`.

@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng};
 use silverbrook_aggregation::*;
 use silverbrook_types::*;
 
-pub const STEP_LENGTH: u64 = 6;
-pub const STEP_RANGES: usize = 6;
+pub const STEP_LENGTH: u64 = 8;
+pub const STEP_RANGES: usize = 8;
 pub const TICK_MS: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,7 @@ pub struct Node {
     pub failed_verification_count: u64,
     pub received_proof_count: u64,
     pub sent_proof_count: u64,
+    pub sent_message_count: u64,
     restart_count: u64,
 }
 
@@ -129,6 +130,7 @@ impl Cluster {
                 failed_verification_count: 0,
                 received_proof_count: 0,
                 sent_proof_count: 0,
+                sent_message_count: 0,
                 restart_count: 0,
             });
         }
@@ -243,6 +245,7 @@ impl Cluster {
                 self.schedule_event(is_step * step_ms * slowdown, index, event);
             }
             Output::Send { to, message } => {
+                node.sent_message_count += to.len() as u64;
                 node.sent_proof_count += count_proofs(&message) * to.len() as u64;
                 let messages = match node.behavior {
                     Behavior::Lying => vec![falsify_message(message, self.head); 3],
@@ -308,6 +311,9 @@ fn falsify_message(message: Message, head: Position) -> Message {
             Message::Job(job)
         }
         Message::Handover(range) => Message::Handover(RangeProof { bytes, ..range }),
-        Message::Flush(_) | Message::AggregateRequest => Message::Flush(u64::MAX),
+        Message::RunningJob(_) => Message::RunningJob(Span { start: 0, end: head }),
+        Message::Probe(_) | Message::Flush(_) | Message::AggregateRequest => {
+            Message::Flush(u64::MAX)
+        }
     }
 }

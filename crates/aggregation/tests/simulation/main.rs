@@ -50,8 +50,9 @@ fn peak_load_is_aggregated_with_full_steps_and_bounded_lag() {
 }
 
 #[test]
-fn validator_outside_the_pool_transfers_few_proofs() {
+fn validator_outside_the_pool_sends_few_messages_and_proofs() {
     let mut cluster = start_busy_cluster(400, 2);
+    cluster.nodes.iter_mut().for_each(|node| node.sent_message_count = 0);
     cluster.run_for(40_000);
     let (workers, others): (Vec<_>, Vec<_>) =
         cluster.nodes.iter().partition(|node| node.step_count > 0);
@@ -59,6 +60,9 @@ fn validator_outside_the_pool_transfers_few_proofs() {
     let max_sent = others.iter().map(|node| node.sent_proof_count).max().unwrap();
     let max_worker_sent = workers.iter().map(|node| node.sent_proof_count).max().unwrap();
     println!("proofs in 60 s: {max_received} in, {max_sent} out, {max_worker_sent} by a worker");
+    let max_messages = others.iter().map(|node| node.sent_message_count).max().unwrap();
+    println!("messages in 40 s: {max_messages}");
+    assert!(max_messages <= 4 * 40);
     let pool_size = Config::new(STEP_LENGTH, STEP_RANGES).pool_size;
     assert!(workers.len() <= pool_size && max_received <= 15 && max_sent <= 60);
 }
@@ -190,16 +194,13 @@ fn worker_declines_malformed_jobs_and_jobs_of_other_validators() {
         matches!(scheduler.poll_output().unwrap(), Output::Task(_))
     };
     assert!(!is_accepted((coordinator + 2) % 4, (0, 6), &[]));
-    assert!(!is_accepted(coordinator, (0, 7), &[]));
+    assert!(!is_accepted(coordinator, (0, STEP_LENGTH + 1), &[]));
     assert!(!is_accepted(coordinator, (6, 6), &[]));
     assert!(!is_accepted(coordinator, (u64::MAX, 1), &[]));
     assert!(!is_accepted(coordinator, (0, 12), &[(0, 6), (7, 12)]));
     assert!(!is_accepted(coordinator, (0, 12), &[(0, 6), (6, 13)]));
-    assert!(!is_accepted(
-        coordinator,
-        (0, 7),
-        &[0, 1, 2, 3, 4, 5, 6].map(|start| (start, start + 1))
-    ));
+    let ranges: Vec<_> = (0..=STEP_RANGES as u64).map(|start| (start, start + 1)).collect();
+    assert!(!is_accepted(coordinator, (0, ranges.len() as u64), &ranges));
     assert!(is_accepted(coordinator, (0, 12), &[(0, 6), (6, 12)]));
     assert!(!is_accepted(coordinator, (12, 18), &[]), "one job at a time");
 }

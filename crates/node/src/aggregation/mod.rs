@@ -26,6 +26,8 @@ use crate::supervisor::Priority;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Timers run after at most this many peer messages.
 const MAX_BURST_EVENTS: usize = 256;
+/// After this long without a job, the proving keys are dropped. They take about 1 GB.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Over this range of lag, the batch interval grows by up to `MAX_THROTTLE_MS`.
 const THROTTLE_LAG_MS: std::ops::Range<u64> = 18_000..28_000;
 /// Aggregation costs the same for a batch of any size, so fewer batches let it catch up. If it
@@ -57,6 +59,8 @@ struct Service {
     scheduler: Scheduler,
     /// The last value of `aggregated_height` that the scheduler knows.
     known_height: Height,
+    /// When the last job ended, while its proving keys are still cached.
+    idle_since: Option<Instant>,
     job_sender: Sender<(TaskResult, Duration)>,
     job_results: Receiver<(TaskResult, Duration)>,
 }
@@ -89,8 +93,15 @@ pub(crate) fn run_aggregation(services: Arc<Services>, mut inbox: Inbox) -> Resu
         get_time_ms(&services),
     );
     let (job_sender, job_results) = crossbeam_channel::unbounded();
-    let mut service =
-        Service { services, history, scheduler, known_height, job_sender, job_results };
+    let mut service = Service {
+        services,
+        history,
+        scheduler,
+        known_height,
+        idle_since: None,
+        job_sender,
+        job_results,
+    };
     let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
     while !service.services.supervisor.is_stopping() {
         service.handle_shared_state()?;
@@ -113,6 +124,10 @@ impl Service {
         while let Ok((result, duration)) = self.job_results.try_recv() {
             self.services.metrics.record_stage("aggregation", duration);
             self.handle_task_result(result);
+            self.idle_since = Some(Instant::now());
+        }
+        if self.idle_since.take_if(|since| since.elapsed() >= IDLE_TIMEOUT).is_some() {
+            silverbrook_recursion::clear_proving_keys();
         }
         let Self { services, history, scheduler, .. } = self;
         let now_ms = get_time_ms(services);
