@@ -14,6 +14,9 @@ const RELAY_GROWTH: usize = 4;
 /// The leader timeout grows by one base timeout per this many failed terms, up to the cap.
 const TERMS_PER_BACKOFF_STEP: u64 = 6;
 const MAX_BACKOFF_FACTOR: u64 = 3;
+/// After this many failed terms, even an absent leader keeps its term for a quarter of a timeout.
+/// Otherwise terms pass at network speed while too many validators recover for any to succeed.
+const MAX_UNPACED_TERMS: u64 = 16;
 
 pub struct TermState {
     start_ms: u64,
@@ -91,16 +94,23 @@ impl Consensus {
             && now.since(self.term.start_ms) > self.get_leader_timeout_ms() * 2 / 5;
         let is_absent =
             !peers.contains(leader) || is_silent || self.term.has_leader_resigned || must_resign;
-        if has_quorum && is_absent && self.get_phase() != Phase::Booting {
+
+        if has_quorum && is_absent && self.may_skip_term(now) && self.get_phase() != Phase::Booting
+        {
             self.complain(now);
         }
     }
 
     /// Makes the leader give up its term, because it cannot serve it.
     pub fn resign(&mut self, now: Time) {
-        if self.get_leader(0) == self.index {
+        if self.get_leader(0) == self.index && self.may_skip_term(now) {
             self.complain(now);
         }
+    }
+
+    fn may_skip_term(&self, now: Time) -> bool {
+        self.term.failed_term_count <= MAX_UNPACED_TERMS
+            || now.since(self.term.start_ms) >= self.timeout_ms / 4
     }
 
     pub(crate) fn collect_complaint(&mut self, now: Time, ballot: Ballot<Vote<Complaint>>) {

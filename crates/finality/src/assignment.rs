@@ -11,8 +11,10 @@ use crate::state::Slot;
 use crate::timing::ProvingTimes;
 
 const BACKUP_COUNT: usize = 2;
-/// A prover with this many slow proofs in a row ranks like one with a miss. Its first may be slow
-/// only because it had to load the accounts.
+/// A prover's first proof also loads the accounts and maps its memory, so it gets this many deadlines
+/// and a partner. Otherwise each newcomer would miss, and be replaced by another newcomer.
+const COLD_DEADLINE_COUNT: u64 = 3;
+/// A prover with this many slow proofs in a row ranks like one with a miss.
 const SLOW_PROOF_LIMIT: u64 = 2;
 /// A primary's proof is still received this many deadlines after the start, even once it is not
 /// needed, because only a whole proof shows that the prover works.
@@ -45,6 +47,8 @@ struct ProverRecord {
     last_miss_ms: u64,
     /// Whether it has sent no proof since its last miss.
     is_silent: bool,
+    /// Whether it has ever sent a proof.
+    is_warm: bool,
     /// Consecutive slow proofs, and the time of the last.
     slow_proofs: (u64, u64),
     last_assignment: u64,
@@ -127,6 +131,10 @@ impl ProverBook {
         {
             let duration_ms = now.since(expected.start_ms);
             record.is_silent = false;
+            if !std::mem::replace(&mut record.is_warm, true) {
+                record.miss_count = record.miss_count.saturating_sub(1);
+                continue;
+            }
             if !self.times.is_slow(duration_ms, expected.operation_count) {
                 record.slow_proofs.0 = 0;
             } else if !expected.is_queued {
@@ -145,11 +153,13 @@ impl ProverBook {
         // A prover skips a queued batch that is finalized in the meantime.
         self.expectations.retain(|it| it.height > finalized_height || !it.is_queued);
         for missed in &mut self.expectations {
-            if missed.is_missed || now.since(missed.start_ms) < missed.deadline_ms {
+            let Some(record) = self.records.get_mut(missed.prover.as_usize()) else { continue };
+            let deadline_count = if record.is_warm { 1 } else { COLD_DEADLINE_COUNT };
+            if missed.is_missed || now.since(missed.start_ms) < deadline_count * missed.deadline_ms
+            {
                 continue;
             }
             missed.is_missed = true;
-            let Some(record) = self.records.get_mut(missed.prover.as_usize()) else { continue };
             record.miss_count = record.count_misses(now) + u64::from(!record.is_suspended(now));
             record.last_miss_ms = now.monotonic_ms;
             record.is_silent = true;
@@ -174,16 +184,16 @@ impl ProverBook {
         rank < self.config.prover_pool_size + BACKUP_COUNT
     }
 
-    /// `busy` lists a prover once for each batch that it is working on.
+    /// Returns the provers in rank order, and the number of primaries.
     pub fn choose_provers(
         &mut self,
         now: Time,
         peers: &AvailablePeers,
-        busy: &[ValidatorIndex],
     ) -> (Vec<ValidatorIndex>, u8) {
         let get_record = |validator: &ValidatorIndex| self.records[validator.as_usize()];
-        let count_tasks =
-            |validator: &ValidatorIndex| busy.iter().filter(|&it| it == validator).count();
+        let count_tasks = |validator: &ValidatorIndex| {
+            self.expectations.iter().filter(|it| it.prover == *validator).count()
+        };
         let mut candidates = peers.as_slice().to_vec();
         if self.records.len() <= MAX_SIZE_WITH_PROVING_LEADER || candidates.is_empty() {
             candidates.push(self.own_index);
@@ -206,7 +216,14 @@ impl ProverBook {
             )
         });
         let first = get_record(&candidates[0]);
-        let is_doubtful = self.needs_redundancy(now) || first.is_silent || is_absent(&first);
+        // The partner of a newcomer is the best warm prover.
+        let warm_index = candidates[..pool_size].iter().position(|it| get_record(it).is_warm);
+        let is_newcomer = warm_index > Some(0);
+        if let Some(index @ 1..) = warm_index {
+            candidates.swap(1, index);
+        }
+        let is_doubtful =
+            self.needs_redundancy(now) || first.is_silent || is_newcomer || is_absent(&first);
         let has_idle_partner = pool_size > 1 && count_tasks(&candidates[1]) == 0;
         let primary_count = 1 + usize::from(is_doubtful && has_idle_partner);
         candidates.truncate(primary_count + BACKUP_COUNT);

@@ -19,10 +19,7 @@ const MAX_PULL_TARGETS: usize = 3;
 impl Finality {
     /// The leader's choice of provers for the next batch: the list and the number of primaries.
     pub fn choose_provers(&mut self, view: &View) -> (Vec<ValidatorIndex>, u8) {
-        let unproved = self.slots.iter().filter(|slot| slot.proof.is_none());
-        let busy: Vec<_> =
-            unproved.flat_map(|slot| get_primaries(&slot.payload)).copied().collect();
-        self.provers.choose_provers(view.now, view.peers, &busy)
+        self.provers.choose_provers(view.now, view.peers)
     }
 
     /// Whether this validator is in the pool or next in line for it, by its own record.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use silverbrook_types::{Recipients, Round, Term, Throttle, Time};
+use silverbrook_types::{Height, Recipients, Round, Term, Throttle, Time};
 
 use crate::pace::Pace;
 use crate::requests::OPERATIONS_PER_FORWARD;
@@ -15,8 +15,10 @@ use crate::{Message, Replica};
 const STRIKE_LIMIT: usize = 4;
 /// ...among this many.
 const STRIKE_WINDOW: u64 = 15;
-/// An overdue request counts after this many timeouts, even if every batch since was full.
+/// An overdue request counts after this many timeouts and batches, even if every batch was full.
+/// Time alone would also replace a leader that waits for overloaded provers.
 const CENSORSHIP_TIMEOUT_COUNT: u64 = 10;
+const CENSORSHIP_BATCH_COUNT: u64 = 8;
 
 #[derive(Default)]
 pub struct Monitor {
@@ -29,6 +31,8 @@ pub struct Monitor {
     excused_ms: u64,
     /// The round of the oldest uncommitted batch, and the time since which it has been that.
     uncommitted: (Option<Round>, u64),
+    /// The arrival time of the oldest overdue request, and the ordered height when it became that.
+    oldest_urgent: (u64, Height),
     escalation: Throttle,
     urgent_forwarding: Throttle,
 }
@@ -142,7 +146,13 @@ impl Replica {
                 let requests = self.mempool.collect_urgent(OPERATIONS_PER_FORWARD);
                 self.outbox.send(self.consensus.get_leader(0), Message::Forward(requests));
             }
-            if age_ms > CENSORSHIP_TIMEOUT_COUNT * timeout_ms {
+            if self.monitor.oldest_urgent.0 != urgent.since_ms {
+                self.monitor.oldest_urgent = (urgent.since_ms, self.ordering.ordered_height);
+            }
+            if age_ms > CENSORSHIP_TIMEOUT_COUNT * timeout_ms
+                && self.ordering.ordered_height
+                    >= self.monitor.oldest_urgent.1 + CENSORSHIP_BATCH_COUNT
+            {
                 return Some("it keeps omitting an overdue request");
             }
             delay_ms = delay_ms.max(urgent_delay_ms);
