@@ -51,6 +51,8 @@ pub enum Kind {
     BadTimestamps,
     /// Keeps its links open, but reads nothing.
     StopReading,
+    /// Changes random bytes of its messages, and signs them again.
+    Mutate,
     /// Each validator takes one of the other kinds, by its index.
     Mixed,
 }
@@ -60,7 +62,7 @@ impl Kind {
     pub fn resolve(self, validator: ValidatorIndex) -> Self {
         let kinds = Self::value_variants();
         // A step that is coprime to the count gives neighbours unrelated kinds.
-        if self == Self::Mixed { kinds[validator.as_usize() * 7 % (kinds.len() - 1)] } else { self }
+        if self == Self::Mixed { kinds[validator.as_usize() * 8 % (kinds.len() - 1)] } else { self }
     }
 
     pub(crate) fn create_strategy(self, validator: ValidatorIndex) -> Box<dyn Strategy> {
@@ -85,6 +87,7 @@ impl Kind {
             Self::Replay => Box::<replay::Replay>::default(),
             Self::BadTimestamps => Box::new(bad_timestamps::BadTimestamps),
             Self::StopReading => Box::new(stop_reading::StopReading),
+            Self::Mutate => Box::new(mutate::Mutate),
             Self::Mixed => self.resolve(validator).create_strategy(validator),
         }
     }

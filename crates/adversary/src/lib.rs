@@ -12,3 +12,4 @@ mod strategies;
 pub use kind::Kind;
 pub use participant::{Attack, Participant};
 pub use strategies::lying_reads::ResponseForger;
+pub use strategies::mutate::mutate_bytes;

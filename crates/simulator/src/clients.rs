@@ -4,6 +4,7 @@
 use rand::RngExt;
 use silverbrook_adversary::Kind;
 use silverbrook_replica::SubmitError;
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest,
     Transfer,
@@ -63,13 +64,16 @@ impl Simulation<'_> {
         }
         let index = self.clients.requests.len();
         let member = self.rng.random_range(0..self.scenario.validator_count);
+        let operation_count = if self.scenario.is_greedy(member) {
+            MAX_REQUEST_OPERATIONS
+        } else {
+            workload.operations_per_request
+        };
         let id = RequestId((index as u128).to_le_bytes());
         let request = Request {
             key: RequestKey { member: MemberIndex(member), id },
             expiry_ms: START_UNIX_MS + self.now_ms + EXPIRY_MS,
-            operations: (0..workload.operations_per_request)
-                .map(|_| self.draw_transfer(member))
-                .collect(),
+            operations: (0..operation_count).map(|_| self.draw_transfer(member)).collect(),
         };
         self.clients.requests.push(ClientRequest {
             signed: sign_request(request, self.committee.genesis_root()),
@@ -142,7 +146,9 @@ impl Simulation<'_> {
                 self.clients.unresolved_count -= 1;
 
                 self.report.saved_count += 1;
-                if request.created_ms >= self.scenario.workload.measure_from_ms {
+                if request.created_ms >= self.scenario.workload.measure_from_ms
+                    && !self.scenario.is_greedy(key.member.0)
+                {
                     self.report.latencies_ms.push(self.now_ms - request.created_ms);
                 }
             }

@@ -187,6 +187,7 @@ impl Simulation<'_> {
         let header = FinalityHeader {
             height: parent.height.next(),
             parent: parent.compute_digest(),
+            timestamp_ms: parent.timestamp_ms + 1,
             state_root: StateRoot([7; 32]),
             receipt_root: receipts.expect("finalized outcomes match their batch").root(),
             ..parent

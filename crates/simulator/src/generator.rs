@@ -42,7 +42,12 @@ struct Generator {
 
 impl Profile {
     pub fn generate_scenario(self, seed: u64, validator_count: u16) -> Scenario {
-        let mut generator = Generator::new(Scenario::new(seed, validator_count));
+        self.vary_scenario(Scenario::new(seed, validator_count))
+    }
+
+    /// Adds this profile's faults to `scenario`, and varies its load and settings.
+    pub fn vary_scenario(self, scenario: Scenario) -> Scenario {
+        let mut generator = Generator::new(scenario);
 
         if self != Self::FaultFree {
             generator.vary_settings();
@@ -91,6 +96,7 @@ impl Generator {
         scenario.workload.end_ms = FAULTS_END_MS + rng.random_range(0..8000);
         scenario.workload.requests_per_second = draw_item(rng, &[1, 5, 40]);
         scenario.prover.base_ms = draw_item(rng, &[20, 100, 300]);
+        scenario.prover.cold_start_ms = draw_item(rng, &[0, 0, 1000]);
         scenario.proof_retention = draw_item(rng, &[16, 256]);
         scenario.config.term_duration_ms = draw_item(rng, &[3000, 600_000, 600_000]);
     }
@@ -196,7 +202,7 @@ impl Generator {
 
     /// Each partition separates every twin from its sibling, so both sides hear from every key.
     fn add_twins(&mut self) {
-        self.scenario.twin_count = self.scenario.get_max_faulty();
+        self.scenario.twin_count = self.scenario.twin_count.max(self.scenario.get_max_faulty());
         self.scenario.config.term_duration_ms = 1500;
         self.add_episodes(200, |generator, start_ms| {
             let Scenario { validator_count, twin_count, .. } = generator.scenario;

@@ -47,6 +47,7 @@ pub struct Process {
     pub workers_free_us: [u64; 4],
     pub prove_queue: VecDeque<ProveTask>,
     pub is_proving: bool,
+    pub has_proved: bool,
     /// The last height that the replica output as finalized.
     pub height: Height,
     /// Requests that the replica accepted and has not finalized, with the time of acceptance.
@@ -122,6 +123,7 @@ impl Process {
             workers_free_us: [0; 4],
             prove_queue: VecDeque::new(),
             is_proving: false,
+            has_proved: false,
             height,
             accepted: Vec::new(),
         }

@@ -114,6 +114,7 @@ impl Simulation<'_> {
         if self.is_measuring() && self.machines[from].is_honest {
             self.report.count_messages(message.name(), recipients.len(), frame.len());
         }
+        self.report.sample_frames.entry(message.name()).or_insert_with(|| frame.to_vec());
         for &recipient in recipients {
             for to in self.find_machines(recipient) {
                 let Some(link_id) = self.machines[from].links[to] else { continue };
@@ -175,11 +176,14 @@ impl Simulation<'_> {
             .retain(|task| task.chain.last().is_some_and(|it| it.height > process.height));
         let Some(task) = process.prove_queue.pop_front_if(|_| !process.is_proving) else { return };
         process.is_proving = true;
+        let is_cold = !std::mem::replace(&mut process.has_proved, true);
         let proof = self.oracle.prove_task(&task);
         let operation_count = proof.as_ref().map_or(0, |proof| proof.outcomes.len() as u64);
         let model = self.scenario.prover;
         let duration_ms = model.base_ms + model.per_operation_us * operation_count / 1000;
-        let duration_ms = duration_ms + self.rng.random_range(0..=duration_ms / 10);
+        let duration_ms = duration_ms
+            + u64::from(is_cold) * model.cold_start_ms
+            + self.rng.random_range(0..=duration_ms / 10);
         self.report.proof_count += u64::from(self.is_measuring());
         self.schedule_for_process(index, duration_ms, ProcessEvent::Proved(proof));
     }

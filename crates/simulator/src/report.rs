@@ -31,6 +31,8 @@ pub struct Report {
     pub proof_count: u64,
     /// The count and bytes of what honest validators sent in the measured period, by kind.
     pub messages: BTreeMap<&'static str, (u64, u64)>,
+    /// The first frame of each kind, as a corpus for fuzzing.
+    pub sample_frames: BTreeMap<&'static str, Vec<u8>>,
     pub evidence_count: u64,
     /// Validators that some honest validator has banned at the end.
     pub banned_count: usize,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use silverbrook_adversary::Kind;
 use silverbrook_replica::Config;
+use silverbrook_types::ValidatorIndex;
 
 use crate::stand_ins::create_committee;
 
@@ -44,6 +45,8 @@ pub struct Workload {
     pub measure_from_ms: u64,
     pub requests_per_second: u64,
     pub operations_per_request: usize,
+    /// This many of the highest-numbered members send requests of the largest size instead. The report's latencies leave them out.
+    pub greedy_member_count: u16,
 }
 
 /// A machine proves one batch at a time.
@@ -51,6 +54,8 @@ pub struct Workload {
 pub struct ProverModel {
     pub base_ms: u64,
     pub per_operation_us: u64,
+    /// Added to the first proof of each process.
+    pub cold_start_ms: u64,
     pub proof_bytes: usize,
 }
 
@@ -129,8 +134,14 @@ impl Scenario {
                 measure_from_ms: 2000,
                 requests_per_second: 40,
                 operations_per_request: 2,
+                greedy_member_count: 0,
             },
-            prover: ProverModel { base_ms: 60, per_operation_us: 75, proof_bytes: 64 },
+            prover: ProverModel {
+                base_ms: 60,
+                per_operation_us: 75,
+                cold_start_ms: 0,
+                proof_bytes: 64,
+            },
             faults: Vec::new(),
             adversaries: Vec::new(),
             twin_count: 0,
@@ -165,10 +176,9 @@ impl Scenario {
 
     /// A third of the validators, the first leader among them, turn `kind` at `onset_ms`.
     pub fn with_adversaries(mut self, kind: Kind, onset_ms: u64) -> Self {
-        let committee = create_committee(self.seed, self.validator_count, Arc::default());
-        let leader = committee.shuffle_validators("leader order")[0];
-        let mut validators = committee.shuffle_validators("adversaries");
-        validators.sort_by_key(|&validator| validator != leader);
+        let leader = self.find_first_leader();
+        let mut validators = self.shuffle_validators("adversaries");
+        validators.sort_by_key(|validator| validator.as_usize() != leader);
         let faulty = validators.into_iter().take(self.get_max_faulty().into());
         self.adversaries =
             faulty.map(|it| Adversary { machine: it.as_usize(), kind, onset_ms }).collect();
@@ -181,6 +191,14 @@ impl Scenario {
         self.with_adversaries(kind, 3000)
     }
 
+    pub fn find_first_leader(&self) -> usize {
+        self.shuffle_validators("leader order")[0].as_usize()
+    }
+
+    pub fn is_greedy(&self, member: u16) -> bool {
+        member + self.workload.greedy_member_count >= self.validator_count
+    }
+
     pub fn count_machines(&self) -> usize {
         (self.validator_count + self.twin_count).into()
     }
@@ -188,6 +206,10 @@ impl Scenario {
     /// The number of faulty validators that the ledger tolerates.
     pub fn get_max_faulty(&self) -> u16 {
         (self.validator_count - 1) / 3
+    }
+
+    fn shuffle_validators(&self, domain: &str) -> Vec<ValidatorIndex> {
+        create_committee(self.seed, self.validator_count, Arc::default()).shuffle_validators(domain)
     }
 }
 

@@ -76,8 +76,8 @@ impl SafetyChecker {
             return Property::Agreement.require(is_equal, describe).map(|()| false);
         }
         self.check_link(header)?;
-        self.check_requests(finalized, clients)?;
         self.check_execution(finalized)?;
+        self.check_requests(finalized, clients)?;
         self.history.push(entry);
         Ok(true)
     }

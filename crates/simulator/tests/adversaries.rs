@@ -1,0 +1,67 @@
+//! A third of the validators, the leader among them, turn faulty mid-run. All times are simulated.
+
+use clap::ValueEnum;
+use rayon::prelude::*;
+use silverbrook_adversary::Kind;
+use silverbrook_simulator::{Fault, Profile, Report, Scenario, run_scenario};
+
+fn run_attack(kind: Kind, seed: u64) -> Report {
+    let scenario = Scenario::new(seed, 16).with_scaled_load().with_attack(kind);
+    run_scenario(&scenario).unwrap_or_else(|violation| panic!("{kind}, seed {seed}: {violation}"))
+}
+
+#[test]
+fn five_faulty_of_sixteen_cost_no_throughput_and_at_most_double_the_p99() {
+    let fault_free = run_scenario(&Scenario::new(0, 16).with_scaled_load()).unwrap();
+    Kind::value_variants().par_iter().for_each(|&kind| {
+        let report = run_attack(kind, 0);
+        assert_eq!(report.expired_count, 0, "{kind}: {report}");
+        // A sleeper may turn in the measured period, and one leader timeout exceeds the bound.
+        let has_sleepers = matches!(kind, Kind::Sleeper | Kind::Mixed);
+        let latency_ms = report.get_percentile_ms(if has_sleepers { 50 } else { 99 });
+        assert!(latency_ms <= 2 * fault_free.get_percentile_ms(99), "{kind}: {report}");
+        let is_provable = matches!(kind, Kind::JunkProofs | Kind::ForeignProofs);
+        assert!(!is_provable || report.evidence_count > 0, "{kind}: {report}");
+        let is_bannable = matches!(
+            kind,
+            Kind::Equivocate | Kind::InconsistentShards | Kind::Replay | Kind::FalseHeights
+        );
+        assert!(!is_bannable || report.banned_count > 0, "{kind}: {report}");
+    });
+}
+
+#[test]
+fn promises_hold_with_adversaries_crashes_and_partitions_at_once() {
+    let runs: Vec<_> = (0..30).flat_map(|seed| [(seed, 4), (seed, 7)]).collect();
+    runs.into_par_iter().for_each(|(seed, validator_count)| {
+        let result = run_scenario(&Profile::Byzantine.generate_scenario(seed, validator_count));
+        let report =
+            result.unwrap_or_else(|it| panic!("seed {seed}, {validator_count} validators: {it}"));
+        assert!(report.saved_count > 0);
+    });
+}
+
+#[test]
+fn members_that_overload_the_ledger_do_not_delay_the_others() {
+    let mut scenario = Scenario::new(0, 7);
+    // Two members offer 29,000 operations a second, and batches hold 20,000.
+    scenario.config.max_batch_operations = 2048;
+    scenario.workload.greedy_member_count = 2;
+    scenario.workload.requests_per_second = 100;
+    scenario.workload.end_ms = 6000;
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.get_percentile_ms(99) < 1000, "{report}");
+}
+
+#[test]
+fn cold_replacement_prover_stays_off_the_critical_path() {
+    let mut scenario = Scenario::new(0, 40);
+    scenario.config.prover_pool_size = 8;
+    scenario.prover.cold_start_ms = 2000;
+    let leader = scenario.find_first_leader();
+    let victims = (0..40).step_by(4).filter(|&machine| machine != leader);
+    scenario.faults = victims.map(|machine| (8000, Fault::Crash(machine))).collect();
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (9000, 16_000);
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.get_percentile_ms(99) < 1000, "{report}");
+}

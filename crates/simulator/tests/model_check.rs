@@ -1,0 +1,391 @@
+//! Model check of the production `SafetyRules`: four validators, of which one signs anything and
+//! one may lose its disk once. The network and the leaders are the adversary's.
+//!
+//! A state holds only what the rules' decisions depend on. Each transition rebuilds the real rules
+//! from it, and calls them with real blocks and verified certificates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use silverbrook_consensus::safety::SafetyRules;
+use silverbrook_simulator::stand_ins::{SignerStandIn, create_committee};
+use silverbrook_types::{
+    Block, Certificate, Committee, Height, QuorumCertificate, Round, SafetyRecord, Signable, Term,
+    TimeoutCertificate, TimeoutStatement, ValidatorIndex, ValidatorSigner, Verified,
+};
+use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
+
+const NO_FORK: &str = "committed blocks form one chain";
+const NO_DOUBLE_VOTE: &str = "no honest validator votes twice in a round";
+const COMMIT: &str = "a block commits";
+const REJOIN: &str = "the wiped validator rejoins";
+
+/// An index into `Ordering::blocks`. Genesis is 0.
+type BlockIndex = u16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Variant {
+    Production,
+    /// Two signatures of four make a certificate.
+    SmallQuorum,
+    /// An empty disk counts as a first start.
+    RejoinAtOnce,
+    /// The wiped validator rejoins one round early.
+    RejoinEarly,
+}
+
+struct Ordering {
+    variant: Variant,
+    round_count: u64,
+    may_lose_disk: bool,
+    committee: Committee,
+    /// Every possible block: two per round and parent.
+    blocks: Vec<ModelBlock>,
+    /// By round and highest reported round.
+    timeouts: BTreeMap<(u64, u64), Verified<TimeoutCertificate>>,
+}
+
+struct ModelBlock {
+    round: u64,
+    parent: BlockIndex,
+    block: Option<Block>,
+    certificate: Verified<QuorumCertificate>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Validator {
+    last_voted_round: u64,
+    high_round: u64,
+    timeout_round: u64,
+    /// Present while it recovers.
+    rejoin_round: Option<u64>,
+    /// What it has sent, which a disk loss does not undo.
+    votes: BTreeSet<BlockIndex>,
+    /// The lowest `high_round` that it reported in each round.
+    timeouts: BTreeMap<u64, u64>,
+}
+
+/// The honest validators. Only the first may lose its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    validators: [Validator; 3],
+    has_lost_disk: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Vote(usize, BlockIndex),
+    /// Time out in the round after this certified block, or after this timed-out round.
+    TimeOutAfterBlock(usize, BlockIndex),
+    TimeOutAfterRound(usize, u64),
+    /// The reports come at once, which is the worst case, since certificates only rise.
+    LoseDisk,
+    Rejoin(BlockIndex),
+}
+
+impl Ordering {
+    fn new(variant: Variant, round_count: u64) -> Self {
+        let committee = create_committee(0, 4, Arc::default());
+        let certificate = QuorumCertificate::genesis(&committee);
+        let blocks = vec![ModelBlock { round: 0, parent: 0, block: None, certificate }];
+        let mut model = Self {
+            variant,
+            round_count,
+            may_lose_disk: true,
+            committee,
+            blocks,
+            timeouts: BTreeMap::new(),
+        };
+        for round in 1..=round_count {
+            for parent in 0..model.blocks.len() as BlockIndex {
+                (0..2).for_each(|timestamp_ms| model.add_block(round, parent, timestamp_ms));
+            }
+            for high_round in 0..round {
+                let statement =
+                    TimeoutStatement { round: Round(round), high_round: Round(high_round) };
+                let Certificate { signers, signature, .. } = model.sign_by_all(statement);
+                let groups = vec![(statement.high_round, signers)];
+                let certificate = TimeoutCertificate { round: statement.round, groups, signature };
+                model
+                    .timeouts
+                    .insert((round, high_round), certificate.verify(&model.committee).unwrap());
+            }
+        }
+        model
+    }
+
+    fn add_block(&mut self, round: u64, parent: BlockIndex, timestamp_ms: u64) {
+        let block = Block {
+            round: Round(round),
+            term: Term(0),
+            parent: (*self.get_block(parent).certificate).clone(),
+            timestamp_ms,
+            height: Height(0),
+            payload: None,
+        };
+        let certificate =
+            self.sign_by_all(block.compute_statement()).verify(&self.committee).unwrap();
+        self.blocks.push(ModelBlock { round, parent, block: Some(block), certificate });
+    }
+
+    fn sign_by_all<T: Signable>(&self, statement: T) -> Certificate<T> {
+        let message = statement.get_signing_digest(self.committee.genesis_root());
+        let votes: Vec<_> =
+            self.committee.validators().map(|it| create_signer(it).sign_vote(message)).collect();
+        let signature = self.committee.scheme().aggregate_votes(&votes).unwrap();
+        Certificate { statement, signers: self.committee.validators().collect(), signature }
+    }
+
+    fn get_block(&self, index: BlockIndex) -> &ModelBlock {
+        &self.blocks[usize::from(index)]
+    }
+
+    /// The faulty validator supplies one signature of every certificate.
+    fn count_honest_signers(&self) -> usize {
+        self.committee.quorum() - 1 - usize::from(self.variant == Variant::SmallQuorum)
+    }
+
+    fn list_certified(&self, state: &State) -> BTreeSet<BlockIndex> {
+        let count_votes =
+            |block| state.validators.iter().filter(|it| it.votes.contains(block)).count();
+        let voted = state.validators.iter().flat_map(|validator| &validator.votes);
+        voted
+            .filter(|&it| count_votes(it) >= self.count_honest_signers())
+            .copied()
+            .chain([0])
+            .collect()
+    }
+
+    /// The certificate with the lowest reports, which permits the most.
+    fn find_timeout(&self, state: &State, round: u64) -> Option<&Verified<TimeoutCertificate>> {
+        let mut reports: Vec<_> =
+            state.validators.iter().filter_map(|it| it.timeouts.get(&round)).collect();
+        reports.sort();
+        Some(&self.timeouts[&(round, **reports.get(self.count_honest_signers() - 1)?)])
+    }
+
+    fn list_committed(&self, state: &State) -> Vec<BlockIndex> {
+        let certified = self.list_certified(state).into_iter().map(|index| self.get_block(index));
+        certified
+            .filter(|it| self.get_block(it.parent).round + 1 == it.round)
+            .map(|it| it.parent)
+            .collect()
+    }
+
+    fn is_ancestor(&self, ancestor: BlockIndex, block: BlockIndex) -> bool {
+        ancestor == block || block != 0 && self.is_ancestor(ancestor, self.get_block(block).parent)
+    }
+
+    fn load_rules(&self, validator: &Validator) -> SafetyRules {
+        let record = SafetyRecord {
+            last_voted_round: Round(validator.last_voted_round),
+            is_recovering: validator.rejoin_round.is_some(),
+            ..SafetyRecord::default()
+        };
+        let mut rules = self.create_rules(Some(record));
+        self.observe_record(&mut rules, validator);
+        rules
+    }
+
+    fn create_rules(&self, record: Option<SafetyRecord>) -> SafetyRules {
+        SafetyRules::new(&self.committee, Arc::new(create_signer(ValidatorIndex(0))), record)
+    }
+
+    fn observe_record(&self, rules: &mut SafetyRules, validator: &Validator) {
+        // The rules read only the round of the highest certificate, so any block of it will do.
+        let first_index = 3usize.pow(validator.high_round as u32) / 3;
+        rules.observe_quorum(self.blocks[first_index].certificate.clone());
+        if let Some(certificate) = self.timeouts.get(&(validator.timeout_round, 0)) {
+            rules.observe_timeout(certificate.clone());
+        }
+    }
+
+    fn save_rules(&self, rules: &SafetyRules, validator: &mut Validator) {
+        let high = rules.high_certificate().statement;
+        validator.high_round = high.round.0;
+        // A lower timeout certificate has no effect on any rule.
+        validator.timeout_round =
+            Some(rules.get_timeout_round()).filter(|it| *it > high.round).unwrap_or_default().0;
+        validator.last_voted_round = rules.record().last_voted_round.0;
+        validator.rejoin_round.take_if(|_| !rules.record().is_recovering);
+    }
+
+    fn lose_disk(&self, state: &mut State) -> SafetyRules {
+        state.has_lost_disk = true;
+        if self.variant == Variant::RejoinAtOnce {
+            return self.create_rules(Some(SafetyRecord::default()));
+        }
+        let mut rules = self.create_rules(None);
+        state.validators[1..].iter().for_each(|peer| self.observe_record(&mut rules, peer));
+        let shortfall = u64::from(self.variant == Variant::RejoinEarly);
+        state.validators[0].rejoin_round = Some(rules.get_rejoin_round().0 - shortfall);
+        rules
+    }
+}
+
+impl Model for Ordering {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let certified = self.list_certified(state);
+        // Siblings are interchangeable, so the second is proposed only once the first has a vote.
+        let is_proposed = |block: BlockIndex| {
+            block % 2 == 1 || state.validators.iter().any(|it| it.votes.contains(&(block - 1)))
+        };
+        let children =
+            (0..).zip(&self.blocks).skip(1).filter(|(_, it)| certified.contains(&it.parent));
+        let proposed: Vec<_> =
+            children.map(|(block, _)| block).filter(|&it| is_proposed(it)).collect();
+        for index in 0..state.validators.len() {
+            actions.extend(proposed.iter().map(|&block| Action::Vote(index, block)));
+            actions.extend(certified.iter().map(|&block| Action::TimeOutAfterBlock(index, block)));
+            actions
+                .extend((1..self.round_count).map(|round| Action::TimeOutAfterRound(index, round)));
+        }
+        actions.extend((self.may_lose_disk && !state.has_lost_disk).then_some(Action::LoseDisk));
+        if state.validators[0].rejoin_round.is_some() {
+            actions.extend(certified.iter().map(|&block| Action::Rejoin(block)));
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let index = match action {
+            Action::Vote(index, _)
+            | Action::TimeOutAfterBlock(index, _)
+            | Action::TimeOutAfterRound(index, _) => index,
+            Action::LoseDisk | Action::Rejoin(_) => 0,
+        };
+        let mut rules = self.load_rules(&previous.validators[index]);
+        let time_out = |rules: &mut SafetyRules| {
+            let TimeoutStatement { round, high_round } = rules.sign_timeout().ok()?.value.statement;
+            let mut state = (round.0 < self.round_count).then(|| previous.clone())?;
+            let reported = state.validators[index].timeouts.entry(round.0).or_insert(u64::MAX);
+            *reported = high_round.0.min(*reported);
+            Some(state)
+        };
+        let mut state = match action {
+            Action::Vote(_, block_index) => {
+                let block = self.get_block(block_index);
+                let timeout = self.find_timeout(previous, block.round - 1);
+                let timeout =
+                    timeout.filter(|_| self.get_block(block.parent).round + 1 < block.round);
+                rules.observe_quorum(self.get_block(block.parent).certificate.clone());
+                timeout.into_iter().for_each(|it| rules.observe_timeout(it.clone()));
+                let _vote = rules.sign_vote(block.block.as_ref()?, timeout).ok()?;
+                let mut state = previous.clone();
+                state.validators[index].votes.insert(block_index);
+                state
+            }
+            Action::TimeOutAfterBlock(_, block) => {
+                rules.observe_quorum(self.get_block(block).certificate.clone());
+                time_out(&mut rules)?
+            }
+            Action::TimeOutAfterRound(_, round) => {
+                rules.observe_timeout(self.find_timeout(previous, round)?.clone());
+                time_out(&mut rules)?
+            }
+            Action::LoseDisk => {
+                let mut state = previous.clone();
+                rules = self.lose_disk(&mut state);
+                state
+            }
+            Action::Rejoin(block) => {
+                rules.observe_quorum(self.get_block(block).certificate.clone());
+                let rejoin_round = Round(previous.validators[0].rejoin_round?);
+                rules.try_finish_recovery(rejoin_round).then(|| previous.clone())?
+            }
+        };
+        self.save_rules(&rules, &mut state.validators[index]);
+        // The two validators that keep their disks are interchangeable.
+        state.validators[1..].sort();
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_FORK, |model: &Self, state| {
+                let committed = model.list_committed(state);
+                let mut pairs =
+                    committed.iter().flat_map(|&a| committed.iter().map(move |&b| (a, b)));
+                pairs.all(|(a, b)| model.is_ancestor(a, b) || model.is_ancestor(b, a))
+            }),
+            Property::always(NO_DOUBLE_VOTE, |model: &Self, state: &State| {
+                state.validators.iter().all(|validator| {
+                    let rounds = validator.votes.iter().map(|&it| model.get_block(it).round);
+                    rounds.is_sorted_by(|earlier, later| earlier < later)
+                })
+            }),
+            Property::sometimes(COMMIT, |model: &Self, state| {
+                model.list_committed(state).iter().any(|&it| it != 0)
+            }),
+            Property::sometimes(REJOIN, |_, state: &State| {
+                state.has_lost_disk && state.validators[0].rejoin_round.is_none()
+            }),
+        ]
+    }
+}
+
+fn create_signer(index: ValidatorIndex) -> SignerStandIn {
+    SignerStandIn { index, meter: Arc::default() }
+}
+
+fn count_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |count| count.get().min(8))
+}
+
+fn assert_violation(variant: Variant, property: &'static str) {
+    let checker = Ordering::new(variant, 3).checker().threads(count_threads());
+    let checker = checker.finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
+    checker.assert_any_discovery(property);
+}
+
+fn check_exhaustively(model: Ordering) -> impl Checker<Ordering> {
+    let checker = model.checker().threads(count_threads()).spawn_dfs().join();
+    println!("{} distinct states", checker.unique_state_count());
+    checker.assert_no_discovery(NO_FORK);
+    checker.assert_no_discovery(NO_DOUBLE_VOTE);
+    checker.assert_any_discovery(COMMIT);
+    checker
+}
+
+#[test]
+fn production_rules_never_fork_in_any_execution_of_three_rounds() {
+    check_exhaustively(Ordering { may_lose_disk: false, ..Ordering::new(Variant::Production, 3) });
+}
+
+/// `MODEL_ROUNDS=3` visits 6 million states in 3 core-minutes.
+#[test]
+fn production_rules_never_fork_in_any_execution_of_two_rounds_with_a_disk_loss() {
+    let round_count = std::env::var("MODEL_ROUNDS").map_or(2, |text| text.parse().unwrap());
+    check_exhaustively(Ordering::new(Variant::Production, round_count))
+        .assert_any_discovery(REJOIN);
+}
+
+#[test]
+fn production_rules_never_fork_in_random_executions_of_six_rounds() {
+    let checker = Ordering::new(Variant::Production, 6).checker().target_state_count(200_000);
+    let checker = checker.spawn_simulation(0, UniformChooser).join();
+    checker.assert_no_discovery(NO_FORK);
+    checker.assert_no_discovery(NO_DOUBLE_VOTE);
+    checker.assert_any_discovery(COMMIT);
+}
+
+#[test]
+fn quorum_of_half_the_validators_forks() {
+    assert_violation(Variant::SmallQuorum, NO_FORK);
+}
+
+#[test]
+fn rejoining_at_once_after_a_disk_loss_votes_twice() {
+    assert_violation(Variant::RejoinAtOnce, NO_DOUBLE_VOTE);
+}
+
+#[test]
+fn rejoining_one_round_early_votes_twice() {
+    assert_violation(Variant::RejoinEarly, NO_DOUBLE_VOTE);
+}
