@@ -40,13 +40,14 @@ impl Replica {
     /// a validator that misses the shards knows what to fetch.
     pub(crate) fn publish_proposal(&mut self, message: ProposalMessage, batch: Option<Arc<Batch>>) {
         let header = Message::Consensus(ConsensusMessage::Proposal(message.clone()));
-        self.outbox.send_durable(Recipients::Peers, header);
+        // The shards have two hops ahead of them, so they leave first.
         if let Some(batch) = batch {
             let topic = Topic::Batch(message.proposal.value.round);
             for (to, message) in self.encode_broadcast(topic, &BatchPayload { message, batch }) {
                 self.outbox.send_durable(to, message);
             }
         }
+        self.outbox.send_durable(Recipients::Peers, header);
     }
 
     pub(crate) fn handle_broadcast(

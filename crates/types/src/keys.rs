@@ -2,6 +2,7 @@
 
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rayon::prelude::*;
 
 use crate::{
     BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, Member, MemberIndex,
@@ -10,6 +11,8 @@ use crate::{
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+/// A smaller chunk loses most of the gain of batch verification.
+const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
 /// A validator's voting and identity keys, derived from one seed.
 pub struct ValidatorKeys {
@@ -151,12 +154,22 @@ impl SignatureScheme for GenesisKeys {
     }
 
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
-        let mut verifier = batch::Verifier::new();
-        for (member, message, signature) in items {
-            let Some(key) = self.transfer_keys.get(member.as_usize()) else { return false };
-            verifier.queue((*key, signature.0.into(), &message.0));
+        let verify_chunk = |chunk: &[&(MemberIndex, Digest, Ed25519Signature)]| {
+            let mut verifier = batch::Verifier::new();
+            for (member, message, signature) in chunk {
+                let Some(key) = self.transfer_keys.get(member.as_usize()) else { return false };
+                verifier.queue((*key, signature.0.into(), &message.0));
+            }
+            verifier.verify(rand::rng()).is_ok()
+        };
+        let mut items: Vec<_> = items.iter().collect();
+        if items.len() < 2 * MIN_SIGNATURES_PER_THREAD {
+            return verify_chunk(&items);
         }
-        verifier.verify(rand::rng()).is_ok()
+        // A chunk decompresses each of its keys once, so a member's requests stay together.
+        items.sort_unstable_by_key(|(member, _, _)| *member);
+        let chunk_length = items.len().div_ceil(rayon::current_num_threads());
+        items.par_chunks(chunk_length.max(MIN_SIGNATURES_PER_THREAD)).all(verify_chunk)
     }
 }
 
