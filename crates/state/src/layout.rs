@@ -12,10 +12,10 @@
 
 use std::array;
 
-use p3_field::{Algebra, PackedValue, PrimeCharacteristicRing};
+use p3_field::{Algebra, PrimeCharacteristicRing};
 use rayon::prelude::*;
-use silverbrook_stark::hash::{DIGEST_LENGTH, Digest, WIDTH, permute, permute_packed};
-use silverbrook_stark::{PackedVal, Val};
+use silverbrook_stark::Val;
+use silverbrook_stark::hash::{Digest, WIDTH, permute, permute_many};
 use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{Account, AccountId, MemberIndex, MemberOperation, Operation, Outcome};
 
@@ -117,17 +117,17 @@ pub fn hash_pair(children: [Digest; 2]) -> Digest {
 
 /// Sets `parents[i]` to the hash of `get_children(i)`, with SIMD, on the calling thread.
 pub fn hash_pairs(parents: &mut [Digest], get_children: impl Fn(usize) -> [Digest; 2]) {
-    for (chunk_index, chunk) in parents.chunks_mut(PackedVal::WIDTH).enumerate() {
-        // Loading all children before the transposition lets their cache misses overlap.
-        let children: [[Digest; 2]; PackedVal::WIDTH] = array::from_fn(|lane| {
-            let index = chunk_index * PackedVal::WIDTH + lane;
-            if lane < chunk.len() { get_children(index) } else { Default::default() }
-        });
-        let input =
-            array::from_fn(|index| PackedVal::from_fn(|lane| children[lane].as_flattened()[index]));
-        let digests: [PackedVal; DIGEST_LENGTH] = feed_forward(&input, &permute_packed(input));
-        for (lane, parent) in chunk.iter_mut().enumerate() {
-            *parent = array::from_fn(|index| digests[index].as_slice()[lane]);
+    const CHUNK_SIZE: usize = 32;
+    let mut inputs = [[Val::ZERO; WIDTH]; CHUNK_SIZE];
+    for (chunk_index, chunk) in parents.chunks_mut(CHUNK_SIZE).enumerate() {
+        // Loading all children before hashing lets their cache misses overlap.
+        for (offset, input) in inputs[..chunk.len()].iter_mut().enumerate() {
+            input.copy_from_slice(get_children(chunk_index * CHUNK_SIZE + offset).as_flattened());
+        }
+        let mut outputs = inputs;
+        permute_many(&mut outputs[..chunk.len()]);
+        for ((parent, input), output) in chunk.iter_mut().zip(&inputs).zip(&outputs) {
+            *parent = feed_forward(input, output);
         }
     }
 }
