@@ -8,7 +8,7 @@ use p3_field::{BasedVectorSpace, Field, PrimeCharacteristicRing, TwoAdicField};
 use rayon::prelude::*;
 
 use super::arithmetic::{LinearCombination, divide_all, list_lanes};
-use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension};
+use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension, prefetch};
 use super::domain::{Domain, Extension};
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
 
@@ -58,8 +58,9 @@ impl<'a> OpeningPoints<'a> {
         let add_block = |mut sums: Vec<PackedChallenge>, block: usize| {
             let range = block * block_length..(block + 1) * block_length;
             let weights = array::from_fn(|index| &self.weights[point][index][range.clone()]);
-            for (sum, column) in sums.iter_mut().zip(columns) {
-                *sum += sum_products(&column[range.clone()], weights);
+            for (index, (sum, column)) in sums.iter_mut().zip(columns).enumerate() {
+                let upcoming = columns.get(index + 1).map_or(&[][..], |next| &next[range.clone()]);
+                *sum += sum_products(&column[range.clone()], weights, upcoming);
             }
             sums
         };
@@ -125,13 +126,16 @@ impl<'a> OpeningPoints<'a> {
     }
 }
 
-/// Returns the lane-wise inner product of `values` with an extension column.
+/// Returns the lane-wise inner product of `values` with an extension column, and prefetches
+/// `upcoming`.
 fn sum_products(
     values: &[PackedVal],
     weights: [&[PackedVal]; EXTENSION_DEGREE],
+    upcoming: &[PackedVal],
 ) -> PackedChallenge {
     let mut sums = [PackedVal::ZERO; EXTENSION_DEGREE];
     for (index, values) in values.as_chunks::<4>().0.iter().enumerate() {
+        upcoming.iter().skip(4 * index).take(4).for_each(prefetch);
         for (sum, weights) in sums.iter_mut().zip(weights) {
             *sum += PackedVal::dot_product(values, &weights.as_chunks().0[index]);
         }

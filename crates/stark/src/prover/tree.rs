@@ -143,7 +143,9 @@ fn hash_level(
         .with_min_len(1024)
         .collect_into_vec(&mut level);
     let blocks = level.par_chunks_exact_mut(block_length).enumerate();
-    blocks.with_max_len(8).for_each(|(block, digests)| {
+    // A block of wide rows takes about a millisecond, and a block of plain nodes 15 microseconds.
+    let max_task_length = if columns[0].is_empty() { 32 } else { 1 };
+    blocks.with_max_len(max_task_length).for_each(|(block, digests)| {
         let (coset, start) = (block * block_length / length, block * block_length % length);
         let mut states = [[PackedVal::ZERO; WIDTH]; BLOCK_LENGTH];
         let states = &mut states[..block_length];
