@@ -6,11 +6,10 @@ use p3_dft::Radix2DitParallel;
 use p3_field::extension::QuinticTrinomialExtensionField;
 use p3_field::{ExtensionField, Field, PackedValue};
 use p3_fri::{FriParameters, TwoAdicFriPcs};
-use p3_koala_bear::{KoalaBear, Poseidon2KoalaBear};
-use p3_symmetric::{PaddingFreeSponge, TruncatedPermutation};
+use p3_koala_bear::KoalaBear;
 use p3_uni_stark::StarkConfig;
 
-use crate::hash::{DIGEST_LENGTH, RATE, WIDTH, get_permutation};
+use crate::hash::{Poseidon2, RATE, WIDTH};
 use crate::mmcs::PackedMmcs;
 
 /// The base field, of order 2^31 - 2^24 + 1.
@@ -21,10 +20,7 @@ pub type PackedVal = <Val as Field>::Packing;
 pub type Challenge = QuinticTrinomialExtensionField<Val>;
 pub type PackedChallenge = <Challenge as ExtensionField<Val>>::ExtensionPacking;
 
-pub type Permutation = Poseidon2KoalaBear<WIDTH>;
-pub type Sponge = PaddingFreeSponge<Permutation, WIDTH, RATE, DIGEST_LENGTH>;
-pub type Compression = TruncatedPermutation<Permutation, 2, DIGEST_LENGTH, WIDTH>;
-pub type Challenger = DuplexChallenger<Val, Permutation, WIDTH, RATE>;
+pub type Challenger = DuplexChallenger<Val, Poseidon2, WIDTH, RATE>;
 pub type ValMmcs = PackedMmcs;
 pub type ChallengeMmcs = ExtensionMmcs<Val, Challenge, ValMmcs>;
 pub type Pcs = TwoAdicFriPcs<Val, Radix2DitParallel<Val>, ValMmcs, ChallengeMmcs>;
@@ -74,7 +70,7 @@ pub const fn create_fri_parameters<M>(mmcs: M) -> FriParameters<M> {
 
 /// Returns the challenger in the state from which every transcript starts.
 pub fn create_challenger() -> Challenger {
-    Challenger::new(get_permutation().clone())
+    Challenger::new(Poseidon2)
 }
 
 pub fn create_config() -> Config {

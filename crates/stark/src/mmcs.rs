@@ -7,14 +7,20 @@
 use std::sync::Arc;
 
 use p3_commit::{BatchOpening, BatchOpeningRef, Mmcs};
+use p3_koala_bear::Poseidon2KoalaBear;
 use p3_matrix::{Dimensions, Matrix};
 use p3_merkle_tree::{MerkleTreeMmcs, PrunedMerklePaths};
+use p3_symmetric::{PaddingFreeSponge, TruncatedPermutation};
 use parking_lot::Mutex;
 
-use crate::config::{Compression, PackedVal, Sponge, Val};
+use crate::config::{PackedVal, Val};
 use crate::hash::{
-    DIGEST_LENGTH, Digest, RATE, WIDTH, concatenate, get_permutation, permute_many, truncate,
+    DIGEST_LENGTH, Digest, RATE, WIDTH, concatenate, get_library_permutation, permute_many,
+    truncate,
 };
+
+type Sponge = PaddingFreeSponge<Poseidon2KoalaBear<WIDTH>, WIDTH, RATE, DIGEST_LENGTH>;
+type Compression = TruncatedPermutation<Poseidon2KoalaBear<WIDTH>, 2, DIGEST_LENGTH, WIDTH>;
 
 /// The library's implementation of the same commitment, with a scalar verifier.
 pub type LibraryMmcs = MerkleTreeMmcs<PackedVal, PackedVal, Sponge, Compression, 2, DIGEST_LENGTH>;
@@ -48,7 +54,7 @@ pub enum OpeningError {
 }
 
 pub fn create_library_mmcs() -> LibraryMmcs {
-    let permutation = get_permutation();
+    let permutation = get_library_permutation();
     LibraryMmcs::new(Sponge::new(permutation.clone()), Compression::new(permutation.clone()), 0)
 }
 

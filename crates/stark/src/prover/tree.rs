@@ -13,10 +13,7 @@ use rayon::prelude::*;
 use super::column::{BLOCK_LENGTH, prefetch};
 use super::domain::{COSET_COUNT, Extension};
 use crate::config::{Commitment, LOG_BLOWUP, PackedVal, Val};
-use crate::hash::{
-    DIGEST_LENGTH, Digest, RATE, WIDTH, get_permutation, permute_many, permute_packed_many,
-    truncate,
-};
+use crate::hash::{DIGEST_LENGTH, Digest, Poseidon2, RATE, WIDTH, permute_many, truncate};
 use crate::lanes::LANE_COUNT;
 use crate::mmcs::Siblings;
 
@@ -159,7 +156,7 @@ fn hash_level(
             let upcoming = columns[coset].chunks(RATE).nth(index + 1).unwrap_or_default();
             for (offset, state) in states.iter_mut().enumerate() {
                 upcoming.iter().for_each(|column| prefetch(&column[start + offset]));
-                get_permutation().permute_mut(state);
+                Poseidon2.permute_mut(state);
             }
         }
         if let Some(children) = children {
@@ -169,12 +166,12 @@ fn hash_level(
                 state[..DIGEST_LENGTH].copy_from_slice(&left[offset]);
                 state[DIGEST_LENGTH..].copy_from_slice(&right[offset]);
             }
-            permute_packed_many(states);
+            states.iter_mut().for_each(|state| Poseidon2.permute_mut(state));
             if !columns[coset].is_empty() {
                 for (state, row_hash) in states.iter_mut().zip(&*digests) {
                     state[DIGEST_LENGTH..].copy_from_slice(row_hash);
                 }
-                permute_packed_many(states);
+                states.iter_mut().for_each(|state| Poseidon2.permute_mut(state));
             }
         }
         for (digest, state) in digests.iter_mut().zip(states) {

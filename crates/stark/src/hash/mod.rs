@@ -1,15 +1,20 @@
 //! Native Poseidon2 hashing, for one input ([`Val`]) or one input per SIMD lane ([`PackedVal`]).
 
+#[cfg(target_feature = "avx512ifma")]
+mod ifma;
+#[cfg(target_feature = "avx512ifma")]
+mod wide;
+
 use std::array;
 use std::sync::LazyLock;
 
 use p3_field::integers::QuotientMap;
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use p3_koala_bear::default_koalabear_poseidon2_16;
-use p3_symmetric::Permutation as _;
+use p3_koala_bear::{Poseidon2KoalaBear, default_koalabear_poseidon2_16};
+use p3_symmetric::{CryptographicPermutation, Permutation};
 use silverbrook_types::{GenesisRoot, StateRoot};
 
-use crate::config::{PackedVal, Permutation, Val};
+use crate::config::{PackedVal, Val};
 use crate::lanes::{LANE_COUNT, pack_rows, unpack_rows};
 
 /// Field elements in the permutation's state.
@@ -30,23 +35,34 @@ pub struct NonCanonicalLimb {
     pub value: u32,
 }
 
-/// Returns the library's Poseidon2 instance, for use with its traits.
-pub fn get_permutation() -> &'static Permutation {
-    static PERMUTATION: LazyLock<Permutation> = LazyLock::new(default_koalabear_poseidon2_16);
+/// Poseidon2 of width 16 with the library's constants, in the fastest form that the target has.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Poseidon2;
+
+#[cfg(not(target_feature = "avx512ifma"))]
+impl<T: Clone> Permutation<T> for Poseidon2
+where
+    Poseidon2KoalaBear<WIDTH>: Permutation<T>,
+{
+    fn permute_mut(&self, state: &mut T) {
+        get_library_permutation().permute_mut(state);
+    }
+}
+
+impl<T: Clone> CryptographicPermutation<T> for Poseidon2 where Self: Permutation<T> {}
+
+pub(crate) fn get_library_permutation() -> &'static Poseidon2KoalaBear<WIDTH> {
+    static PERMUTATION: LazyLock<Poseidon2KoalaBear<WIDTH>> =
+        LazyLock::new(default_koalabear_poseidon2_16);
     &PERMUTATION
 }
 
 pub fn permute(state: [Val; WIDTH]) -> [Val; WIDTH] {
-    get_permutation().permute(state)
+    Poseidon2.permute(state)
 }
 
 pub fn permute_packed(state: [PackedVal; WIDTH]) -> [PackedVal; WIDTH] {
-    get_permutation().permute(state)
-}
-
-/// Permutes every lane of every state in place.
-pub fn permute_packed_many(states: &mut [[PackedVal; WIDTH]]) {
-    states.iter_mut().for_each(|state| get_permutation().permute_mut(state));
+    Poseidon2.permute(state)
 }
 
 /// Permutes every state in place, with SIMD, on the calling thread.
@@ -125,7 +141,7 @@ pub(crate) fn truncate<T: Copy>(state: [T; WIDTH]) -> Digest<T> {
 fn permute_rows(rows: &mut [[Val; WIDTH]; LANE_COUNT]) {
     let mut state = [PackedVal::ZERO; WIDTH];
     pack_rows(rows.as_flattened(), WIDTH, |index, vector| state[index] = vector);
-    get_permutation().permute_mut(&mut state);
+    Poseidon2.permute_mut(&mut state);
     unpack_rows(&state, rows.as_flattened_mut());
 }
 
