@@ -16,7 +16,7 @@ use crate::{Result, Storage, StorageError};
 pub const MAX_PAGE_ENTRIES: usize = 1000;
 /// A page ends early once it has read this much, in units of one decoded operation.
 const MAX_PAGE_COST: usize = 400_000;
-const REQUEST_COST: usize = 4;
+const REQUEST_COST: usize = 10;
 const BATCH_COST: usize = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
