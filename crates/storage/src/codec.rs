@@ -71,7 +71,7 @@ pub(crate) fn decode_certificate(mut input: &[u8]) -> Option<FinalityCertificate
 }
 
 /// Appends `value` in LEB128, after zigzag encoding if it is signed.
-pub(crate) fn put_varint(output: &mut Vec<u8>, value: impl VarInt) {
+fn put_varint(output: &mut Vec<u8>, value: impl VarInt) {
     let mut buffer = [0; 10];
     let length = value.encode_var(&mut buffer);
     output.extend_from_slice(&buffer[..length]);

@@ -127,7 +127,8 @@ impl Storage {
         let heights = 1..height.next().0;
         for candidate in view.find_heights(compute_request_key(key), heights, usize::MAX)? {
             history.check_retained(Height(candidate))?;
-            let batch = self.store.lookup_cache.get_batch(Height(candidate), |at| self.read_batch(at))?;
+            let batch =
+                self.store.lookup_cache.get_batch(Height(candidate), |at| self.read_batch(at))?;
             let mut requests = batch.batch.requests.iter().map(|signed| &signed.request);
             if batch.header().timestamp_ms >= since_ms
                 && let Some(request_index) =

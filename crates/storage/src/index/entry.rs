@@ -5,13 +5,20 @@ use silverbrook_types::{AccountId, FinalizedBatch, Operation, Outcome, RequestKe
 /// Request keys are hashed to this many bits. A collision costs a reader one extra batch.
 const REQUEST_HASH_BITS: u32 = 48;
 
-/// "The batch at `height` concerns `key`." Entries sort by key, then height.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// "The batch at `height` concerns `key`."
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Entry {
     pub key: u64,
     pub height: u64,
     /// The net change of an account's balance in this batch. Zero for a request.
     pub change: i64,
+}
+
+impl Entry {
+    /// What entries sort by.
+    pub fn get_position(&self) -> (u64, u64) {
+        (self.key, self.height)
+    }
 }
 
 pub(crate) fn get_account_key(account: AccountId) -> u64 {

@@ -1,24 +1,38 @@
 //! Background work on the index: indexing batches, flushing them to runs, and merging runs.
 
-use std::cell::Cell;
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use silverbrook_types::Height;
 
-use super::run::{PAGE_BYTES, Run};
+use super::entry::Entry;
+use super::run::{PAGE_BYTES, RunWriter};
 use super::{Index, Part, Source};
 use crate::Result;
 use crate::error::IoContext;
+use crate::frame::FrameReader;
 use crate::history::History;
 
-const MIN_MERGE_INPUTS: usize = 4;
+const MIN_MERGE_INPUTS: usize = 8;
 const MAX_MERGE_INPUTS: usize = 32;
-/// A merge at least triples the run that holds an entry, which bounds how often it is rewritten.
-const MIN_MERGE_GROWTH: u64 = 3;
+/// A merge grows an entry's run by at least this factor, which bounds how often it is rewritten.
+const MIN_MERGE_GROWTH: u64 = 6;
 /// Bounds the time and the temporary space of one merge.
 const MAX_RUN_BYTES: u64 = 4 << 30;
+/// Bounds the writer's own buffer.
+const WRITE_STEP_ENTRIES: usize = 1 << 14;
+
+struct MergeInput<'a> {
+    part: &'a Arc<Part>,
+    reader: Option<FrameReader>,
+    /// The pages that are not loaded yet.
+    pages: Range<u64>,
+    entries: Cow<'a, [Entry]>,
+    taken_count: usize,
+}
 
 impl Index {
     /// Indexes the newest stored height that has no part. Returns whether there was one.
@@ -90,24 +104,32 @@ impl Index {
         first_timestamp_ms: u64,
         is_stopping: &AtomicBool,
     ) -> Result<()> {
-        // An input that fails ends early and leaves its error here, so the heap holds plain entries.
-        let failure = Cell::new(None);
-        let mut inputs = Vec::new();
-        for part in parts {
-            inputs.push(match &part.source {
-                Source::Buffer(entries) => Either::Left(entries.iter().copied()),
-                Source::Run(run) => {
-                    let cursor = run.scan().map_err(|error| self.handle_read_error(part, error))?;
-                    let fail = |error| failure.set(Some(self.handle_read_error(part, error)));
-                    Either::Right(cursor.map_while(move |entry| entry.map_err(fail).ok()))
-                }
-            });
-        }
-        let entries = inputs.into_iter().kmerge().filter(|entry| entry.height >= first_height);
-        let entries = entries.map(Ok).chain(std::iter::from_fn(|| failure.take().map(Err)));
         let heights = first_height..parts[parts.len() - 1].heights.end;
-        let run = Run::write(&self.directory, heights, first_timestamp_ms, entries, is_stopping)?;
-        let Some(run) = run else { return Ok(()) };
+        let mut writer = RunWriter::create(&self.directory, heights, first_timestamp_ms)?;
+        let mut inputs = parts.iter().map(MergeInput::new).collect_vec();
+        let mut block = Vec::new();
+        // Each step sorts all entries up to the lowest end of a loaded page. A stable sort merges
+        // presorted slices without branches, which is faster than a heap of single entries.
+        loop {
+            if is_stopping.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            for input in &mut inputs {
+                input.load_page().map_err(|error| self.handle_read_error(input.part, error))?;
+            }
+            let ends = inputs.iter().filter_map(MergeInput::get_loaded_end);
+            let end = ends.min();
+            block.clear();
+            inputs.iter_mut().for_each(|input| block.extend_from_slice(input.take_entries(end)));
+            block.retain(|entry| entry.height >= first_height);
+            // The inputs are in the order of their heights.
+            block.sort_by_key(|entry| entry.key);
+            block.chunks(WRITE_STEP_ENTRIES).try_for_each(|entries| writer.append(entries))?;
+            if end.is_none() {
+                break;
+            }
+        }
+        let run = writer.finish()?;
         let mut table = self.table.write();
         if parts.iter().all(|part| table.contains(part)) {
             parts.iter().for_each(|part| table.remove(part));
@@ -117,6 +139,43 @@ impl Index {
             run.mark_obsolete();
         }
         Ok(())
+    }
+}
+
+impl<'a> MergeInput<'a> {
+    fn new(part: &'a Arc<Part>) -> Self {
+        let (entries, pages) = match &part.source {
+            Source::Buffer(entries) => (&entries[..], 0..0),
+            Source::Run(run) => (&[][..], 0..run.trailer.page_count),
+        };
+        Self { part, reader: None, pages, entries: entries.into(), taken_count: 0 }
+    }
+
+    /// Loads the next page once all loaded entries are taken.
+    fn load_page(&mut self) -> Result<()> {
+        if let Source::Run(run) = &self.part.source
+            && self.taken_count == self.entries.len()
+            && let Some(index) = self.pages.next()
+        {
+            let reader = self.reader.take().map_or_else(|| run.open_reader(), Ok)?;
+            let page = run.read_page(&reader, index, (u64::MAX, u64::MAX))?;
+            (self.reader, self.entries, self.taken_count) = (Some(reader), page.entries.into(), 0);
+        }
+        Ok(())
+    }
+
+    /// The position of the last loaded entry, or `None` if no page follows it.
+    fn get_loaded_end(&self) -> Option<(u64, u64)> {
+        self.entries.last().filter(|_| !self.pages.is_empty()).map(Entry::get_position)
+    }
+
+    /// Takes the loaded entries up to and including `end`, or all of them.
+    fn take_entries(&mut self, end: Option<(u64, u64)>) -> &[Entry] {
+        let entries = &self.entries[self.taken_count..];
+        let count =
+            entries.partition_point(|entry| end.is_none_or(|end| entry.get_position() <= end));
+        self.taken_count += count;
+        &entries[..count]
     }
 }
 

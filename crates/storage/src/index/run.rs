@@ -9,15 +9,15 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use integer_encoding::VarInt;
 use silverbrook_types::encode;
 
 use super::entry::Entry;
 use crate::Result;
-use crate::codec::{put_varint, take_varint};
+use crate::codec::take_varint;
 use crate::disk::{Directory, format_range_name};
 use crate::frame::{FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameReader, FrameWriter};
 
-pub(super) const EXTENSION: &str = "run";
 pub(super) const PAGE_BYTES: u64 = 4096;
 const PAYLOAD_BYTES: usize = (PAGE_BYTES - FRAME_HEADER_BYTES) as usize;
 /// A page starts with its entry count (`u16`) and the sum of earlier changes (`i64`).
@@ -44,17 +44,21 @@ pub(super) struct Run {
     is_obsolete: AtomicBool,
 }
 
-/// Iterates over a run from the start of a page.
-pub(super) struct Cursor {
-    reader: FrameReader,
-    first_height: u64,
-    pages: Range<u64>,
-    payload: Vec<u8>,
-    payload_offset: usize,
-    remaining_count: u16,
-    previous: Entry,
-    /// The sum of the changes of all entries before the next one.
+pub(super) struct RunWriter {
+    directory: Directory,
+    file: FrameWriter,
+    trailer: Trailer,
+    /// The wrapping sum of the changes in the pages that are written.
     sum: i64,
+    /// The entries that do not fill a page yet.
+    pending: Vec<Entry>,
+}
+
+/// A page, decoded up to some entry.
+pub(super) struct Page {
+    /// The wrapping sum of the changes in all earlier pages.
+    sum: i64,
+    pub entries: Vec<Entry>,
 }
 
 impl Run {
@@ -72,90 +76,53 @@ impl Run {
         })
     }
 
-    /// Writes the sorted `entries`. Returns `None` if `is_stopping` is set meanwhile.
-    pub fn write(
-        directory: &Directory,
-        heights: Range<u64>,
-        first_timestamp_ms: u64,
-        entries: impl Iterator<Item = Result<Entry>>,
-        is_stopping: &AtomicBool,
-    ) -> Result<Option<Self>> {
-        let mut writer = FrameWriter::create(directory)?;
-        let mut entries = entries.peekable();
-        let (mut sum, mut page_count) = (0i64, 0);
-        let mut payload = Vec::with_capacity(PAYLOAD_BYTES);
-        while entries.peek().is_some() {
-            if is_stopping.load(Ordering::Relaxed) {
-                return Ok(None);
-            }
-            payload.clear();
-            payload.resize(PAGE_HEADER_BYTES, 0);
-            let (mut entry_count, page_sum) = (0u16, sum);
-            let mut previous = Entry { height: heights.start, ..Entry::default() };
-            while payload.len() + MAX_ENTRY_BYTES <= PAYLOAD_BYTES
-                && let Some(entry) = entries.next().transpose()?
-            {
-                let base = if entry.key == previous.key { previous.height } else { heights.start };
-                put_varint(&mut payload, entry.key - previous.key);
-                put_varint(&mut payload, entry.height - base);
-                put_varint(&mut payload, entry.change);
-                (previous, entry_count) = (entry, entry_count + 1);
-                sum = sum.wrapping_add(entry.change);
-            }
-            payload[..PAGE_HEADER_BYTES].copy_from_slice(&encode(&(entry_count, page_sum)));
-            payload.resize(PAYLOAD_BYTES, 0);
-            writer.append_frame(&payload)?;
-            page_count += 1;
-        }
-        // A random suffix keeps a rebuilt run apart from a damaged one that is still being read.
-        let name =
-            format!("{}.{:08x}", format_range_name(&heights, EXTENSION), rand::random::<u32>());
-        writer.append_frame(&encode(&Trailer { heights, first_timestamp_ms, page_count }))?;
-        writer.publish(&name)?;
-        Self::open(directory, &name).map(Some)
-    }
-
     pub fn mark_obsolete(&self) {
         self.is_obsolete.store(true, Ordering::Relaxed);
     }
 
-    pub fn scan(&self) -> Result<Cursor> {
-        Ok(Cursor {
-            reader: FrameReader::open(&self.directory, &self.name)?,
-            first_height: self.trailer.heights.start,
-            pages: 0..self.trailer.page_count,
-            payload: Vec::new(),
-            payload_offset: 0,
-            remaining_count: 0,
-            previous: Entry::default(),
-            sum: 0,
-        })
+    pub fn open_reader(&self) -> Result<FrameReader> {
+        FrameReader::open(&self.directory, &self.name)
+    }
+
+    /// Decodes a page up to and including its first entry that is not before `end`.
+    pub fn read_page(&self, reader: &FrameReader, index: u64, end: (u64, u64)) -> Result<Page> {
+        let offset = FILE_HEADER_BYTES + index * PAGE_BYTES;
+        let (payload, _) = reader.read_frame(offset)?;
+        let page = decode_page(&payload, self.trailer.heights.start, end);
+        page.filter(|page| !page.entries.is_empty()).ok_or_else(|| reader.report_damage(offset))
     }
 
     /// The first `limit` of `heights` that have an entry for `key`.
     pub fn find_heights(&self, key: u64, heights: &Range<u64>, limit: usize) -> Result<Vec<u64>> {
-        let mut cursor = self.scan()?;
-        let mut next = self.seek(&mut cursor, (key, heights.start))?.1;
+        let (reader, range) = (self.open_reader()?, (key, heights.start)..(key, heights.end));
         let mut found = Vec::new();
-        while let Some(entry) = next.filter(|entry| (entry.key, entry.height) < (key, heights.end))
-            && found.len() < limit
-        {
-            found.push(entry.height);
-            next = cursor.next().transpose()?;
+        for index in self.find_page(&reader, range.start)?..self.trailer.page_count {
+            let entries = self.read_page(&reader, index, range.end)?.entries;
+            let matching = entries.iter().filter(|entry| range.contains(&entry.get_position()));
+            found.extend(matching.map(|entry| entry.height).take(limit - found.len()));
+            if found.len() == limit || entries[entries.len() - 1].get_position() >= range.end {
+                break;
+            }
         }
         Ok(found)
     }
 
     /// The wrapping sum of the changes of `key` in `heights`.
     pub fn sum_changes(&self, key: u64, heights: &Range<u64>) -> Result<i64> {
-        let mut cursor = self.scan()?;
-        let (start_sum, _) = self.seek(&mut cursor, (key, heights.start))?;
-        Ok(self.seek(&mut cursor, (key, heights.end))?.0.wrapping_sub(start_sum))
+        if self.trailer.page_count == 0 {
+            return Ok(0);
+        }
+        let reader = self.open_reader()?;
+        let sum_before = |target| -> Result<i64> {
+            let page = self.read_page(&reader, self.find_page(&reader, target)?, target)?;
+            let before = page.entries.iter().filter(|entry| entry.get_position() < target);
+            Ok(before.fold(page.sum, |sum, entry| sum.wrapping_add(entry.change)))
+        };
+        Ok(sum_before((key, heights.end))?.wrapping_sub(sum_before((key, heights.start))?))
     }
 
-    /// Returns the sum of the changes of all entries before `target`, and the first entry that is
-    /// not before it. `cursor` then points after that entry.
-    fn seek(&self, cursor: &mut Cursor, target: (u64, u64)) -> Result<(i64, Option<Entry>)> {
+    /// The last page whose first entry is before `target`, or else the first page.
+    fn find_page(&self, reader: &FrameReader, target: (u64, u64)) -> Result<u64> {
         let (mut pages, mut node) = (0..self.trailer.page_count, 1);
         while pages.end - pages.start > 1 {
             let middle = pages.start.midpoint(pages.end);
@@ -163,9 +130,7 @@ impl Run {
             let first = match probe.and_then(OnceLock::get) {
                 Some(&first) => first,
                 None => {
-                    cursor.move_to_page(middle);
-                    let entry = cursor.read_entry()?;
-                    let first = (entry.key, entry.height);
+                    let first = self.read_page(reader, middle, (0, 0))?.entries[0].get_position();
                     probe.map_or(first, |probe| *probe.get_or_init(|| first))
                 }
             };
@@ -173,13 +138,7 @@ impl Run {
             pages = if is_before { middle..pages.end } else { pages.start..middle };
             node = 2 * node + usize::from(is_before);
         }
-        cursor.move_to_page(pages.start);
-        while let Some(entry) = cursor.next().transpose()? {
-            if (entry.key, entry.height) >= target {
-                return Ok((cursor.sum.wrapping_sub(entry.change), Some(entry)));
-            }
-        }
-        Ok((cursor.sum, None))
+        Ok(pages.start)
     }
 }
 
@@ -193,47 +152,85 @@ impl Drop for Run {
     }
 }
 
-impl Cursor {
-    fn move_to_page(&mut self, page_index: u64) {
-        (self.pages.start, self.remaining_count) = (page_index, 0);
+impl RunWriter {
+    pub fn create(
+        directory: &Directory,
+        heights: Range<u64>,
+        first_timestamp_ms: u64,
+    ) -> Result<Self> {
+        Ok(Self {
+            directory: directory.clone(),
+            file: FrameWriter::create(directory)?,
+            trailer: Trailer { heights, first_timestamp_ms, page_count: 0 },
+            sum: 0,
+            pending: Vec::new(),
+        })
     }
 
-    fn read_entry(&mut self) -> Result<Entry> {
-        if self.remaining_count == 0 {
-            self.read_page()?;
+    /// Adds sorted `entries` that follow all earlier ones.
+    pub fn append(&mut self, entries: &[Entry]) -> Result<()> {
+        self.pending.extend_from_slice(entries);
+        // An entry takes at least three bytes, so this many fill a page.
+        self.write_pages(PAYLOAD_BYTES / 3)
+    }
+
+    pub fn finish(mut self) -> Result<Run> {
+        self.write_pages(0)?;
+        self.file.append_frame(&encode(&self.trailer))?;
+        // A random suffix keeps a rebuilt run apart from a damaged one that is still being read.
+        let extension = format!("run.{:08x}", rand::random::<u32>());
+        let name = format_range_name(&self.trailer.heights, &extension);
+        self.file.publish(&name)?;
+        Run::open(&self.directory, &name)
+    }
+
+    /// Writes pages until at most `max_pending_count` entries are pending.
+    fn write_pages(&mut self, max_pending_count: usize) -> Result<()> {
+        let mut pending = &self.pending[..];
+        while pending.len() > max_pending_count {
+            let (payload, entry_count) = encode_page(pending, self.trailer.heights.start, self.sum);
+            self.file.append_frame(&payload)?;
+            self.trailer.page_count += 1;
+            let written = pending[..entry_count].iter();
+            self.sum = written.fold(self.sum, |sum, entry| sum.wrapping_add(entry.change));
+            pending = &pending[entry_count..];
         }
-        let offset = FILE_HEADER_BYTES + (self.pages.start - 1) * PAGE_BYTES;
-        self.decode_entry().ok_or_else(|| self.reader.report_damage(offset))
-    }
-
-    fn read_page(&mut self) -> Result<()> {
-        let offset = FILE_HEADER_BYTES + self.pages.start * PAGE_BYTES;
-        self.payload = self.reader.read_frame(offset)?.0;
-        let header = self.payload.get(..PAGE_HEADER_BYTES).unwrap_or_default();
-        (self.remaining_count, self.sum) = self.reader.decode(header, offset)?;
-        self.payload_offset = PAGE_HEADER_BYTES;
-        self.previous = Entry { height: self.first_height, ..Entry::default() };
-        self.pages.start += 1;
+        self.pending.drain(..self.pending.len() - pending.len());
         Ok(())
-    }
-
-    fn decode_entry(&mut self) -> Option<Entry> {
-        let input = &mut &self.payload[self.payload_offset..];
-        let key = self.previous.key.checked_add(take_varint(input)?)?;
-        let base = if key == self.previous.key { self.previous.height } else { self.first_height };
-        let height = base.checked_add(take_varint(input)?)?;
-        self.previous = Entry { key, height, change: take_varint(input)? };
-        self.payload_offset = self.payload.len() - input.len();
-        self.remaining_count = self.remaining_count.checked_sub(1)?;
-        self.sum = self.sum.wrapping_add(self.previous.change);
-        Some(self.previous)
     }
 }
 
-impl Iterator for Cursor {
-    type Item = Result<Entry>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        (self.remaining_count > 0 || !self.pages.is_empty()).then(|| self.read_entry())
+/// Encodes as many of `entries` as fit, and returns their number.
+fn encode_page(entries: &[Entry], first_height: u64, sum: i64) -> ([u8; PAYLOAD_BYTES], usize) {
+    let (mut payload, mut length, mut entry_count) = ([0; PAYLOAD_BYTES], PAGE_HEADER_BYTES, 0);
+    let mut previous = Entry { height: first_height, ..Entry::default() };
+    while length + MAX_ENTRY_BYTES <= PAYLOAD_BYTES
+        && let Some(&entry) = entries.get(entry_count)
+    {
+        let base = if entry.key == previous.key { previous.height } else { first_height };
+        length += (entry.key - previous.key).encode_var(&mut payload[length..]);
+        length += (entry.height - base).encode_var(&mut payload[length..]);
+        length += entry.change.encode_var(&mut payload[length..]);
+        (previous, entry_count) = (entry, entry_count + 1);
     }
+    payload[..PAGE_HEADER_BYTES].copy_from_slice(&encode(&(entry_count as u16, sum)));
+    (payload, entry_count)
+}
+
+fn decode_page(mut payload: &[u8], first_height: u64, end: (u64, u64)) -> Option<Page> {
+    let input = &mut payload;
+    let (entry_count, sum): (u16, i64) = BorshDeserialize::deserialize(input).ok()?;
+    let mut entries = Vec::with_capacity(entry_count.into());
+    let mut previous = Entry { height: first_height, ..Entry::default() };
+    for _ in 0..entry_count {
+        let key = previous.key.checked_add(take_varint(input)?)?;
+        let base = if key == previous.key { previous.height } else { first_height };
+        let height = base.checked_add(take_varint(input)?)?;
+        previous = Entry { key, height, change: take_varint(input)? };
+        entries.push(previous);
+        if (key, height) >= end {
+            break;
+        }
+    }
+    Some(Page { sum, entries })
 }
