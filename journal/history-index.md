@@ -55,6 +55,10 @@ transfer, one run each, side by side at 20 million transfers:
 | Whole pages, concatenated and sorted with the stable sort | 194 ns | 219 ns | 139 µs |
 | The same, merging at least 8 runs and not 4 | 204 ns | 127 ns | 200 µs |
 
-The last is 0.01 core at 30,000 transfers a second. Merge cost grows with the logarithm of the history until
+A test then showed one-page runs between the full ones. The indexer works newest first, and flushed as soon as
+the buffer was full, in the middle of the few batches of one poll. It now finishes them first. The table is
+from before that change.
+
+The last version is 0.01 core at 30,000 transfers a second. Merge cost grows with the logarithm of the history until
 runs reach their cap of 4 GiB. Past that, a look-up by id with no time bound visits one more run for each
 4 GiB of index. Retries and absence statements are bounded by their expiry, and do not.

@@ -75,8 +75,11 @@ impl Drop for Workers {
 }
 
 pub(crate) fn index_history(store: &Store, is_stopping: &AtomicBool) -> Result<bool> {
-    store.index.flush_buffer(is_stopping)?;
-    store.index.index_next_height(&store.history)
+    let has_indexed = store.index.index_next_height(&store.history);
+    // Heights are indexed newest first. Flushing halfway through them would leave a tiny run.
+    let fill_factor = if matches!(has_indexed, Ok(true)) { 2 } else { 1 };
+    store.index.flush_buffer(fill_factor, is_stopping)?;
+    has_indexed
 }
 
 pub(crate) fn compact_files(store: &Store, is_stopping: &AtomicBool) -> Result<bool> {

@@ -47,9 +47,10 @@ impl Index {
         self.index_height(history, Height(height)).map(|()| true)
     }
 
-    /// If the buffer is full, writes a run for each range of consecutive heights in it.
-    pub fn flush_buffer(&self, is_stopping: &AtomicBool) -> Result<()> {
-        if !self.is_buffer_full(&self.table.read(), 1) {
+    /// If the buffer is at `fill_factor` times its limit, writes a run for each range of consecutive
+    /// heights in it.
+    pub fn flush_buffer(&self, fill_factor: usize, is_stopping: &AtomicBool) -> Result<()> {
+        if !self.is_buffer_full(&self.table.read(), fill_factor) {
             return Ok(());
         }
         let buffered = self.select_parts(|part| matches!(part.source, Source::Buffer(_)));

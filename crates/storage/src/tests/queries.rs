@@ -256,18 +256,24 @@ fn reads_are_right_while_batches_are_appended_and_runs_are_merged() {
 
 #[test]
 fn merging_runs_of_many_pages_loses_no_entry() {
-    let ledger = Ledger::generate(900, 30);
-    let (directory, storage) = store_ledger(&ledger);
+    let ledger = Ledger::generate(1400, 30);
+    let directory = ledger.init();
+    // Each flush then writes a run of about four pages.
+    let options = Options { index_buffer_entries: 3000, ..Options::default() };
+    let (storage, _) = Storage::open(directory.path(), ledger.get_root(), options).unwrap();
+    for height in (1..=1400).step_by(10) {
+        ledger.finalize(&storage, height..=height + 9);
+        finish_maintenance(&storage);
+    }
     let index_directory = directory.path().join(INDEX_NAME);
     let sizes =
         list_files(&index_directory).into_iter().map(|f| get_length(&index_directory.join(f)));
-    // A first merge of these one-page runs yields about three pages, so this comes from a second.
     let sizes: Vec<_> = sizes.collect();
-    assert!(sizes.iter().any(|&size| size > 8 * 4096), "{sizes:?}");
+    assert!(sizes.iter().any(|&size| size > 15 * 4096), "no merge: {sizes:?}");
     for account in (0..ACCOUNT_COUNT).step_by(3) {
-        check_statement(&ledger, &storage, create_query(account, 1, 900, 1000)).unwrap();
+        check_statement(&ledger, &storage, create_query(account, 1, 1400, 1000)).unwrap();
     }
-    for height in (1..=900).filter(|height| height % 7 != 0) {
+    for height in (1..=1400).filter(|height| height % 7 != 0) {
         let (key, since_ms) = (get_request_key(2, height), get_timestamp(&ledger, height));
         assert_eq!(find_height(&storage, key, since_ms).unwrap(), Some(height));
     }
