@@ -10,6 +10,7 @@ mod byzantine;
 mod cluster;
 mod commands;
 mod error;
+mod fault_test;
 mod files;
 mod follower;
 mod genesis;

@@ -159,6 +159,10 @@ impl VerifiedAccountTable {
         &self.state
     }
 
+    pub fn certificate(&self) -> &FinalityCertificate {
+        &self.certificate
+    }
+
     pub fn header(&self) -> &FinalityHeader {
         &self.certificate.statement
     }

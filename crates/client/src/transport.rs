@@ -73,7 +73,7 @@ impl Endpoint {
         Ok(decode_borsh(&self.get_bytes(path, max_bytes).await?)?)
     }
 
-    pub(crate) async fn post_borsh<T: BorshDeserialize>(
+    pub async fn post_borsh<T: BorshDeserialize>(
         &self,
         path: &str,
         body: Bytes,

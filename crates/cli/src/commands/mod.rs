@@ -8,6 +8,7 @@ mod completions;
 mod demo;
 mod devnet;
 mod export_proof;
+mod fault_test;
 mod feed;
 mod gateway;
 mod genesis;
@@ -75,6 +76,9 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Merge the receipts of a bench run, and check them by sequential replay
     Replay(replay::Arguments),
+    /// Record what clients send and get back under faults, and check it against each promise
+    #[command(subcommand)]
+    FaultTest(fault_test::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -104,6 +108,7 @@ impl Command {
             Self::Verify(arguments) => arguments.run(),
             Self::Bench(arguments) => block_on(arguments.run()),
             Self::Replay(arguments) => block_on(arguments.run()),
+            Self::FaultTest(arguments) => block_on(arguments.run()),
             Self::Completions(arguments) => arguments.run(),
         }
     }

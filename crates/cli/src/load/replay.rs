@@ -1,7 +1,7 @@
 //! Checks receipts by executing the transfers one after another on a plain array of balances.
 //! It shares no code with the validators' executor.
 
-use silverbrook_types::{Account, Height, Outcome};
+use silverbrook_types::{Account, AccountId, Amount, Height, Outcome};
 
 use crate::table::receipts::RowStatus;
 use crate::table::transfers::ScheduledTransfer;
@@ -48,7 +48,8 @@ pub fn check_by_replay(
             if actual != expected {
                 return Err(ReplayError::Position { row_index, height, actual, expected });
             }
-            let expected = execute_transfer(&mut balances, &schedule[row_index]);
+            let ScheduledTransfer { from, to, amount, .. } = schedule[row_index];
+            let expected = execute_transfer(&mut balances, from, to, amount, true);
             if outcome != expected {
                 let (actual, expected) = (outcome.as_str(), expected.as_str());
                 return Err(ReplayError::Outcome { row_index, actual, expected });
@@ -71,12 +72,21 @@ pub fn collect_balances(accounts: &[Account]) -> Vec<u64> {
     accounts.iter().map(|account| account.balance.0).collect()
 }
 
-fn execute_transfer(balances: &mut [u64], transfer: &ScheduledTransfer) -> Outcome {
-    let (from, to, amount) = (transfer.from.0 as usize, transfer.to.0 as usize, transfer.amount.0);
+/// `is_owner` is whether the signer owns `from`.
+pub fn execute_transfer(
+    balances: &mut [u64],
+    from: AccountId,
+    to: AccountId,
+    amount: Amount,
+    is_owner: bool,
+) -> Outcome {
+    let (from, to, amount) = (from.0 as usize, to.0 as usize, amount.0);
     if amount == 0 || from == to {
         Outcome::Invalid
     } else if from >= balances.len() || to >= balances.len() {
         Outcome::UnknownAccount
+    } else if !is_owner {
+        Outcome::NotOwner
     } else if balances[from] < amount {
         Outcome::InsufficientFunds
     } else {
@@ -88,8 +98,6 @@ fn execute_transfer(balances: &mut [u64], transfer: &ScheduledTransfer) -> Outco
 
 #[cfg(test)]
 mod tests {
-    use silverbrook_types::{AccountId, Amount};
-
     use super::*;
 
     /// Row 0 spends what row 1 receives, so it applies only if it is ordered second.

@@ -3,6 +3,7 @@
 mod bad_input;
 mod ceremony;
 mod commands;
+mod faults;
 mod harness;
 mod recovery;
 mod storage;

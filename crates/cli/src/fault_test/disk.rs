@@ -1,0 +1,50 @@
+//! Copies and damages the data directory of a stopped validator.
+
+use std::fs;
+use std::io::Result;
+use std::path::{Path, PathBuf};
+
+use rand::RngExt;
+
+pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
+    for path in list_files(source)? {
+        let copy = target.join(path.strip_prefix(source).expect("the path is inside source"));
+        fs::create_dir_all(copy.parent().expect("the path is inside target"))?;
+        fs::copy(path, copy)?;
+    }
+    Ok(())
+}
+
+/// Deletes, truncates or flips a bit in about half of the files. Returns a description of each.
+pub fn damage_directory(directory: &Path, rng: &mut impl RngExt) -> Result<Vec<String>> {
+    let mut descriptions = Vec::new();
+    for path in list_files(directory)? {
+        let mut bytes = fs::read(&path)?;
+        if bytes.is_empty() || rng.random() {
+            continue;
+        }
+        let offset = rng.random_range(0..bytes.len());
+        let damage = match rng.random_range(0..4) {
+            0 => fs::remove_file(&path).map(|()| "deleted".to_owned()),
+            1 => fs::write(&path, &bytes[..offset]).map(|()| format!("truncated at {offset}")),
+            _ => {
+                bytes[offset] ^= 1 << rng.random_range(0..8);
+                fs::write(&path, bytes).map(|()| format!("bit flipped at {offset}"))
+            }
+        };
+        let name = path.strip_prefix(directory).expect("the path is inside directory");
+        descriptions.push(format!("{} {}", name.display(), damage?));
+    }
+    Ok(descriptions)
+}
+
+/// Recursive and sorted.
+fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        paths.extend(if path.is_dir() { list_files(&path)? } else { vec![path] });
+    }
+    paths.sort();
+    Ok(paths)
+}
