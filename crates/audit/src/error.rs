@@ -48,4 +48,6 @@ pub enum AuditError {
         "certificate state root: the validators signed {certified}, but the proof gives {proved}"
     )]
     CertifiedRoot { certified: StateRoot, proved: StateRoot },
+    #[error("no check ran, because a thread could not be started: {0}")]
+    Thread(String),
 }

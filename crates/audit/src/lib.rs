@@ -69,7 +69,15 @@ impl Bundle {
         }
     }
 
+    /// Runs on one thread. The work is too short for a pool: starting one thread per core, and
+    /// waiting for them on a busy machine, takes longer than the checks.
     pub fn verify(&self, genesis_root: GenesisRoot) -> Result<AuditReport, AuditError> {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+        pool.map_err(|error| AuditError::Thread(error.to_string()))?
+            .install(|| self.run_checks(genesis_root))
+    }
+
+    fn run_checks(&self, genesis_root: GenesisRoot) -> Result<AuditReport, AuditError> {
         let committee = self.verify_descriptor(genesis_root)?;
         let (height, state_root) = self.verify_aggregate(genesis_root)?;
         let certificate = match &self.certificate {
