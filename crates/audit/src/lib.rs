@@ -69,8 +69,7 @@ impl Bundle {
         }
     }
 
-    /// Runs on one thread. The work is too short for a pool: starting one thread per core, and
-    /// waiting for them on a busy machine, takes longer than the checks.
+    /// Runs on one thread, because the work is too short to repay starting one per core.
     pub fn verify(&self, genesis_root: GenesisRoot) -> Result<AuditReport, AuditError> {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
         pool.map_err(|error| AuditError::Thread(error.to_string()))?

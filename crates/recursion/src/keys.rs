@@ -19,7 +19,8 @@ use crate::{AggregationError, RangeError};
 pub const MAX_RANGE_PROOF_BYTES: usize = 465_000;
 /// The heights of the permutation, gate, pack and Horner tables of every step.
 pub const STEP_LOG_HEIGHTS: [usize; TABLE_COUNT] = [17, 16, 16, 16];
-pub const KEY_SET_DEPTH: usize = 7;
+/// A proof names its key in one byte.
+pub const KEY_SET_DEPTH: usize = 8;
 /// A proving key holds over 150 MB and takes a sixth of a step to build.
 /// An aggregator alternates between a few recipes.
 const CACHED_PROVING_KEY_COUNT: usize = 3;

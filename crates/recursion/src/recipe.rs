@@ -3,7 +3,7 @@
 //! A step chains its slots in any order and may leave some unused, so a recipe is a multiset. An
 //! unused slot still needs a valid proof, and repeats another child of its kind.
 
-use std::iter::repeat_n;
+use std::iter::{once, repeat_n};
 use std::sync::LazyLock;
 
 use itertools::Itertools;
@@ -12,7 +12,9 @@ use silverbrook_circuit::SizeClass;
 use crate::genesis::ChunkClass;
 
 const SLOT_COUNT: usize = 8;
-/// One step aggregates this many batches, if they are of at most two neighbouring size classes
+/// Batches of this many consecutive size classes fit one step in any proportion.
+const NEIGHBOUR_COUNT: usize = 3;
+/// One step aggregates this many batches, if they are within three neighbouring size classes
 /// other than the largest.
 pub const MAX_STEP_BATCHES: usize = SLOT_COUNT;
 /// One step aggregates this many range proofs.
@@ -30,14 +32,15 @@ pub static RECIPES: LazyLock<Vec<Recipe>> = LazyLock::new(|| {
     recipes.push(Recipe(vec![(largest_kind, SLOT_COUNT - 1)]));
     recipes.push(Recipe(vec![(ChildKind::Range, 1), (largest_kind, SLOT_COUNT - 2)]));
     for (index, &kind) in batch_kinds.iter().enumerate() {
-        recipes.push(Recipe(vec![(kind, SLOT_COUNT)]));
         recipes.push(Recipe(vec![(ChildKind::Range, 1), (kind, SLOT_COUNT - 1)]));
-        // Steady load alternates between neighbouring classes, so those have every split.
-        for (distance, &larger_kind) in batch_kinds[index..].iter().enumerate().skip(1) {
-            let counts = (1..SLOT_COUNT).filter(|&count| distance == 1 || count == SLOT_COUNT / 2);
-            recipes.extend(
-                counts.map(|count| Recipe(vec![(kind, count), (larger_kind, SLOT_COUNT - count)])),
-            );
+        for &distant_kind in batch_kinds.iter().skip(index + NEIGHBOUR_COUNT) {
+            recipes.push(Recipe(vec![(kind, SLOT_COUNT / 2), (distant_kind, SLOT_COUNT / 2)]));
+        }
+        // Load varies among neighbouring classes, so those have every mix. `kind` is the smallest.
+        let neighbours = batch_kinds[index..].iter().copied().take(NEIGHBOUR_COUNT);
+        for other_slots in neighbours.combinations_with_replacement(SLOT_COUNT - 1) {
+            let counts = once(kind).chain(other_slots).dedup_with_count();
+            recipes.push(Recipe(counts.map(|(count, kind)| (kind, count)).collect()));
         }
     }
     recipes

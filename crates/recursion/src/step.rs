@@ -109,6 +109,8 @@ fn verify_range(
         LazyLock::new(|| ProofShape::new(&create_verifying_key(Digest::default())));
 
     // Without this check the child could be a proof of any circuit, and so of any statement.
+    // The path alone is not enough: inverting the permutation gives other digests that pass it. Such
+    // a digest has no openings, because `verify_proof` extends the path down to sponge outputs.
     let key_root = builder.hint(&key.key);
     let index_bits = builder.hint_bits(key.index as u32, KEY_SET_DEPTH);
     let key_set_root = compute_root(builder, key_root, &index_bits, &key.siblings);

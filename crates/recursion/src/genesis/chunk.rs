@@ -58,6 +58,7 @@ impl_columns!(Totals);
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
 pub struct SlotColumns<T> {
+    /// Only hashed. The supply does not depend on who owns an account.
     pub owner_tag: T,
     /// `account_count` is 1 for an account and 0 for an empty slot.
     pub value: Totals<T>,

@@ -152,8 +152,10 @@ fn any_sequence_of_children_reduces_to_one_range() {
 
 #[test]
 fn steady_load_takes_the_fewest_steps() {
-    let [small, large] = [4, 5].map(|index| ChildKind::Batch(SizeClass::ALL[index]));
-    for children in (0..crate::MAX_STEP_BATCHES).map(|_| [small, large]).multi_cartesian_product() {
+    let [small, medium, large] = [3, 4, 5].map(|index| ChildKind::Batch(SizeClass::ALL[index]));
+    for children in
+        (0..crate::MAX_STEP_BATCHES).map(|_| [small, medium, large]).multi_cartesian_product()
+    {
         assert_eq!(count_steps(children), 1);
     }
     // A step replaces at most `width` proofs by one.
