@@ -25,8 +25,9 @@ use crate::supervisor::Priority;
 
 /// After this long off duty and without a task, the state copy and the proving threads are dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The working memory of a proof of 8,000 transfers. A small ledger has smaller proofs.
-const MAX_PREFAULT_BYTES: usize = 768 << 20;
+/// The working memory of a full batch. A small machine or ledger makes smaller proofs.
+const MAX_PREFAULT_BYTES: usize = 2 << 30;
+const PREFAULT_BYTES_PER_THREAD: usize = 256 << 20;
 const PREFAULT_BYTES_PER_ACCOUNT: usize = 1 << 10;
 const COMMAND_CAPACITY: usize = 256;
 
@@ -153,8 +154,10 @@ impl Scheduler {
         }
         if self.idle_pools.is_empty() && self.running_count == 0 {
             let account_count = self.services.identity.genesis.account_count as usize;
-            let byte_count = MAX_PREFAULT_BYTES.min(account_count * PREFAULT_BYTES_PER_ACCOUNT);
             let pool = self.take_pool()?;
+            let byte_count = MAX_PREFAULT_BYTES
+                .min(account_count * PREFAULT_BYTES_PER_ACCOUNT)
+                .min(pool.current_num_threads() * PREFAULT_BYTES_PER_THREAD);
             pool.spawn(move || prefault_memory(byte_count));
             self.idle_pools.push(pool);
         }
