@@ -19,9 +19,7 @@ pub use server::{GatewayConfig, TlsFiles, run_gateway};
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
-    #[error(
-        "the token has {0} characters, expected at least {1}"
-    )]
+    #[error("the token has {0} characters, expected at least {1}")]
     ShortToken(usize, usize),
     #[error(
         "{0} is not a loopback address, so the token needs TLS; give a certificate and its key"
@@ -31,9 +29,13 @@ pub enum GatewayError {
     MissingStore(PathBuf),
     #[error("the gateway data belongs to another ledger, member or format version")]
     ForeignStore,
-    #[error("gateway storage failed: {0}")]
+    #[error("{} has mode {mode:o}, so other users can access it; run `chmod 700` on it", path.display())]
+    ExposedStore { path: PathBuf, mode: u32 },
+    #[error("another gateway is using {}", .0.display())]
+    LockedStore(PathBuf),
+    #[error("gateway storage failed")]
     Store(#[from] fjall::Error),
-    #[error("{0}: {1}")]
+    #[error("{0}")]
     Io(String, #[source] std::io::Error),
     #[error(transparent)]
     Client(#[from] silverbrook_client::ClientError),

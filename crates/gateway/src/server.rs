@@ -16,7 +16,7 @@ use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use silverbrook_api::server::add_fallbacks;
 use silverbrook_api::{ErrorCode, Problem, paths};
 use silverbrook_client::{BatcherConfig, Client, RequestSigner};
-use silverbrook_types::ValidatorIndex;
+use silverbrook_types::{Operation, ValidatorIndex};
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -31,6 +31,8 @@ const MIN_TOKEN_LENGTH: usize = 32;
 const MAX_BODY_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_CALLS: usize = 65_536;
 const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
+/// Bound on the wait for a connection's first call, and for each later one over HTTP/1.1.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type Gateway = Arc<Submissions>;
@@ -41,6 +43,8 @@ pub struct GatewayConfig {
     /// Whether `data_dir` may be new.
     pub may_create: bool,
     pub token: String,
+    /// Time from signing a request to its expiry, at most 120 s.
+    pub expiry: Duration,
     pub tls: Option<TlsFiles>,
 }
 
@@ -60,7 +64,7 @@ struct GatewayDocument;
 
 struct Admission {
     /// Digests compare in constant time.
-    header_digest: blake3::Hash,
+    token_digest: blake3::Hash,
     permits: Semaphore,
 }
 
@@ -75,6 +79,8 @@ pub async fn run_gateway(
     if config.token.len() < MIN_TOKEN_LENGTH {
         return Err(GatewayError::ShortToken(config.token.len(), MIN_TOKEN_LENGTH));
     }
+    // Reports an invalid `config.expiry` before the first call does.
+    signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
     let tls = match &config.tls {
         Some(files) => Some(
             RustlsConfig::from_pem_file(&files.certificate, &files.key).await.map_err(|error| {
@@ -94,7 +100,6 @@ pub async fn run_gateway(
     let describe_error =
         |error| GatewayError::Io(format!("cannot serve on {}", config.listen), error);
     let listener = TcpListener::bind(config.listen).map_err(describe_error)?;
-    listener.set_nonblocking(true).map_err(describe_error)?;
 
     let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
     let committee = client.committee();
@@ -105,13 +110,14 @@ pub async fn run_gateway(
         signer.member(),
     )?;
     let linger = BatcherConfig::default().get_linger(committee.size());
-    let (gateway, mut failures) = Submissions::start(client, signer, store, linger)?;
+    let (gateway, mut failures) = Submissions::start(client, signer, store, linger, config.expiry)?;
     let service = build_router(gateway, &config.token).into_make_service();
 
     on_listening(listener.local_addr().map_err(describe_error)?);
     let handle = axum_server::Handle::new();
-    let mut server =
-        axum_server::from_tcp(listener).map_err(describe_error)?.handle(handle.clone());
+    let server = axum_server::from_tcp(listener).map_err(describe_error)?;
+    let mut server = server.handle(handle.clone()).first_request_timeout(IDLE_TIMEOUT);
+    server.http_builder().http1().header_read_timeout(IDLE_TIMEOUT);
     server.http_builder().http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     tokio::spawn(async move {
         shutdown.await;
@@ -147,7 +153,7 @@ fn build_router(gateway: Gateway, token: &str) -> Router {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     let admission = Arc::new(Admission {
-        header_digest: blake3::hash(format!("Bearer {token}").as_bytes()),
+        token_digest: blake3::hash(token.as_bytes()),
         permits: Semaphore::new(MAX_CONCURRENT_CALLS),
     });
     let router = router
@@ -164,7 +170,11 @@ async fn admit_call(
     next: Next,
 ) -> Response {
     let header = request.headers().get(AUTHORIZATION);
-    if header.is_none_or(|value| blake3::hash(value.as_bytes()) != admission.header_digest) {
+    let credentials = header.and_then(|value| value.to_str().ok()?.split_once(' '));
+    if !credentials.is_some_and(|(scheme, token)| {
+        scheme.eq_ignore_ascii_case("bearer")
+            && blake3::hash(token.as_bytes()) == admission.token_digest
+    }) {
         let problem = Problem::new(
             ErrorCode::Unauthorized,
             "expected `Authorization: Bearer TOKEN` with this gateway's token",

@@ -1,6 +1,8 @@
 //! The durable record of idempotency keys, signed requests and their results.
 
+use std::fs::{DirBuilder, File};
 use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -56,7 +58,17 @@ impl Store {
         if !may_create && !directory.exists() {
             return Err(missing());
         }
-        let database = Database::builder(directory).open()?;
+        let mode = create_private_directory(directory).map_err(|error| {
+            GatewayError::Io(format!("cannot create {}", directory.display()), error)
+        })?;
+        if mode & 0o077 != 0 {
+            return Err(GatewayError::ExposedStore { path: directory.to_owned(), mode });
+        }
+        // Recovery fsyncs the journal, so a request whose fsync a crash interrupted is safe to send.
+        let database = Database::builder(directory).open().map_err(|error| match error {
+            fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
+            error => error.into(),
+        })?;
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let store = Self {
             locations: open("locations")?,
@@ -128,6 +140,15 @@ impl Store {
         self.metadata.insert(key, value)?;
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
+}
+
+/// Returns the directory's mode. fjall syncs the directory's entries, but not its parent's.
+fn create_private_directory(directory: &Path) -> std::io::Result<u32> {
+    if !directory.exists() {
+        DirBuilder::new().mode(0o700).create(directory)?;
+        File::open(directory.join(".."))?.sync_all()?;
+    }
+    Ok(directory.metadata()?.permissions().mode() & 0o777)
 }
 
 fn read_value<T: BorshDeserialize>(keyspace: &Keyspace, key: &[u8]) -> Result<Option<T>> {

@@ -11,7 +11,7 @@ use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Digest, Height, Operation, RequestId, SignedRequest};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::block_in_place;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{Instant, timeout_at};
 
 use crate::GatewayError;
@@ -25,6 +25,7 @@ pub struct Submissions {
     pub client: Client,
     pub signer: RequestSigner,
     pub store: Store,
+    expiry: Duration,
     queue: mpsc::Sender<Call>,
     /// Each sender is dropped once its request's resolution is stored.
     pending: Mutex<HashMap<RequestId, watch::Sender<Option<Arc<Resolution>>>>>,
@@ -46,14 +47,23 @@ impl Submissions {
         signer: RequestSigner,
         store: Store,
         linger: Duration,
+        expiry: Duration,
     ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<GatewayError>), GatewayError> {
         let (queue, calls) = mpsc::channel(MAX_QUEUED_CALLS);
         let (failures, failure_receiver) = mpsc::unbounded_channel();
         let height = store.read_verified_height()?;
         client.raise_verified_height(height);
         let (pending, stored_height) = (Mutex::default(), height.into());
-        let submissions =
-            Arc::new(Self { client, signer, store, queue, pending, stored_height, failures });
+        let submissions = Arc::new(Self {
+            client,
+            signer,
+            store,
+            expiry,
+            queue,
+            pending,
+            stored_height,
+            failures,
+        });
         for request in submissions.store.read_pending_requests()? {
             submissions.send_request(request);
         }
@@ -172,7 +182,7 @@ impl Submissions {
 
     fn store_group(self: &Arc<Self>, calls: Vec<Call>) -> Result<(), GatewayError> {
         let operations = calls.iter().flat_map(|call| call.operations.iter().copied()).collect();
-        let request = self.signer.sign_request(operations, DEFAULT_EXPIRY)?;
+        let request = self.signer.sign_request(operations, self.expiry)?;
         let (request_id, mut end) = (request.request.key.id, 0);
         let locate = |call: &Call| {
             let range = end..end + call.operations.len() as u32;
@@ -191,17 +201,25 @@ impl Submissions {
 
     fn send_request(self: &Arc<Self>, request: SignedRequest) {
         let id = request.request.key.id;
-        self.pending.lock().insert(id, watch::Sender::new(None));
+        let waiters = watch::Sender::new(None);
+        self.pending.lock().insert(id, waiters.clone());
         let submissions = self.clone();
         tokio::spawn(async move {
-            let resolution = submissions.resolve_request(request).await;
-            if let Err(error) =
-                block_in_place(|| submissions.store.write_resolution(id, &resolution))
-            {
-                submissions.report_failure(error);
-            } else if let Some(waiters) = submissions.pending.lock().remove(&id) {
-                waiters.send_replace(Some(Arc::new(resolution)));
+            let resolution = Arc::new(submissions.resolve_request(request).await);
+            // A saved result needs only its height stored. A retry after an expiry reads the store.
+            if let Resolution::Saved { height, .. } = *resolution {
+                if submissions.record_height(height).await.is_err() {
+                    return;
+                }
+                waiters.send_replace(Some(resolution.clone()));
             }
+            spawn_blocking(move || match submissions.store.write_resolution(id, &resolution) {
+                Ok(()) => {
+                    submissions.pending.lock().remove(&id);
+                    waiters.send_replace(Some(resolution));
+                }
+                Err(error) => _ = submissions.report_failure(error),
+            });
         });
     }
 

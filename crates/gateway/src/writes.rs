@@ -11,7 +11,7 @@ use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{DEFAULT_WAIT_MS, ErrorCode, MAX_WAIT_MS, Problem, WaitQuery};
 use silverbrook_client::ProofFile;
 use silverbrook_types::Operation;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::bodies::{OperationResult, SavedSubmission, TransferList};
 use crate::reads::{READ_TIMEOUT, describe_client_error};
@@ -27,6 +27,11 @@ pub struct IdempotencyKey(
     #[param(pattern = "^[!-~]{1,255}$")]
     String,
 );
+
+/// Without a schema, a generated client discards the body.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+struct ReceiptFile(#[expect(dead_code, reason = "it only describes the schema")] Vec<u8>);
 
 type Saved = Result<Json<SavedSubmission>, Problem>;
 
@@ -79,7 +84,7 @@ pub async fn get_submission(
 ///
 /// It covers the whole ledger request, so it may show operations of other calls to this gateway.
 #[utoipa::path(get, path = "/v1/submissions/{key}/receipt", params(("key" = String, Path), WaitQuery),
-    responses((status = OK, description = "The receipt file", content_type = "application/octet-stream"), ProblemResponse))]
+    responses((status = OK, description = "The receipt file", body = inline(ReceiptFile), content_type = "application/octet-stream"), ProblemResponse))]
 pub async fn get_receipt(
     State(gateway): State<Gateway>,
     Path(key): Path<String>,
@@ -125,7 +130,6 @@ async fn wait_for_result(gateway: &Gateway, location: Location, query: WaitQuery
     let Location { request_id, range, .. } = location;
     let (code, detail) = match gateway.wait_for_resolution(request_id, timeout).await?.as_deref() {
         Some(&Resolution::Saved { height, timestamp_ms, first_index, ref outcomes }) => {
-            gateway.record_height(height).await?;
             let indexed =
                 (first_index..).zip(outcomes).skip(range.start as usize).take(range.len());
             let results =

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use itertools::Itertools;
@@ -15,6 +16,7 @@ use crate::arguments::{parse_index_range, parse_seconds};
 use crate::cluster::directory::ClusterDirectory;
 use crate::error::ensure_input;
 use crate::files::{OutputFile, print_json};
+use crate::load::gateway::{GatewayReport, GatewayTarget};
 use crate::load::get_signer;
 use crate::load::replay::{check_by_replay, collect_balances};
 use crate::load::report::{Report, Sample, write_timeline};
@@ -57,6 +59,9 @@ pub struct Arguments {
     /// Least time between a member's requests [default: 5 ms, rising to 50 ms at 400 members]
     #[arg(long, value_name = "MS")]
     linger_ms: Option<u16>,
+    /// Start a gateway for this member, and post 7 in 8 of its transfers there, one per call
+    #[arg(long, value_name = "MEMBER")]
+    gateway: Option<MemberIndex>,
     /// Send only these members' rows. `replay` merges the receipts of all machines
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range, help_heading = "Several machines")]
     members: Option<RangeInclusive<u16>>,
@@ -73,6 +78,8 @@ struct Output {
     transfers: Report,
     #[serde(flatten)]
     reads: Option<ReadReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gateway: Option<GatewayReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     verified: Option<bool>,
 }
@@ -115,13 +122,22 @@ impl Arguments {
         let read_clients =
             batchers.keys().map(|&member| session.get_member_client(member)).try_collect()?;
         let read_accounts = rows.iter().take(1 << 20).map(|row| row.transfer.to).collect();
+        let gateway = match self.gateway {
+            Some(member) => {
+                let member = session.resolve_member(Some(member))?;
+                Some(Arc::new(GatewayTarget::start(&self.cluster, member).await?))
+            }
+            None => None,
+        };
         tracing::info!("sending {} transfers over {duration:.1?}", rows.len());
         let start = self.get_start_time();
         let reads = self.read_rate.map(|rate| {
             tokio::spawn(send_reads(read_clients, read_accounts, rate, start, duration))
         });
         let progress = create_progress_bar(rows.len());
-        let statuses = send_transfers(&batchers, &rows, start, self.timeout, &progress).await;
+        let statuses =
+            send_transfers(&batchers, gateway.as_ref(), &rows, start, self.timeout, &progress)
+                .await;
         progress.finish_and_clear();
         let reads = match reads {
             Some(task) => Some(task.await?),
@@ -145,7 +161,9 @@ impl Arguments {
             write_timeline(&mut file, &samples)?;
             file.commit()?;
         }
-        let mut output = Output { transfers: Report::new(&samples), reads, verified: None };
+        let gateway = gateway.map(|gateway| gateway.compare_samples(&rows, &samples));
+        let mut output =
+            Output { transfers: Report::new(&samples), reads, gateway, verified: None };
         if output.transfers.saved < samples.len() {
             tracing::warn!("{} transfers were not saved", samples.len() - output.transfers.saved);
         }

@@ -2,8 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use anyhow::Context;
 use serde_json::json;
+use silverbrook_client::DEFAULT_EXPIRY;
 use silverbrook_gateway::{GatewayConfig, GatewayError, TlsFiles, run_gateway};
 use silverbrook_types::MemberIndex;
 
@@ -12,6 +15,9 @@ use crate::error::InputError;
 use crate::files::print_json;
 use crate::keys::{read_key_file, write_key_file};
 use crate::session::LedgerArguments;
+
+/// 20 s below the ledger's limit, for clock error.
+const MAX_EXPIRY_SECONDS: u64 = 100;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,6 +38,10 @@ pub struct Arguments {
     /// Any address other than loopback needs TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8700")]
     listen: SocketAddr,
+    /// A submission that the ledger has not ordered this long after signing never executes
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_EXPIRY.as_secs())]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_EXPIRY_SECONDS))]
+    expiry: u64,
     /// Certificate chain, as PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -47,6 +57,8 @@ impl Arguments {
         if self.create && !self.token_file.exists() {
             write_key_file(&self.token_file, &rand::random())?;
         }
+        // Over HTTP/1.1 each waiting call holds a connection.
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         let tls = self.tls_certificate.zip(self.tls_key);
         let scheme = if tls.is_some() { "https" } else { "http" };
         let config = GatewayConfig {
@@ -54,6 +66,7 @@ impl Arguments {
             data_dir: self.data_dir,
             may_create: self.create,
             token: hex::encode(read_key_file(&self.token_file)?),
+            expiry: Duration::from_secs(self.expiry),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
         };
         // A closed standard output must not stop the service.
@@ -63,6 +76,7 @@ impl Arguments {
             Err(
                 error @ (GatewayError::Unencrypted(_)
                 | GatewayError::MissingStore(_)
+                | GatewayError::ExposedStore { .. }
                 | GatewayError::ForeignStore),
             ) => Err(InputError(error.to_string()).into()),
             result => Ok(result?),

@@ -1,5 +1,6 @@
 //! Open-loop load: generating a schedule, sending it, summarizing it and replaying it.
 
+pub mod gateway;
 pub mod replay;
 pub mod report;
 pub mod runner;

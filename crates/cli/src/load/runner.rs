@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
+use super::gateway::GatewayTarget;
 use super::report::{compute_percentile, convert_to_ms};
 use crate::table::receipts::RowStatus;
 use crate::table::transfers::ScheduledTransfer;
@@ -42,6 +43,7 @@ pub struct ReadReport {
 /// Returns the status of each of `rows`, at the latest `drain_timeout` after the last send.
 pub async fn send_transfers(
     batchers: &HashMap<MemberIndex, Batcher>,
+    gateway: Option<&Arc<GatewayTarget>>,
     rows: &[LoadRow],
     start: Instant,
     drain_timeout: Duration,
@@ -58,6 +60,18 @@ pub async fn send_transfers(
         }
         let mut indices = (first_index..first_index + due_rows.len()).collect_vec();
         first_index += due_rows.len();
+        if let Some(gateway) = gateway {
+            for index in indices.extract_if(.., |&mut index| gateway.carries_row(&rows[index])) {
+                let (gateway, row, statuses) = (gateway.clone(), rows[index], statuses.clone());
+                let (running, progress) = (running.clone(), progress.clone());
+                tokio::spawn(async move {
+                    let status = gateway.post_transfer(row, scheduled_at).await;
+                    progress.inc(1);
+                    statuses.lock()[index] = status;
+                    drop(running);
+                });
+            }
+        }
         indices.sort_by_key(|&index| rows[index].member);
         let by_member = indices.chunk_by(|&a, &b| rows[a].member == rows[b].member);
         for group in by_member.flat_map(|indices| indices.chunks(MAX_GROUP_LENGTH)) {

@@ -78,6 +78,10 @@ impl RowStatus {
     }
 }
 
+pub fn parse_transfer_outcome(name: &str) -> Option<Outcome> {
+    TRANSFER_OUTCOMES.into_iter().find(|outcome| outcome.as_str() == name)
+}
+
 pub fn write_receipts(
     output: impl Write,
     rows: impl Iterator<Item = (usize, RowStatus)>,
@@ -104,7 +108,7 @@ pub fn read_receipts(
                 "expired" => RowStatus::Expired,
                 "unknown" => RowStatus::Unknown,
                 name => {
-                    let outcome = TRANSFER_OUTCOMES.into_iter().find(|o| o.as_str() == name);
+                    let outcome = parse_transfer_outcome(name);
                     let latency_ms = row.get_text("latency_ms").parse::<f64>();
                     let latency_ms =
                         latency_ms.map_err(|error| format!("`latency_ms`: {error}"))?;

@@ -4,6 +4,7 @@ mod bad_input;
 mod ceremony;
 mod commands;
 mod faults;
+mod gateway;
 mod harness;
 mod recovery;
 mod storage;

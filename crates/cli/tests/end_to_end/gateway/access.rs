@@ -1,0 +1,141 @@
+//! Access control and refusals, which need no running validator.
+
+use std::fs::{Permissions, set_permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use reqwest::{Certificate, Client, Version};
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{COMMAND, CREATE, Caller, RESTART, RUNTIME, create_body, send_once, start_gateway};
+use crate::harness::{Workspace, find_free_ports};
+
+fn create_workspace() -> Workspace {
+    let (workspace, port) = (Workspace::new(), find_free_ports(8).unwrap());
+    let devnet = format!("devnet --dir net --validators 4 --accounts 8 --base-port {port}");
+    assert_eq!(workspace.run_command(&format!("{devnet} --generate-only")).code, 0);
+    workspace
+}
+
+#[test]
+fn every_documented_operation_requires_the_token() {
+    let workspace = create_workspace();
+    let (process, caller) = start_gateway(&workspace, CREATE);
+    let document = send_once(caller.http.get(format!("{}/openapi.json", caller.url)));
+    let paths = document["paths"].as_object().unwrap();
+    assert_eq!(paths.len(), 7);
+    for (path, operations) in paths {
+        let path = path.replace("{key}", "key").replace("{account}", "0");
+        for method in operations.as_object().unwrap().keys() {
+            let method = method.to_uppercase().parse().unwrap();
+            let call = caller.http.request(method, format!("{}{path}", caller.url));
+            for token in ["", &caller.token[1..], &"0".repeat(64)] {
+                let call = call.try_clone().unwrap().bearer_auth(token);
+                assert_eq!(send_once(call)["code"], "unauthorized", "{path}");
+            }
+            assert_eq!(send_once(call)["code"], "unauthorized", "{path}");
+        }
+    }
+    assert_eq!(caller.get_json("/v1/submissions/key")["code"], "unknown_request");
+    assert_eq!(caller.get_json("/v2/feed")["code"], "not_found");
+    assert!(!process.read_log().contains(&caller.token));
+}
+
+#[test]
+fn address_other_than_loopback_requires_tls() {
+    let workspace = create_workspace();
+    workspace.expect_error(2, &format!("{COMMAND} --create --listen 0.0.0.0:0"), "needs TLS");
+    assert!(!workspace.get_path("data").exists());
+}
+
+#[test]
+fn tls_serves_both_http_versions_and_no_cleartext() {
+    let workspace = create_workspace();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    workspace.write_file("tls.crt", identity.cert.pem());
+    workspace.write_file("tls.key", identity.signing_key.serialize_pem());
+    let swapped = format!("{COMMAND} {CREATE} --tls-certificate tls.key --tls-key tls.crt");
+    workspace.expect_error(1, &swapped, "cannot load tls.key and tls.crt");
+
+    let arguments = format!("{CREATE} --tls-certificate tls.crt --tls-key tls.key");
+    let (_process, caller) = start_gateway(&workspace, &arguments);
+    let root = Certificate::from_der(identity.cert.der()).unwrap();
+    let create_builder = || Client::builder().no_proxy().tls_certs_only([root.clone()]);
+    for (builder, version) in
+        [(create_builder(), Version::HTTP_2), (create_builder().http1_only(), Version::HTTP_11)]
+    {
+        let caller = Caller { http: builder.build().unwrap(), ..caller.clone() };
+        let call = caller.create_get("/v1/submissions/key");
+        let response = RUNTIME.block_on(async { call.send().await }).unwrap();
+        assert_eq!((response.version(), response.status().as_u16()), (version, 404));
+    }
+    let cleartext = caller.http.get(caller.url.replace("https:", "http:") + "/health");
+    assert!(RUNTIME.block_on(async { cleartext.send().await }).is_err());
+}
+
+#[test]
+fn data_directory_is_private_exclusive_and_never_created_implicitly() {
+    let workspace = create_workspace();
+    let restart = format!("{COMMAND} {RESTART}");
+    let (mut process, _) = start_gateway(&workspace, CREATE);
+    let get_mode = |name| workspace.get_path(name).metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!((get_mode("data"), get_mode("token")), (0o700, 0o600));
+    workspace.expect_error(1, &restart, "another gateway is using data");
+    process.send_signal(Signal::TERM);
+    assert_eq!(process.wait_for_exit(), Some(0));
+
+    workspace.expect_error(
+        2,
+        &restart.replace("--member 0", "--member 1"),
+        "another ledger, member",
+    );
+    let data_directory = workspace.get_path("data");
+    set_permissions(&data_directory, Permissions::from_mode(0o750)).unwrap();
+    workspace.expect_error(2, &restart, "has mode 750");
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    workspace.expect_error(2, &restart, "give --create");
+    std::fs::create_dir(&data_directory).unwrap();
+    set_permissions(&data_directory, Permissions::from_mode(0o700)).unwrap();
+    workspace.expect_error(2, &restart, "give --create");
+}
+
+#[test]
+fn invalid_submission_is_refused_and_leaves_its_key_unused() {
+    let workspace = create_workspace();
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let get_code = |key: &str, body: String| {
+        send_once(caller.create_post("/v1/transfers?wait_ms=0", key, body))["code"].take()
+    };
+    let amounts = [
+        "5",
+        "1.5",
+        "null",
+        r#""1.5""#,
+        r#""-1""#,
+        r#""1e3""#,
+        r#""""#,
+        r#""18446744073709551616""#,
+    ];
+    for amount in amounts {
+        let body = format!(r#"{{"transfers":[{{"from":0,"to":1,"amount":{amount}}}]}}"#);
+        assert_eq!(get_code("key", body), "malformed", "{amount}");
+    }
+    let transfer = json!({ "from": 0, "to": 1, "amount": "1" });
+    for (transfers, expected_code) in [
+        (json!([{ "from": 0, "to": 1, "amount": "1", "link": true }]), "malformed"),
+        (json!([{ "from": 0, "to": 1_u64 << 32, "amount": "1" }]), "malformed"),
+        (json!([{ "from": 0, "to": 1, "amount": "1", "linked": true }]), "invalid_request"),
+        (json!([]), "invalid_request"),
+        (json!(vec![transfer; 1025]), "invalid_request"),
+    ] {
+        assert_eq!(get_code("key", json!({ "transfers": transfers }).to_string()), expected_code);
+    }
+    let body = create_body(0, 1, 1).to_string();
+    for key in ["", "two words", &"k".repeat(256)] {
+        assert_eq!(get_code(key, body.clone()), "malformed", "{key}");
+    }
+    let pad_body = |length: usize| body.clone() + &" ".repeat(length - body.len());
+    assert_eq!(get_code("key", pad_body((1 << 20) + 1)), "body_too_large");
+    assert_eq!(caller.get_json("/v1/submissions/key")["code"], "unknown_request");
+    assert_eq!(get_code("key", pad_body(1 << 20)), "result_pending");
+}

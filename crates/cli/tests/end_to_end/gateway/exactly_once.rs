@@ -1,0 +1,133 @@
+//! An idempotency key executes once, whatever happens to the gateway and the ledger.
+
+use std::sync::Arc;
+
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::{CREATE, RESTART, RUNTIME, create_body, retry_call, send_once, start_gateway};
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+const ACCOUNTS: &str = "account,member,balance\n0,0,1000000000\n1,1,0\n";
+
+#[test]
+fn keys_execute_once_across_kills_under_load() {
+    const CALLER_COUNT: u64 = 200;
+    const KILL_COUNT: usize = 4;
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    // Key `i` transfers `i + 1` credits. An entry holds the response, once one has arrived.
+    let responses = Arc::new(Mutex::new(Vec::<Option<Value>>::new()));
+    let count_responses = || responses.lock().iter().flatten().count();
+    for kill_index in 0..KILL_COUNT {
+        let (mut process, caller) =
+            start_gateway(&workspace, if kill_index == 0 { CREATE } else { RESTART });
+        let target_count = count_responses() + CALLER_COUNT as usize / 2 + 100 * kill_index;
+        let callers = (0..CALLER_COUNT).map(|_| {
+            let (caller, responses) = (caller.clone(), responses.clone());
+            RUNTIME.spawn(async move {
+                loop {
+                    let index = {
+                        let mut responses = responses.lock();
+                        responses.push(None);
+                        responses.len() - 1
+                    };
+                    let body = create_body(0, 1, index as u64 + 1);
+                    let call = caller.create_post("/v1/transfers", &index.to_string(), body);
+                    let Ok(response) = retry_call(call).await else { return };
+                    responses.lock()[index] = Some(response);
+                }
+            })
+        });
+        let callers = try_join_all(callers.collect_vec());
+        wait_until("the gateway has responded to enough calls", || {
+            count_responses() >= target_count
+        });
+        process.send_signal(Signal::KILL);
+        process.wait_for_exit();
+        RUNTIME.block_on(callers).unwrap();
+    }
+
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    let responses = responses.lock().clone();
+    let is_stored = |index| {
+        caller.get_json(&format!("/v1/submissions/{index}?wait_ms=0"))["code"] != "unknown_request"
+    };
+    assert!(
+        responses.iter().positions(Option::is_none).any(is_stored),
+        "no kill interrupted a call"
+    );
+    for chunk in &responses.iter().enumerate().chunks(500) {
+        let retries = chunk.map(async |(index, earlier)| {
+            let body = create_body(0, 1, index as u64 + 1);
+            let response =
+                retry_call(caller.create_post("/v1/transfers", &index.to_string(), body)).await?;
+            assert_eq!(response["results"][0]["status"], "applied", "{response}");
+            assert!(earlier.as_ref().is_none_or(|earlier| *earlier == response), "key {index}");
+            reqwest::Result::Ok(())
+        });
+        RUNTIME.block_on(try_join_all(retries)).unwrap();
+    }
+    assert_eq!(caller.get_balance(1), (1..=responses.len() as u64).sum::<u64>());
+}
+
+#[test]
+fn concurrent_calls_with_one_key_execute_one_body_once() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let amounts = [3, 1000].repeat(32);
+    let calls = amounts.iter().map(|&amount| {
+        retry_call(caller.create_post("/v1/transfers", "key", create_body(0, 1, amount)))
+    });
+    let responses = RUNTIME.block_on(try_join_all(calls)).unwrap();
+
+    let (saved, executed_amount) = (caller.get_json("/v1/submissions/key"), caller.get_balance(1));
+    assert!(amounts.contains(&executed_amount), "{executed_amount}");
+    for (amount, response) in amounts.into_iter().zip(responses) {
+        if amount == executed_amount {
+            assert_eq!(response, saved);
+        } else {
+            assert_eq!(response["code"], "request_conflict");
+        }
+    }
+    let equivalent = json!({ "transfers": [{ "linked": false, "amount": executed_amount.to_string(), "to": 1, "from": 0 }] });
+    assert_eq!(caller.post_transfers("key", equivalent), saved);
+    assert_eq!(caller.post_json("/v1/accounts", "key", "")["code"], "request_conflict");
+}
+
+#[test]
+fn expired_submission_executes_once_after_a_retry() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let mut devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let (mut process, caller) = start_gateway(&workspace, &format!("{CREATE} --expiry 1"));
+    let body = create_body(0, 1, 7);
+    // The wait outlasts the expiry and the clock error that validators tolerate.
+    let call = caller.create_post("/v1/transfers?wait_ms=4000", "key", &body);
+    assert_eq!(send_once(call)["code"], "result_pending");
+    process.send_signal(Signal::KILL);
+    process.wait_for_exit();
+
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    // Only the validators can prove expiry, so a retry is not signed again yet.
+    let call = caller.create_post("/v1/transfers?wait_ms=0", "key", &body);
+    assert_eq!(send_once(call)["code"], "result_pending");
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let get_code = || caller.get_json("/v1/submissions/key")["code"].take();
+    wait_until("the submission resolves", || get_code() != "result_pending");
+    assert_eq!(get_code(), "request_expired");
+    assert_eq!(caller.get_balance(1), 0);
+    assert_eq!(caller.post_transfers("key", create_body(0, 1, 8))["code"], "request_conflict");
+
+    let saved = caller.post_transfers("key", &body);
+    assert_eq!(saved["results"][0]["status"], "applied");
+    assert_eq!(caller.post_transfers("key", &body), saved);
+    assert_eq!(caller.get_balance(1), 7);
+}

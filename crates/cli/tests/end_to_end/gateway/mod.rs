@@ -1,0 +1,104 @@
+//! The gateway process, called over HTTP.
+
+mod access;
+mod exactly_once;
+mod trading;
+
+use std::sync::LazyLock;
+
+use reqwest::{Client, RequestBuilder};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::harness::{Process, Workspace, wait_until};
+
+const COMMAND: &str = "gateway --cluster net --member 0 --data-dir data --token-file token";
+const CREATE: &str = "--create --listen 127.0.0.1:0";
+const RESTART: &str = "--listen 127.0.0.1:0";
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+
+/// Calls member 0's gateway with its token.
+#[derive(Clone)]
+struct Caller {
+    http: Client,
+    url: String,
+    token: String,
+}
+
+fn start_gateway(workspace: &Workspace, arguments: &str) -> (Process, Caller) {
+    let process = workspace.start_command(&format!("{COMMAND} {arguments}"));
+    let mut announcement = None;
+    wait_until("the gateway listens", || {
+        let log = process.read_log();
+        assert!(!log.contains("error: "), "{log}");
+        announcement = log.lines().find_map(|line| serde_json::from_str::<Value>(line).ok());
+        announcement.is_some()
+    });
+    let caller = Caller {
+        http: Client::builder().no_proxy().tls_certs_only([]).build().unwrap(),
+        url: announcement.unwrap()["url"].as_str().unwrap().to_owned(),
+        token: workspace.read_file("token").trim().to_owned(),
+    };
+    (process, caller)
+}
+
+fn create_body(from: u32, to: u32, amount: u64) -> Value {
+    json!({ "transfers": [{ "from": from, "to": to, "amount": amount.to_string() }] })
+}
+
+/// Returns the JSON body, after checking that an error is a problem document.
+async fn send_call(call: RequestBuilder) -> reqwest::Result<Value> {
+    let response = call.send().await?;
+    let (status, headers) = (response.status(), response.headers().clone());
+    let body: Value = serde_json::from_slice(&response.bytes().await?).unwrap();
+    if !status.is_success() {
+        assert_eq!(headers["content-type"], "application/problem+json");
+        assert_eq!(body["status"], status.as_u16());
+    }
+    Ok(body)
+}
+
+/// Repeats the call while the gateway asks for that, so that a slow machine changes no result.
+async fn retry_call(call: RequestBuilder) -> reqwest::Result<Value> {
+    for _ in 0..30 {
+        let body = send_call(call.try_clone().unwrap()).await?;
+        if body["code"] != "result_pending" && body["code"] != "request_expired" {
+            return Ok(body);
+        }
+    }
+    panic!("{call:?} has no result after 30 attempts");
+}
+
+fn send_once(call: RequestBuilder) -> Value {
+    RUNTIME.block_on(send_call(call)).unwrap()
+}
+
+impl Caller {
+    fn create_get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    fn create_post(&self, path: &str, key: &str, body: impl ToString) -> RequestBuilder {
+        let call = self.http.post(format!("{}{path}", self.url)).bearer_auth(&self.token);
+        let call = call.header("idempotency-key", key).header("content-type", "application/json");
+        call.body(body.to_string())
+    }
+
+    fn get_json(&self, path: &str) -> Value {
+        send_once(self.create_get(path))
+    }
+
+    fn post_json(&self, path: &str, key: &str, body: impl ToString) -> Value {
+        RUNTIME.block_on(retry_call(self.create_post(path, key, body))).unwrap()
+    }
+
+    fn post_transfers(&self, key: &str, body: impl ToString) -> Value {
+        self.post_json("/v1/transfers", key, body)
+    }
+
+    fn get_balance(&self, account: u32) -> u64 {
+        let record = self.get_json(&format!("/v1/accounts/{account}?wait_ms=60000"));
+        record["balance"].as_str().unwrap_or_else(|| panic!("{record}")).parse().unwrap()
+    }
+}
