@@ -1,7 +1,7 @@
 //! A cluster of validators on loopback, and a blocking HTTP client for it.
 
 use std::fs::Permissions;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -18,6 +18,7 @@ use silverbrook_types::{
     TransferKey, ValidatorKeys, encode,
 };
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 /// Account `i` belongs to member `i % validator_count`.
 pub const ACCOUNT_COUNT: u32 = 8;
@@ -30,6 +31,7 @@ pub struct Cluster {
     pub configs: Vec<NodeConfig>,
     pub committee: Committee,
     pub http: Client,
+    _reserved_ports: Vec<TcpSocket>,
     _directory: TempDir,
 }
 
@@ -54,9 +56,8 @@ impl Cluster {
         let (genesis, accounts) = create_genesis(validator_count);
         std::fs::write(path("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
         std::fs::write(path("accounts.bin"), encode(&accounts)).unwrap();
-        let listeners = (0..validator_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let listeners: Vec<_> = listeners.collect();
-        let peers: Vec<_> = listeners.iter().map(|socket| socket.local_addr().unwrap()).collect();
+        let reserved_ports: Vec<_> = (0..validator_count).map(|_| reserve_port()).collect();
+        let peers: Vec<_> = reserved_ports.iter().map(|port| port.local_addr().unwrap()).collect();
         let create_config = |index: u8| {
             let key_file = path(&format!("key-{index}"));
             std::fs::write(&key_file, hex::encode([index; 32]) + "\n").unwrap();
@@ -83,6 +84,7 @@ impl Cluster {
             configs: (0..validator_count).map(create_config).collect(),
             committee: Committee::new(&genesis).unwrap(),
             http: Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap(),
+            _reserved_ports: reserved_ports,
             _directory: directory,
         }
     }
@@ -200,6 +202,15 @@ pub fn expect_problem(response: Response, expected: ErrorCode) -> Problem {
     assert_eq!(problem.code, expected, "{problem}");
     assert_eq!(has_retry_header, problem.retry_after_ms.is_some());
     problem
+}
+
+/// A bound socket that does not listen. The kernel gives its port to no other socket, but a
+/// validator can listen on it, across restarts too.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket
 }
 
 fn read_success(response: Response) -> Vec<u8> {
