@@ -34,6 +34,14 @@ Retries come in bulk exactly when a validator has just failed.
 Taking a cached receipt tree without a hop to a blocking thread cut the API threads' share of a retry from 166 to
 83 µs. The earlier figure counts refused calls too.
 
+## A retry while the history has a gap
+
+`validator_without_its_data_dir_catches_up_before_it_answers` failed once, on two contended cores: a submit got
+`Pending` after 60 s. The log was not kept, and 805 further runs of that test, on a later commit, passed. Reading the
+code gave one way to that result. If the look-up fails because history is still being fetched or indexed, the
+replica accepts a saved request as already ordered, and no event ever wakes the waiter. Such a call now searches
+again every 500 ms. Whether this was the cause is not known, and no test forces that path.
+
 ## How long a reused id is a conflict
 
 The first version searched all history for the id of every new request. That is cheap while the index fits in the

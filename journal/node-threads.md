@@ -35,7 +35,7 @@ service its own CPU group.
 ## Wrong guesses
 
 - Dropping the pools does not make a former prover small. It stayed at 1.2 to 1.3 GB for minutes, after a peak of
-  3.7 GB. That validator had also aggregated, and the recursion keys are cached for the life of the process; how much
+  3.7 GB. That validator had also aggregated, and that build never dropped its recursion keys; how much
   is those keys and how much the allocator was not separated.
 - Tests waited for one pending operation on a cluster without a quorum. A leader orders it at once, so they failed
   whenever the validator under test led. They now wait until work is pending or ordered.

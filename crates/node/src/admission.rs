@@ -25,9 +25,11 @@ const MAX_GROUP_REQUESTS: usize = 256;
 const CONFLICT_WINDOW_MS: u64 = 600_000;
 
 /// A request on its way to the replica.
-pub(crate) struct Submission<R = Verified<SignedRequest>> {
-    pub request: R,
-    pub reply: Reply,
+pub(crate) struct Submission {
+    request: Verified<SignedRequest>,
+    reply: Reply,
+    /// The reply unless the replica refuses the request.
+    accepted: Admission,
 }
 
 pub(crate) struct Reply {
@@ -48,6 +50,8 @@ pub(crate) struct RequestSummary {
 pub(crate) enum Admission {
     /// The request may yet execute, or has yet to be shown absent.
     Undecided,
+    /// Like `Undecided`, but history that is still being fetched or indexed may hold the request.
+    Unsearched,
     Saved {
         batch: Arc<FinalizedBatch>,
         request_index: usize,
@@ -62,9 +66,7 @@ pub(crate) enum Admission {
 impl Submission {
     pub fn submit(self, submit: impl FnOnce(Verified<SignedRequest>) -> Result<(), SubmitError>) {
         self.reply.send(match submit(self.request) {
-            Ok(()) | Err(SubmitError::Invalid(RequestError::Expired { .. })) => {
-                Admission::Undecided
-            }
+            Ok(()) | Err(SubmitError::Invalid(RequestError::Expired { .. })) => self.accepted,
             Err(error) => Admission::Refused(error),
         });
     }
@@ -83,10 +85,10 @@ impl Reply {
     }
 }
 
-pub(crate) fn run_admission(services: &Services, queue: &Receiver<Submission<SignedRequest>>) {
+pub(crate) fn run_admission(services: &Services, queue: &Receiver<(SignedRequest, Reply)>) {
     while let Some(first) = services.supervisor.receive(queue) {
         let group = std::iter::once(first).chain(queue.try_iter()).take(MAX_GROUP_REQUESTS);
-        let (requests, replies): (_, Vec<_>) = group.map(|item| (item.request, item.reply)).unzip();
+        let (requests, replies): (_, Vec<_>) = group.unzip();
         let is_full = replies.len() == MAX_GROUP_REQUESTS;
         let (metrics, committee) = (&services.metrics, &services.identity.committee);
         let results =
@@ -96,8 +98,8 @@ pub(crate) fn run_admission(services: &Services, queue: &Receiver<Submission<Sig
             let look_up = || look_up_new_request(services, reply.summary);
             match result.map(|request| (request, metrics.measure_stage("request_lookup", look_up)))
             {
-                Ok((request, Admission::Undecided)) => {
-                    submissions.push(Submission { request, reply });
+                Ok((request, accepted @ (Admission::Undecided | Admission::Unsearched))) => {
+                    submissions.push(Submission { request, reply, accepted });
                 }
                 Ok((_, admission)) => reply.send(admission),
                 Err(error) => reply.send(Admission::Refused(SubmitError::Invalid(error))),
@@ -127,7 +129,8 @@ pub(crate) fn look_up_request(services: &Services, summary: RequestSummary) -> A
             Admission::Unknown(error)
         }
         // The replica deduplicates unexpired requests without the history.
-        Ok(RequestLookup::Absent { .. }) | Err(_) => Admission::Undecided,
+        Err(_) => Admission::Unsearched,
+        Ok(RequestLookup::Absent { .. }) => Admission::Undecided,
     }
 }
 

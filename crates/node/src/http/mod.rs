@@ -23,14 +23,14 @@ use utoipa_axum::routes;
 
 use self::limits::Limits;
 use crate::NodeError;
-use crate::admission::{Submission, run_admission};
+use crate::admission::{Reply, run_admission};
 use crate::services::Services;
 use crate::supervisor::Priority;
 
 struct Api {
     services: Arc<Services>,
     limits: Limits,
-    admission_queue: Sender<Submission<SignedRequest>>,
+    admission_queue: Sender<(SignedRequest, Reply)>,
 }
 
 type ApiState = axum::extract::State<Arc<Api>>;

@@ -16,14 +16,16 @@ use silverbrook_types::{
     SignedRequest,
 };
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::limits::compute_deadline;
 use super::response::{ApiError, Binary, Borsh};
 use super::{Api, ApiState};
-use crate::admission::{Admission, Reply, RequestSummary, Submission, look_up_request};
+use crate::admission::{Admission, Reply, RequestSummary, look_up_request};
 use crate::services::get_unix_ms;
 
+/// How often a waiting call searches a history that was incomplete.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a call whose request has expired asks for a batch with a later timestamp.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,28 +58,33 @@ pub(super) async fn submit_request(
     let mut waiter = api.services.receipts.register_waiter(summary.key);
     let (sender, admission) = oneshot::channel();
     let reply = Reply { summary, sender, _permit: permit };
-    api.admission_queue.send(Submission { request, reply }).ok();
-    let admission = admission.await.map_err(|_| ApiError::new_not_ready())?;
-    if !matches!(admission, Admission::Undecided) {
-        return Ok(Borsh(api.convert_admission(admission, summary.key).await?));
-    }
+    api.admission_queue.send((request, reply)).ok();
+    let mut admission = admission.await.map_err(|_| ApiError::new_not_ready())?;
 
-    let receipt = tokio::select! {
-        biased;
-        receipt = waiter.wait_for_receipt() => receipt,
-        () = api.wait_for_expiry(summary.expiry_ms) => None,
-        () = tokio::time::sleep_until(deadline) => return Ok(Borsh(RequestStatus::Pending)),
-    };
-    let is_other_request = match receipt {
-        Some(receipt) if receipt.value.leaf.request_digest == summary.digest => {
-            return Ok(Borsh(RequestStatus::Saved(Box::new(receipt))));
-        }
-        receipt => receipt.is_some(),
-    };
-    let admission = match api.run_blocking(move |all| Ok(look_up_request(all, summary))).await? {
-        Admission::Undecided if is_other_request => Admission::Conflict,
-        admission => admission,
-    };
+    let search = || api.run_blocking(move |services| Ok(look_up_request(services, summary)));
+    while matches!(admission, Admission::Undecided | Admission::Unsearched) {
+        let receipt = tokio::select! {
+            biased;
+            receipt = waiter.wait_for_receipt() => receipt,
+            () = api.wait_for_expiry(summary.expiry_ms) => None,
+            () = sleep_until(deadline) => break,
+            // No event announces a batch that fills a gap in the history.
+            () = sleep(SEARCH_INTERVAL), if matches!(admission, Admission::Unsearched) => {
+                admission = search().await?;
+                continue;
+            }
+        };
+        admission = match receipt {
+            Some(receipt) if receipt.value.leaf.request_digest == summary.digest => {
+                return Ok(Borsh(RequestStatus::Saved(Box::new(receipt))));
+            }
+            _ => match search().await? {
+                Admission::Undecided if receipt.is_some() => Admission::Conflict,
+                admission => admission,
+            },
+        };
+        break;
+    }
     Ok(Borsh(api.convert_admission(admission, summary.key).await?))
 }
 
@@ -186,7 +193,7 @@ impl Api {
     ) -> Result<RequestStatus, ApiError> {
         let identity = &self.services.identity;
         match admission {
-            Admission::Undecided => Ok(RequestStatus::Pending),
+            Admission::Undecided | Admission::Unsearched => Ok(RequestStatus::Pending),
             Admission::Saved { batch, request_index } => {
                 Ok(RequestStatus::Saved(Box::new(self.build_receipt(batch, request_index).await?)))
             }
