@@ -26,8 +26,9 @@ use crate::supervisor::Priority;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Timers run after at most this many peer messages.
 const MAX_BURST_EVENTS: usize = 256;
-/// After this long without a job, the proving keys are dropped. They take about 1 GB.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this long without a job, the proving keys are dropped. They take about 1 GB. It is
+/// shorter than the prover's idle timeout, at which freed memory returns to the system.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Over this range of lag, the batch interval grows by up to `MAX_THROTTLE_MS`.
 const THROTTLE_LAG_MS: std::ops::Range<u64> = 18_000..28_000;
 /// Aggregation costs the same for a batch of any size, so fewer batches let it catch up. If it
@@ -125,6 +126,7 @@ impl Service {
             self.services.metrics.record_stage("aggregation", duration);
             self.handle_task_result(result);
             self.idle_since = Some(Instant::now());
+            crate::memory::retain_memory();
         }
         if self.idle_since.take_if(|since| since.elapsed() >= IDLE_TIMEOUT).is_some() {
             silverbrook_recursion::clear_proving_keys();
