@@ -12,7 +12,8 @@ use crate::{Finality, HistoryResponse, Output, VerifiedHistory, View};
 const REQUEST_WINDOW: u64 = 12;
 /// Beyond this lag a snapshot is faster than verifying every proof.
 const STATE_SYNC_LAG: u64 = 2000;
-const STATE_SYNC_INTERVAL_MS: u64 = 10_000;
+/// The request repeats, because an attempt fails while the peers are unreachable.
+const STATE_SYNC_INTERVAL_MS: u64 = 2000;
 
 pub struct CatchUp {
     /// The highest verified certificate.

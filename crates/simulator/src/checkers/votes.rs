@@ -24,6 +24,7 @@ struct SignerLog {
     has_lost_disk: bool,
     /// The disk was rolled back, and the validator has not detected that yet.
     is_stale: bool,
+has_equivocated: bool,
 }
 
 impl VoteLog {
@@ -44,10 +45,10 @@ impl VoteLog {
         Property::NoFalseBlame.require(log.has_lost_disk, describe)
     }
 
-    /// Whether `validator` may have signed two blocks for one round. A rollback that no peer
-    /// witnessed counts as a Byzantine fault.
-    pub fn is_stale(&self, validator: ValidatorIndex) -> bool {
-        self.signers[validator.as_usize()].is_stale
+    /// Whether `validator` sent two blocks for one round. Only a rollback that no peer witnessed
+    /// excuses that, and it counts as a Byzantine fault.
+    pub fn has_equivocated(&self, validator: ValidatorIndex) -> bool {
+        self.signers[validator.as_usize()].has_equivocated
     }
 
     pub fn check_vote(
@@ -85,7 +86,8 @@ impl VoteLog {
         let log = &mut self.signers[leader.as_usize()];
         let first = *log.proposals.entry(block.round).or_insert(block.block_id);
         let describe = || format!("validator {leader} proposed twice in round {}", block.round);
-        Property::NoDoubleVote.require(first == block.block_id || log.is_stale, describe)
+        log.has_equivocated |= first != block.block_id;
+Property::NoDoubleVote.require(first == block.block_id || log.is_stale, describe)
     }
 
     pub fn check_certified(&mut self, block: BlockStatement) -> Result<(), Violation> {
