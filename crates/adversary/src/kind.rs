@@ -23,6 +23,8 @@ pub enum Kind {
     BadVotes,
     /// Omits the requests of every fourth member.
     Censor,
+    /// Orders only the largest requests and those reported as overdue.
+    Starve,
     /// Delays its proposals and certificates, but stays within the leader timeout.
     SlowLeader,
     /// Delays its proofs until shortly before or after their deadline.
@@ -62,7 +64,11 @@ impl Kind {
     pub fn resolve(self, validator: ValidatorIndex) -> Self {
         let kinds = Self::value_variants();
         // A step that is coprime to the count gives neighbours unrelated kinds.
-        if self == Self::Mixed { kinds[validator.as_usize() * 8 % (kinds.len() - 1)] } else { self }
+        if self == Self::Mixed {
+            kinds[validator.as_usize() * 13 % (kinds.len() - 1)]
+        } else {
+            self
+        }
     }
 
     pub(crate) fn create_strategy(self, validator: ValidatorIndex) -> Box<dyn Strategy> {
@@ -73,6 +79,7 @@ impl Kind {
             Self::Withhold => Box::new(withhold::Withhold),
             Self::BadVotes => Box::new(bad_votes::BadVotes),
             Self::Censor => Box::new(censor::Censor),
+            Self::Starve => Box::new(starve::Starve),
             Self::SlowLeader => Box::new(slow_leader::SlowLeader),
             Self::SlowProver => Box::new(slow_prover::SlowProver),
             Self::LyingReads => Box::new(lying_reads::LyingReads),

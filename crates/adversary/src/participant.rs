@@ -2,8 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 
-use silverbrook_replica::{Context, Message, Output, Replica};
-use silverbrook_types::{BatchProof, Time, ValidatorIndex};
+use silverbrook_replica::{Context, Message, Output, Replica, SubmitError};
+use silverbrook_types::{BatchProof, SignedRequest, Time, ValidatorIndex, Verified};
 
 use crate::Kind;
 use crate::attacker::Attacker;
@@ -52,14 +52,27 @@ impl Participant {
         Self { replica, adversary }
     }
 
-    pub fn handle_message(&mut self, now: Time, from: ValidatorIndex, message: Message) {
+    pub fn handle_message(&mut self, now: Time, from: ValidatorIndex, mut message: Message) {
         let Some((strategy, attacker)) = activate(&mut self.adversary, now) else {
             return self.replica.handle_message(now, from, message);
         };
         attacker.collect_vote(from, &message);
+        if let Message::Forward(requests) = &mut message {
+            requests.retain(|signed| strategy.admits_request(signed));
+        }
         if let Some(message) = strategy.filter_message(attacker, from, message) {
             self.replica.handle_message(strategy.get_time(attacker), from, message);
         }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        request: Verified<SignedRequest>,
+    ) -> Result<(), SubmitError> {
+        let is_admitted =
+            activate(&mut self.adversary, now).is_none_or(|it| it.0.admits_request(&request));
+        if is_admitted { self.replica.handle_request(now, request) } else { Ok(()) }
     }
 
     pub fn handle_proof(&mut self, now: Time, proof: BatchProof) {

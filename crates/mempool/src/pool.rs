@@ -81,9 +81,9 @@ impl Mempool {
         self.queue.operation_count()
     }
 
-    /// Whether a request with `key` is pending or ordered.
-    pub fn contains(&self, key: RequestKey) -> bool {
-        self.queue.get(key).is_some() || self.is_ordered(key)
+    /// Whether a request with `key` is ordered, or is pending and may be ordered `now`.
+    pub fn contains(&self, now: Time, key: RequestKey) -> bool {
+        self.queue.get(key).is_some_and(|entry| entry.is_valid_at(now)) || self.is_ordered(key)
     }
 
     /// Whether `batch`, appended to the current chain, would repeat a request.
@@ -129,7 +129,11 @@ impl Mempool {
         } else if self.queue.get(key).is_none() && !self.has_capacity(now, key) {
             return Err(Overloaded);
         }
-        if self.queue.get(key).is_none_or(|old| entry.is_local && !old.is_local) {
+        // A member may sign two requests with one key. One that cannot be ordered must not block the other.
+        let is_preferred = |old: &Entry| {
+            (entry.is_valid_at(now), entry.is_local) > (old.is_valid_at(now), old.is_local)
+        };
+        if self.queue.get(key).is_none_or(is_preferred) {
             self.queue.push(entry);
         }
         Ok(())
@@ -206,15 +210,17 @@ impl Mempool {
         Some(WatchedRequest { signed: &entry.signed, since_ms: entry.arrival_ms })
     }
 
-    /// The pending urgent requests, oldest first, until they reach `operation_limit`.
-    pub fn collect_urgent(&self, operation_limit: usize) -> Vec<SignedRequest> {
+    /// Urgent requests in rotation from `offset`, until they reach `operation_limit`.
+    pub fn collect_urgent(&self, offset: usize, operation_limit: usize) -> Vec<SignedRequest> {
+        let mut entries: Vec<_> = self.iterate_urgent().collect();
+        let first_index = offset.checked_rem(entries.len()).unwrap_or(0);
+        entries.rotate_left(first_index);
         let mut operation_count = 0;
-        let entries = self.iterate_urgent().take_while(|entry| {
-            let has_room = operation_count < operation_limit;
+        let fitting = entries.into_iter().take_while(|entry| {
             operation_count += entry.count_operations();
-            has_room
+            operation_count - entry.count_operations() < operation_limit
         });
-        entries.map(|entry| entry.signed.clone()).collect()
+        fitting.map(|entry| entry.signed.clone()).collect()
     }
 
     /// The urgent request that has waited longest.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use silverbrook_types::{MemberIndex, RequestKey, SignedRequest};
+use silverbrook_types::{MemberIndex, RequestKey, SignedRequest, Time};
 
 pub struct Entry {
     pub signed: SignedRequest,
@@ -28,6 +28,10 @@ pub struct MemberQueue {
 }
 
 impl Entry {
+    pub fn is_valid_at(&self, now: Time) -> bool {
+        self.signed.request.check_expiry(now.unix_ms).is_ok()
+    }
+
     pub fn count_operations(&self) -> usize {
         self.signed.request.operations.len()
     }

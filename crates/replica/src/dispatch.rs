@@ -88,9 +88,11 @@ impl Replica {
             Message::Consensus(message) => self.consensus.handle_message(now, from, message)?,
             Message::Finality(message) => self.finality.handle_message(from, message)?,
             Message::Broadcast(message) => self.handle_broadcast(now, from, message),
-            Message::Forward(requests) => self.receive_requests(from, Source::Forwarded, requests),
+            Message::Forward(requests) => {
+                self.receive_requests(now, from, Source::Forwarded, requests)
+            }
             Message::Overdue(request) => {
-                self.receive_requests(from, Source::Urgent(from), vec![request])
+                self.receive_requests(now, from, Source::Urgent(from), vec![request])
             }
             Message::HeartbeatRequest => self.expect_heartbeat(now),
             Message::Status { certificates, finalized, is_reply } => {

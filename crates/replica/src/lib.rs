@@ -14,6 +14,7 @@ mod config;
 mod dispatch;
 mod dissemination;
 mod evidence;
+mod fairness;
 mod job;
 mod message;
 mod monitor;

@@ -5,20 +5,19 @@
 
 use std::collections::VecDeque;
 
-use silverbrook_types::{Height, Recipients, Round, Term, Throttle, Time};
+use silverbrook_types::{Batch, Recipients, Round, Term, Throttle, Time};
 
+use crate::fairness::Fairness;
 use crate::pace::Pace;
-use crate::requests::OPERATIONS_PER_FORWARD;
+
 use crate::{Message, Replica};
 
 /// The leader is replaced after strikes in this many periods of one leader timeout...
 const STRIKE_LIMIT: usize = 4;
 /// ...among this many.
 const STRIKE_WINDOW: u64 = 15;
-/// An overdue request counts after this many timeouts and batches, even if every batch was full.
-/// Time alone would also replace a leader that waits for overloaded provers.
-const CENSORSHIP_TIMEOUT_COUNT: u64 = 10;
-const CENSORSHIP_BATCH_COUNT: u64 = 8;
+/// Every follower relays overdue requests to the leader, so each takes only this many operations.
+const OPERATIONS_PER_RELAY: usize = 256;
 
 #[derive(Default)]
 pub struct Monitor {
@@ -31,10 +30,10 @@ pub struct Monitor {
     excused_ms: u64,
     /// The round of the oldest uncommitted batch, and the time since which it has been that.
     uncommitted: (Option<Round>, u64),
-    /// The arrival time of the oldest overdue request, and the ordered height when it became that.
-    oldest_urgent: (u64, Height),
+    fairness: Fairness,
     escalation: Throttle,
-    urgent_forwarding: Throttle,
+    relaying: Throttle,
+    heartbeat_relaying: Throttle,
 }
 
 impl Monitor {
@@ -86,6 +85,14 @@ impl Replica {
         }
     }
 
+    pub(crate) fn monitor_batch(&mut self, now: Time, batch: &Batch) {
+        let min_wait_ms = 2 * self.consensus.get_leader_timeout_ms();
+        let oldest = self.mempool.get_oldest_local();
+        let waiting = oldest.filter(|it| self.measure_in_term(now, it.since_ms) > min_wait_ms);
+        let member = waiting.map(|it| it.signed.request.key.member);
+        self.monitor.fairness.observe_batch(now, &self.context.committee, batch, member);
+    }
+
     /// Time since `start_ms` that falls in the current term.
     fn measure_in_term(&self, now: Time, start_ms: u64) -> u64 {
         now.since(start_ms.max(self.consensus.get_term_start_ms()))
@@ -109,6 +116,12 @@ impl Replica {
         let commit_delay_ms = uncommitted_round.map_or(0, |_| self.measure_in_term(now, since_ms));
         let heartbeat_delay_ms =
             self.intake.heartbeat_since_ms.map_or(0, |it| self.measure_delay(now, it));
+        // The request may have reached everyone but the leader.
+        if heartbeat_delay_ms > timeout_ms / 2
+            && self.monitor.heartbeat_relaying.try_acquire(now, timeout_ms / 2)
+        {
+            self.outbox.send(self.consensus.get_leader(0), Message::HeartbeatRequest);
+        }
         if commit_delay_ms > timeout_ms * 3 / 5 {
             self.monitor.add_strike("it commits slowly");
         }
@@ -126,11 +139,15 @@ impl Replica {
 
     fn check_requests(&mut self, now: Time) -> Option<&'static str> {
         let timeout_ms = self.consensus.get_leader_timeout_ms();
+        let committee = &self.context.committee;
+        if self.monitor.fairness.is_starved(committee) {
+            return Some("it gives a member less than its share");
+        }
         let mut delay_ms = 0;
         if let Some(local) = self.mempool.get_oldest_local() {
             delay_ms = self.measure_delay(now, local.since_ms);
             let is_overdue =
-                delay_ms > timeout_ms * 2 / 5 || now.since(local.since_ms) > 3 * timeout_ms;
+                delay_ms > timeout_ms * 2 / 5 || now.since(local.since_ms) > timeout_ms * 3 / 2;
             if is_overdue && self.monitor.escalation.try_acquire(now, timeout_ms) {
                 self.outbox.send(Recipients::Peers, Message::Overdue(local.signed.clone()));
                 self.mempool.reset_forwarding();
@@ -139,21 +156,13 @@ impl Replica {
         if let Some(urgent) = self.mempool.get_oldest_urgent() {
             let urgent_delay_ms = self.measure_delay(now, urgent.since_ms);
             let age_ms = self.measure_in_term(now, urgent.since_ms);
-            // The reporter may have told everyone but the leader, in order to have it replaced.
-            if age_ms > timeout_ms / 10
-                && self.monitor.urgent_forwarding.try_acquire(now, timeout_ms / 5)
-            {
-                let requests = self.mempool.collect_urgent(OPERATIONS_PER_FORWARD);
-                self.outbox.send(self.consensus.get_leader(0), Message::Forward(requests));
-            }
-            if self.monitor.oldest_urgent.0 != urgent.since_ms {
-                self.monitor.oldest_urgent = (urgent.since_ms, self.ordering.ordered_height);
-            }
-            if age_ms > CENSORSHIP_TIMEOUT_COUNT * timeout_ms
-                && self.ordering.ordered_height
-                    >= self.monitor.oldest_urgent.1 + CENSORSHIP_BATCH_COUNT
+            if age_ms > timeout_ms
+                && self.monitor.fairness.has_omitted(committee, urgent.since_ms + timeout_ms / 2)
             {
                 return Some("it keeps omitting an overdue request");
+            }
+            if age_ms > timeout_ms / 10 && self.monitor.relaying.try_acquire(now, timeout_ms / 5) {
+                self.relay_overdue_requests();
             }
             delay_ms = delay_ms.max(urgent_delay_ms);
         }
@@ -161,6 +170,20 @@ impl Replica {
             self.monitor.add_strike("it orders requests slowly");
         }
         (delay_ms > timeout_ms).then_some("it omits an overdue request")
+    }
+
+    /// A reporter may have told everyone but the leader, in order to have it replaced. Followers
+    /// start at different requests, so that together they cover all.
+    fn relay_overdue_requests(&mut self) {
+        let leader = self.consensus.get_leader(0);
+        let offset = self.context.index.as_usize() + self.consensus.get_round().0 as usize;
+        let mut requests = self.mempool.collect_urgent(offset, OPERATIONS_PER_RELAY);
+        if let Some(request) = requests.pop() {
+            self.outbox.send(leader, Message::Overdue(request));
+        }
+        if !requests.is_empty() {
+            self.outbox.send(leader, Message::Forward(requests));
+        }
     }
 
     fn check_strikes(&mut self, now: Time) -> Option<&'static str> {

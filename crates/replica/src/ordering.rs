@@ -133,7 +133,9 @@ impl Replica {
         self.ordering.last_batch_round = block.block().round;
         self.ordering.last_batch_ms = Some(now.monotonic_ms);
         self.intake.heartbeat_since_ms = None;
-        let operation_count = block.batch().map_or(0, |batch| batch.count_operations());
+        let Some(batch) = block.batch() else { return };
+        self.monitor_batch(now, batch);
+        let operation_count = batch.count_operations();
         // A leader may cut a backlog at a size class, which holds at least half of it.
         if 2 * operation_count >= self.config.max_batch_operations {
             self.monitor.excuse_delay(now);

@@ -15,7 +15,7 @@ const MAX_CONCURRENT_CHECKS: usize = 3;
 /// A check takes deliveries until it has this many requests: about 5 ms of work.
 const REQUESTS_PER_CHECK: usize = 256;
 /// A `Forward` takes requests until it has this many operations.
-pub const OPERATIONS_PER_FORWARD: usize = 2048;
+const OPERATIONS_PER_FORWARD: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
@@ -84,13 +84,14 @@ impl Replica {
 
     pub(crate) fn receive_requests(
         &mut self,
+        now: Time,
         sender: ValidatorIndex,
         source: Source,
         mut requests: Vec<SignedRequest>,
     ) {
         if source == Source::Forwarded {
             let is_needed = self.is_near_leadership();
-            requests.retain(|signed| is_needed && !self.mempool.contains(signed.request.key));
+            requests.retain(|signed| is_needed && !self.mempool.contains(now, signed.request.key));
         } else if self.mempool.has_urgent(sender) {
             return;
         }

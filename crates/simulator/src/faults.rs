@@ -76,6 +76,10 @@ impl Simulation<'_> {
                 self.machines[machine].clock_offset_ms = offset_ms;
             }
             Fault::ForgeCertificate(machine) => self.forge_certificate(machine),
+            Fault::InjectMessage { from, to, message } => {
+                let from = self.machines[from].context.index;
+                self.push_input(to, Input::Frame { from, frame: encode(&message).into() });
+            }
         }
         self.update_availability();
         Ok(())

@@ -19,6 +19,7 @@ pub mod stand_ins;
 
 pub use checkers::{Property, Violation};
 pub use generator::Profile;
+pub use machine::START_UNIX_MS;
 pub use report::Report;
 pub use scenario::*;
 pub use simulation::run_scenario;

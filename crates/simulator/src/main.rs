@@ -25,6 +25,9 @@ struct Arguments {
     /// Keep the batch rate and proving time of --peak-load with small payloads. It runs ten times faster.
     #[arg(long, conflicts_with = "peak_load")]
     scaled_load: bool,
+    /// Submit this many transfers a second instead.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..))]
+    rate: Option<u64>,
     /// Stop the load after this many seconds.
     #[arg(long)]
     duration: Option<u64>,
@@ -76,11 +79,16 @@ impl Arguments {
         if let Some(seconds) = self.duration {
             scenario.workload.end_ms = seconds.saturating_mul(1000);
         }
-        match (self.peak_load, self.scaled_load) {
+        scenario = match (self.peak_load, self.scaled_load) {
             (true, _) => scenario.with_peak_load(),
             (_, true) => scenario.with_scaled_load(),
             _ => scenario,
+        };
+        if let Some(rate) = self.rate {
+            scenario.workload.requests_per_second =
+                rate / scenario.workload.operations_per_request as u64;
         }
+        scenario
     }
 }
 

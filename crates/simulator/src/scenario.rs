@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use silverbrook_adversary::Kind;
-use silverbrook_replica::Config;
+use silverbrook_replica::{Config, Message};
 use silverbrook_types::ValidatorIndex;
 
 use crate::stand_ins::create_committee;
@@ -92,6 +92,12 @@ pub enum Fault {
     },
     /// All validators' keys certify a state that mints credits, and offer it to this machine.
     ForgeCertificate(usize),
+    /// Machine `to` receives a message that the replica of machine `from` did not send.
+    InjectMessage {
+        from: usize,
+        to: usize,
+        message: Box<Message>,
+    },
 }
 
 /// The traffic that a partition blocks.

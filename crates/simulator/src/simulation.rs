@@ -26,7 +26,7 @@ const BURST_US: u64 = 2000;
 /// Runs `scenario` until every request has a result and the honest validators agree.
 pub fn run_scenario(scenario: &Scenario) -> Result<Report, Violation> {
     tracing::info!(?scenario.adversaries, ?scenario.prover, ?scenario.workload);
-let mut simulation = Simulation::new(scenario);
+    let mut simulation = Simulation::new(scenario);
     while !simulation.is_finished {
         let (now_ms, events) = simulation.events.pop_first().expect("a sample is always scheduled");
         simulation.now_ms = now_ms;

@@ -50,7 +50,7 @@ fn members_that_overload_the_ledger_do_not_delay_the_others() {
     scenario.workload.requests_per_second = 100;
     scenario.workload.end_ms = 6000;
     let report = run_scenario(&scenario).unwrap();
-    assert!(report.get_percentile_ms(99) < 1000, "{report}");
+    assert!(report.term == 0 && report.get_percentile_ms(99) < 1000, "{report}");
 }
 
 #[test]

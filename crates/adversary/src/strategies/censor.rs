@@ -9,18 +9,18 @@ use crate::attacker::Attacker;
 pub struct Censor;
 
 impl Strategy for Censor {
+    fn admits_request(&self, signed: &SignedRequest) -> bool {
+        !signed.request.key.member.0.is_multiple_of(4)
+    }
+
     fn filter_message(
         &mut self,
         _: &mut Attacker,
         _: ValidatorIndex,
-        mut message: Message,
+        message: Message,
     ) -> Option<Message> {
-        let is_censored = |signed: &SignedRequest| signed.request.key.member.0.is_multiple_of(4);
-        match &mut message {
-            Message::Forward(requests) => requests.retain(|signed| !is_censored(signed)),
-            Message::Overdue(signed) if is_censored(signed) => return None,
-            _ => {}
-        }
-        Some(message)
+        let is_censored =
+            matches!(&message, Message::Overdue(signed) if !self.admits_request(signed));
+        (!is_censored).then_some(message)
     }
 }

@@ -19,11 +19,12 @@ pub mod silent_relay;
 pub mod sleeper;
 pub mod slow_leader;
 pub mod slow_prover;
+pub mod starve;
 pub mod stop_reading;
 pub mod withhold;
 
 use silverbrook_replica::{Message, Output};
-use silverbrook_types::{BatchProof, Height, Time, ValidatorIndex};
+use silverbrook_types::{BatchProof, Height, SignedRequest, Time, ValidatorIndex};
 
 use crate::attacker::Attacker;
 
@@ -37,6 +38,11 @@ pub trait Strategy: Send {
         message: Message,
     ) -> Option<Message> {
         Some(message)
+    }
+
+    /// Whether the replica receives a request that a client submits or a peer forwards.
+    fn admits_request(&self, _: &SignedRequest) -> bool {
+        true
     }
 
     /// The proof that the replica signs and broadcasts instead of its prover's `proof`.

@@ -103,7 +103,10 @@ impl SafetyChecker {
         let header = finalized.header();
         for signed in &finalized.batch.requests {
             let key = signed.request.key;
-            let is_authentic = clients.find_request(key).is_some_and(|it| it.signed == *signed);
+            let is_authentic = match clients.find_request(key) {
+                Some(request) => request.signed == *signed,
+                None => signed.clone().verify(&self.committee).is_ok(),
+            };
             let is_unexpired = header.timestamp_ms <= signed.request.expiry_ms;
             let earlier = self.request_heights.insert(key, header.height);
             Property::AtMostOnce.require(

@@ -125,7 +125,8 @@ impl Simulation<'_> {
     }
 
     pub fn is_blameless(&self, validator: ValidatorIndex) -> bool {
-        self.machines[validator.as_usize()].is_honest && !self.safety.votes.has_equivocated(validator)
+        self.machines[validator.as_usize()].is_honest
+            && !self.safety.votes.has_equivocated(validator)
     }
 
     fn check_status(&mut self, index: usize, status: &Status) -> Result<(), Violation> {

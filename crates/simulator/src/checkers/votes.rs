@@ -24,7 +24,7 @@ struct SignerLog {
     has_lost_disk: bool,
     /// The disk was rolled back, and the validator has not detected that yet.
     is_stale: bool,
-has_equivocated: bool,
+    has_equivocated: bool,
 }
 
 impl VoteLog {
@@ -87,7 +87,7 @@ impl VoteLog {
         let first = *log.proposals.entry(block.round).or_insert(block.block_id);
         let describe = || format!("validator {leader} proposed twice in round {}", block.round);
         log.has_equivocated |= first != block.block_id;
-Property::NoDoubleVote.require(first == block.block_id || log.is_stale, describe)
+        Property::NoDoubleVote.require(first == block.block_id || log.is_stale, describe)
     }
 
     pub fn check_certified(&mut self, block: BlockStatement) -> Result<(), Violation> {

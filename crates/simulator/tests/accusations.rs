@@ -1,0 +1,82 @@
+//! A faulty member tries to have an honest leader replaced, and a faulty leader tries to keep its
+//! term by filling its batches with other requests.
+
+use silverbrook_adversary::Kind;
+use silverbrook_replica::Message;
+use silverbrook_simulator::stand_ins::{create_committee, sign_request};
+use silverbrook_simulator::{Fault, START_UNIX_MS, Scenario, run_scenario};
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::{MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest};
+
+/// At 3 s, a faulty validator sends one message to the leader and another to the other followers.
+/// Returns the final term.
+fn run_accusation(
+    mut scenario: Scenario,
+    to_leader: Option<Message>,
+    to_followers: Message,
+) -> u64 {
+    let leader = scenario.find_first_leader();
+    let from = (leader + 1) % 4;
+    let followers = [2, 3].map(|offset| (3050, (leader + offset) % 4, to_followers.clone()));
+    let messages = to_leader.map(|message| (3000, leader, message)).into_iter().chain(followers);
+    let inject = |(time_ms, to, message)| {
+        (time_ms, Fault::InjectMessage { from, to, message: Box::new(message) })
+    };
+    scenario.faults = messages.map(inject).chain([(9000, Fault::Heal)]).collect();
+    run_scenario(&scenario).unwrap().term
+}
+
+fn create_request(expiry_ms: u64) -> SignedRequest {
+    let key = RequestKey { member: MemberIndex(0), id: RequestId([u8::MAX; 16]) };
+    let request = Request {
+        key,
+        expiry_ms: START_UNIX_MS + expiry_ms,
+        operations: vec![Operation::OpenAccount],
+    };
+    sign_request(request, create_committee(0, 4, Default::default()).genesis_root())
+}
+
+/// Two members keep every batch full, while the first leader follows `kind`.
+fn run_with_full_batches(kind: Kind) -> silverbrook_simulator::Report {
+    let mut scenario = Scenario::new(0, 7).with_adversaries(kind, 1000);
+    scenario.adversaries.truncate(1);
+    scenario.config.max_batch_operations = 2048;
+    scenario.workload.greedy_member_count = 2;
+    scenario.workload.requests_per_second = 70;
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (8000, 11_000);
+    run_scenario(&scenario).unwrap()
+}
+
+#[test]
+fn heartbeat_request_that_bypasses_the_leader_does_not_replace_it() {
+    let mut scenario = Scenario::new(0, 4);
+    scenario.workload.end_ms = 500;
+    assert_eq!(run_accusation(scenario, None, Message::HeartbeatRequest), 0);
+}
+
+#[test]
+fn overdue_report_that_bypasses_the_leader_does_not_replace_it() {
+    assert_eq!(
+        run_accusation(Scenario::new(0, 4), None, Message::Overdue(create_request(60_000))),
+        0
+    );
+}
+
+#[test]
+fn overdue_request_whose_id_is_taken_by_a_premature_one_does_not_replace_the_leader() {
+    let premature = Message::Forward(vec![create_request(3000 + MAX_EXPIRY_MS + 1900)]);
+    let overdue = Message::Overdue(create_request(60_000));
+    assert_eq!(run_accusation(Scenario::new(0, 4), Some(premature), overdue), 0);
+}
+
+#[test]
+fn full_batches_do_not_excuse_omitting_a_member() {
+    let report = run_with_full_batches(Kind::Censor);
+    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
+}
+
+#[test]
+fn full_batches_do_not_excuse_ordering_only_overdue_requests() {
+    let report = run_with_full_batches(Kind::Starve);
+    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
+}
