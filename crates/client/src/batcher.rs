@@ -19,7 +19,6 @@ use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
 const LEDGER_REQUESTS_PER_SECOND: u32 = 8_000;
 const MIN_DEFAULT_LINGER: Duration = Duration::from_millis(5);
 const MAX_REQUESTS_IN_FLIGHT: usize = 2_048;
-/// The linger is at least this for each request in flight, so a slow ledger gets fewer, larger requests.
 const LINGER_PER_REQUEST_IN_FLIGHT: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +73,11 @@ impl BatcherConfig {
         let fair_interval = Duration::from_secs(member_count as u64) / LEDGER_REQUESTS_PER_SECOND;
         self.linger.unwrap_or(fair_interval.max(MIN_DEFAULT_LINGER))
     }
+}
+
+/// Lengthens `linger` while many requests are in flight, so a slow ledger gets fewer, larger requests.
+pub fn extend_linger(linger: Duration, in_flight_count: usize) -> Duration {
+    linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count as u32)
 }
 
 impl Batcher {
@@ -168,8 +172,8 @@ async fn send_requests(
             operations.extend_from_slice(&entry.operations);
             entries.push(entry);
         }
-        let in_flight_count = (MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits()) as u32;
-        next_send_at = Instant::now() + linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count);
+        let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
+        next_send_at = Instant::now() + extend_linger(linger, in_flight_count);
 
         let request = signer.sign_request(operations, config.expiry);
         let request = request.expect("each entry and the expiry were checked before");

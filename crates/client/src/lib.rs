@@ -22,7 +22,7 @@ mod signer;
 mod submit;
 mod transport;
 
-pub use batcher::{Batcher, BatcherConfig, Ticket};
+pub use batcher::{Batcher, BatcherConfig, Ticket, extend_linger};
 pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};
 pub use proof_file::{ProofFile, VerifiedClaim};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
+use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner, extend_linger};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Digest, Height, Operation, RequestId, SignedRequest};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -146,7 +146,7 @@ impl Submissions {
                     && !group_keys.contains(&call.key)
             });
             if !fits_group && !group.is_empty() {
-                next_send_at = Instant::now() + linger;
+                next_send_at = Instant::now() + extend_linger(linger, self.pending.lock().len());
                 block_in_place(|| self.store_group(std::mem::take(&mut group)))?;
                 group_keys.clear();
                 operation_count = 0;

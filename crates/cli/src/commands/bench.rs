@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use itertools::Itertools;
 use serde::Serialize;
 use silverbrook_client::{Batcher, BatcherConfig};
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{AccountId, Height, MemberIndex};
 
 use super::create_progress_bar;
@@ -59,9 +60,13 @@ pub struct Arguments {
     /// Least time between a member's requests [default: 5 ms, rising to 50 ms at 400 members]
     #[arg(long, value_name = "MS")]
     linger_ms: Option<u16>,
-    /// Start a gateway for this member, and post 7 in 8 of its transfers there, one per call
+    /// Start a gateway for this member, and post 7 in 8 of its transfers there
     #[arg(long, value_name = "MEMBER")]
     gateway: Option<MemberIndex>,
+    /// Most transfers in one gateway call. A call holds only transfers of the same millisecond
+    #[arg(long, value_name = "COUNT", default_value_t = 1, requires = "gateway")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_REQUEST_OPERATIONS as i64))]
+    gateway_call_length: u16,
     /// Send only these members' rows. `replay` merges the receipts of all machines
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range, help_heading = "Several machines")]
     members: Option<RangeInclusive<u16>>,
@@ -125,7 +130,10 @@ impl Arguments {
         let gateway = match self.gateway {
             Some(member) => {
                 let member = session.resolve_member(Some(member))?;
-                Some(Arc::new(GatewayTarget::start(&self.cluster, member).await?))
+                Some(Arc::new(
+                    GatewayTarget::start(&self.cluster, member, self.gateway_call_length.into())
+                        .await?,
+                ))
             }
             None => None,
         };

@@ -9,7 +9,7 @@ use anyhow::Context;
 use itertools::{Either, Itertools};
 use reqwest::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use silverbrook_api::Problem;
 use silverbrook_types::{Height, MemberIndex};
 use tempfile::TempDir;
@@ -26,6 +26,7 @@ const CONNECTION_COUNT: usize = 4;
 
 /// A gateway with temporary data, which is killed when this is dropped.
 pub struct GatewayTarget {
+    pub max_call_length: usize,
     member: MemberIndex,
     connections: Vec<reqwest::Client>,
     url: reqwest::Url,
@@ -52,7 +53,7 @@ struct Announcement {
 #[derive(Deserialize)]
 struct SavedSubmission {
     height: Height,
-    results: [OperationResult; 1],
+    results: Vec<OperationResult>,
 }
 
 #[derive(Deserialize)]
@@ -62,7 +63,11 @@ struct OperationResult {
 }
 
 impl GatewayTarget {
-    pub async fn start(cluster: &Path, member: MemberIndex) -> anyhow::Result<Self> {
+    pub async fn start(
+        cluster: &Path,
+        member: MemberIndex,
+        max_call_length: usize,
+    ) -> anyhow::Result<Self> {
         // Not the system's temporary directory, where an fsync may cost nothing.
         let directory = TempDir::with_prefix_in("gateway-", cluster)?;
         let token_path = directory.path().join("token");
@@ -80,6 +85,7 @@ impl GatewayTarget {
             reqwest::Client::builder().http2_prior_knowledge().tls_certs_only([]).no_proxy().build()
         };
         Ok(Self {
+            max_call_length,
             member,
             connections: (0..CONNECTION_COUNT).map(create_connection).try_collect()?,
             url: format!("{url}/v1/transfers").parse()?,
@@ -91,13 +97,6 @@ impl GatewayTarget {
 
     pub fn carries_row(&self, row: &LoadRow) -> bool {
         row.member == self.member && !row.row_index.is_multiple_of(CONTROL_INTERVAL)
-    }
-
-    pub async fn post_transfer(&self, row: LoadRow, scheduled_at: Instant) -> RowStatus {
-        self.retry_until_saved(row, scheduled_at).await.unwrap_or_else(|error| {
-            tracing::debug!(row.row_index, "the gateway call failed: {error:#}");
-            RowStatus::Unknown
-        })
     }
 
     /// `samples[i]` is the result of `rows[i]`.
@@ -117,35 +116,40 @@ impl GatewayTarget {
         }
     }
 
-    async fn retry_until_saved(
+    /// Repeats one call until it is saved or fails for good, and returns the status of each row.
+    pub async fn post_transfers(
         &self,
-        row: LoadRow,
+        rows: &[LoadRow],
         scheduled_at: Instant,
-    ) -> anyhow::Result<RowStatus> {
-        let LoadRow { row_index, transfer, .. } = row;
-        let body = json!({ "transfers": [{
-            "from": transfer.from,
-            "to": transfer.to,
-            "amount": transfer.amount,
-            "reference": row_index.to_string(),
-        }] })
-        .to_string();
+    ) -> anyhow::Result<Vec<RowStatus>> {
+        let transfers = rows.iter().map(|LoadRow { row_index, transfer, .. }| {
+            json!({
+                "from": transfer.from,
+                "to": transfer.to,
+                "amount": transfer.amount,
+                "reference": row_index.to_string(),
+            })
+        });
+        let body = json!({ "transfers": transfers.collect::<Value>() }).to_string();
         // Random like a UUID, since sequential keys are cheaper to store.
         let key = format!("{:032x}", rand::random::<u128>());
-        loop {
-            let call = self.connections[row_index % CONNECTION_COUNT].post(self.url.clone());
-            let call = call.bearer_auth(&self.token).header("idempotency-key", &key);
-            let response =
-                call.header(CONTENT_TYPE, "application/json").body(body.clone()).send().await?;
+        let connection = &self.connections[rows[0].row_index % CONNECTION_COUNT];
+        let SavedSubmission { height, results } = loop {
+            let call = connection.post(self.url.clone()).bearer_auth(&self.token);
+            let call =
+                call.header("idempotency-key", &key).header(CONTENT_TYPE, "application/json");
+            let response = call.body(body.clone()).send().await?;
             if response.status().is_success() {
-                let SavedSubmission { height, results: [OperationResult { status, index }] } =
-                    serde_json::from_slice(&response.bytes().await?)?;
-                let outcome = parse_transfer_outcome(&status).context(status)?;
-                let latency_us = scheduled_at.elapsed().as_micros() as u64;
-                return Ok(RowStatus::Saved { outcome, height, index, latency_us });
+                break serde_json::from_slice(&response.bytes().await?)?;
             }
             let problem: Problem = serde_json::from_slice(&response.bytes().await?)?;
             tokio::time::sleep(Duration::from_millis(problem.retry_after_ms.ok_or(problem)?)).await;
-        }
+        };
+        let latency_us = scheduled_at.elapsed().as_micros() as u64;
+        let convert_result = |OperationResult { status, index }| {
+            let outcome = parse_transfer_outcome(&status).context(status)?;
+            Ok(RowStatus::Saved { outcome, height, index, latency_us })
+        };
+        results.into_iter().map(convert_result).collect()
     }
 }

@@ -2,6 +2,7 @@
 //! ones, and its latency counts from that time, so a stall in this process is charged too.
 
 use std::collections::HashMap;
+use std::iter::zip;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -61,13 +62,22 @@ pub async fn send_transfers(
         let mut indices = (first_index..first_index + due_rows.len()).collect_vec();
         first_index += due_rows.len();
         if let Some(gateway) = gateway {
-            for index in indices.extract_if(.., |&mut index| gateway.carries_row(&rows[index])) {
-                let (gateway, row, statuses) = (gateway.clone(), rows[index], statuses.clone());
+            let carried = indices.extract_if(.., |&mut index| gateway.carries_row(&rows[index]));
+            for group in carried.collect_vec().chunks(gateway.max_call_length) {
+                let call_rows = group.iter().map(|&index| rows[index]).collect_vec();
+                let (gateway, group, statuses) =
+                    (gateway.clone(), group.to_vec(), statuses.clone());
                 let (running, progress) = (running.clone(), progress.clone());
                 tokio::spawn(async move {
-                    let status = gateway.post_transfer(row, scheduled_at).await;
-                    progress.inc(1);
-                    statuses.lock()[index] = status;
+                    let result = gateway.post_transfers(&call_rows, scheduled_at).await;
+                    progress.inc(group.len() as u64);
+                    let mut statuses = statuses.lock();
+                    match result {
+                        Ok(saved) => {
+                            zip(group, saved).for_each(|(index, status)| statuses[index] = status)
+                        }
+                        Err(error) => tracing::debug!("a gateway call failed: {error:#}"),
+                    }
                     drop(running);
                 });
             }

@@ -125,9 +125,11 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
 fn load_through_the_gateway_matches_a_sequential_replay() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 100");
-    let load = "--rate 400 --duration 2 --dominant-share 0.5 --rejection-share 0.2";
-    let report =
-        workspace.expect_json(0, &format!("bench --cluster net {load} --gateway 0 --verify"));
+    let load = "--rate 4000 --duration 0.2 --dominant-share 0.5 --rejection-share 0.2";
+    let report = workspace.expect_json(
+        0,
+        &format!("bench --cluster net {load} --gateway 0 --gateway-call-length 2 --verify"),
+    );
     assert_eq!((&report["saved"], &report["verified"]), (&json!(800), &json!(true)));
     assert!(report["gateway"]["added_p99_ms"].is_f64(), "{report}");
 }
