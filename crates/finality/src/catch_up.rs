@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use silverbrook_types::{FinalityCertificate, Height, Throttle, ValidatorIndex, Verified};
+use silverbrook_types::{FinalityCertificate, Height, Throttle, Time, ValidatorIndex, Verified};
 
 use crate::{Finality, HistoryResponse, Output, VerifiedHistory, View};
 
@@ -21,6 +21,8 @@ pub struct CatchUp {
     /// The tip's height, and the time since which it has been both unchanged and below the target.
     progress: (Height, u64),
     is_active: bool,
+    /// When a height last came from a peer's history.
+    applied_ms: Option<u64>,
     requests: BTreeMap<Height, Request>,
     /// Peers that no longer hold the next height.
     refusals: BTreeSet<ValidatorIndex>,
@@ -41,6 +43,7 @@ impl CatchUp {
             progress: (Height(u64::MAX), 0),
             target: finalized,
             is_active: false,
+            applied_ms: None,
             requests: BTreeMap::new(),
             refusals: BTreeSet::new(),
             state_sync: Throttle::default(),
@@ -62,6 +65,12 @@ impl Finality {
 
     pub fn get_certified_height(&self) -> Height {
         self.catch_up.target.statement.height
+    }
+
+    /// Whether heights have lately come from peers' histories. A leader can leave up to a third of
+    /// the validators out, and they are too few to replace it.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.catch_up.applied_ms.is_some_and(|it| now.since(it) < self.config.timeout_ms)
     }
 
     pub fn handle_history(&mut self, from: ValidatorIndex, response: HistoryResponse) {
@@ -95,7 +104,9 @@ impl Finality {
     }
 
     pub(crate) fn advance_catch_up(&mut self, view: &View) {
-        self.apply_history();
+        self.apply_history(view.now);
+        // A validator that lags because it verifies slowly gains nothing from more to verify.
+        let is_cut_off = self.is_cut_off(view.now) && !self.slots.iter().any(|it| it.is_verifying);
         let (tip_height, target_height) = (self.tip.height, self.get_certified_height());
         let state = &mut self.catch_up;
         state.requests.retain(|height, _| *height > tip_height);
@@ -105,7 +116,8 @@ impl Finality {
         }
         let lag = target_height.0.saturating_sub(tip_height.0);
         let is_stalled = view.now.since(state.progress.1) >= self.config.timeout_ms / 4;
-        state.is_active = lag > 0 && (state.is_active || is_stalled || lag > REQUEST_WINDOW);
+        let tolerated_lag = if is_cut_off { 1 } else { REQUEST_WINDOW };
+        state.is_active = lag > 0 && (state.is_active || is_stalled || lag > tolerated_lag);
         if !state.is_active {
             return;
         }
@@ -128,7 +140,7 @@ impl Finality {
         }
     }
 
-    fn apply_history(&mut self) {
+    fn apply_history(&mut self, now: Time) {
         while let Some(request) = self.catch_up.requests.get_mut(&self.tip.height.next())
             && let Some((sender, history)) = request.verified.take()
         {
@@ -140,6 +152,7 @@ impl Finality {
                 let reason = "history with a proof from another state";
                 return self.outputs.push_back(Output::Misbehaved { validator: sender, reason });
             }
+            self.catch_up.applied_ms = Some(now.monotonic_ms);
             self.finalize(history.certificate, history.batch, &history.proof);
         }
     }

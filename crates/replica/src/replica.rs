@@ -41,6 +41,7 @@ pub struct Replica {
     pub(crate) boot_height: Option<Height>,
     pub(crate) deadline_ms: u64,
     housekeeping: Throttle,
+    gossip: Throttle,
     rng: StdRng,
 }
 
@@ -110,6 +111,7 @@ impl Replica {
             boot_height: None,
             deadline_ms: now.monotonic_ms,
             housekeeping: Throttle::default(),
+            gossip: Throttle::default(),
             context,
             config,
             rng,
@@ -137,6 +139,7 @@ impl Replica {
             self.run_housekeeping(now);
         }
         self.deadline_ms = now.monotonic_ms + self.config.leader_timeout_ms / 4;
+        self.gossip_status(now);
         loop {
             while let Some(message) = self.outbox.loopback.pop_front() {
                 self.handle_message(now, self.context.index, message);
@@ -213,15 +216,27 @@ impl Replica {
             || self.ordering.ordered_height.max(self.finality.get_certified_height()) > tip_height
     }
 
+    /// A validator that the leader leaves out learns of new certificates only from the replies.
+    fn gossip_status(&mut self, now: Time) {
+        let is_cut_off = self.finality.is_cut_off(now);
+        let interval_ms = self.config.leader_timeout_ms / if is_cut_off { 16 } else { 2 };
+        if self.gossip.try_acquire(now, interval_ms) {
+            for peer in self.peers.available().sample(&mut self.rng, 1) {
+                self.send_status(peer, false);
+            }
+        }
+        if is_cut_off {
+            self.wake_after(now, interval_ms);
+        }
+    }
+
     fn run_housekeeping(&mut self, now: Time) {
         self.peers.lift_expired_bans(now);
         if self.is_ready() && self.finality.is_on_duty(now, self.peers.available()) {
             self.outbox.push(Output::StandBy);
         }
         self.mempool.remove_stale(now, self.is_near_leadership());
-        for peer in self.peers.available().sample(&mut self.rng, 1) {
-            self.send_status(peer, false);
-        }
+
         for peer in self.peers.available().as_slice().to_vec() {
             self.send_rejoin_query(peer);
         }

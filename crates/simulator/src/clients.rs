@@ -6,8 +6,8 @@ use silverbrook_adversary::Kind;
 use silverbrook_replica::SubmitError;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
-    AccountId, Amount, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest,
-    Transfer,
+    AccountId, Amount, Height, MemberIndex, Operation, Request, RequestId, RequestKey,
+    SignedRequest, Transfer,
 };
 
 use crate::machine::{Input, Machine, START_UNIX_MS};
@@ -124,8 +124,10 @@ impl Simulation<'_> {
             // The receipt does not verify.
             Ok(()) if is_lying => self.schedule_attempt(index, RETRY_MS),
             Ok(()) => {
-                process.accepted.push((index, self.now_ms));
-                self.answer_clients(machine);
+                let height = process.height;
+                if !self.try_answer(index, height) {
+                    self.machines[machine].process_mut().accepted.push((index, self.now_ms));
+                }
             }
             Err(SubmitError::Overloaded { retry_after_ms }) => {
                 self.schedule_attempt(index, retry_after_ms);
@@ -137,23 +139,28 @@ impl Simulation<'_> {
     /// Gives a receipt for each request that `machine` accepted and has finalized.
     pub fn answer_clients(&mut self, machine: usize) {
         let process = self.machines[machine].process_mut();
-        process.accepted.retain(|&(index, _)| {
-            let request = &mut self.clients.requests[index];
-            let key = request.signed.request.key;
-            let is_saved =
-                self.safety.get_request_height(key).is_some_and(|it| it <= process.height);
-            if is_saved && !std::mem::replace(&mut request.is_resolved, true) {
-                self.clients.unresolved_count -= 1;
-
-                self.report.saved_count += 1;
-                if request.created_ms >= self.scenario.workload.measure_from_ms
-                    && !self.scenario.is_greedy(key.member.0)
-                {
-                    self.report.latencies_ms.push(self.now_ms - request.created_ms);
-                }
-            }
-            !is_saved && !request.is_expired(self.now_ms)
+        let (mut accepted, height) = (std::mem::take(&mut process.accepted), process.height);
+        accepted.retain(|&(index, _)| {
+            !self.try_answer(index, height) && !self.clients.requests[index].is_expired(self.now_ms)
         });
+        self.machines[machine].process_mut().accepted = accepted;
+    }
+
+    /// Returns whether a validator at `height` has a receipt for the request.
+    fn try_answer(&mut self, index: usize, height: Height) -> bool {
+        let request = &mut self.clients.requests[index];
+        let key = request.signed.request.key;
+        let is_saved = self.safety.get_request_height(key).is_some_and(|it| it <= height);
+        if is_saved && !std::mem::replace(&mut request.is_resolved, true) {
+            self.clients.unresolved_count -= 1;
+            self.report.saved_count += 1;
+            if request.created_ms >= self.scenario.workload.measure_from_ms
+                && !self.scenario.is_greedy(key.member.0)
+            {
+                self.report.latencies_ms.push(self.now_ms - request.created_ms);
+            }
+        }
+        is_saved
     }
 
     fn schedule_attempt(&mut self, index: usize, delay_ms: u64) {

@@ -1,5 +1,5 @@
 //! Corrupts the end of each own proof, so that the verifier does nearly all of its work first. Also
-//! sends such a proof for every block, whether or not the block names this validator.
+//! sends an unsolicited junk proof for every block that does not name this validator.
 
 use silverbrook_broadcast::{BroadcastMessage, Topic};
 use silverbrook_replica::Message;
@@ -31,7 +31,9 @@ impl Strategy for JunkProofs {
         };
         let block = &stored.proposal.value;
         let (Some(payload), Some(batch)) = (&block.payload, &stored.batch) else { return };
-        if std::mem::replace(&mut self.last_round, block.round) == block.round {
+        if std::mem::replace(&mut self.last_round, block.round) == block.round
+            || payload.provers.contains(&attacker.context.index)
+        {
             return;
         }
         let mut proof = BatchProof {
