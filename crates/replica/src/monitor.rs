@@ -116,6 +116,9 @@ impl Replica {
         let commit_delay_ms = uncommitted_round.map_or(0, |_| self.measure_in_term(now, since_ms));
         let heartbeat_delay_ms =
             self.intake.heartbeat_since_ms.map_or(0, |it| self.measure_delay(now, it));
+        let committee = &self.context.committee;
+        let missing_count = committee.size() - 1 - self.peers.available().as_slice().len();
+        let missing_percent = (100 * missing_count / committee.max_faulty().max(1)) as u64;
         // The request may have reached everyone but the leader.
         if heartbeat_delay_ms > timeout_ms / 2
             && self.monitor.heartbeat_relaying.try_acquire(now, timeout_ms / 2)
@@ -127,7 +130,11 @@ impl Replica {
         }
         if commit_delay_ms > timeout_ms {
             Some("it does not commit")
-        } else if self.monitor.pace.check_period(now, self.config.leader_timeout_ms) {
+        } else if self.monitor.pace.check_period(
+            now,
+            self.config.leader_timeout_ms,
+            missing_percent,
+        ) {
             Some("it commits slowly as a habit")
         } else if heartbeat_delay_ms > 2 * timeout_ms {
             Some("it ordered no empty batch on request")
