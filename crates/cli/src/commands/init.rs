@@ -140,9 +140,11 @@ impl Arguments {
             limits: Default::default(),
             storage: Default::default(),
         };
+        // Relative if possible, since the profile moves to the machine that trades.
+        let relative_genesis_file = config.genesis_file.strip_prefix(self.dir.canonicalize()?);
         let profile = Profile {
             genesis_root: self.genesis_root,
-            genesis_file: genesis.get_descriptor_path(),
+            genesis_file: relative_genesis_file.unwrap_or(&config.genesis_file).to_owned(),
             transfer_key_file: Some(TRANSFER_KEY_FILE.into()),
             preferred_validator: Some(ValidatorIndex(own.index.0)),
             validator_urls: declarations.iter().map(|d| d.api_url.clone()).collect(),

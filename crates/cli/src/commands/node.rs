@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use silverbrook_node::{NodeConfig, run_node};
+use silverbrook_node::{NodeConfig, NodeError, run_node};
 
-use crate::error::InputContext;
+use crate::error::{InputContext, InputError};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,6 +20,14 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         #[cfg(feature = "adversary")]
         self.adversary.schedule_attack();
-        Ok(run_node(NodeConfig::load(&self.config).blame_input("--config")?)?)
+        match run_node(NodeConfig::load(&self.config).blame_input("--config")?) {
+            // A service manager must not restart the validator for these.
+            Err(
+                error @ (NodeError::Config(_)
+                | NodeError::Genesis(_)
+                | NodeError::ProofParameters { .. }),
+            ) => Err(InputError(error.to_string()).into()),
+            result => Ok(result?),
+        }
     }
 }

@@ -61,6 +61,10 @@ fn members_launch_a_ledger_and_trade_with_their_profiles() {
     workspace.expect_error(2, &format!("{init} --dir m0"), "is initialized");
     assert!(workspace.read_file("m0/node.toml").contains("\n#leader_timeout_ms = "));
 
+    let extra_peer = workspace.read_file("m0/node.toml").replace("peers = [", "peers = [\"\",");
+    workspace.write_file("m0/extra-peer.toml", extra_peer);
+    workspace.expect_error(2, "node --config m0/extra-peer.toml", "peers has 5 addresses");
+
     let transfer = "transfer --from 0 --to 1 --amount 4 --timeout 300";
     assert_eq!(
         workspace.expect_json(1, &format!("{transfer} --profile m1/profile.toml"))["status"],
