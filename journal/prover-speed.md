@@ -41,6 +41,18 @@ all four versions at the same time, at a load average over 200. Proving includes
 That is twice the bound, on contended cores. The user time now divides into hashing 56%, the extension 16%, and about 25 parts
 of under 3% each. The cost is memory: the benchmark's peak rose from 725 MB to 843 MB.
 
+On 8 threads, in three alternating runs with 17 to 70 runnable threads on the machine:
+
+| Transfers | Plonky3's prover, ms | Ours, ms |
+| --- | --- | --- |
+| 1 | 27, 36, 43 | 18, 21, 23 |
+| 3,000 | 209, 230, 349 | 156, 167, 191 |
+| 7,500 | 404, 407, 554 | 269, 323, 332 |
+
+That is a speed-up of only about 4. The scheduler's statistics show the cause: in the two longest phases the threads were
+running or waiting for a core for about 90% of the time, and the same work took 30 to 40% more CPU time than on one thread.
+Scaling on an idle machine was not measured.
+
 ## Column-major prover
 
 The library stores rows and bit-reverses them, so hashing and constraint evaluation gather each vector lane by lane, and LogUp
