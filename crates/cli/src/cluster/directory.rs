@@ -31,6 +31,13 @@ pub struct ValidatorEntry {
     pub command: Vec<String>,
 }
 
+impl ValidatorEntry {
+    /// Whether `command` makes the validator misbehave.
+    pub fn is_byzantine(&self) -> bool {
+        self.command.iter().any(|flag| flag.starts_with("--byzantine="))
+    }
+}
+
 impl ClusterDirectory {
     /// Creates the directory if needed. Its path is absolute, so commands work from any directory.
     pub fn create(path: &Path) -> Result<Self, InputError> {

@@ -64,11 +64,11 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Fails if a validator exits first.
+    /// Fails if a validator exits first. Skips byzantine validators, which may never be ready.
     pub async fn wait_until_ready(&mut self, entries: &[ValidatorEntry]) -> anyhow::Result<()> {
         let poll_validators = async {
             let mut report_at = Instant::now() + PROGRESS_INTERVAL;
-            for entry in entries {
+            for entry in entries.iter().filter(|entry| !entry.is_byzantine()) {
                 let endpoint = Endpoint::new(&entry.api_url)?;
                 let is_ready = async || {
                     let response =

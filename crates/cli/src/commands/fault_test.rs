@@ -159,9 +159,7 @@ impl LoadArguments {
             validators.iter().map(|v| directory.get_member_path(v.index.0, TRANSFER_KEY_FILE));
         let seeds = key_paths.map(|path| read_key_file(&path));
         let keys = seeds.map_ok(|seed| TransferKey::from_seed(&seed)).try_collect()?;
-        let byzantine = validators
-            .iter()
-            .filter(|entry| entry.command.iter().any(|flag| flag.starts_with("--byzantine=")));
+        let byzantine = validators.iter().filter(|entry| entry.is_byzantine());
         let byzantine = byzantine.map(|entry| entry.index).collect();
         let recorder = Recorder::start_recording(session.client.clone(), byzantine, self.timeout);
         let recorder = Arc::new(recorder.await?);

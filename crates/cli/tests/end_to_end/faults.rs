@@ -38,3 +38,11 @@ fn promises_hold_through_a_restart_with_a_validator_that_sends_junk_proofs() {
     let result = run_fault_test(&workspace, "--byzantine junk-proofs:1 --faults kill-all");
     assert_eq!(result["audits"], 3);
 }
+
+#[cfg(feature = "adversary")]
+#[test]
+fn promises_hold_with_a_validator_that_is_never_ready() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let result = run_fault_test(&workspace, "--byzantine withhold:1 --faults pause-quorum");
+    assert_eq!(result["audits"], 3);
+}
