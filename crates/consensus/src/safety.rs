@@ -7,6 +7,7 @@
 //! 4. Propose at most once per round.
 //! 5. After losing the record, sign nothing up to two rounds past the highest certified round that
 //!    a quorum reports, and nothing at all before holding a quorum certificate of that round.
+//! 6. A block is committed once its child of the very next round is certified.
 
 use std::sync::Arc;
 
@@ -39,6 +40,11 @@ pub enum SafetyError {
     AlreadySigned(Round),
     #[error("the block of round {0} does not safely extend its parent")]
     UnsafeExtension(Round),
+}
+
+/// Rule 6: the round of the block that a certificate for `statement` commits.
+pub fn find_committed_round(statement: &BlockStatement) -> Option<Round> {
+    (statement.parent_round.next() == statement.round).then_some(statement.parent_round)
 }
 
 impl SafetyRules {

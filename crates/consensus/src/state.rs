@@ -16,7 +16,7 @@ use crate::fetch::Fetch;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::rejoin::Rejoin;
-use crate::safety::{Guarded, SafetyRules};
+use crate::safety::{Guarded, SafetyRules, find_committed_round};
 use crate::term::TermState;
 use crate::tree::BlockTree;
 use crate::{Certificates, ConsensusMessage, ProposalMessage};
@@ -209,9 +209,9 @@ impl Consensus {
         let high = self.safety.high_certificate();
         let tip = chain.iter().any(|block| block.id == high.statement.block_id).then_some(high);
         let certificates = chain.iter().map(|block| &block.block().parent).chain(tip);
-        (certificates.map(|certificate| certificate.statement))
-            .filter(|statement| statement.parent_round.next() == statement.round)
-            .fold(self.tree.root().round, |round, statement| round.max(statement.parent_round))
+        certificates
+            .filter_map(|it| find_committed_round(&it.statement))
+            .fold(self.tree.root().round, Round::max)
     }
 
     /// Adopts whichever of `certificates` are higher than this validator's.

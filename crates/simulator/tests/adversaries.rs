@@ -31,6 +31,18 @@ fn five_faulty_of_sixteen_cost_no_throughput_and_at_most_double_the_p99() {
 }
 
 #[test]
+fn promises_hold_with_every_kind_of_faulty_leader_of_four() {
+    Kind::value_variants().par_iter().for_each(|&kind| {
+        for seed in 0..4 {
+            let result = run_scenario(&Scenario::new(seed, 4).with_adversaries(kind, 2000));
+            let report =
+                result.unwrap_or_else(|violation| panic!("{kind}, seed {seed}: {violation}"));
+            assert_eq!(report.expired_count, 0, "{kind}, seed {seed}");
+        }
+    });
+}
+
+#[test]
 fn promises_hold_with_adversaries_crashes_and_partitions_at_once() {
     let runs: Vec<_> = (0..30).flat_map(|seed| [(seed, 4), (seed, 7)]).collect();
     runs.into_par_iter().for_each(|(seed, validator_count)| {

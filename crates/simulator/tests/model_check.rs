@@ -7,13 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use silverbrook_consensus::safety::SafetyRules;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+use silverbrook_consensus::safety::{SafetyRules, find_committed_round};
 use silverbrook_simulator::stand_ins::{SignerStandIn, create_committee};
 use silverbrook_types::{
     Block, Certificate, Committee, Height, QuorumCertificate, Round, SafetyRecord, Signable, Term,
     TimeoutCertificate, TimeoutStatement, ValidatorIndex, ValidatorSigner, Verified,
 };
-use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
 const NO_FORK: &str = "committed blocks form one chain";
 const NO_DOUBLE_VOTE: &str = "no honest validator votes twice in a round";
@@ -32,6 +36,8 @@ enum Variant {
     RejoinAtOnce,
     /// The wiped validator rejoins one round early.
     RejoinEarly,
+    /// Any certified child commits its parent.
+    CommitAcrossGap,
 }
 
 struct Ordering {
@@ -167,7 +173,10 @@ impl Ordering {
     fn list_committed(&self, state: &State) -> Vec<BlockIndex> {
         let certified = self.list_certified(state).into_iter().map(|index| self.get_block(index));
         certified
-            .filter(|it| self.get_block(it.parent).round + 1 == it.round)
+            .filter(|it| {
+                self.variant == Variant::CommitAcrossGap
+                    || find_committed_round(&it.certificate.statement).is_some()
+            })
             .map(|it| it.parent)
             .collect()
     }
@@ -344,6 +353,30 @@ fn assert_violation(variant: Variant, property: &'static str) {
     checker.assert_any_discovery(property);
 }
 
+/// The properties with a counterexample or an example in random executions of five rounds. The
+/// library's own simulation cannot report a path through a model that refuses actions.
+fn check_randomly(variant: Variant) -> BTreeSet<&'static str> {
+    let model = Ordering::new(variant, 5);
+    let run_execution = |seed| {
+        let (mut rng, mut state) = (StdRng::seed_from_u64(seed), State::default());
+        loop {
+            let mut actions = Vec::new();
+            model.actions(&state, &mut actions);
+            actions.shuffle(&mut rng);
+            match actions.into_iter().find_map(|action| model.next_state(&state, action)) {
+                Some(next) => state = next,
+                None => break,
+            }
+        }
+        // Votes are never withdrawn, so the last state shows every violation.
+        let is_found = |it: &Property<Ordering>| {
+            (it.condition)(&model, &state) == (it.expectation == Expectation::Sometimes)
+        };
+        model.properties().into_iter().filter(is_found).map(|it| it.name).collect::<Vec<_>>()
+    };
+    (0..10_000).into_par_iter().flat_map_iter(run_execution).collect()
+}
+
 fn check_exhaustively(model: Ordering) -> impl Checker<Ordering> {
     let checker = model.checker().threads(count_threads()).spawn_dfs().join();
     println!("{} distinct states", checker.unique_state_count());
@@ -367,12 +400,13 @@ fn production_rules_never_fork_in_any_execution_of_two_rounds_with_a_disk_loss()
 }
 
 #[test]
-fn production_rules_never_fork_in_random_executions_of_six_rounds() {
-    let checker = Ordering::new(Variant::Production, 6).checker().target_state_count(200_000);
-    let checker = checker.spawn_simulation(0, UniformChooser).join();
-    checker.assert_no_discovery(NO_FORK);
-    checker.assert_no_discovery(NO_DOUBLE_VOTE);
-    checker.assert_any_discovery(COMMIT);
+fn production_rules_never_fork_in_random_executions_of_five_rounds() {
+    assert_eq!(check_randomly(Variant::Production), [COMMIT, REJOIN].into());
+}
+
+#[test]
+fn committing_across_a_gap_in_rounds_forks() {
+    assert!(check_randomly(Variant::CommitAcrossGap).contains(NO_FORK));
 }
 
 #[test]
