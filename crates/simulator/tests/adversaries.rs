@@ -6,7 +6,14 @@ use silverbrook_adversary::Kind;
 use silverbrook_simulator::{Fault, Profile, Report, Scenario, run_scenario};
 
 fn run_attack(kind: Kind, seed: u64) -> Report {
-    let scenario = Scenario::new(seed, 16).with_scaled_load().with_attack(kind);
+    let mut scenario = Scenario::new(seed, 16).with_scaled_load().with_attack(kind);
+    // Erasure coding is most of the cost of a run, so only the kinds that attack it use it.
+    if !matches!(
+        kind,
+        Kind::InconsistentShards | Kind::SilentRelay | Kind::SilentProver | Kind::Withhold
+    ) {
+        scenario.prover.proof_bytes = 64;
+    }
     run_scenario(&scenario).unwrap_or_else(|violation| panic!("{kind}, seed {seed}: {violation}"))
 }
 
