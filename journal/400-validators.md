@@ -1,0 +1,73 @@
+# From one machine to 400 validators
+
+Machines: 8-vCPU Zen 5 virtual machines in 4 sites, round trips of 20 to 60 ms, traffic through user-space tunnels that cost
+about an eighth of a host. Load: 30,000 transfers/s, 2 million accounts, Zipf 0.99, from one client machine per site. Each row is
+one run of 12 to 60 s, so differences under about 20% mean little, and most changes were not timed alone. I say so where that is the case.
+
+## Roofline of the latency
+
+| Stage | Floor | Measured (mean) | Why the gap |
+| --- | --- | --- | --- |
+| Client linger, forward, wait for a batch, batch broadcast | 25 + 20 + 50 + 40 = 135 ms | 207 ms | A round takes 133 ms, not 100, and a class cut defers some requests |
+| Execute and prove | 4,000 x 76 core-µs / 8 = 38 ms | 367 ms | 2^16 rows half full, 2 core-seconds; 8 vCPUs give about 5.4 cores |
+| Proof broadcast, verify, wait for earlier heights | 40 + 4 = 44 ms | 62 ms | |
+| Finality round | 40 ms | 97 ms | fsync, and the 267th-fastest of 400 on shared hosts |
+| Total at the validator | 257 ms | 735 ms | |
+
+## Steps
+
+| Setup | p50 | p99 | What I learned |
+| --- | --- | --- | --- |
+| 100 validators, 5 per host, first attempt | 2.9 s | 5.2 s | Proofs took 1.6 s for 2.6 core-seconds; 1.8 proofs per batch |
+| Allocator never purges, deadline 2.5 s | 1.5 s | 2.8 s | A prover's first proofs took 2 to 4 s, warm ones 0.4 to 0.7 s |
+| 400 validators, 8 per host, provers on duty kept warm | 3.2 s | 5.8 s | Hosts 70% busy before proving; 2.0 proofs per batch, 2.0 s each |
+| 4 per host; redundancy ends with the late proof; proving starts before the signature check | 1.16 s | 1.83 s | 1.00 proofs per batch, 645 ms each on 3.2 effective cores |
+| The 16 provers on hosts of their own, interval 100 ms | 0.74 s | 1.18 s | 60 s, replay agrees. My own metrics scrape inside the run made a spike |
+| Faster Poseidon2, parallel signature check, shards before the header, 24 own hosts | 0.75 s | 0.96 s | Warm cluster. The first run after start has p99 1.4 to 1.8 s |
+
+**Cold memory was the first bottleneck, and I had not predicted it.** These virtual machines hand freed pages back to their host, so
+touching 500 MB costs 1 to 2 s. A cold prover missed its deadline, the leader replaced it with another cold prover, and the miss also
+switched on a second primary per batch, which doubled the load. Three changes broke that loop: validators in or next in line for the
+pool prefault their memory and keep it; mimalloc's purge delay is raised while they do; and redundancy lasts only while a prover that
+missed is still silent.
+
+**Eight validators per host does not work at this rate.** Each takes 0.4 to 0.55 core without proving, and provers run at a lower priority, so a
+prover got about 2 cores. The reference deployment allows 8 cores per validator, so I gave the provers that and packed the rest.
+
+**A wrong guess:** I expected parallel signature checks and sending shards first to take 20 ms off a round. Rounds went from 8.7 to 7.5
+a second instead. The same step moved 8 more validators to hosts of their own and so packed the rest tighter, and the check's wall time did not
+fall (17.5 to 18.9 ms). On hosts this busy there was no idle core to use. I kept both changes for machines that have one; their gain is unmeasured.
+
+**A mistake that found a bug:** I restarted a cluster with the same seed while some old processes were still up. Most validators correctly
+concluded that they had lost their disks. Each recovering leader resigned, everyone complained at once, and terms advanced 5,000 times in
+150 s. Immediate complaints are now paced after many failed terms.
+
+## Client linger against signature cost
+
+One 25 s run each, three of the four sites (the fourth site's receipts were lost), warm cluster:
+
+| Linger | p50 | p99 |
+| --- | --- | --- |
+| 20 ms | 736 ms | 984 ms |
+| 50 ms (default), three runs | 726 to 783 ms | 1,072 to 1,745 ms |
+| 100 ms | 702 ms | 950 ms |
+
+No difference beyond noise: what a longer linger adds, shorter signature checks give back. The default stays.
+
+## Faults
+
+| Fault, from mid-run | Longest stall | p99 from 10 s after the onset |
+| --- | --- | --- |
+| 133 killed, the leader among them | 1.6 s | 1.5 to 2.9 s by second. Four honest leaders were replaced for being slow, because every round needs all 267 survivors |
+| 133 mixed adversaries (onset at the start of the load) | 2.5 s | 0.9 to 4.0 s by second |
+| 130 junk provers | 1.7 s | 1.9 s. Only the 5 that were named as provers were ever verified and banned; the rest were dropped as ineligible |
+| One site of 100 paused | 0.8 s | 1.06 s. Its clients needed up to 8.7 s to fail over |
+
+## What limits it now
+
+1. **One batch per round.** A round is two broadcast hops, a signature check, an fsync and a vote: 115 to 165 ms. That fixes the batch at about
+   4,000 transfers at 30,000/s, just over the 3,300 that fit in 2^15 rows, so most proofs are half padding. It also caps throughput at 16,384
+   operations x 6.3 rounds/s, about 100,000/s, where the busiest members queue (p99 up to 7 s, median 1.25 s). Broadcasting the next batch before
+   the previous round is certified would free both. That is the change to build next.
+2. **Proving on 8 vCPUs** reaches about 5.4 effective cores. Splitting one batch over several provers needs the recursion on the finality path, so I did not try it.
+3. **Per-validator cost** is spread evenly: signatures, proof verification, shards and the read store each take 0.07 to 0.14 core.
