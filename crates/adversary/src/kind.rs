@@ -33,6 +33,8 @@ pub enum Kind {
     LyingReads,
     /// Never completes a proof.
     SilentProver,
+    /// Keeps its proofs from one validator, withholds finality votes, and always complains.
+    SplitProofs,
     /// Relays no shards.
     SilentRelay,
     /// Collects votes, but sends no finality or term certificate.
@@ -84,6 +86,7 @@ impl Kind {
             Self::SlowProver => Box::new(slow_prover::SlowProver),
             Self::LyingReads => Box::new(lying_reads::LyingReads),
             Self::SilentProver => Box::new(silent_prover::SilentProver),
+            Self::SplitProofs => Box::<split_proofs::SplitProofs>::default(),
             Self::SilentRelay => Box::new(silent_relay::SilentRelay),
             Self::SilentCollector => Box::new(silent_collector::SilentCollector),
             Self::Selective => Box::new(selective::Selective),

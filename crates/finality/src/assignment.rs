@@ -89,6 +89,12 @@ impl ProverBook {
         self.times.get_deadline_ms(operation_count)
     }
 
+    /// After this long, a proof that has not arrived may have gone only to other validators.
+    pub fn get_pull_delay_ms(&self, operation_count: usize) -> u64 {
+        let deadline_ms = self.get_deadline_ms(operation_count);
+        self.times.get_usual_limit_ms(operation_count).map_or(deadline_ms, |it| it.min(deadline_ms))
+    }
+
     /// The turn of `validator` among the unnamed backups of `height`.
     pub fn get_rank(&self, validator: ValidatorIndex, height: Height) -> u64 {
         let position = self.records.get(validator.as_usize()).map_or(0, |record| record.position);

@@ -78,7 +78,7 @@ impl Finality {
     fn pull_proof(&mut self, view: &View, index: usize) {
         let slot = &mut self.slots[index];
         let is_due = slot.is_late
-            || view.now.since(slot.start_ms) >= slot.deadline_ms
+            || view.now.since(slot.start_ms) >= slot.pull_delay_ms
             || self.certificates.contains_key(&slot.entry.height);
         if is_due && slot.pull.try_acquire(view.now, self.config.timeout_ms / 4) {
             let count = (slot.pull_targets.count_signers() + 1).min(MAX_PULL_TARGETS);

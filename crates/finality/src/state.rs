@@ -116,6 +116,7 @@ pub(crate) struct Slot {
     pub is_verifying: bool,
     pub is_proving: bool,
     pub is_reported_late: bool,
+    pub pull_delay_ms: u64,
     pub pull: Throttle,
     pub pull_targets: SignerSet,
     /// Present once the batch is committed and its proof starts at the parent's verified root.
@@ -263,6 +264,7 @@ impl Finality {
             is_verifying: false,
             is_proving: false,
             is_reported_late: false,
+            pull_delay_ms: self.provers.get_pull_delay_ms(operation_count),
             pull: Throttle::default(),
             pull_targets: SignerSet::default(),
             header: None,

@@ -43,13 +43,17 @@ impl ProvingTimes {
         least_ms.max(scale(2 * find_median(scaled.collect()).unwrap_or(0)))
     }
 
-    /// Whether `duration_ms` is well above the median for batches of about the same size.
     pub fn is_slow(&self, duration_ms: u64, operation_count: usize) -> bool {
+        self.get_usual_limit_ms(operation_count).is_some_and(|limit_ms| duration_ms > limit_ms)
+    }
+
+    /// A duration well above the median for batches of about the same size, if there were enough.
+    pub fn get_usual_limit_ms(&self, operation_count: usize) -> Option<u64> {
         let similar = (operation_count * 3 / 4)..=(operation_count * 3 / 2 + 16);
         let samples = self.samples.iter().filter(|(_, count)| similar.contains(count));
         let durations_ms: Vec<_> = samples.map(|&(duration_ms, _)| duration_ms).collect();
-        durations_ms.len() >= MIN_COMPARABLE_COUNT
-            && find_median(durations_ms).is_some_and(|it| duration_ms > it * 4 / 3 + SLACK_MS)
+        let is_known = durations_ms.len() >= MIN_COMPARABLE_COUNT;
+        find_median(durations_ms).filter(|_| is_known).map(|it| it * 4 / 3 + SLACK_MS)
     }
 }
 
