@@ -8,11 +8,11 @@ one run of 12 to 60 s, so differences under about 20% mean little, and most chan
 
 | Stage | Floor | Measured (mean) | Why the gap |
 | --- | --- | --- | --- |
-| Client linger, forward, wait for a batch, batch broadcast | 25 + 20 + 50 + 40 = 135 ms | 207 ms | A round takes 133 ms, not 100, and a class cut defers some requests |
+| Forward, wait for a batch, batch broadcast | 20 + 50 + 40 = 110 ms | 207 ms | A round takes 133 ms, not 100, and a class cut defers some requests |
 | Execute and prove | 4,000 x 76 core-µs / 8 = 38 ms | 367 ms | 2^16 rows half full, 2 core-seconds; 8 vCPUs give about 5.4 cores |
 | Proof broadcast, verify, wait for earlier heights | 40 + 4 = 44 ms | 62 ms | |
 | Finality round | 40 ms | 97 ms | fsync, and the 267th-fastest of 400 on shared hosts |
-| Total at the validator | 257 ms | 735 ms | |
+| Total at the validator | 232 ms | 735 ms | |
 
 ## Steps
 
