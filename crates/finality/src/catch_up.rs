@@ -2,7 +2,7 @@
 //!
 //! Only verified certificates move the target, so a peer's claim cannot stall it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use silverbrook_types::{FinalityCertificate, Height, Throttle, Time, ValidatorIndex, Verified};
 
@@ -24,6 +24,8 @@ pub struct CatchUp {
     /// When a height last came from a peer's history.
     applied_ms: Option<u64>,
     requests: BTreeMap<Height, Request>,
+    /// Each valid answer earns its sender one more request, so silent peers soon get none.
+    sources: VecDeque<ValidatorIndex>,
     /// Peers that no longer hold the next height.
     refusals: BTreeSet<ValidatorIndex>,
     state_sync: Throttle,
@@ -45,6 +47,7 @@ impl CatchUp {
             is_active: false,
             applied_ms: None,
             requests: BTreeMap::new(),
+            sources: VecDeque::new(),
             refusals: BTreeSet::new(),
             state_sync: Throttle::default(),
         }
@@ -99,6 +102,7 @@ impl Finality {
         verified: Option<VerifiedHistory>,
     ) {
         if let Some(request) = self.catch_up.requests.get_mut(&height) {
+            self.catch_up.sources.extend(verified.as_ref().map(|_| sender));
             *request = Request { verified: verified.map(|it| (sender, it)), ..Request::default() };
         }
     }
@@ -126,7 +130,8 @@ impl Finality {
             if !request.is_verifying
                 && request.verified.is_none()
                 && request.retry.try_acquire(view.now, self.config.timeout_ms / 3)
-                && let Some(from) = view.peers.sample(&mut self.rng, 1).pop()
+                && let Some(from) =
+                    state.sources.pop_front().or_else(|| view.peers.sample(&mut self.rng, 1).pop())
             {
                 request.asked.insert(from);
                 self.outputs.push_back(Output::RequestHistory { from, height });

@@ -84,3 +84,15 @@ fn cold_replacement_prover_stays_off_the_critical_path() {
     let report = run_scenario(&scenario).unwrap();
     assert!(report.get_percentile_ms(99) < 1000, "{report}");
 }
+
+#[test]
+fn validator_that_is_needed_for_a_quorum_catches_up_past_silent_peers() {
+    // The run fails on a stall of 5 s. The returning validator has 200 heights to fetch.
+    let mut scenario = Scenario::new(0, 7).with_adversaries(Kind::Withhold, 22_000);
+    let is_honest = |index: &usize| scenario.adversaries.iter().all(|it| it.machine != *index);
+    let machine = (0..7).find(is_honest).unwrap();
+    scenario.faults = vec![(2000, Fault::Crash(machine)), (22_000, Fault::Restart(machine))];
+    scenario.workload.end_ms = 25_000;
+    let report = run_scenario(&scenario).unwrap();
+    assert_eq!((report.expired_count, report.state_sync_count), (0, 0));
+}
