@@ -26,6 +26,8 @@ mod verify;
 
 /// Enough for 100,000 transfers a second, and few enough to share a machine with validators.
 const MAX_RUNTIME_THREADS: usize = 4;
+/// A gateway writes all responses of a batch at once, and the last one waits for the others.
+const MAX_GATEWAY_THREADS: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -91,7 +93,7 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(),
-            Self::Gateway(arguments) => block_on(arguments.run()),
+            Self::Gateway(arguments) => block_on_threads(MAX_GATEWAY_THREADS, arguments.run()),
             Self::Status(arguments) => block_on(arguments.run()),
             Self::History(arguments) => arguments.run(),
             Self::Backup(arguments) => arguments.run(),
@@ -115,7 +117,14 @@ impl Command {
 }
 
 fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let thread_count = std::thread::available_parallelism()?.get().min(MAX_RUNTIME_THREADS);
+    block_on_threads(MAX_RUNTIME_THREADS, command)
+}
+
+fn block_on_threads<T>(
+    max_thread_count: usize,
+    command: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let thread_count = std::thread::available_parallelism()?.get().min(max_thread_count);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(thread_count).enable_all().build()?;
     let result = runtime.block_on(command);

@@ -22,7 +22,8 @@ use crate::table::receipts::{RowStatus, parse_transfer_outcome};
 
 /// One in this many of the member's rows is in the control group.
 const CONTROL_INTERVAL: usize = 8;
-const CONNECTION_COUNT: usize = 4;
+/// Coprime to `CONTROL_INTERVAL`, so that each connection carries an equal share.
+const CONNECTION_COUNT: usize = 7;
 
 /// A gateway with temporary data, which is killed when this is dropped.
 pub struct GatewayTarget {

@@ -1,0 +1,65 @@
+# The gateway
+
+## Problem
+
+A trading system in any language needs exactly-once transfers, without signing or verifying. The ledger executes one
+signed request once, but a member cannot sign a request per HTTP call: every validator checks every signature. So many
+idempotency keys share one request, and the mapping must survive a crash of the gateway. The target is at most 20 ms
+added at p99, with 15,000 transfers/s from one member.
+
+## Design
+
+One task assigns keys to requests. It fsyncs the signed request and its keys in one fjall batch, and only then sends.
+Being the only writer, it serializes concurrent calls with one key without a lock per key. Operations are signed again
+only after f + 1 validators have signed that the request expired.
+
+A result waits for a second fsync, of the verified height, so that a balance read after a restart is never older than a
+result returned before it. The alternative is to hold reads after a restart until the recovered requests resolve. It
+would save one fsync (0.7 ms at p50 and 5 to 8 ms at p99 on the busy test disk), but make reads depend on the ledger's
+liveness. It was not built.
+
+## What the libraries do
+
+Read in the source of fjall 3.1.14 and axum-server 0.9.2.
+
+| Assumption | Finding |
+| --- | --- |
+| A batch is durable before it is visible | Yes: `commit` syncs the journal before it updates the memtables, and a failed write poisons the database |
+| A request recovered after `kill -9` is durable | Yes: recovery syncs the journal. Otherwise a request whose fsync was interrupted could be sent, lost in a power failure, and signed again |
+| Two gateways cannot share a directory | Yes, by a file lock. Its error now names the directory |
+| A new database survives a power failure | Not quite: fjall syncs its directory but not the parent, and uses the umask. The gateway now creates it with mode 700 and syncs the parent |
+| Writes to different keyspaces are independent | No: one journal lock is held across the fsync. See the first change below |
+| The server closes idle connections | No: axum-server disables hyper's header timeout. The gateway sets it, and a first-request timeout |
+
+A client generator found one more fault: the receipt response had no schema, and so no typed body.
+
+## Measuring
+
+Finality varies more between two runs than the 20 ms in question, so `bench --gateway` sends a control group of the same
+member's transfers through the client library in the same run. All runs shared 32 cores with compilers and simulators,
+at load averages of 60 to 250. They rank the options only roughly, and do not show whether the target is met.
+
+| Change | Added p50, ms | Added p99, ms | Setup |
+| --- | --- | --- | --- |
+| First version | 65, 207, 59 | 41, 41, 66 | 15,050 calls/s, tmpfs, alternating with the next row |
+| Release waiters before the resolution is written, and record the height once per request instead of once per call | 46, 30, 31 | 39, 26, 30 | The same |
+| 4 threads, 4 connections | 73, 275, 46 | 61, 76, 20 | 30,000/s, over half through the gateway, on disk, alternating with the next two rows |
+| 16 threads, 7 connections | 62, 79, 24 | 36, 136, 102 | The same |
+| Also up to 16 transfers per call | 8, 47, 7 | 17, 1, 4 | The same |
+
+- The first version wrote each resolution under the journal lock before it responded, and then queued every call on one
+  mutex to check the height. Removing both was a gain in all three pairs.
+- More threads lowered p50 in these three pairs, but in only two of three earlier pairs, and p99 shows nothing. They are
+  kept for the arithmetic: a batch releases all its calls at once, and the last response waits for the others.
+- Wrong guess: that the fsyncs dominate. On tmpfs, 30 ms remained. A call costs about 80 µs of CPU time, against 26 to
+  30 µs a transfer in calls of 15. The profile is flat across HTTP/2, axum, the allocator and the memtable, apart from
+  first-touch page faults, which were a quarter of it in a run with a large backlog.
+- With the provers starved, finality took over 4 s, and about a second was added. The likely cause is the limit of
+  65,536 concurrent calls, which 15,000 calls/s reach in 4.4 s.
+- At a fixed linger of 5 ms, a stall of 10 s reaches the limit of 2,048 pending requests. The gateway now lengthens its
+  linger as the client library does. That change was not measured by itself.
+
+## Open
+
+Keys are never deleted, so the data directory grows with every call. Deleting one would let a late retry pay twice, so
+a retention period has to be part of the API's contract.
