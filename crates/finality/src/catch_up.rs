@@ -35,6 +35,8 @@ pub struct CatchUp {
 struct Request {
     asked: BTreeSet<ValidatorIndex>,
     retry: Throttle,
+    /// A repeated request goes to a random peer, since the usual sources may lack the height.
+    is_repeated: bool,
     is_verifying: bool,
     verified: Option<(ValidatorIndex, VerifiedHistory)>,
 }
@@ -90,7 +92,8 @@ impl Finality {
                 request.is_verifying = true;
                 self.outputs.push_back(Output::VerifyHistory { sender: from, batch, proof });
             }
-            None => drop(self.catch_up.refusals.insert(from)),
+            None if self.catch_up.refusals.insert(from) => request.retry = Throttle::default(),
+            None => {}
         }
     }
 
@@ -130,10 +133,11 @@ impl Finality {
             if !request.is_verifying
                 && request.verified.is_none()
                 && request.retry.try_acquire(view.now, self.config.timeout_ms / 3)
-                && let Some(from) =
-                    state.sources.pop_front().or_else(|| view.peers.sample(&mut self.rng, 1).pop())
+                && let source = state.sources.pop_front_if(|_| !request.is_repeated)
+                && let Some(from) = source.or_else(|| view.peers.sample(&mut self.rng, 1).pop())
             {
                 request.asked.insert(from);
+                request.is_repeated = true;
                 self.outputs.push_back(Output::RequestHistory { from, height });
             }
         }

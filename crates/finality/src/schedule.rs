@@ -80,8 +80,10 @@ impl Finality {
         let is_due = slot.is_late
             || view.now.since(slot.start_ms) >= slot.pull_delay_ms
             || self.certificates.contains_key(&slot.entry.height);
-        if is_due && slot.pull.try_acquire(view.now, self.config.timeout_ms / 4) {
-            let count = (slot.pull_targets.count_signers() + 1).min(MAX_PULL_TARGETS);
+        let count = (slot.pull_targets.count_signers() + 1).min(MAX_PULL_TARGETS);
+        // The first attempts end before the other validators give up waiting for this one's vote.
+        let interval_ms = self.config.timeout_ms / if count < MAX_PULL_TARGETS { 10 } else { 4 };
+        if is_due && slot.pull.try_acquire(view.now, interval_ms) {
             let targets = view.peers.sample(&mut self.rng, count);
             targets.iter().for_each(|&target| slot.pull_targets.insert(target));
             let message = FinalityMessage::ProofRequest(slot.entry.block_id);
