@@ -2,13 +2,16 @@
 
 use silverbrook_node::NodeConfig;
 
-/// CPU time of one batch that does not depend on its size: the smallest proof and its aggregation.
-const BATCH_FIXED_CORE_MS: usize = 1_500;
+/// CPU time of one batch that a longer interval saves: its aggregation, and its proof's padding.
+/// On 32 cores this fills size class 5 at 30,000 transfers/s (journal/single-machine-measurements.md).
+const BATCH_FIXED_CORE_MS: usize = 2_500;
 /// CPU time of one batch on each validator: shards, votes, certificates and proof verification.
 const BATCH_VALIDATOR_CORE_MS: usize = 15;
 /// The fixed costs may take one part in this many of all cores.
 const FIXED_COST_DIVISOR: usize = 3;
 const CORES_PER_PROVER: usize = 8;
+/// With 32 threads each, the provers of a 32-core host were slower than with 16.
+const MAX_PROVER_THREADS: usize = 16;
 
 /// Machines of equal size, with the validators spread evenly over them.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +49,7 @@ impl Hardware {
         let pool_size = (total_cores / CORES_PER_PROVER).clamp(2, 32).min(validator_count);
         // Provers are idle part of the time, so those on one host overcommit its cores twofold.
         let prover_threads = 2 * cores_per_host / pool_size.div_ceil(host_count);
-        let prover_threads = prover_threads.clamp(1, cores_per_host);
+        let prover_threads = prover_threads.clamp(1, cores_per_host.min(MAX_PROVER_THREADS));
         let service_threads = (cores_per_host / validators_per_host).clamp(1, 4);
         config.threads.prover = Some(prover_threads);
         config.threads.job = Some(service_threads);
@@ -55,7 +58,9 @@ impl Hardware {
         let batch_core_ms = BATCH_FIXED_CORE_MS + BATCH_VALIDATOR_CORE_MS * validator_count;
         let interval_ms = (FIXED_COST_DIVISOR * batch_core_ms / total_cores).clamp(100, 1_500);
         let replica = &mut config.replica;
-        replica.prover_pool_size = pool_size;
+        // Four provers on one host of four validators had a 39% higher p99 than two.
+        let max_pool_size = (host_count * validators_per_host.div_ceil(2)).max(2);
+        replica.prover_pool_size = pool_size.min(max_pool_size);
         replica.batch_interval_ms = interval_ms as u64;
         replica.max_unproved_batches = (2 * pool_size).clamp(4, 32) as u64;
         // A timeout that fires only because processes wait for a core adds work to a full machine.
