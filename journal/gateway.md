@@ -46,6 +46,8 @@ at load averages of 60 to 250. They rank the options only roughly, and do not sh
 | 4 threads, 4 connections | 73, 275, 46 | 61, 76, 20 | 30,000/s, over half through the gateway, on disk, alternating with the next two rows |
 | 16 threads, 7 connections | 62, 79, 24 | 36, 136, 102 | The same |
 | Also up to 16 transfers per call | 8, 47, 7 | 17, 1, 4 | The same |
+| Final code, 1 transfer per call | 48, 15, 16 | -394, 17, 39 | 30,000/s, a fresh devnet per run; the ledger's p99 was 5.3, 0.5 and 3.9 s |
+| Final code, up to 16 per call | 12, -20, 8 | 16, 21, 5 | The same; 1.0, 11.3 and 1.4 s |
 
 - The first version wrote each resolution under the journal lock before it responded, and then queued every call on one
   mutex to check the height. Removing both was a gain in all three pairs.

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use itertools::Itertools;
@@ -127,15 +126,16 @@ impl Arguments {
         let read_clients =
             batchers.keys().map(|&member| session.get_member_client(member)).try_collect()?;
         let read_accounts = rows.iter().take(1 << 20).map(|row| row.transfer.to).collect();
-        let gateway = match self.gateway {
+        let (gateway, _gateway_guard) = match self.gateway {
             Some(member) => {
                 let member = session.resolve_member(Some(member))?;
-                Some(Arc::new(
+                Some(
                     GatewayTarget::start(&self.cluster, member, self.gateway_call_length.into())
                         .await?,
-                ))
+                )
+                .unzip()
             }
-            None => None,
+            None => (None, None),
         };
         tracing::info!("sending {} transfers over {duration:.1?}", rows.len());
         let start = self.get_start_time();

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -25,15 +26,19 @@ const CONTROL_INTERVAL: usize = 8;
 /// Coprime to `CONTROL_INTERVAL`, so that each connection carries an equal share.
 const CONNECTION_COUNT: usize = 7;
 
-/// A gateway with temporary data, which is killed when this is dropped.
+/// Kills the gateway and deletes its data when dropped. It is separate from [`GatewayTarget`],
+/// which unfinished calls keep alive until the process exits.
+pub struct GatewayGuard {
+    _process: Child,
+    _directory: TempDir,
+}
+
 pub struct GatewayTarget {
     pub max_call_length: usize,
     member: MemberIndex,
     connections: Vec<reqwest::Client>,
     url: reqwest::Url,
     token: String,
-    _process: Child,
-    _directory: TempDir,
 }
 
 #[derive(Debug, Serialize)]
@@ -68,7 +73,7 @@ impl GatewayTarget {
         cluster: &Path,
         member: MemberIndex,
         max_call_length: usize,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<(Arc<Self>, GatewayGuard)> {
         // Not the system's temporary directory, where an fsync may cost nothing.
         let directory = TempDir::with_prefix_in("gateway-", cluster)?;
         let token_path = directory.path().join("token");
@@ -85,15 +90,14 @@ impl GatewayTarget {
         let create_connection = |_| {
             reqwest::Client::builder().http2_prior_knowledge().tls_certs_only([]).no_proxy().build()
         };
-        Ok(Self {
+        let target = Self {
             max_call_length,
             member,
             connections: (0..CONNECTION_COUNT).map(create_connection).try_collect()?,
             url: format!("{url}/v1/transfers").parse()?,
             token: std::fs::read_to_string(token_path)?.trim().to_owned(),
-            _process: process,
-            _directory: directory,
-        })
+        };
+        Ok((Arc::new(target), GatewayGuard { _process: process, _directory: directory }))
     }
 
     pub fn carries_row(&self, row: &LoadRow) -> bool {
