@@ -51,3 +51,10 @@ Also by reading, without a measurement before the change:
 A sleeper that leads and falls silent inside the measured 12 s costs one leader timeout and the proof of the backlog: p99 2.7 s over that
 window. Only a timeout near 300 ms would meet the bound, and honest leaders on real machines miss that. Each sleeper can do this once
 per term that it gets. A leader that gets itself banned by a few validators at a time chooses its moment in the same way (1.5 s at 100).
+
+With 133 of 400 not reading, the one seed gave 1,577 ms. The trace shows one proof that reached nobody, 18 s after the onset. The likely cause, which
+I did not confirm, is a sample of 64 relays with fewer than 32 honest ones: about 0.06% of broadcasts, or one in 80 s at 20 a second.
+Decoding from 28 of 64 would make it rare, for 14% more bandwidth. Choosing relays among the last certificate's signers would be worse, since
+faulty validators can be half of those.
+
+On 16 real processes, a `mixed` run that included a sleeper had a p99 of 2.2 s for 0.34 s, in the period from 10 s after the onset.
