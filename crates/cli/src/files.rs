@@ -8,36 +8,42 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
-use crate::error::{InputContext, InputError, ensure_input};
+use crate::error::{InputContext, InputError};
 
 /// A file that replaces its target only when it is complete. Creating it before the work starts
 /// reports an unusable path while nothing is lost yet.
 pub struct OutputFile {
-    file: NamedTempFile,
+    file: File,
+    /// `None` for a device or pipe, which is written directly.
+    temporary_path: Option<TempPath>,
     path: PathBuf,
 }
 
 impl OutputFile {
     pub fn create(path: &Path) -> Result<Self, InputError> {
-        ensure_input!(
-            path.is_file() || !path.exists(),
-            "cannot write {}: it is not a regular file",
-            path.display()
-        );
-        let mut builder = tempfile::Builder::new();
-        let file = builder.permissions(Permissions::from_mode(0o666)).tempfile_in(get_parent(path));
-        let file = file.blame_input(format_args!("cannot write {}", path.display()))?;
-        Ok(Self { file, path: path.to_owned() })
+        let open = || -> io::Result<Self> {
+            if path.exists() && !path.is_file() {
+                let file = File::options().write(true).open(path)?;
+                return Ok(Self { file, temporary_path: None, path: path.to_owned() });
+            }
+            // The target of a symbolic link is replaced, not the link.
+            let path = if path.is_file() { path.canonicalize()? } else { path.to_owned() };
+            let mut builder = tempfile::Builder::new();
+            builder.permissions(Permissions::from_mode(0o666));
+            let (file, temporary_path) = builder.tempfile_in(get_parent(&path))?.into_parts();
+            Ok(Self { file, temporary_path: Some(temporary_path), path })
+        };
+        open().blame_input(format_args!("cannot write {}", path.display()))
     }
 
     /// Makes the contents durable under the target path.
     pub fn commit(self) -> anyhow::Result<()> {
-        let Self { file, path } = self;
+        let Self { file, temporary_path: Some(temporary_path), path } = self else { return Ok(()) };
         let persist = || -> io::Result<()> {
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
+            file.sync_all()?;
+            temporary_path.persist(&path)?;
             sync_parent(&path)
         };
         persist().with_context(|| format!("cannot write {}", path.display()))
@@ -108,4 +114,31 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 
 pub fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn output_goes_through_a_symbolic_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link] = ["target", "link"].map(|name| directory.path().join(name));
+        write_file(&target, "old").unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        write_file(&link, "new").unwrap();
+        assert!(link.is_symlink());
+        assert_eq!(read_file(&target).unwrap(), b"new");
+    }
+
+    #[test]
+    fn output_may_be_a_pipe_but_not_a_directory() {
+        let (reader, writer) = io::pipe().unwrap();
+        write_file(Path::new(&format!("/dev/fd/{}", writer.as_raw_fd())), "rows").unwrap();
+        drop(writer);
+        assert_eq!(io::read_to_string(reader).unwrap(), "rows");
+        assert!(OutputFile::create(tempfile::tempdir().unwrap().path()).is_err());
+    }
 }
