@@ -47,5 +47,11 @@ impl Arguments {
 /// The bytes are not verified.
 pub async fn fetch_bundle(endpoint: &Endpoint, read: ReadArguments) -> anyhow::Result<Vec<u8>> {
     let path = format!("{}?min_height={}", paths::AUDIT_BUNDLE, read.min_height);
-    retry_call(read.timeout, async || endpoint.get_bytes(&path, MAX_BUNDLE_BYTES).await).await
+    let fetch = async || endpoint.get_bytes(&path, MAX_BUNDLE_BYTES).await;
+    retry_call(read.timeout, fetch).await.with_context(|| {
+        format!(
+            "cannot fetch a bundle of height {} or more; `status` shows the aggregated height",
+            read.min_height
+        )
+    })
 }
