@@ -18,6 +18,7 @@ mod history;
 mod journal;
 mod keys;
 mod load;
+mod predecessor;
 mod session;
 mod table;
 

@@ -11,6 +11,24 @@ use crate::{Result, StorageError};
 
 /// Suffix of a file that is not yet published.
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+const LOCK_NAME: &str = "lock";
+
+/// Fails with [`StorageError::Locked`] if a process has `data_dir` open. Creates nothing.
+pub fn check_unlocked(data_dir: &Path) -> Result<()> {
+    let path = data_dir.join(LOCK_NAME);
+    match File::open(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        file => acquire_lock(file.context("open", &path)?, data_dir).map(drop),
+    }
+}
+
+fn acquire_lock(file: File, directory: &Path) -> Result<File> {
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: directory.to_owned() }),
+        Err(TryLockError::Error(cause)) => Err(cause).context("lock", &directory.join(LOCK_NAME)),
+    }
+}
 
 /// A directory of one ledger's files.
 #[derive(Clone, Debug)]
@@ -50,13 +68,8 @@ impl Directory {
 
     /// Excludes other writers until the returned file is closed.
     pub fn lock(&self) -> Result<File> {
-        let path = self.path.join("lock");
-        let file = mutate("create", &path, || File::create(&path))?;
-        match file.try_lock() {
-            Ok(()) => Ok(file),
-            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: self.path.clone() }),
-            Err(TryLockError::Error(cause)) => Err(cause).context("lock", &path),
-        }
+        let path = self.path.join(LOCK_NAME);
+        acquire_lock(mutate("create", &path, || File::create(&path))?, &self.path)
     }
 
     pub fn list(&self) -> Result<Vec<String>> {

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::net::TcpListener;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -10,6 +9,7 @@ use anyhow::Context;
 use rayon::prelude::*;
 use silverbrook_node::NodeConfig;
 use silverbrook_types::ValidatorIndex;
+use tokio::task::spawn_blocking;
 
 use crate::arguments::parse_index_range;
 use crate::cluster::directory::{CONFIG_FILE, ClusterDirectory, ClusterManifest, ValidatorEntry};
@@ -17,6 +17,7 @@ use crate::cluster::generate::ClusterSettings;
 use crate::cluster::supervisor::{Supervisor, listen_for_termination};
 use crate::error::{InputContext, ensure_input};
 use crate::files::{lock_file, sync_parent, write_json};
+use crate::predecessor::{check_resources, wait_for_resources};
 
 #[derive(clap::Parser)]
 pub struct Arguments {
@@ -43,7 +44,6 @@ pub struct Arguments {
 pub struct Devnet {
     pub directory: ClusterDirectory,
     pub manifest: ClusterManifest,
-    configs: Vec<NodeConfig>,
     /// The validators that run on this machine.
     local: RangeInclusive<u16>,
     is_recovering: bool,
@@ -90,7 +90,7 @@ impl Arguments {
         #[cfg(feature = "adversary")]
         let validators = self.adversaries.extend_commands(validators)?;
         let manifest = ClusterManifest { genesis_root: genesis.compute_root(), validators };
-        Ok(Devnet { directory, manifest, configs, local, is_recovering: self.recover, _lock: lock })
+        Ok(Devnet { directory, manifest, local, is_recovering: self.recover, _lock: lock })
     }
 
     fn create_entry(
@@ -122,12 +122,14 @@ impl Devnet {
     /// Starts the local validators, writes `cluster.json`, and waits until they are ready.
     pub async fn start_validators(&mut self, supervisor: &mut Supervisor) -> anyhow::Result<()> {
         let local = usize::from(*self.local.start())..=usize::from(*self.local.end());
-        for config in &self.configs[local.clone()] {
-            for address in [config.api_listen, config.peer_listen] {
-                TcpListener::bind(address).with_context(|| {
-                    format!(
-                        "cannot listen on {address}; stop what uses it, or give another --base-port"
-                    )
+        for index in self.local.clone() {
+            let config = NodeConfig::load(&self.directory.get_member_path(index, CONFIG_FILE))?;
+            if self.directory.get_first_start_marker(index).exists() {
+                check_resources(&config)
+                    .context("stop what uses the port, or give another --base-port")?;
+            } else {
+                spawn_blocking(move || wait_for_resources(&config)).await?.with_context(|| {
+                    format!("validator {index} may still be running; its pid is in cluster.json")
                 })?;
             }
         }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use silverbrook_node::{NodeConfig, NodeError, run_node};
 
 use crate::error::{InputContext, InputError};
+use crate::predecessor::wait_for_resources;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,7 +21,9 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         #[cfg(feature = "adversary")]
         self.adversary.schedule_attack();
-        match run_node(NodeConfig::load(&self.config).blame_input("--config")?) {
+        let config = NodeConfig::load(&self.config).blame_input("--config")?;
+        wait_for_resources(&config)?;
+        match run_node(config) {
             // A service manager must not restart the validator for these.
             Err(
                 error @ (NodeError::Config(_)

@@ -202,6 +202,11 @@ impl Devnet {
             .push(workspace.start_process(command.iter().map(|part| part.as_str().unwrap())));
     }
 
+    /// The output of the validator that was restarted last.
+    pub fn read_restart_log(&self) -> String {
+        self.restarted.last().unwrap().read_log()
+    }
+
     fn get_pid(&self, index: usize) -> Pid {
         Pid::from_raw(self.manifest["validators"][index]["pid"].as_i64().unwrap() as i32).unwrap()
     }

@@ -68,6 +68,27 @@ fn load_survives_killing_every_validator_and_the_devnet_resumes() {
 }
 
 #[test]
+fn restarted_validator_waits_for_its_previous_process_to_exit() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    // Validator 0 is held up by the lock on `data_dir`, and validator 1 by its ports alone.
+    for (index, expected) in [(0, "in use by another process"), (1, "cannot listen on")] {
+        if index == 1 {
+            let lock_path = format!("{}/lock", devnet.get_field(index, "data_dir"));
+            std::fs::remove_file(lock_path).unwrap();
+        }
+        devnet.restart_validator(&workspace, index);
+        wait_until("the new process reports the conflict", || {
+            devnet.read_restart_log().contains(expected)
+        });
+        devnet.kill_validators(&[index]);
+    }
+    let transfer =
+        workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300");
+    expect_equal_balances(&workspace, transfer["height"].as_u64().unwrap());
+}
+
+#[test]
 fn transfer_without_a_quorum_is_unknown_and_later_resolves_consistently() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
