@@ -24,6 +24,10 @@ impl OrderedRequests {
         expiry_ms.is_some_and(|&expiry_ms| expiry_ms >= timestamp_ms)
     }
 
+    pub fn is_unfinalized(&self, key: RequestKey) -> bool {
+        self.unfinalized.contains_key(&key)
+    }
+
     pub fn append_unfinalized(&mut self, batch: &Batch) {
         self.unfinalized.extend(iterate_expiries(batch));
     }

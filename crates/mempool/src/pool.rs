@@ -17,6 +17,8 @@ pub struct Mempool {
     ordered: OrderedRequests,
     /// The unfinalized batches, each with the local requests that it took from the queue.
     chain: Vec<(BlockId, Vec<Entry>)>,
+    /// Local requests that arrived when an unfinalized batch already held them.
+    resubmitted: BTreeMap<RequestKey, Entry>,
     /// At most one overdue request per validator, which goes first in the next batch.
     urgent: BTreeMap<ValidatorIndex, (RequestKey, u64)>,
     /// Local entries below this sequence number were forwarded to the leader.
@@ -67,6 +69,7 @@ impl Mempool {
             queue: Queue::default(),
             ordered,
             chain: Vec::new(),
+            resubmitted: BTreeMap::new(),
             urgent: BTreeMap::new(),
             forwarded_sequence: 0,
             shares: FairShares::default(),
@@ -118,7 +121,10 @@ impl Mempool {
             is_local: source == Source::Local,
         };
         if self.is_ordered(key) {
-            // The block that holds it may yet be abandoned, and the client then retries.
+            // The block that holds it may yet be abandoned, after its first validator has failed.
+            if entry.is_local && self.ordered.is_unfinalized(key) {
+                self.resubmitted.insert(key, entry);
+            }
             return Ok(());
         }
         if let Source::Urgent(reporter) = source {
@@ -149,6 +155,7 @@ impl Mempool {
             for (_, batch) in &batches[..common_count] {
                 self.ordered.append_unfinalized(batch);
             }
+            self.requeue_resubmitted(now);
         }
         for (id, batch) in &batches[common_count..] {
             self.ordered.append_unfinalized(batch);
@@ -165,10 +172,12 @@ impl Mempool {
             self.chain.remove(0);
         } else {
             self.abandon_suffix(now, 0);
+            self.requeue_resubmitted(now);
         }
         for (key, expiry_ms) in iterate_expiries(&finalized.batch) {
             self.ordered.insert_finalized(key, expiry_ms);
             self.queue.remove(key);
+            self.resubmitted.remove(&key);
         }
         self.finalized_timestamp_ms = header.timestamp_ms;
         self.ordered.evict(header.timestamp_ms);
@@ -268,6 +277,14 @@ impl Mempool {
 
     fn is_ordered(&self, key: RequestKey) -> bool {
         self.ordered.contains(key, self.finalized_timestamp_ms)
+    }
+
+    fn requeue_resubmitted(&mut self, now: Time) {
+        for (_, entry) in
+            self.resubmitted.extract_if(.., |key, _| !self.ordered.is_unfinalized(*key))
+        {
+            self.queue.push(Entry { arrival_ms: now.monotonic_ms, ..entry });
+        }
     }
 
     fn abandon_suffix(&mut self, now: Time, retained_count: usize) {

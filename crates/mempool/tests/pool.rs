@@ -92,3 +92,18 @@ fn finalized_request_is_a_duplicate_until_it_expires() {
     assert!(mempool.has_duplicate(block.batch().unwrap(), 5000));
     assert!(!mempool.has_duplicate(block.batch().unwrap(), 5001));
 }
+
+#[test]
+fn request_submitted_while_ordered_is_pending_only_if_its_block_is_abandoned() {
+    let mut mempool = Mempool::new(4, 200, 5000, &[], 0);
+    let [kept, abandoned] =
+        [1, 2].map(|id| create_block(id, vec![create_request(1, id).into_inner()]));
+    mempool.set_chain(NOW, &[kept.clone(), abandoned.clone()]);
+    for id in [1, 2] {
+        mempool.insert(NOW, create_request(1, id), Source::Local).unwrap();
+    }
+    assert_eq!(mempool.count_operations(), 0);
+    mempool.set_chain(NOW, std::slice::from_ref(&kept));
+    finalize(&mut mempool, &kept, 1000);
+    assert_eq!(mempool.take_unforwarded(100), abandoned.batch().unwrap().requests);
+}
