@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::ValueEnum;
 use itertools::Itertools;
 use serde::Serialize;
@@ -133,7 +133,8 @@ impl InjectArguments {
         devnet: &mut Devnet,
         supervisor: &mut Supervisor,
     ) -> anyhow::Result<Record> {
-        devnet.start_validators(supervisor).await?;
+        let start = tokio::time::timeout(self.load.timeout, devnet.start_validators(supervisor));
+        start.await.context("the validators were not ready within --timeout")??;
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
         let (directory, entries) = (&devnet.directory, &mut devnet.manifest.validators);
         let inject = async |recorder: &Recorder| {
