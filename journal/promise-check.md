@@ -1,0 +1,92 @@
+# The promise check
+
+The simulator runs the replica, but not the threads, sockets, disks, real proofs or the client library. `fault-test` covers those.
+It is model-made, by a model that wrote none of the code under test. The promises and checks are in `docs/guarantees.md`.
+
+## Design
+
+**How to see an execution that no client was told about.** Comparing final balances, as `bench --verify` does, misses a
+repeated or forged request whose transfers are all rejected, and does not say at which height things went wrong. Reading the
+validators' feeds would trust the code under test. Instead the recorder is the only writer, so the receipts determine each
+batch, and its digest must equal the certified one. The cost is that no other client may write during a run.
+
+**Outcomes must depend on order.** Generated accounts hold 10^9 credits and `bench` sends at most 100, so any order gives
+`applied`. Here a quarter of the amounts are up to a whole initial balance, on skewed accounts. About 6% of operations end as
+`insufficient_funds`.
+
+**An outage is checked from the client's side.** A receipt for a request that was created after the quorum was lost, and
+that arrives before it returns, is a violation. A rule on heights would be wrong: a batch with enough votes in flight may
+still finalize.
+
+**Recovery time is reported, not asserted**, because the end-to-end test runs on loaded machines. It ends at the first receipt of a
+request created after the outage began, so it includes process start and the client's reconnection.
+
+The replay shares the account tree's hashing and the signature code with the validators. It shares no ledger rule.
+
+## Runs on one machine
+
+32 cores, shared with compilers at load averages of 50 to 270. 1,000 accounts and 500 operations a second. "All" is the eight
+kinds of fault. No run had a violation.
+
+| Validators | Faults | Seed | Saved requests | Recovery, s |
+| --- | --- | --- | --- | --- |
+| 4 | All, 3 s each | 1 | 1,142 | 0.7 to 1.0 |
+| 7 | All, twice, 3 s each | 2 | 2,668 | 0.5 to 2.2 |
+| 7, one `equivocate` | All, 3 s each | 3 | 1,181 | 0.8 to 2.1 |
+| 4, `proof_margin` 2 to force state sync | All, six times, 0.7 s each | 4 | 2,312 | 0.04 to 1.2 |
+| 7, one `false-heights`, `lying-reads` or `replay`, `proof_margin` 2 | All, 2 s each | 5 | 804, 830, 803 | 0.1 to 1.5 |
+| 4, `proof_margin` 2 | `wipe`, `rollback`, `damage`, `kill-all`, 25 s each | 6 | 3,734 | 0.9 |
+| 7, two of each of the other kinds, `equivocate` and `mixed` (18 runs) | `kill-all`, `pause-quorum`, 2 s each | 7 | About 10 heights each | 0.2 to 2.4; 4.0 with `bad-votes` |
+
+**Three runs of seed 7 hung before any load** (`withhold`, `stop-reading`, `mixed`). The devnet waited for every validator to
+be ready, and one that sends or reads nothing never is. `devnet --byzantine withhold:2` had the same defect. It now waits only for honest
+validators, and the three runs passed with the same seed. `promises_hold_with_a_validator_that_is_never_ready` covers it.
+
+## Runs on separate machines
+
+7 validators and one client, each a virtual machine with 4 AMD EPYC cores, 20 ms round trips, 200,000 accounts and 10,000
+operations a second. A power loss drops unsynced writes. No run had a violation, and all 7 audits passed in each.
+
+| Run | Commit | Length | Saved requests | Expired | Forged | Reads | Heights |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 54b271f | 235 s | 99,709 | 17,699 | 5,990 | 28,960 | 816 |
+| B, on A's ledger | 54b271f | 255 s | 117,926 | 9,405 | 6,549 | 35,937 | 1,286 |
+| C | daa108b | 180 s | 82,030 | 7,868 | 4,595 | 22,096 | 797 |
+
+About 7% of requests expire without any fault, because their expiry is under 2 s by design.
+
+| Run | Fault | Result |
+| --- | --- | --- |
+| A | Power loss on one machine, then on two | No gap of 2 s between receipts |
+| A | Two paused for 11 s | The same |
+| A | Two that cannot send, then two that cannot receive, 10 s each | The same |
+| A | Power loss on all, twice | Recovery in 2.4 and 3.5 s from the start command |
+| A | Partition of 3 from 4 for 40 s | Nothing saved; all 7 reported the delay; recovery in 3.0 s |
+| A | One-way partition of 3 from 4 for 13 s | The same; recovery in 2.6 s |
+| B | One clock 30 s ahead and one 30 s behind, for 20 s | No gap of 2 s |
+| B | Three clocks 10 s ahead for 12 s, which exceeds the budget | Nothing saved until the clocks were reset |
+| B | Full disk on one | It exited with the file's name and the cause, and rejoined once restarted with space. No gap of 2 s |
+| B | Full disk on all | Three exited, which ended the quorum. Recovery in 3.0 s from the restart |
+| B | Two machines destroyed and replaced | No gap of 2 s. Each synced from the aggregate and was ready about 3 s after its start |
+| C | Power loss on all, with disks capped at 500 operations a second | Recovery in 2.3 s |
+| C | The same, and again 1 s into the restart | Recovery in 2.3 s from the second restart, 6.3 s from the first |
+| C | One machine replaced, then power loss on two others, so the quorum needs the replacement | No gap of 2 s |
+| C | All machines cut off from each other, power loss on all, restart, and the network returns | Recovery in 3.3 s |
+
+B was meant to end with a power loss on two machines, but the replacements delayed that step until after the load. C repeats it.
+
+## Observations that are not violations
+
+- **A read can be one height behind a receipt from the same validator**, if it sends no `min_height`: six times in the runs on
+  one machine, none on separate machines. Receipts leave before the read store applies the batch. The client library always
+  sends `min_height`, so P4 holds. Waiting for the finalized head in every read would hide most cases but not all, and would
+  delay reads at peak, so the guarantees state the condition instead. `validator_height_regressions` lists the cases.
+- **Receipts can pause again after the first one.** In the seconds after an outage, gaps of 2.1 to 4.9 s occurred while the backlog
+  drained. A likely cause is that a full batch of 16,384 operations takes seconds to prove on 4 cores; this was not measured.
+- In C the client's HTTP/2 library logged once that it had reached its limit of 1,024 locally reset streams, while the backlog
+  of an outage drained. Every request still got a verdict.
+
+## Not covered
+
+More than 7 validators; byzantine validators on separate machines; a failed fsync on a real disk; torn 4 KiB blocks; a
+quorum whose clocks are all far ahead. No bug was planted in real validators: only doctored records show that the checks can fail.
