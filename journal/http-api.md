@@ -40,7 +40,13 @@ Taking a cached receipt tree without a hop to a blocking thread cut the API thre
 `Pending` after 60 s. The log was not kept, and 805 further runs of that test, on a later commit, passed. Reading the
 code gave one way to that result. If the look-up fails because history is still being fetched or indexed, the
 replica accepts a saved request as already ordered, and no event ever wakes the waiter. Such a call now searches
-again every 500 ms. Whether this was the cause is not known, and no test forces that path.
+again every 500 ms. `retry_while_its_batch_is_unreadable_gets_the_receipt_once_the_batch_is_back` forces that path.
+
+A second, model-made reading found that this was probably not the cause. A state sync installs the whole
+deduplication window, so its gap lies below any unexpired request, and three heights cannot overfill the index.
+Two other ways to a `Pending` after 60 s remain. Provers run at nice 13, and stalls of 54 s were seen on a machine
+busy with other work. And the pool did not keep a request that it had already seen in an unfinalized block, so if that
+block was abandoned, the call waited until its deadline.
 
 ## How long a reused id is a conflict
 

@@ -1,7 +1,7 @@
 //! Starting, stopping and restarting.
 
 use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use silverbrook_api::{ErrorCode, RequestStatus, paths};
 use silverbrook_node::{Node, NodeConfig, NodeError, init_data_dir};
@@ -72,6 +72,30 @@ fn validator_without_its_data_dir_catches_up_before_it_answers() {
     cluster.wait_until_ready(3);
     assert_eq!(cluster.get_balance(3, 0, Default::default()), Some(GENESIS_BALANCE - 12));
     assert_eq!(cluster.save(3, &request), receipt);
+}
+
+#[test]
+fn retry_while_its_batch_is_unreadable_gets_the_receipt_once_the_batch_is_back() {
+    let cluster = Cluster::start(1);
+    let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let expected = cluster.save(0, &request);
+    let path = cluster.configs[0].data_dir.join("history/active.log");
+    let intact = std::fs::read(&path).unwrap();
+    let segment = std::fs::File::options().write(true).open(&path).unwrap();
+    segment.write_all_at(&vec![0; intact.len()], 0).unwrap();
+    let status = parse_borsh(cluster.prepare_post(0, encode(&request), 0).send().unwrap());
+    assert_eq!(RequestStatus::Pending, status, "the batch should be unreadable");
+
+    std::thread::scope(|scope| {
+        let retry = scope.spawn(|| cluster.save(0, &request));
+        wait_until("the look-up of the third call", || {
+            let metrics = cluster.get(0, paths::METRICS).text().unwrap();
+            metrics.contains("stage_seconds_count{stage=\"request_lookup\"} 3\n")
+        });
+        segment.write_all_at(&intact, 0).unwrap();
+        assert_eq!(retry.join().unwrap(), expected);
+    });
+    assert_eq!(cluster.get_balance(0, 0, expected.height), Some(GENESIS_BALANCE - 5));
 }
 
 #[test]
