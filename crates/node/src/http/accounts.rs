@@ -1,10 +1,10 @@
 //! Reads of the finalized accounts.
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use bytes::Bytes;
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{
     AccountRecord, AccountTable, BORSH_CONTENT_TYPE, Certified, ErrorCode, ReadQuery, paths,
@@ -13,6 +13,7 @@ use silverbrook_state::AccountProof;
 use silverbrook_types::{Account, AccountId, FinalityCertificate, encode};
 
 use super::ApiState;
+use super::export::ExportBody;
 use super::limits::read_state;
 use super::response::{ApiError, Binary, Borsh};
 use crate::services::Services;
@@ -66,7 +67,7 @@ pub(super) async fn get_accounts(
         let certificate = current.certificate.clone();
         drop(current);
         let bytes = encode(&Certified { certificate, value: AccountTable { accounts, quotas } });
-        Ok(Bytes::from_owner(Export { bytes, _permit: permit }))
+        Ok(Body::new(ExportBody::new(bytes, permit)))
     });
     Ok(([(header::CONTENT_TYPE, BORSH_CONTENT_TYPE)], export.await?))
 }
@@ -94,16 +95,4 @@ pub(super) fn read_account(
         return Err(ApiError::new(ErrorCode::UnknownAccount, detail));
     };
     Ok(AccountRecord { account, owner, balance, height })
-}
-
-/// Holds its permit until the last byte has been sent.
-struct Export {
-    bytes: Vec<u8>,
-    _permit: tokio::sync::OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Export {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }

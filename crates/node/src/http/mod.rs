@@ -1,6 +1,7 @@
 //! The HTTP API. It has its own runtime, at a lower priority than voting.
 
 mod accounts;
+mod export;
 mod history;
 mod limits;
 mod operator;
