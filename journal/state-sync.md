@@ -31,7 +31,9 @@ after 250 ms.
 
 **A snapshot comes from one peer.** Its chunks cannot be checked singly, because the server keeps no tree for
 a stored snapshot. Offers from 7 peers are tried, newest snapshot first, each under a deadline and a bound
-on its size. A liar costs at most 18 s at 2 million accounts. Subtree roots in the snapshot would allow
+on its size. At first they were tried one at a time, so each liar cost about 18 s at 2 million accounts. Now the next
+download starts after 1.5 s while the earlier ones continue, and the first valid one wins: six liars delay the honest
+download by 9 s (from the constants, not measured). The price is up to 7 partial snapshots in memory. Subtree roots in the snapshot would allow
 several sources, and are the next step if that matters.
 
 **Serving favours the peer that has used least.** The total is 16 MB/s, and one peer gets 256 MiB at once and

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 use silverbrook_state::State;
-use silverbrook_storage::{SNAPSHOT_CHUNK_ACCOUNTS, StagedHistory, Storage};
+use silverbrook_storage::{StagedHistory, Storage};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{
     Committee, FinalityCertificate, FinalityHeader, FinalizedBatch, Height, ValidatorIndex,
@@ -23,8 +23,6 @@ use crate::read_store::{REPLAY_CHUNK_OPERATIONS, apply_certified_outcomes};
 const OFFER_SAMPLE_SIZE: usize = 7;
 /// Once there is one valid offer, the others get this much longer.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(300);
-/// A whole snapshot must arrive at this many chunks, of 640 KiB, per `timeout`.
-const MIN_CHUNKS_PER_TIMEOUT: u32 = 6;
 /// A download of batches fails after this many timeouts without progress.
 const STALL_TIMEOUT_COUNT: u32 = 3;
 
@@ -136,69 +134,6 @@ impl Client<'_> {
         (self.verify_aggregate)(&offer.aggregate, &offer.certificate)
     }
 
-    /// Tries the snapshots of `offers` in order. Returns `None` on reaching one that is no newer than
-    /// the validator's own state.
-    fn fetch_newer_snapshot(
-        &self,
-        offers: &[(ValidatorIndex, Offer)],
-        own_height: Height,
-    ) -> Result<Option<BaseState>, SyncError> {
-        for (peer, offer) in offers {
-            let header = offer.snapshot.statement;
-            if header.height <= own_height {
-                return Ok(None);
-            }
-            match self.fetch_snapshot(*peer, header.height)? {
-                Some(state) if state.root() == header.state_root => {
-                    return Ok(Some((state, header)));
-                }
-                _ => {
-                    tracing::warn!(%peer, height = %header.height, "no valid snapshot from a peer")
-                }
-            }
-        }
-        Err(SyncError::Unavailable("a valid snapshot".into()))
-    }
-
-    /// Only the whole can be checked, so all chunks come from one peer.
-    fn fetch_snapshot(
-        &self,
-        peer: ValidatorIndex,
-        height: Height,
-    ) -> Result<Option<State>, SyncError> {
-        let (mut accounts, started_at) = (Vec::new(), Instant::now());
-        for index in 0.. {
-            let request = Request::Chunk { height, index };
-            self.transport.send_request(peer, request);
-            let deadline =
-                started_at + self.timeout + self.timeout * index / MIN_CHUNKS_PER_TIMEOUT;
-            let chunk = loop {
-                match self.receive_until(deadline)? {
-                    Some((sender, _)) if sender != peer => {}
-                    Some((_, Response::Chunk { height, index, chunk }))
-                        if (Request::Chunk { height, index }) == request =>
-                    {
-                        break chunk;
-                    }
-                    Some((_, Response::Refusal(refused))) if refused == request => return Ok(None),
-                    Some(_) => {}
-                    None => return Ok(None),
-                }
-            };
-            let remaining_count = (chunk.account_count as usize).saturating_sub(accounts.len());
-            if chunk.account_count > self.max_account_count
-                || chunk.accounts.len() != remaining_count.min(SNAPSHOT_CHUNK_ACCOUNTS)
-            {
-                break;
-            }
-            accounts.extend(chunk.accounts);
-            if accounts.len() == chunk.account_count as usize {
-                return Ok(State::new(accounts, chunk.quotas).ok());
-            }
-        }
-        Ok(None)
-    }
-
     /// Stages the batches from `first_height` to `target`, and applies those after `base` to `state`.
     fn advance_state(
         &self,
@@ -250,7 +185,7 @@ impl Client<'_> {
         Ok(staged)
     }
 
-    fn receive_until(
+    pub(super) fn receive_until(
         &self,
         deadline: Instant,
     ) -> Result<Option<(ValidatorIndex, Response)>, SyncError> {

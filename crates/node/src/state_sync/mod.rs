@@ -9,6 +9,7 @@ mod batches;
 mod client;
 mod protocol;
 mod server;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 

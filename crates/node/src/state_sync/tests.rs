@@ -1,6 +1,6 @@
 //! Syncs one store from another through peers that answer from it, honestly or not.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -297,6 +297,72 @@ fn one_honest_peer_is_enough_among_liars_and_slow_peers() {
         source.sync(&storage, &[others, &[HONEST]].concat()).unwrap();
         source.check_synced(&storage);
     }
+}
+
+/// Serves a false snapshot at a greater height, one chunk for each wait that no other peer ends.
+struct SlowLiar<'a> {
+    peers: MockPeers<'a>,
+    pending_index: Cell<Option<u32>>,
+    served_count: Cell<u32>,
+}
+
+impl SlowLiar<'_> {
+    const INDEX: ValidatorIndex = ValidatorIndex(1);
+    const HEIGHT: Height = Height(280);
+    const CHUNK_COUNT: u32 = 64;
+}
+
+impl Transport for SlowLiar<'_> {
+    fn list_peers(&self) -> Vec<ValidatorIndex> {
+        self.peers.list_peers()
+    }
+
+    fn send_request(&self, peer: ValidatorIndex, request: Request) {
+        match request {
+            Request::Chunk { index, .. } if peer == Self::INDEX => {
+                self.pending_index.set(Some(index));
+            }
+            _ => self.peers.send_request(peer, request),
+        }
+    }
+
+    fn receive_response(
+        &self,
+        timeout: Duration,
+    ) -> Result<Option<(ValidatorIndex, Response)>, SyncError> {
+        if self.peers.responses.borrow().is_empty()
+            && let Some(index) = self.pending_index.take()
+        {
+            // Fast enough to meet every deadline.
+            std::thread::sleep(timeout.min(Duration::from_millis(100)));
+            self.served_count.update(|count| count + 1);
+            let mut chunk = self.peers.source.storage.read_snapshot_chunk(Height(250), 0)?.unwrap();
+            chunk.account_count = Self::CHUNK_COUNT * SNAPSHOT_CHUNK_ACCOUNTS as u32;
+            return Ok(Some((Self::INDEX, Response::Chunk { height: Self::HEIGHT, index, chunk })));
+        }
+        self.peers.receive_response(timeout)
+    }
+}
+
+#[test]
+fn honest_snapshot_is_taken_before_a_slow_false_one_ends() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.committee);
+    let Response::Offer(honest) =
+        answer_request(&source.storage, &source.committee, Request::Offer)
+    else {
+        panic!("expected an offer")
+    };
+    let newer = Offer { snapshot: source.get_certificate(SlowLiar::HEIGHT.0), ..*honest.clone() };
+    let offers = [(SlowLiar::INDEX, newer), (ValidatorIndex(0), *honest)];
+    let peers = MockPeers { source: &source, behaviours: &[HONEST], responses: RefCell::default() };
+    let liar = SlowLiar { peers, pending_index: Cell::default(), served_count: Cell::default() };
+    let fetched = source.run_client(&storage, &[], |client| {
+        let client = Client { transport: &liar, max_account_count: u32::MAX, ..*client };
+        client.fetch_newer_snapshot(&offers, Height(0)).unwrap()
+    });
+    assert_eq!(fetched.unwrap().1.height, Height(250));
+    assert!((1..SlowLiar::CHUNK_COUNT / 2).contains(&liar.served_count.get()));
 }
 
 #[test]
