@@ -1,0 +1,31 @@
+//! Times applying 4,000 uniform transfers to 2 million accounts. Set `RAYON_NUM_THREADS=1`.
+
+use std::error::Error;
+use std::time::Instant;
+
+use silverbrook_state::State;
+use silverbrook_types::*;
+
+const ACCOUNT_COUNT: u32 = 2_000_000;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let account = Account { owner: MemberIndex(0), balance: Amount(1000) };
+    let mut state = State::new(vec![account; ACCOUNT_COUNT as usize], vec![0])?;
+    let create_transfer = |_| {
+        let from = rand::random_range(0..ACCOUNT_COUNT);
+        let to = (from + rand::random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT;
+        let (from, to, amount) = (AccountId(from), AccountId(to), Amount(1));
+        let operation = Operation::Transfer(Transfer { from, to, amount, ..Transfer::default() });
+        MemberOperation { member: MemberIndex(0), operation }
+    };
+    let mut durations = Vec::new();
+    for _ in 0..100 {
+        let operations: Vec<_> = (0..4000).map(create_transfer).collect();
+        let start = Instant::now();
+        state.apply_outcomes(&operations, &vec![Outcome::Applied; operations.len()])?;
+        durations.push(start.elapsed());
+    }
+    durations.sort();
+    println!("minimum {:?}, median {:?}", durations[0], durations[durations.len() / 2]);
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! Times the signature check of 950 requests from 400 members. Set `RAYON_NUM_THREADS=1`.
+
+use std::error::Error;
+use std::time::Instant;
+
+use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
+use silverbrook_types::*;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let keys: Vec<_> = (0..400).map(|_| TransferKey::from_seed(&rand::random())).collect();
+    let create_member = |key: &TransferKey| {
+        let validator = ValidatorKeys::from_seed(&rand::random());
+        Member {
+            name: String::new(),
+            transfer_key: key.get_public_key(),
+            identity_key: validator.get_identity_key(),
+            voting_key: validator.get_voting_key(),
+            account_quota: 0,
+        }
+    };
+    let committee = Committee::new(&GenesisDescriptor {
+        format_version: FORMAT_VERSION,
+        rules_version: RULES_VERSION,
+        proof_parameters: Digest::default(),
+        account_root: Digest::default(),
+        state_root: StateRoot::default(),
+        account_count: 0,
+        total_supply: Amount(0),
+        members: keys.iter().map(create_member).collect(),
+    })?;
+    let create_request = |_| {
+        let member = MemberIndex(rand::random_range(0..400));
+        let key = RequestKey { member, id: RequestId(rand::random()) };
+        Request { key, expiry_ms: 0, operations: vec![Operation::Transfer(Transfer::default()); 4] }
+            .sign(committee.genesis_root(), &keys[member.as_usize()])
+    };
+    let mut durations = Vec::new();
+    for _ in 0..50 {
+        let requests = (0..950).map(create_request).collect();
+        let start = Instant::now();
+        SignedRequest::verify_all(requests, &committee)?;
+        durations.push(start.elapsed());
+    }
+    durations.sort();
+    println!("minimum {:?}, median {:?}", durations[0], durations[durations.len() / 2]);
+    Ok(())
+}
