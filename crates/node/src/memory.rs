@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
-const PURGE_DELAY_OPTION: mi_option_t = 15;
+pub(crate) const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Every validator allocates the same buffers for each batch, and should not fault them in again.
 const IDLE_PURGE_DELAY_MS: c_long = 60_000;
 /// Finite, because memory freed while purging is disabled is never scheduled for it.
@@ -59,16 +59,4 @@ pub(crate) fn prefault_memory(byte_count: usize) {
 #[expect(unsafe_code, reason = "the call stores one word, and mimalloc accepts any delay")]
 fn set_purge_delay(delay_ms: c_long) {
     unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_ms) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[expect(unsafe_code, reason = "reads one word")]
-    fn option_index_is_the_purge_delay() {
-        let delay_ms = unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
-        assert_eq!(delay_ms, 1000, "expected the documented default");
-    }
 }
