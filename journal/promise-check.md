@@ -53,7 +53,7 @@ operations a second. A power loss drops unsynced writes. No run had a violation,
 | B, on A's ledger | 54b271f | 255 s | 117,926 | 9,405 | 6,549 | 35,937 | 1,286 |
 | C | daa108b | 180 s | 82,030 | 7,868 | 4,595 | 22,096 | 797 |
 
-About 7% of requests expire without any fault, because their expiry is under 2 s by design.
+Many expiries are by design: 15% of requests have an expiry under 2 s, and a third of those share their id with another.
 
 | Run | Fault | Result |
 | --- | --- | --- |
@@ -77,7 +77,7 @@ B was meant to end with a power loss on two machines, but the replacements delay
 
 ## Observations that are not violations
 
-- **A read can be one height behind a receipt from the same validator**, if it sends no `min_height`: six times in the runs on
+- **A read can be one height behind a receipt from the same validator**, if it sends no `min_height`: a few times in the runs on
   one machine, none on separate machines. Receipts leave before the read store applies the batch. The client library always
   sends `min_height`, so P4 holds. Waiting for the finalized head in every read would hide most cases but not all, and would
   delay reads at peak, so the guarantees state the condition instead. `validator_height_regressions` lists the cases.
