@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use silverbrook_node::{NodeConfig, NodeError, run_node};
+use silverbrook_storage::StorageError;
 
 use crate::error::{InputContext, InputError};
 use crate::predecessor::wait_for_resources;
@@ -22,8 +23,14 @@ impl Arguments {
         #[cfg(feature = "adversary")]
         self.adversary.schedule_attack();
         let config = NodeConfig::load(&self.config).blame_input("--config")?;
-        wait_for_resources(&config)?;
-        match run_node(config) {
+        let mut result = run_node(config.clone());
+        if let Err(NodeError::Storage(StorageError::Locked { .. }) | NodeError::Listen { .. }) =
+            result
+        {
+            wait_for_resources(&config)?;
+            result = run_node(config);
+        }
+        match result {
             // A service manager must not restart the validator for these.
             Err(
                 error @ (NodeError::Config(_)
