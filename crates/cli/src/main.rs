@@ -26,8 +26,10 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+
+/// The gateway's database would otherwise log each of its internal steps.
+const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -51,8 +53,9 @@ enum LogFormat {
 
 fn main() -> ExitCode {
     let CommandLine { command, log_format } = CommandLine::parse();
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy());
+    let filter = std::env::var("RUST_LOG").ok().filter(|text| !text.is_empty());
+    let filter = EnvFilter::new(filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter);
     let logger = logger.with_writer(std::io::stderr).log_internal_errors(false);
     match log_format {
         LogFormat::Text => {

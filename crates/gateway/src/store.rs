@@ -14,6 +14,9 @@ use silverbrook_types::{
 
 use crate::GatewayError;
 
+/// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
+/// that answer most look-ups of a new key. Memory is taken only as blocks are read.
+const CACHE_BYTES: u64 = 512 << 20;
 const IDENTITY_KEY: &str = "identity";
 const HEIGHT_KEY: &str = "verified height";
 
@@ -65,7 +68,8 @@ impl Store {
             return Err(GatewayError::ExposedStore { path: directory.to_owned(), mode });
         }
         // Recovery fsyncs the journal, so a request whose fsync a crash interrupted is safe to send.
-        let database = Database::builder(directory).open().map_err(|error| match error {
+        let builder = Database::builder(directory).cache_size(CACHE_BYTES);
+        let database = builder.open().map_err(|error| match error {
             fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
             error => error.into(),
         })?;
