@@ -63,13 +63,13 @@ impl Consensus {
     }
 
     /// Whether fewer than a quorum have reported. A recovering validator counts neither itself nor
-    /// other recovering validators.
+    /// other recovering validators, and needs all the others if a quorum is the whole committee.
     pub fn needs_reports(&self) -> bool {
-        let count = match self.safety.record().is_recovering {
-            true => self.rejoin.intact_reporters.count_signers(),
-            false => self.rejoin.reporters.count_signers() + 1,
-        };
-        count < self.committee.quorum()
+        let (quorum, peer_count) = (self.committee.quorum(), self.committee.size() - 1);
+        match self.safety.record().is_recovering {
+            true => self.rejoin.intact_reporters.count_signers() < quorum.min(peer_count).max(1),
+            false => self.rejoin.reporters.count_signers() + 1 < quorum,
+        }
     }
 
     /// The nonce with which to query `peer`, if its report is still needed.
@@ -117,7 +117,9 @@ impl Consensus {
     pub(crate) fn advance_rejoin(&mut self) {
         if self.get_phase() == Phase::Recovering && !self.needs_reports() {
             let round = *self.rejoin.rejoin_round.get_or_insert(self.safety.get_rejoin_round());
-            if self.safety.try_finish_recovery(round) {
+            if self.safety.try_finish_recovery(round)
+                || self.safety.try_finish_unanimous_recovery(&self.committee)
+            {
                 self.store_safety_record();
             }
         }

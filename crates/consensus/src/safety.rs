@@ -8,6 +8,9 @@
 //! 5. After losing the record, sign nothing up to two rounds past the highest certified round that
 //!    a quorum reports, and nothing at all before holding a quorum certificate of that round.
 //! 6. A block is committed once its child of the very next round is certified.
+//! 7. With 2 or 3 validators, rule 5 would wait for a certificate that needs this validator's own
+//!    vote. There, every intact validator is in every quorum and alone prevents a fork. So once all
+//!    the others have reported, only skip the vote of the current round, the last that they voted in.
 
 use std::sync::Arc;
 
@@ -174,6 +177,19 @@ impl SafetyRules {
             self.record.is_recovering = false;
         }
         is_finished
+    }
+
+    /// Rule 7. Valid once the certificates of all other validators have been observed. Returns
+    /// whether recovery has ended.
+    pub fn try_finish_unanimous_recovery(&mut self, committee: &Committee) -> bool {
+        let is_unanimous = committee.max_faulty() == 0;
+        if is_unanimous {
+            self.record.last_voted_round = self.record.last_voted_round.max(self.get_round());
+            self.record.last_proposed_round =
+                self.record.last_proposed_round.max(self.get_rejoin_round());
+            self.record.is_recovering = false;
+        }
+        is_unanimous
     }
 
     fn check_round(&self, round: Round, last_signed_round: Round) -> Result<(), SafetyError> {

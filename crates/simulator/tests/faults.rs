@@ -110,3 +110,25 @@ fn rolled_back_validator_detects_its_stale_record() {
     ];
     assert_eq!(run_scenario(&scenario).unwrap().recovery_count, 1);
 }
+
+#[test]
+fn committee_of_two_or_three_resumes_after_a_wiped_or_rolled_back_disk() {
+    (0..120).into_par_iter().for_each(|seed| {
+        let validator_count = 2 + (seed % 2) as u16;
+        let machine = (seed / 2) as usize % usize::from(validator_count);
+        let crash_ms = 3000 + 7 * seed;
+        let is_wiped = seed < 60;
+        let mut scenario = Scenario::new(seed, validator_count);
+        scenario.faults = vec![
+            (1000, Fault::BackUpDisk(machine)),
+            (crash_ms, Fault::Crash(machine)),
+            (
+                crash_ms,
+                if is_wiped { Fault::WipeDisk(machine) } else { Fault::RollBackDisk(machine) },
+            ),
+            (crash_ms + 1 + 300 * (seed % 5), Fault::Restart(machine)),
+        ];
+        let report = run_scenario(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert!(report.saved_count > 0 && report.expired_count == 0, "seed {seed}: {report}");
+    });
+}
