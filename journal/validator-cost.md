@@ -1,0 +1,60 @@
+# Memory and CPU of a validator that is not proving
+
+## Problem
+
+At 400 validators and 30,000 transfers a second, such a validator had 470 to 560 MiB resident and used 0.54 core. The
+targets are 512 MiB and 0.5 core. All figures below come from a 32-core machine with a load average near 90, so they are
+noisy. The run with 400 validators was not repeated for them.
+
+## What the memory is
+
+A temporary counting allocator compared live bytes with resident ones, on 24 validators with 100,000 accounts at 1,500
+transfers a second for 35 s. Each row is one run, and covers the 8 smallest validators.
+
+| Allocator setting | Live | Resident, anonymous | CPU per height |
+| --- | --- | --- | --- |
+| Purge delay 60 s (in use) | 24 MiB | 182 to 202 MiB | 40 to 48 ms, and one at 109 |
+| Purge delay 1 s | 23 MiB | 108 to 118 MiB | 42 to 51 ms |
+
+So most of it is the allocator's slack, and no cache of ours. mimalloc gives each thread a 4 MiB page for each size
+class from 84 to 512 KiB, the range of batches and proofs, and asks for transparent huge pages. Building it with
+`MI_ENABLE_LARGE_PAGES=0` was not tried. At 2 million accounts an idle validator has 140 MiB resident.
+
+Two earlier attempts measured nothing: once the machine was overloaded, every validator became a backup prover.
+
+## Deduplication keys
+
+The largest live structure after the accounts holds the keys of unexpired requests. In one hash table, 800,000 keys fit
+2^20 buckets, but deletions leave tombstones, so the table doubled while the old one was still allocated. It is now one
+table per member. The module alone, with 1,000 requests per batch, 8 batches a second and a 100 s expiry, three runs each:
+
+| Version | Peak | Final | Slowest batch | CPU per batch |
+| --- | --- | --- | --- | --- |
+| One table | 115 MiB | 83 MiB | 74 to 106 ms | 1.6 to 2.0 ms |
+| Per member, even traffic | 60 MiB | 60 MiB | 10 to 18 ms | 1.6 to 1.9 ms |
+| Per member, skewed traffic | 72 MiB | 72 MiB | 17 to 21 ms | 1.6 to 1.7 ms |
+
+The slowest batch ran on the replica thread, at about the same height on every validator. A vector of tables instead
+of a `BTreeMap` of them gained nothing measurable.
+
+## A former prover
+
+`crates/node/tests/memory.rs` prefaults 256 MiB, holds 100 MB of keys, drops both and releases: 21 MB stay resident, in
+a second period too. The suspicion was that memory of threads that have exited, or memory scheduled under the 24-hour
+delay, would stay. It does not. The test covers the allocator calls, not the timers that make them.
+
+## CPU
+
+| Change | Benchmark | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Transfer keys are decompressed once | `measure_signatures`, minimum of each of 3 runs | 8.7, 11.2, 8.6 ms | 7.0, 9.0, 7.1 ms | Yes |
+| The same | Medians | 12.6, 12.0, 8.8 ms | 8.1, 9.9, 9.9 ms | |
+| Load each level's children before hashing it | `measure_apply`, medians of 8 runs | 13.3 to 15.8 ms | 13.5 to 17.8 ms | No |
+
+The first saves about 1.7 ms a batch, or 0.013 core. It needed our own batch equation, because `ed25519-zebra` takes
+only encoded keys. Tests compare it with that library's single verification on all 196 small-order pairs, on points of
+mixed order, on an unreduced scalar and on every flipped bit.
+
+The second was a wrong guess: `hash_pairs` already loads 32 pairs before it hashes, so the misses overlap. Prefetch
+instructions that overlap them with the hashing were not tried. Neither were reuse of the Reed-Solomon buffers, or a
+faster hasher for maps whose keys members choose.
