@@ -3,16 +3,17 @@
 use std::sync::LazyLock;
 
 use silverbrook_audit::{AuditError, AuditReport, Bundle, MAX_BUNDLE_BYTES, verify_bundle};
+use silverbrook_circuit::verify_transition;
+use silverbrook_fuzz::fuzz_verifier;
 use silverbrook_recursion::testing::TestLedger;
-use silverbrook_recursion::{Checkpoint, Child, GenesisProgress, RangeProof, aggregate};
+use silverbrook_recursion::{
+    Checkpoint, Child, GenesisProgress, RangeProof, aggregate, verify_range,
+};
 use silverbrook_state::State;
 use silverbrook_types::{
     Digest, FinalityCertificate, GenesisDescriptor, GenesisRoot, Height, StateRoot,
     VerificationError,
 };
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MEMBER_COUNT: u16 = 400;
 const QUORUM: u16 = 267;
@@ -187,4 +188,31 @@ fn any_flipped_bit_is_refused() {
         assert!(verify_bundle(FIXTURE.genesis_root, &bytes).is_err(), "byte {index}");
         bytes[index] ^= 1 << (index % 8);
     }
+}
+
+#[test]
+fn fuzzed_bundle_is_refused() {
+    let sample = create_bundle().encode();
+    fuzz_verifier(&sample, 200, |bytes| verify_bundle(FIXTURE.genesis_root, bytes).is_ok());
+}
+
+#[test]
+fn fuzzed_range_proof_is_refused() {
+    fuzz_on_one_thread(&silverbrook_types::encode(&FIXTURE.aggregate), |bytes| {
+        borsh::from_slice(bytes).is_ok_and(|proof| verify_range(&proof).is_ok())
+    });
+}
+
+#[test]
+fn fuzzed_batch_proof_is_refused() {
+    let batch = TestLedger::new(50, 1).prove_next_batch(0);
+    fuzz_on_one_thread(&batch.proof, |proof| {
+        verify_transition(&batch.transition, &batch.operations_digest, proof).is_ok()
+    });
+}
+
+/// The heap limit covers one thread, so the verifier must use no other.
+fn fuzz_on_one_thread(sample: &[u8], verify: impl Fn(&[u8]) -> bool + Send) {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(move || fuzz_verifier(sample, 500, verify));
 }

@@ -69,3 +69,20 @@ impl OperationResult {
         Self { status: outcome.as_str(), index, account }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_fuzz::{generate_inputs, run_with_heap_limit};
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_transfer_list_parses_within_the_heap_limit() {
+        let sample = br#"{"transfers":[{"from":0,"to":4294967295,"amount":"250","linked":true},
+            {"from":1,"to":2,"amount":"18446744073709551615","reference":"7"}]}"#;
+        let parse = |bytes: &[u8]| serde_json::from_slice::<TransferList>(bytes).is_ok();
+        assert!(parse(sample));
+        let inputs = generate_inputs(sample, 20_000);
+        assert!(inputs.filter(|input| run_with_heap_limit(input, parse)).count() > 0);
+    }
+}

@@ -74,6 +74,8 @@ impl Reassembly {
 
 #[cfg(test)]
 mod tests {
+    use silverbrook_fuzz::{generate_inputs, run_with_heap_limit};
+
     use super::*;
 
     /// Returns the length of the completed frame.
@@ -98,6 +100,39 @@ mod tests {
         assert_eq!(push_chunk(&mut reassembly, 0, (false, true), 1).unwrap(), None);
         let completed = push_chunk(&mut reassembly, 133, (false, true), 1).unwrap();
         assert_eq!(completed, Some(MAX_MESSAGE_BYTES));
+    }
+
+    /// Returns the frames that `stream` completes before its end or its first error.
+    fn read_stream(reassembly: &mut Reassembly, mut stream: &[u8]) -> Vec<Vec<u8>> {
+        let mut frames = Vec::new();
+        while let Some((header, rest)) = stream.split_first_chunk()
+            && let Some(header) = ChunkHeader::decode(*header)
+            && let Some((chunk, rest)) = rest.split_at_checked(header.length)
+            && let Ok(frame) = reassembly.push_chunk(ValidatorIndex(0), header, chunk.to_vec())
+        {
+            frames.extend(frame);
+            stream = rest;
+        }
+        frames
+    }
+
+    #[test]
+    fn fuzzed_chunk_stream_keeps_the_byte_count_exact() {
+        let mut sample = Vec::new();
+        for (is_first, is_last) in [(true, true), (true, false), (false, false), (false, true)] {
+            for lane in Lane::ALL {
+                sample.extend(ChunkHeader { lane, is_first, is_last, length: 2 }.encode());
+                sample.extend([lane as u8; 2]);
+            }
+        }
+        let mut reassembly = Reassembly::default();
+        assert_eq!(read_stream(&mut reassembly, &sample).len(), 8);
+        for input in generate_inputs(&sample, 20_000) {
+            let frames = run_with_heap_limit(&input, |input| read_stream(&mut reassembly, input));
+            assert!(frames.concat().len() + reassembly.byte_count <= input.len(), "{input:?}");
+            reassembly.remove_peer(ValidatorIndex(0));
+            assert_eq!((reassembly.byte_count, reassembly.frames.len()), (0, 0), "{input:?}");
+        }
     }
 
     #[test]

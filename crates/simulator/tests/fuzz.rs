@@ -3,38 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use silverbrook_adversary::{Kind, mutate_bytes};
+use silverbrook_adversary::Kind;
 use silverbrook_broadcast::{BroadcastMessage, Topic};
+use silverbrook_fuzz::{fuzz_decoder, scale_count};
 use silverbrook_replica::{BatchPayload, Message};
 use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
-use silverbrook_types::{SignedProof, encode};
+use silverbrook_types::SignedProof;
 
 /// The number of values of `Message::name`.
 const MESSAGE_KIND_COUNT: usize = 23;
-/// Borsh reserves up to 1 MiB for a byte string before it finds that the input is shorter.
-const MAX_RESERVED_BYTES: u64 = 2 << 20;
-
-fn scale_count(count: u64) -> u64 {
-    count * std::env::var("FUZZ_FACTOR").map_or(1, |text| text.parse().unwrap())
-}
-
-/// A decoder never panics, accepts one encoding per value, and allocates in proportion to its input.
-fn fuzz_decoder<T: BorshSerialize + BorshDeserialize>(sample: &[u8]) {
-    assert!(borsh::from_slice::<T>(sample).is_ok());
-    let mut rng = StdRng::seed_from_u64(sample.len() as u64);
-    for _ in 0..scale_count(10_000) {
-        let mut bytes = sample.to_vec();
-        (0..rng.random_range(1..=3)).for_each(|_| mutate_bytes(&mut rng, &mut bytes));
-        let mut decoded = None;
-        let usage = allocation_counter::measure(|| decoded = borsh::from_slice::<T>(&bytes).ok());
-        assert!(usage.bytes_max <= MAX_RESERVED_BYTES + 64 * bytes.len() as u64, "{bytes:?}");
-        assert!(decoded.is_none_or(|value| encode(&value) == bytes), "{bytes:?}");
-    }
-}
+const CASE_COUNT: u64 = 10_000;
 
 #[test]
 fn decoders_survive_mutations_of_every_kind_of_message() {
@@ -52,13 +31,13 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
     ));
     let frames: Vec<_> = by_kind.values().chain([&shard.1]).collect();
     frames.into_par_iter().for_each(|frame| {
-        fuzz_decoder::<Message>(frame);
+        fuzz_decoder::<Message>(frame, CASE_COUNT);
         match borsh::from_slice(frame).unwrap() {
             Message::Broadcast(BroadcastMessage::Direct { topic: Topic::Batch(_), payload }) => {
-                fuzz_decoder::<BatchPayload>(&payload);
+                fuzz_decoder::<BatchPayload>(&payload, CASE_COUNT);
             }
             Message::Broadcast(BroadcastMessage::Direct { payload, .. }) => {
-                fuzz_decoder::<SignedProof>(&payload)
+                fuzz_decoder::<SignedProof>(&payload, CASE_COUNT);
             }
             _ => {}
         }

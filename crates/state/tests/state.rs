@@ -133,3 +133,15 @@ fn state_root_encoding_is_pinned() {
         "8d57225d91c555171221e26317b6f377feba846852c47d7de080c40562efd14b"
     );
 }
+
+#[test]
+fn fuzzed_account_proof_is_refused() {
+    let state = create_state(5);
+    for id in [0, 4, 5, u32::MAX].map(AccountId) {
+        let sample = encode(&state.prove_account(id));
+        silverbrook_fuzz::fuzz_verifier(&sample, 3000, |bytes| {
+            let proof = borsh::from_slice::<AccountProof>(bytes);
+            proof.is_ok_and(|proof| proof.verify(state.root(), id).is_ok())
+        });
+    }
+}

@@ -20,6 +20,8 @@ pub(crate) const FRAME_HEADER_BYTES: u64 = 12;
 const MAGIC: [u8; 8] = *b"SILVERBK";
 /// A large file is synced in steps, so that its writeback cannot hold up the voting log for long.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
+/// A longer read is compared with the file's length before its buffer is allocated.
+const MAX_UNCHECKED_READ_BYTES: usize = 1 << 20;
 
 /// Followed by its CRC-32. Later versions keep this layout, so that any release can name them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -102,6 +104,10 @@ impl FrameReader {
 
     /// Reads without a checksum.
     pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        // `length` may come from a hostile archive, whose author can compute the checksums.
+        if length > MAX_UNCHECKED_READ_BYTES && length as u64 > self.get_length()? {
+            return Err(self.report_damage(offset));
+        }
         let mut bytes = vec![0; length];
         match self.file.read_exact_at(&mut bytes, offset) {
             // An offset that is negative as an `off_t` is `InvalidInput`.
@@ -241,7 +247,12 @@ pub(crate) fn read_value<T: BorshDeserialize>(directory: &Directory, name: &str)
     Ok(FrameReader::open(directory, name)?.read_value(FILE_HEADER_BYTES)?.0)
 }
 
-fn compute_header_checksum(salt: u64, offset: u64, length: u32, payload_checksum: u32) -> u32 {
+pub(crate) fn compute_header_checksum(
+    salt: u64,
+    offset: u64,
+    length: u32,
+    payload_checksum: u32,
+) -> u32 {
     let sizes = u64::from(length) | u64::from(payload_checksum) << 32;
     crc32fast::hash([salt, offset, sizes].map(u64::to_le_bytes).as_flattened())
 }

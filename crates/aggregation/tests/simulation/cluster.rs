@@ -8,6 +8,8 @@ use rand::{RngExt, SeedableRng};
 use silverbrook_aggregation::*;
 use silverbrook_types::*;
 
+use crate::fuzz::mutate_message;
+
 pub const STEP_LENGTH: u64 = 8;
 pub const STEP_RANGES: usize = 8;
 pub const TICK_MS: u64 = 100;
@@ -20,6 +22,8 @@ pub enum Behavior {
     Silent,
     /// Announces the head, votes for the last term, and answers with invalid proofs, many times.
     Lying,
+    /// Sends mutations of its messages, and then the originals.
+    Fuzzing,
     /// Correct, but 15 times slower.
     Slow,
     /// Has lost its batch proofs.
@@ -249,6 +253,10 @@ impl Cluster {
                 node.sent_proof_count += count_proofs(&message) * to.len() as u64;
                 let messages = match node.behavior {
                     Behavior::Lying => vec![falsify_message(message, self.head); 3],
+                    Behavior::Fuzzing => {
+                        let mutant = mutate_message(&message, self.rng.random());
+                        mutant.into_iter().chain([message]).collect()
+                    }
                     _ => vec![message],
                 };
                 for (peer, message) in

@@ -1,6 +1,7 @@
 //! Aggregation under virtual time. `--nocapture` prints the simulated lag and cost.
 
 mod cluster;
+mod fuzz;
 
 use cluster::{Behavior, Cluster, STEP_LENGTH, STEP_RANGES, create_proof};
 use silverbrook_aggregation::{Config, Job, Message, Output, Span};

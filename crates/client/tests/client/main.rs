@@ -210,5 +210,6 @@ async fn proof_files_verify_offline_and_no_altered_byte_changes_their_claim() {
             altered[index] ^= 2;
             assert!(verify_bytes(&altered, root).is_err(), "byte {index} of {}", bytes.len());
         }
+        silverbrook_fuzz::fuzz_verifier(&bytes, 1000, |input| verify_bytes(input, root).is_ok());
     }
 }

@@ -1,5 +1,7 @@
 //! Syncs one store from another through peers that answer from it, honestly or not.
 
+mod fuzz;
+
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 mod aggregation;
 mod cluster;
+mod fuzz;
 mod history;
 mod lifecycle;
 mod limits;

@@ -3,5 +3,6 @@
 mod crashes;
 pub(crate) mod faults;
 mod fixture;
+mod fuzz;
 mod queries;
 mod retention;

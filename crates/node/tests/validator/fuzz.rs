@@ -1,0 +1,51 @@
+//! Seeded fuzzing of the HTTP API's bodies, paths and query strings.
+
+use silverbrook_api::{Problem, paths};
+use silverbrook_fuzz::{fuzz_decoder, generate_inputs};
+use silverbrook_types::{AccountId, MemberIndex, Operation, SignedRequest, encode};
+
+use crate::cluster::*;
+
+#[test]
+fn fuzzed_request_body_is_refused_and_executes_nothing() {
+    let cluster = Cluster::start(1);
+    let request =
+        cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5), Operation::OpenAccount]);
+    let sample = encode(&request);
+    fuzz_decoder::<SignedRequest>(&sample, 10_000);
+    for body in generate_inputs(&sample, 1000) {
+        let response = cluster.prepare_post(0, body.clone(), 0).send().unwrap();
+        assert!(response.status().is_client_error(), "{}: {body:?}", response.status());
+        serde_json::from_slice::<Problem>(&response.bytes().unwrap()).unwrap();
+    }
+    let height = cluster.save(0, &request).height;
+    assert_eq!(cluster.get_balance(0, 0, height), Some(GENESIS_BALANCE - 5));
+}
+
+#[test]
+fn fuzzed_path_or_query_causes_no_internal_error() {
+    let cluster = Cluster::start(1);
+    let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    cluster.save(0, &request);
+    let samples = [
+        paths::format_request(request.request.key),
+        format!("{}?limit=1000", paths::format_statement(AccountId(1))),
+        format!("{}?min_height=0", paths::format_account_proof(AccountId(u32::MAX))),
+        format!("{}?limit=1000&wait_ms=0", paths::format_feed(MemberIndex(0))),
+        format!("{}?from=1&limit={}", paths::HEADERS, u64::MAX),
+        format!("{}?from={}", paths::HEADERS, u64::MAX),
+    ];
+    for sample in samples {
+        // The leading slash is not mutated, so the URL keeps the validator's host and port.
+        for input in generate_inputs(&sample.as_bytes()[1..], 300) {
+            let path = format!("/{}", String::from_utf8_lossy(&input));
+            let call = cluster.http.get(cluster.get_url(0, &path));
+            // A mutation can ask for a future height, which is a wait and no failure.
+            match call.timeout(std::time::Duration::from_secs(1)).send() {
+                Ok(response) => assert_ne!(response.status().as_u16(), 500, "{path}"),
+                Err(error) => assert!(error.is_timeout() || error.is_builder(), "{path}: {error}"),
+            }
+        }
+    }
+    cluster.save(0, &cluster.sign_request(0, 2, vec![create_transfer(0, 1, 5)]));
+}
