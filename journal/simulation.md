@@ -56,3 +56,16 @@ wiped leader or an equivocating one found nothing in 40 seeds. It takes a twin a
 
 The model first kept the identity of each validator's highest block and both orders of sibling blocks, and did not finish three rounds in
 four minutes. Keeping only the round, and proposing the second sibling only after the first, leaves 6.06 million states and 3 core-minutes.
+
+## Fuzzing beyond replica messages, and false snapshots
+
+The other decoders had only hand-written cases or single bit flips, and none measured its heap. They now share the mutations of the `mutate`
+adversary. One bug came out: a frame of an archive could claim any length under a valid checksum, and the reader allocated that before it
+read (3.4 GB in the failing case). Mutating a whole archive did not find it, because the checksum stops nearly every mutant; the test that
+computes the checksums again did. A read above 1 MiB is now compared with the file's length first.
+
+`false-heights` used to flip one bit in every large state-sync frame. That spoils the liar's offer, so nobody would ask for its snapshot. It
+now sends a valid offer half of the time, claims the newest possible snapshot, and serves one with a moved balance. On loopback, with 2
+liars of 7 and 150,000 accounts, a wiped validator synced five times in 120 to 335 ms, refused 5 false snapshots and 5 false bundles, and had
+the right balances each time. With 1 liar of 4 it synced too, but stayed in recovery and served no reads: it had banned the liar, which left
+two peers to report.

@@ -47,7 +47,7 @@ pub enum Kind {
     Sleeper,
     /// Sends votes for future rounds, terms and heights, and every kind of query.
     Flood,
-    /// Reports false heights, and serves false history and snapshots.
+    /// Reports false heights, and serves false history, bundles and snapshots.
     FalseHeights,
     /// Forwards and proposes requests that are already finalized.
     Replay,

@@ -17,9 +17,6 @@ use silverbrook_replica::{Context, Replica};
 
 use crate::services::{Services, get_unix_ms};
 
-/// State sync frames above this size carry snapshots, bundles or history.
-const MIN_CORRUPTED_FRAME_BYTES: usize = 1024;
-
 static ATTACK: OnceLock<Attack> = OnceLock::new();
 
 /// Every validator that this process starts later follows `kind` once `delay` has passed. Only the
@@ -36,14 +33,6 @@ pub(crate) fn wrap_replica(replica: Replica, context: &Context) -> Participant {
 
 pub(crate) fn is_active(kind: Kind, services: &Services) -> bool {
     ATTACK.get().is_some_and(|it| it.is_active(kind, services.identity.index, get_unix_ms()))
-}
-
-pub(crate) fn corrupt_sync_frame(services: &Services, mut frame: Vec<u8>) -> Vec<u8> {
-    if frame.len() > MIN_CORRUPTED_FRAME_BYTES && is_active(Kind::FalseHeights, services) {
-        let index = frame.len() / 2;
-        frame[index] ^= 1;
-    }
-    frame
 }
 
 /// Forges the successful answers about the ledger. Operators still see the true status.

@@ -1,4 +1,4 @@
-//! Misleads validators that start or catch up. The node also corrupts the snapshots that it serves.
+//! Misleads validators that start or catch up. The node also forges its state-sync answers.
 
 use silverbrook_consensus::Certificates;
 use silverbrook_replica::{HistoryResponse, Message};

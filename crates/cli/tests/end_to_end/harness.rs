@@ -35,7 +35,7 @@ pub struct Process {
     log_path: PathBuf,
 }
 
-/// A devnet of four validators in the directory `net`, where account `i` belongs to member `i % 4`.
+/// A devnet in the directory `net`, where account `i` belongs to member `i % validator_count`.
 pub struct Devnet {
     pub process: Process,
     pub manifest: Value,
@@ -106,9 +106,13 @@ impl Workspace {
 
     /// Starts or resumes the devnet, and waits until it is ready.
     pub fn start_devnet(&self, extra_arguments: &str) -> Devnet {
-        let port = find_free_ports(8).unwrap();
+        self.start_devnet_of_size(4, extra_arguments)
+    }
+
+    pub fn start_devnet_of_size(&self, size: u16, extra_arguments: &str) -> Devnet {
+        let port = find_free_ports(2 * size).unwrap();
         let arguments =
-            format!("--dir net --validators 4 --base-port {port} --batch-interval-ms 100");
+            format!("--dir net --validators {size} --base-port {port} --batch-interval-ms 100");
         let mut process = self.start_command(&format!("devnet {arguments} {extra_arguments}"));
         wait_until("the devnet is ready", || {
             assert!(process.child.try_wait().unwrap().is_none(), "{}", process.read_log());
@@ -200,6 +204,12 @@ impl Devnet {
         let command = self.manifest["validators"][index]["command"].as_array().unwrap();
         self.restarted
             .push(workspace.start_process(command.iter().map(|part| part.as_str().unwrap())));
+    }
+
+    /// Stops the validator that was restarted last, and returns its output.
+    #[cfg(feature = "adversary")]
+    pub fn stop_restarted_validator(&mut self) -> String {
+        self.restarted.pop().unwrap().read_log()
     }
 
     /// The output of the validator that was restarted last.

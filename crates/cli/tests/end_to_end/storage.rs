@@ -29,6 +29,43 @@ fn wiped_validator_syncs_from_the_aggregate_when_no_peer_has_the_batch_proofs() 
     assert_eq!(workspace.expect_json(0, export)["operation_count"], 2);
 }
 
+#[cfg(feature = "adversary")]
+#[test]
+fn wiped_validator_refuses_false_snapshots_bundles_and_history() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    // Among four, a wiped validator and a liar leave too few honest reports for a rejoin.
+    let mut devnet = workspace.start_devnet_of_size(7, "--accounts 8 --byzantine false-heights:2");
+    let height = workspace.expect_json(0, TRANSFER)["height"].clone();
+    for index in 1..7 {
+        let url = devnet.get_field(index, "api_url");
+        let export = format!("export-proof --url {url} --output bundle-{index}");
+        workspace.expect_json(0, &format!("{export} --min-height {height} --timeout 300"));
+    }
+    let read_balances = |index: usize| {
+        let balances = format!("balances --cluster net --validator {index} --min-height {height}");
+        workspace.expect_json(0, &format!("{balances} --timeout 300 --output balances.csv"));
+        workspace.read_file("balances.csv")
+    };
+    let expected = read_balances(0);
+    devnet.kill_validators(&[0, 1, 2, 3, 4, 5, 6]);
+    for index in 1..7 {
+        std::fs::remove_dir_all(format!("{}/proofs", devnet.get_field(index, "data_dir"))).unwrap();
+        devnet.restart_validator(&workspace, index);
+    }
+
+    // The lies and the choice of peers are random, so the sync repeats until it has met every lie.
+    let mut unseen = vec!["no valid snapshot", "an invalid offer", "invalid history"];
+    crate::harness::wait_until("validator 0 has refused every lie", || {
+        std::fs::remove_dir_all(devnet.get_field(0, "data_dir")).unwrap();
+        devnet.restart_validator(&workspace, 0);
+        assert_eq!(read_balances(0), expected);
+        let log = devnet.stop_restarted_validator();
+        assert!(log.contains("state sync started"), "{log}");
+        unseen.retain(|warning| !log.contains(warning));
+        unseen.is_empty()
+    });
+}
+
 #[test]
 fn archive_verifies_offline_and_a_restored_validator_serves_again() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());

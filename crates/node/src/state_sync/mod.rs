@@ -7,6 +7,8 @@
 
 mod batches;
 mod client;
+#[cfg(feature = "adversary")]
+mod forgery;
 mod protocol;
 mod server;
 mod snapshots;
@@ -28,6 +30,8 @@ use self::client::Client;
 use self::protocol::{MAX_REQUEST_BYTES, Message, Request, Response, SyncError, Transport};
 use self::server::{RequestQueue, answer_request};
 use crate::NodeError;
+#[cfg(feature = "adversary")]
+use crate::adversary::{Kind, is_active};
 use crate::driver::Input;
 use crate::services::Services;
 use crate::supervisor::Priority;
@@ -129,6 +133,11 @@ impl Shared {
             while !supervisor.is_stopping()
                 && let Some((peer, request)) = pop_request()
             {
+                #[cfg(feature = "adversary")]
+                let answer_request = match is_active(Kind::FalseHeights, &self.services) {
+                    true => forgery::forge_answer,
+                    false => answer_request,
+                };
                 let response = answer_request(storage, &identity.committee, request);
                 let byte_count = self.send_message(peer, &Message::Response(response));
                 let now = Instant::now();
@@ -255,8 +264,6 @@ impl Shared {
     /// Returns the size of the frame.
     fn send_message(&self, peer: ValidatorIndex, message: &Message) -> usize {
         let frame = encode(message);
-        #[cfg(feature = "adversary")]
-        let frame = crate::adversary::corrupt_sync_frame(&self.services, frame);
         let byte_count = frame.len();
         self.services.metrics.record_messages("sent", "state_sync", 1, byte_count);
         self.services.network.send(&[peer], Lane::StateSync, frame.into());
