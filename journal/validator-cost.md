@@ -11,16 +11,22 @@ noisy. The run with 400 validators was not repeated for them.
 A temporary counting allocator compared live bytes with resident ones, on 24 validators with 100,000 accounts at 1,500
 transfers a second for 35 s. Each row is one run, and covers the 8 smallest validators.
 
-| Allocator setting | Live | Resident, anonymous | CPU per height |
+| Setting | Live | Resident | CPU per height |
 | --- | --- | --- | --- |
-| Purge delay 60 s (in use) | 24 MiB | 182 to 202 MiB | 40 to 48 ms, and one at 109 |
-| Purge delay 1 s | 23 MiB | 108 to 118 MiB | 42 to 51 ms |
+| Purge delay 60 s, huge pages | 24 MiB | 205 to 225 MiB | 40 to 48 ms, and one at 109 |
+| Purge delay 1 s, huge pages | 23 MiB | 127 to 135 MiB | 42 to 51 ms |
+| Purge delay 60 s, no huge pages | 23 MiB | 88 to 91 MiB | 38 to 47 ms |
+| Purge delay 60 s, huge pages at start and while proving (in use) | not counted | 107 to 113 MiB | 35 to 46 ms |
 
-So most of it is the allocator's slack, and no cache of ours. mimalloc gives each thread a 4 MiB page for each size
-class from 84 to 512 KiB, the range of batches and proofs, and asks for transparent huge pages. Building it with
-`MI_ENABLE_LARGE_PAGES=0` was not tried. At 2 million accounts an idle validator has 140 MiB resident.
+So most of it was the allocator's slack, and no cache of ours. mimalloc gives each thread a 4 MiB page for each size
+class from 84 to 512 KiB, the range of batches and proofs, and asks for transparent huge pages, which make the unused
+parts resident. The node now turns new huge pages off once the accounts are loaded, and on while it proves or stands
+by; provers had 96 to 99% of their memory in them. A state that is loaded later, by a state sync, gets small pages; that
+cost was not measured. Building mimalloc with `MI_ENABLE_LARGE_PAGES=0` was not tried. At 2 million accounts an idle
+validator had 140 MiB resident before the change.
 
-Two earlier attempts measured nothing: once the machine was overloaded, every validator became a backup prover.
+Earlier attempts misled: on an overloaded machine most validators became backup provers, and one such run suggested
+that turning huge pages off made things worse.
 
 ## Deduplication keys
 

@@ -2,7 +2,10 @@
 //!
 //! By default mimalloc returns freed memory to the system within a second. Faulting it in again
 //! can take several times as long as the proof itself, above all in a virtual machine. These
-//! functions affect only a process whose global allocator is mimalloc.
+//! functions retain memory only in a process whose global allocator is mimalloc.
+//!
+//! New huge pages are allowed only while memory is retained. Otherwise they make the allocator's
+//! partly used blocks fully resident, which costs over 100 MiB (journal/validator-cost.md).
 
 use std::ffi::c_long;
 use std::hint::black_box;
@@ -23,10 +26,10 @@ const PREFAULT_CHUNK_BYTES: usize = 8 << 20;
 /// When `retain_memory` was last called, while memory is retained.
 static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
 
-/// Call once at start.
+/// Call once, after the accounts are loaded, so that they are in huge pages.
 pub(crate) fn configure_allocator() {
     if LAST_USE.lock().is_none() {
-        set_purge_delay(IDLE_PURGE_DELAY_MS);
+        set_retention(false);
     }
 }
 
@@ -34,7 +37,7 @@ pub(crate) fn configure_allocator() {
 pub(crate) fn retain_memory() {
     let mut last_use = LAST_USE.lock();
     if last_use.replace(Instant::now()).is_none() {
-        set_purge_delay(RETAINING_PURGE_DELAY_MS);
+        set_retention(true);
     }
 }
 
@@ -42,7 +45,7 @@ pub(crate) fn retain_memory() {
 pub(crate) fn release_idle_memory(idle_timeout: Duration) {
     let mut last_use = LAST_USE.lock();
     if last_use.take_if(|time| time.elapsed() >= idle_timeout).is_some() {
-        set_purge_delay(IDLE_PURGE_DELAY_MS);
+        set_retention(false);
         #[expect(unsafe_code, reason = "mi_collect is thread-safe and frees only unused memory")]
         unsafe {
             mi_collect(true);
@@ -56,7 +59,13 @@ pub(crate) fn prefault_memory(byte_count: usize) {
     black_box(chunks.map(|_| vec![1u8; PREFAULT_CHUNK_BYTES]).collect::<Vec<_>>());
 }
 
-#[expect(unsafe_code, reason = "the call stores one word, and mimalloc accepts any delay")]
-fn set_purge_delay(delay_ms: c_long) {
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, delay_ms) }
+fn set_retention(is_retaining: bool) {
+    let delay_ms = if is_retaining { RETAINING_PURGE_DELAY_MS } else { IDLE_PURGE_DELAY_MS };
+    #[expect(unsafe_code, reason = "the call stores one word, and mimalloc accepts any delay")]
+    unsafe {
+        mi_option_set(PURGE_DELAY_OPTION, delay_ms);
+    }
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_retaining) {
+        tracing::warn!(%error, is_retaining, "prctl(PR_SET_THP_DISABLE) failed");
+    }
 }

@@ -52,8 +52,8 @@ pub fn init_data_dir(config: &NodeConfig) -> Result<(), NodeError> {
 
 /// Runs a validator until SIGINT or SIGTERM, or until a fatal error, which it returns.
 pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
-    crate::memory::configure_allocator();
     let node = Node::start(config)?;
+    crate::memory::configure_allocator();
     let wait_for_signal = async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

@@ -5,6 +5,8 @@ mod memory;
 
 use std::time::Duration;
 
+use rustix::thread::transparent_huge_pages_are_disabled;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -23,7 +25,9 @@ fn working_memory_stays_resident_until_the_idle_timeout_in_each_period() {
     assert_eq!(delay_ms, 1000, "expected the documented default of the purge delay");
     memory::configure_allocator();
     for _ in 0..2 {
+        assert!(transparent_huge_pages_are_disabled().unwrap());
         memory::retain_memory();
+        assert!(!transparent_huge_pages_are_disabled().unwrap());
         let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
         pool.install(|| memory::prefault_memory(WORKING_BYTES));
         let keys: Vec<_> = pool.install(|| (0..1024).map(|_| vec![1u8; 100_000]).collect());
