@@ -1,6 +1,7 @@
 //! Fits the pipeline's parameters to the cores that a devnet's validators share.
 
 use silverbrook_node::NodeConfig;
+use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 
 /// CPU time of one batch that a longer interval saves: its aggregation, and its proof's padding.
 /// On 32 cores this fills size class 5 at 30,000 transfers/s (journal/single-machine-measurements.md).
@@ -9,6 +10,8 @@ const BATCH_FIXED_CORE_MS: usize = 2_500;
 const BATCH_VALIDATOR_CORE_MS: usize = 15;
 /// The fixed costs may take one part in this many of all cores.
 const FIXED_COST_DIVISOR: usize = 3;
+/// On 2 cores, full batches took longer than any deadline, and 10 GB per validator.
+const BATCH_OPERATIONS_PER_CORE: usize = 2_048;
 const CORES_PER_PROVER: usize = 8;
 /// With 32 threads each, the provers of a 32-core host were slower than with 16.
 const MAX_PROVER_THREADS: usize = 16;
@@ -62,6 +65,8 @@ impl Hardware {
         let max_pool_size = (host_count * validators_per_host.div_ceil(2)).max(2);
         replica.prover_pool_size = pool_size.min(max_pool_size);
         replica.batch_interval_ms = interval_ms as u64;
+        replica.max_batch_operations =
+            (BATCH_OPERATIONS_PER_CORE * cores_per_host).min(MAX_BATCH_OPERATIONS);
         replica.max_unproved_batches = (2 * pool_size).clamp(4, 32) as u64;
         // A timeout that fires only because processes wait for a core adds work to a full machine.
         if validators_per_host > cores_per_host {
