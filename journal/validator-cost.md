@@ -53,13 +53,14 @@ delay, would stay. It does not. The test covers the allocator calls, not the tim
 
 | Change | Benchmark | Before | After | Kept |
 | --- | --- | --- | --- | --- |
-| Transfer keys are decompressed once | `measure_signatures`, minimum of each of 3 runs | 8.7, 11.2, 8.6 ms | 7.0, 9.0, 7.1 ms | Yes |
+| Transfer keys are decompressed once | `measure_signatures`, minimum of each of 3 runs | 8.7, 11.2, 8.6 ms | 7.0, 9.0, 7.1 ms | No |
 | The same | Medians | 12.6, 12.0, 8.8 ms | 8.1, 9.9, 9.9 ms | |
 | Load each level's children before hashing it | `measure_apply`, medians of 8 runs | 13.3 to 15.8 ms | 13.5 to 17.8 ms | No |
 
 The first saves about 1.7 ms a batch, or 0.013 core. It needed our own batch equation, because `ed25519-zebra` takes
 only encoded keys. Tests compare it with that library's single verification on all 196 small-order pairs, on points of
-mixed order, on an unreduced scalar and on every flipped bit.
+mixed order, on an unreduced scalar and on every flipped bit. It is commit 2679fd4, and it was taken out again: a
+home-made signature check that every validator must agree on is too much risk for 2.4% of a validator's CPU.
 
 The second was a wrong guess: `hash_pairs` already loads 32 pairs before it hashes, so the misses overlap. Prefetch
 instructions that overlap them with the hashing were not tried. Neither were reuse of the Reed-Solomon buffers, or a

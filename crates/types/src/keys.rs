@@ -1,10 +1,9 @@
 //! Secret keys, and the production signature scheme: BLS12-381 votes and Ed25519 (ZIP-215).
 
 use blst::{BLST_ERROR, MultiPoint, min_sig};
-use ed25519_zebra::{SigningKey, VerificationKey};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rayon::prelude::*;
 
-use crate::ed25519_batch::{DecompressedKey, verify_batch};
 use crate::{
     BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, Member, MemberIndex,
     SignatureScheme, ValidatorIndex, ValidatorSigner,
@@ -101,8 +100,7 @@ impl BlsPublicKey {
 pub(crate) struct GenesisKeys {
     voting_keys: Vec<min_sig::PublicKey>,
     identity_keys: Vec<Ed25519PublicKey>,
-    /// `None` for a key that is not a curve point.
-    transfer_keys: Vec<Option<DecompressedKey>>,
+    transfer_keys: Vec<VerificationKeyBytes>,
 }
 
 impl GenesisKeys {
@@ -114,10 +112,7 @@ impl GenesisKeys {
         Ok(Self {
             voting_keys: voting_keys.collect::<Result<_, _>>()?,
             identity_keys: members.iter().map(|member| member.identity_key).collect(),
-            transfer_keys: members
-                .iter()
-                .map(|member| DecompressedKey::new(member.transfer_key))
-                .collect(),
+            transfer_keys: members.iter().map(|member| member.transfer_key.0.into()).collect(),
         })
     }
 
@@ -159,18 +154,22 @@ impl SignatureScheme for GenesisKeys {
     }
 
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
-        // A chunk multiplies each of its keys once, so a member's requests stay together.
+        let verify_chunk = |chunk: &[&(MemberIndex, Digest, Ed25519Signature)]| {
+            let mut verifier = batch::Verifier::new();
+            for (member, message, signature) in chunk {
+                let Some(key) = self.transfer_keys.get(member.as_usize()) else { return false };
+                verifier.queue((*key, signature.0.into(), &message.0));
+            }
+            verifier.verify(rand::rng()).is_ok()
+        };
         let mut items: Vec<_> = items.iter().collect();
-        items.sort_unstable_by_key(|(member, _, _)| *member);
-        let items = items.into_iter().map(|(member, message, signature)| {
-            Some((self.transfer_keys.get(member.as_usize())?.as_ref()?, *message, signature))
-        });
-        let Some(items) = items.collect::<Option<Vec<_>>>() else { return false };
         if items.len() < 2 * MIN_SIGNATURES_PER_THREAD {
-            return verify_batch(&items);
+            return verify_chunk(&items);
         }
+        // A chunk decompresses each of its keys once, so a member's requests stay together.
+        items.sort_unstable_by_key(|(member, _, _)| *member);
         let chunk_length = items.len().div_ceil(rayon::current_num_threads());
-        items.par_chunks(chunk_length.max(MIN_SIGNATURES_PER_THREAD)).all(verify_batch)
+        items.par_chunks(chunk_length.max(MIN_SIGNATURES_PER_THREAD)).all(verify_chunk)
     }
 }
 

@@ -8,7 +8,6 @@ mod block;
 mod certificate;
 mod committee;
 mod digest;
-mod ed25519_batch;
 mod finality;
 mod genesis;
 mod identifiers;
