@@ -61,7 +61,7 @@ impl Hardware {
         let batch_core_ms = BATCH_FIXED_CORE_MS + BATCH_VALIDATOR_CORE_MS * validator_count;
         let interval_ms = (FIXED_COST_DIVISOR * batch_core_ms / total_cores).clamp(100, 1_500);
         let replica = &mut config.replica;
-        // Four provers on one host of four validators had a 39% higher p99 than two.
+        // In one run each, two provers among four validators on a host had a lower p99 than four.
         let max_pool_size = (host_count * validators_per_host.div_ceil(2)).max(2);
         replica.prover_pool_size = pool_size.min(max_pool_size);
         replica.batch_interval_ms = interval_ms as u64;

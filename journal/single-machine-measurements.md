@@ -1,0 +1,33 @@
+# Sizing a devnet on one machine
+
+**Problem.** The devnet's defaults came from estimates for an AVX-512 machine. On a quiet 32-core machine with AVX2 only,
+4 validators at 30,000 transfers/s had a p99 of 4.9 to 7.8 s, against a target of 2.5 s.
+
+**Probable cause.** A proof's cost depends on its size class, not on how full it is. An interval of 146 ms gives 4,400
+transfers per batch, which about half fills class 5. The provers fall behind, the batches grow, and backups duplicate
+overdue proofs: 49 proofs for 39 batches. An interval of 240 ms gives 7,200.
+
+One run each of `105cf5f`: `scripts/measure-devnet --validators 4 --accounts 2000000 OPTIONS -- --rate 30000 --duration 16`.
+
+| Interval, ms | Other changes | p50, ms | p99, ms | Mean proof, ms | Batches | Proofs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 146 | None: 4 provers of 16 threads | 4,783 | 7,804 | 2,423 | 39 | 49 |
+| 240 | None | 832 | 1,501 | 654 | 68 | 69 |
+| 240 | 32 threads, at most 4 unproved batches | 1,167 | 2,053 | 884 | 59 | 60 |
+| 240 | At most 8,000 operations, proof timeout 4 s | 950 | 1,373 | 708 | 70 | 71 |
+| 240 | 2 provers, proof timeout 4 s | 615 | 1,080 | 447 | 68 | 69 |
+| 400 | Proof timeout 4 s | 1,080 | 1,735 | 805 | 41 | 42 |
+
+Other tenants took CPU time from the first four runs (about 2 cores on average) and almost none from the last two, so
+the gains of the thread count and of the pool size are uncertain. The interval's gain is not: three other runs at 146 ms
+with little such loss gave 4.9 to 6.5 s.
+
+**Choice.** `BATCH_FIXED_CORE_MS` rose from 1,500 to 2,500, so 32 cores give intervals of 240, 256 and 375 ms at 4, 16
+and 100 validators. At most half of a host's validators prove, with at most 16 threads each. The proof timeout stays.
+
+**Cost.** A longer interval adds about half of the difference to the median latency at low load. That was not measured,
+and neither were the resulting defaults as a whole: the confirming runs returned no result in time.
+
+**Audit.** Bundles of 10 and 1,000 batches with 400 members, from the `create_bundle` example's real proofs, were 534,294
+and 532,950 bytes. On a Zen 5 machine with a load average of 18, 21 runs of `audit` each took a median of 30 and 34 ms, and
+at most 97 and 99 ms, process start included.
