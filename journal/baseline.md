@@ -24,3 +24,6 @@ alternately with the baseline.
 
 With 100 validator processes, 50,000 accounts and 3,000/s for 14 s, the baseline saved all 42,000 transfers at a p99 of
 1,399 ms (`105cf5f`: 1,208 ms; one run each). Votes and certificates were 4.6n messages per batch.
+
+On a 32-core Zen 5 with AVX-512, one run each: the baseline had a p99 of 760 ms at 10,000/s for 60 s, and 2,598 ms with 100 validators at 3,000/s
+for 12 s (4.4n votes and certificates per batch). The replay agreed with both.

@@ -75,6 +75,11 @@ Many expiries are by design: 15% of requests have an expiry under 2 s, and a thi
 
 B was meant to end with a power loss on two machines, but the replacements delayed that step until after the load. C repeats it.
 
+## After the last fixes
+
+`fault-test inject` with every kind of fault on commit 0579647, one machine: 4 validators with seed 71, and 7 with seed 72. No violation;
+recovery took 0.4 to 1.3 s.
+
 ## Observations that are not violations
 
 - **A read can be one height behind a receipt from the same validator**, if it sends no `min_height`: a few times in the runs on
