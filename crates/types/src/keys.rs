@@ -137,8 +137,12 @@ impl SignatureScheme for GenesisKeys {
         let keys: Option<Vec<_>> =
             groups.iter().map(|(_, validators)| self.sum_voting_keys(validators)).collect();
         let (Some(keys), Some(aggregate)) = (keys, parse_vote(aggregate)) else { return false };
-        let messages: Vec<&[u8]> = groups.iter().map(|(message, _)| &message.0[..]).collect();
-        let keys: Vec<_> = keys.iter().collect();
+        // Members with the secrets `x` and `-x` can form a group whose key is the point at infinity.
+        // It contributes nothing to the pairing product, but blst would refuse the whole aggregate.
+        let (messages, keys): (Vec<_>, Vec<_>) = (groups.iter().zip(&keys))
+            .filter(|(_, key)| **key != min_sig::PublicKey::default())
+            .map(|((message, _), key)| (&message.0[..], key))
+            .unzip();
         aggregate.aggregate_verify(true, &messages, SIGNATURE_DOMAIN, &keys, false)
             == BLST_ERROR::BLST_SUCCESS
     }

@@ -1,5 +1,6 @@
 //! Certificates, votes, requests and receipts under the production signature scheme.
 
+use blst::min_sig::{PublicKey, Signature};
 use silverbrook_types::limits::{FORMAT_VERSION, MAX_EXPIRY_MS, RULES_VERSION};
 use silverbrook_types::*;
 
@@ -11,6 +12,10 @@ struct Fixture {
 
 impl Fixture {
     fn new(size: u8) -> Self {
+        Self::with_members(size, |_| {})
+    }
+
+    fn with_members(size: u8, edit_members: impl FnOnce(&mut [Member])) -> Self {
         let validators: Vec<_> = (0..size).map(|i| ValidatorKeys::from_seed(&[i; 32])).collect();
         let transfer_keys: Vec<_> = (0..size).map(|i| TransferKey::from_seed(&[i; 32])).collect();
         let members = validators.iter().zip(&transfer_keys).map(|(keys, transfer_key)| Member {
@@ -20,7 +25,7 @@ impl Fixture {
             voting_key: keys.get_voting_key(),
             account_quota: 0,
         });
-        let genesis = GenesisDescriptor {
+        let mut genesis = GenesisDescriptor {
             format_version: FORMAT_VERSION,
             rules_version: RULES_VERSION,
             proof_parameters: Digest::default(),
@@ -30,6 +35,7 @@ impl Fixture {
             total_supply: Amount(0),
             members: members.collect(),
         };
+        edit_members(&mut genesis.members);
         Self { committee: Committee::new(&genesis).unwrap(), validators, transfer_keys }
     }
 
@@ -132,6 +138,77 @@ fn timeout_certificate_cannot_understate_a_reported_round() {
     assert_eq!(certificate.get_high_round(), Round(7));
     certificate.groups[1].0 = Round(4);
     assert!(certificate.verify(&fixture.committee).is_err());
+}
+
+/// Two members can choose the secrets `x` and `-x`, and prove possession of both.
+#[test]
+fn opposite_voting_keys_do_not_prevent_a_timeout_certificate() {
+    /// In a compressed point, this bit of the first byte is the sign of the y coordinate.
+    const SIGN_FLAG: u8 = 0x20;
+    let fixture = Fixture::with_members(7, |members| {
+        let mut bytes = PublicKey::deserialize(&members[0].voting_key.0).unwrap().compress();
+        bytes[0] ^= SIGN_FLAG;
+        members[1].voting_key = BlsPublicKey(PublicKey::uncompress(&bytes).unwrap().serialize());
+    });
+    let cast_timeout = |voter, high_round| {
+        fixture.cast(voter, TimeoutStatement { round: Round(9), high_round: Round(high_round) })
+    };
+    let mut opposite = Ballot { voter: ValidatorIndex(1), ..cast_timeout(0, 3) };
+    let mut bytes = Signature::deserialize(&opposite.vote.signature.0).unwrap().compress();
+    bytes[0] ^= SIGN_FLAG;
+    opposite.vote.signature = BlsSignature(Signature::uncompress(&bytes).unwrap().serialize());
+    let (_, liars) =
+        partition_ballots(&fixture.committee, &[opposite.clone().map(AnyVote::Timeout)]);
+    assert_eq!(liars, []);
+
+    let mut collector = VoteCollector::default();
+    let mut ballots = [cast_timeout(0, 3), opposite]
+        .into_iter()
+        .chain((2..5).map(|voter| cast_timeout(voter, 7)));
+    let certificate = ballots.find_map(|ballot| {
+        collector.add_timeout(&fixture.committee, ballot).into_certificate(AnyVote::Timeout, drop)
+    });
+    let mut certificate = certificate.unwrap().into_inner();
+    certificate.groups[1].0 = Round(8);
+    assert!(certificate.verify(&fixture.committee).is_err());
+}
+
+#[test]
+fn degenerate_signatures_blame_only_their_senders() {
+    let fixture = Fixture::new(8);
+    let mut ballots: Vec<_> =
+        (0..8).map(|voter| fixture.cast(voter, create_statement(1))).collect();
+    let infinity = BlsSignature(Signature::from(blst::blst_p1_affine::default()).serialize());
+    let mut compressed = [0; 96];
+    let signature = Signature::deserialize(&ballots[3].vote.signature.0).unwrap();
+    compressed[..48].copy_from_slice(&signature.compress());
+    // Almost every point of the curve lies outside the subgroup.
+    let decompress_point = |x: u8| {
+        let mut bytes = [0; 48];
+        (bytes[0], bytes[47]) = (0x80, x);
+        Signature::uncompress(&bytes).ok().filter(|point| !point.subgroup_check())
+    };
+    let outside_subgroup = (1..=u8::MAX).find_map(decompress_point).unwrap();
+    ballots[1].vote.signature = ballots[0].vote.signature;
+    ballots[2].vote.signature = infinity;
+    ballots[3].vote.signature = BlsSignature(compressed);
+    ballots[4].vote.signature = BlsSignature(outside_subgroup.serialize());
+    let ballots: Vec<_> = ballots.into_iter().map(|it| it.map(AnyVote::Ordering)).collect();
+    let (accepted, mut liars) = partition_ballots(&fixture.committee, &ballots);
+    liars.sort();
+    assert_eq!((accepted.len(), liars), (4, [1, 2, 3, 4].map(ValidatorIndex).to_vec()));
+}
+
+#[test]
+fn voting_key_has_one_encoding_and_is_not_infinity() {
+    let keys = ValidatorKeys::from_seed(&[0; 32]);
+    let mut compressed = [0; 192];
+    let key = PublicKey::deserialize(&keys.get_voting_key().0).unwrap();
+    compressed[..96].copy_from_slice(&key.compress());
+    let (mut infinite_key, mut infinite_proof) = ([0; 192], [0; 96]);
+    (infinite_key[0], infinite_proof[0]) = (0x40, 0x40);
+    assert!(PublicKey::deserialize(&compressed).is_err());
+    assert!(!BlsPublicKey(infinite_key).verify_possession(&BlsSignature(infinite_proof)));
 }
 
 #[test]

@@ -145,11 +145,8 @@ impl Contribution {
                 "the signature by the {field} is invalid; the file was changed after it was signed"
             );
         }
-        // The parser also accepts a compressed point followed by arbitrary bytes, with which one
-        // key could pass as two.
         ensure_input!(
-            member.voting_key.0[0] & 0x80 == 0
-                && member.voting_key.verify_possession(&self.possession_proof),
+            member.voting_key.verify_possession(&self.possession_proof),
             "the proof of possession of the voting key is invalid"
         );
         Ok(())
