@@ -1,8 +1,9 @@
 //! The voter's side of a term: check proposals, vote, and time out on request.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_NAMED_PROVERS};
+use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_NAMED_PROVERS, MAX_ROUNDS_AHEAD};
 use silverbrook_types::{
     AnyVote, Batch, Block, BlockId, BlockStatement, ChainBlock, Height, Proposal, Round, Throttle,
     Time, TimeoutCertificate, ValidatorIndex, Verified, Vote,
@@ -16,7 +17,7 @@ const MAX_TIMEOUTS_PER_TERM: u32 = 8;
 
 #[derive(Default)]
 pub struct Follower {
-    candidate: Option<Candidate>,
+    candidates: BTreeMap<Round, Candidate>,
     last_vote: Option<Vote<BlockStatement>>,
     vote_resend: Throttle,
     /// The round of the last timeout.
@@ -24,21 +25,19 @@ pub struct Follower {
     timeout_resend: Throttle,
 }
 
-/// The current leader's proposal, which this validator has not voted for yet.
+/// A proposal of the current leader, which this validator has not voted for yet.
 struct Candidate {
     id: BlockId,
-    round: Round,
     timeout: Option<Verified<TimeoutCertificate>>,
 }
 
 impl Follower {
-    pub fn get_voted_block(&self, round: Round) -> Option<BlockId> {
-        let vote = self.last_vote.as_ref().filter(|vote| vote.statement.round == round);
-        vote.map(|vote| vote.statement.block_id)
+    pub fn get_last_vote(&self, round: Round) -> Option<BlockStatement> {
+        self.last_vote.as_ref().map(|vote| vote.statement).filter(|it| it.round == round)
     }
 
     pub fn get_candidate(&self, round: Round) -> Option<BlockId> {
-        self.candidate.as_ref().filter(|it| it.round == round).map(|candidate| candidate.id)
+        self.candidates.get(&round).map(|candidate| candidate.id)
     }
 
     pub fn set_candidate(
@@ -47,11 +46,12 @@ impl Follower {
         round: Round,
         timeout: Option<Verified<TimeoutCertificate>>,
     ) {
-        self.candidate = Some(Candidate { id, round, timeout });
+        self.candidates.retain(|&other, _| other + MAX_ROUNDS_AHEAD >= round);
+        self.candidates.insert(round, Candidate { id, timeout });
     }
 
-    pub fn discard_candidate(&mut self) {
-        self.candidate = None;
+    pub fn discard_candidates(&mut self) {
+        self.candidates.clear();
     }
 }
 
@@ -69,6 +69,7 @@ impl Consensus {
         if message.proposal.signer != from {
             return Err(Fault::Proposal("the sender is not the signer"));
         }
+        self.absorb_quorum(&message.quorum)?;
         let is_handled = self.tree.get_block(id).is_some()
             && (round < self.get_round() || self.follower.get_candidate(round) == Some(id));
         if let Some(vote) = self.follower.last_vote.clone().filter(|it| it.statement.block_id == id)
@@ -89,22 +90,38 @@ impl Consensus {
     /// and passes every check except those on its requests. An error means a faulty leader.
     pub fn get_candidate_chain(&self, now: Time) -> Result<Option<Vec<ChainBlock>>, Fault> {
         let round = self.get_round();
-        let Some(candidate) = self.follower.candidate.as_ref().filter(|it| it.round == round)
-        else {
-            return Ok(None);
-        };
+        let Some(candidate) = self.follower.candidates.get(&round) else { return Ok(None) };
         let Ok(chain) = self.tree.get_chain(candidate.id, round) else { return Ok(None) };
         let Some((block, ancestors)) = chain.split_last() else { return Ok(None) };
         let block = block.block();
         self.check_extension(block, ancestors)?;
         match self.safety.check_vote(block, candidate.timeout.as_ref()) {
-            Err(SafetyError::UnsafeExtension(_)) => Err(Fault::Proposal("unjustified round")),
-            Err(SafetyError::Recovering | SafetyError::AlreadySigned(_)) => Ok(None),
+            // Without a timeout, the block was proposed ahead of a round that has timed out since.
+            Err(SafetyError::UnsafeExtension(_)) if candidate.timeout.is_some() => {
+                Err(Fault::Proposal("unjustified round"))
+            }
+            Err(_) => Ok(None),
             Ok(()) => {
                 let is_timely =
                     block.timestamp_ms <= now.unix_ms.saturating_add(MAX_CLOCK_DRIFT_MS);
                 Ok((is_timely && self.get_phase() == Phase::Active).then_some(chain))
             }
+        }
+    }
+
+    /// Extends `chain`, a result of `get_chain`, by the complete blocks that await votes on top of it.
+    pub fn append_candidates(&self, chain: &mut Vec<ChainBlock>) {
+        for (_, &Candidate { id, .. }) in self.follower.candidates.range(self.get_round()..) {
+            let Some(stored) = self.tree.get_complete(id) else { return };
+            let block = &stored.proposal.value;
+            let tip_id = chain.last().map_or(self.tree.root().block_id, |tip| tip.id);
+            if block.parent.block_id != tip_id
+                || self.tree.is_distant(block)
+                || self.check_extension(block, chain).is_err()
+            {
+                return;
+            }
+            chain.push(ChainBlock { id, stored: stored.clone() });
         }
     }
 
@@ -116,8 +133,10 @@ impl Consensus {
 
     /// Votes for the candidate `id`, whose requests the caller has checked.
     pub fn vote(&mut self, now: Time, id: BlockId) {
-        let Some(candidate) = self.follower.candidate.take_if(|it| it.id == id) else { return };
-        let Ok(chain) = self.tree.get_chain(id, candidate.round) else { return };
+        let round = self.get_round();
+        let candidate = self.follower.candidates.remove(&round);
+        let Some(candidate) = candidate.filter(|it| it.id == id) else { return };
+        let Ok(chain) = self.tree.get_chain(id, round) else { return };
         let Some(block) = chain.last().map(ChainBlock::block) else { return };
         let Ok(guarded) = self.safety.sign_vote(block, candidate.timeout.as_ref()) else { return };
         self.store_chain(&chain);
@@ -129,9 +148,9 @@ impl Consensus {
         self.outputs.push_back(Output::Vote { to, vote: AnyVote::Ordering(vote) });
     }
 
-    /// Gives up on the candidate, which is invalid.
+    /// Gives up on the candidate, which is invalid, and on those that extend it.
     pub fn reject_candidate(&mut self) {
-        self.follower.discard_candidate();
+        self.follower.discard_candidates();
     }
 
     /// The oldest block of `chain` whose batch is not committed.
@@ -198,7 +217,7 @@ impl Consensus {
         id: BlockId,
         message: ProposalMessage,
     ) -> Result<(), Fault> {
-        let ProposalMessage { proposal, timeout, term } = message;
+        let ProposalMessage { proposal, quorum, timeout, term } = message;
         let block = &proposal.value;
         self.absorb_term(now, proposal.signer, term)?;
         if block.term > self.get_term() {
@@ -208,17 +227,27 @@ impl Consensus {
             return Ok(());
         }
         self.check_form(block)?;
-        if block.parent != *self.safety.high_certificate() {
-            self.observe_quorum(block.parent.clone().verify(&self.committee)?);
+        let is_justified = match &timeout {
+            Some(timeout) => {
+                timeout.round.next() == block.round && quorum.statement == block.parent
+            }
+            None => {
+                block.parent.round.next() == block.round
+                    && block.parent.round <= quorum.statement.round + MAX_ROUNDS_AHEAD
+            }
+        };
+        if !is_justified {
+            return Err(Fault::Proposal("unjustified round"));
         }
         let timeout = timeout.map(|timeout| timeout.verify(&self.committee)).transpose()?;
         if let Some(timeout) = &timeout {
+            // The parent may be lower than the highest certified block, and so not verified yet.
+            if quorum != *self.safety.high_certificate() {
+                self.observe_quorum(quorum.verify(&self.committee)?);
+            }
             self.observe_timeout(timeout.clone());
         }
-        if block.round > self.get_round() {
-            return Err(Fault::Proposal("unjustified round"));
-        }
-        if block.round == self.get_round() {
+        if block.round >= self.get_round() {
             self.follower.set_candidate(id, block.round, timeout);
         }
         self.tree.insert_proposal(id, proposal);
@@ -226,7 +255,7 @@ impl Consensus {
     }
 
     fn check_form(&self, block: &Block) -> Result<(), Fault> {
-        if block.parent.statement.round >= block.round {
+        if block.parent.round >= block.round {
             return Err(Fault::Proposal("the parent is not from an earlier round"));
         }
         let has_valid_provers = block.payload.as_ref().is_none_or(|payload| {
@@ -240,7 +269,7 @@ impl Consensus {
     fn check_extension(&self, block: &Block, ancestors: &[ChainBlock]) -> Result<(), Fault> {
         let (parent_height, parent_timestamp_ms) = self.get_tip_position(ancestors);
         let is_chain_committed = ancestors.last().map(ChainBlock::block).is_some_and(|parent| {
-            parent.payload.is_none() && parent.parent.statement.round.next() == parent.round
+            parent.payload.is_none() && parent.parent.round.next() == parent.round
         });
         if block.height != parent_height + u64::from(block.payload.is_some()) {
             Err(Fault::Proposal("the height does not follow the parent's"))

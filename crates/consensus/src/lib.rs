@@ -8,6 +8,10 @@
 //! from its number alone, so validators with different prefixes agree on it. A new leader asks for
 //! timeouts, and proposes once it holds a timeout certificate.
 //!
+//! **Pipelining.** A leader proposes up to `MAX_ROUNDS_AHEAD` blocks before their parents are
+//! certified, so that a batch travels and is checked while earlier rounds run. Votes still wait for
+//! the parent's certificate.
+//!
 //! Invariants: the round and the term advance only on verified certificates; a signature leaves
 //! only in an output marked durable, after the record that covers it.
 

@@ -9,6 +9,7 @@ use silverbrook_types::{
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "a message is moved once; boxing would allocate")]
 pub enum ConsensusMessage {
     Proposal(ProposalMessage),
     Sync(Certificates),
@@ -30,6 +31,8 @@ pub enum ConsensusMessage {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProposalMessage {
     pub proposal: Proposal,
+    /// Certifies the parent, or an earlier ancestor if the block is proposed ahead of its round.
+    pub quorum: QuorumCertificate,
     /// Present if the parent is not from the previous round.
     pub timeout: Option<TimeoutCertificate>,
     pub term: Option<TermCertificate>,

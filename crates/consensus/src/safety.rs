@@ -1,7 +1,7 @@
 //! The only module that signs ordering votes, timeouts and proposals.
 //!
 //! 1. Vote only in a round above every round with an earlier vote or timeout.
-//! 2. Vote only for a block whose parent is from the previous round, or, given a timeout
+//! 2. Vote only for a block whose parent is certified and from the previous round, or, given a timeout
 //!    certificate of the previous round, is at least as high as every block reported in it.
 //! 3. A timeout reports the highest certified block known, and voting raises that to the parent.
 //! 4. Propose at most once per round.
@@ -14,6 +14,7 @@
 
 use std::sync::Arc;
 
+use silverbrook_types::limits::MAX_ROUNDS_AHEAD;
 use silverbrook_types::{
     Block, BlockStatement, Committee, GenesisRoot, Proposal, QuorumCertificate, Round,
     SafetyRecord, Signable, Signed, Term, TermCertificate, TimeoutCertificate, TimeoutStatement,
@@ -112,13 +113,14 @@ impl SafetyRules {
         timeout: Option<&Verified<TimeoutCertificate>>,
     ) -> Result<(), SafetyError> {
         self.check_round(block.round, self.record.last_voted_round)?;
-        let parent_round = block.parent.statement.round;
-        let follows_parent = parent_round.next() == block.round;
+        let parent_round = block.parent.round;
+        let follows_parent =
+            parent_round.next() == block.round && block.parent == self.high_certificate().statement;
         let follows_timeout = timeout.is_some_and(|timeout| {
             timeout.round.next() == block.round
                 && (timeout.get_high_round()..block.round).contains(&parent_round)
         });
-        // Rule 3: the caller has verified the parent's certificate, and so has observed it.
+        // Rule 3: with a timeout, the caller has verified the parent's certificate and observed it.
         let is_parent_observed = parent_round <= self.high_certificate().statement.round;
         if (follows_parent || follows_timeout) && is_parent_observed {
             Ok(())
@@ -173,7 +175,7 @@ impl SafetyRules {
         let is_finished = self.high_certificate().statement.round >= rejoin_round;
         if is_finished {
             self.record.last_voted_round = self.record.last_voted_round.max(rejoin_round);
-            self.record.last_proposed_round = self.record.last_proposed_round.max(rejoin_round);
+            self.skip_proposals(rejoin_round);
             self.record.is_recovering = false;
         }
         is_finished
@@ -185,11 +187,16 @@ impl SafetyRules {
         let is_unanimous = committee.max_faulty() == 0;
         if is_unanimous {
             self.record.last_voted_round = self.record.last_voted_round.max(self.get_round());
-            self.record.last_proposed_round =
-                self.record.last_proposed_round.max(self.get_rejoin_round());
+            self.skip_proposals(self.get_rejoin_round());
             self.record.is_recovering = false;
         }
         is_unanimous
+    }
+
+    /// Rule 4 after a lost record: as a leader, this validator may have proposed ahead of `rejoin_round`.
+    fn skip_proposals(&mut self, rejoin_round: Round) {
+        let last_round = rejoin_round + MAX_ROUNDS_AHEAD;
+        self.record.last_proposed_round = self.record.last_proposed_round.max(last_round);
     }
 
     fn check_round(&self, round: Round, last_signed_round: Round) -> Result<(), SafetyError> {

@@ -195,23 +195,24 @@ impl Consensus {
         Certificates { quorum, timeout, term: record.term_certificate.clone() }
     }
 
-    /// The unfinalized blocks up to the one with this validator's vote in the current round, or
-    /// else up to the highest certified one. `None` while some are missing.
+    /// The unfinalized blocks up to this validator's own last proposal, or else up to the one with
+    /// its vote in the current round, or else up to the highest certified one. `None` while some
+    /// are missing.
     pub fn get_chain(&self) -> Option<Vec<ChainBlock>> {
-        let voted = self.follower.get_voted_block(self.get_round());
-        let voted_chain = voted.and_then(|id| self.tree.get_chain(id, self.get_round()).ok());
-        voted_chain.or_else(|| self.tree.get_certified_chain(self.safety.high_certificate()).ok())
+        let tip = self.get_last_proposed().or(self.follower.get_last_vote(self.get_round()));
+        let own_chain = tip.and_then(|tip| self.tree.get_chain(tip.block_id, tip.round).ok());
+        own_chain.or_else(|| self.tree.get_certified_chain(self.safety.high_certificate()).ok())
     }
 
-    /// The blocks of `chain` up to this round are committed: each of them is, or precedes, a
-    /// block whose child of the very next round is certified.
+    /// The blocks of `chain`, a result of `get_chain`, up to this round are committed: each of them
+    /// is, or precedes, a block whose child of the very next round is certified.
     pub fn get_committed_round(&self, chain: &[ChainBlock]) -> Round {
-        let high = self.safety.high_certificate();
-        let tip = chain.iter().any(|block| block.id == high.statement.block_id).then_some(high);
-        let certificates = chain.iter().map(|block| &block.block().parent).chain(tip);
-        certificates
-            .filter_map(|it| find_committed_round(&it.statement))
-            .fold(self.tree.root().round, Round::max)
+        let high = &self.safety.high_certificate().statement;
+        let tip = chain.iter().any(|block| block.id == high.block_id).then_some(high);
+        // The parent of a block that is ahead of its round is not certified.
+        let blocks = chain.iter().map(ChainBlock::block).filter(|it| it.round <= self.get_round());
+        let certified = blocks.map(|block| &block.parent).chain(tip);
+        certified.filter_map(find_committed_round).fold(self.tree.root().round, Round::max)
     }
 
     /// Adopts whichever of `certificates` are higher than this validator's.

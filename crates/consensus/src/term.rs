@@ -138,6 +138,6 @@ impl Consensus {
         self.term =
             TermState { awaited_round, ..TermState::new(now, self.term.failed_term_count + 1) };
         self.leader = Leader::default();
-        self.follower.discard_candidate();
+        self.follower.discard_candidates();
     }
 }

@@ -112,7 +112,7 @@ impl BlockTree {
                 missing_batch = Some(Gap::Batch(id));
             }
             chain.push(ChainBlock { id, stored: entry.stored.clone() });
-            let parent = entry.block().parent.statement;
+            let parent = entry.block().parent;
             (id, round) = (parent.block_id, parent.round);
         }
         chain.reverse();
@@ -123,7 +123,7 @@ impl BlockTree {
         self.get_chain(tip.statement.block_id, tip.statement.round)
     }
 
-    fn is_distant(&self, block: &Block) -> bool {
+    pub fn is_distant(&self, block: &Block) -> bool {
         block.height > self.root.height + MAX_UNFINALIZED_BATCHES
     }
 }

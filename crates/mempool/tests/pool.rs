@@ -36,7 +36,7 @@ fn create_request(member: u16, id: u8) -> Verified<SignedRequest> {
 }
 
 fn create_block(id: u8, requests: Vec<SignedRequest>) -> ChainBlock {
-    let parent = QuorumCertificate::genesis(&create_committee()).into_inner();
+    let parent = QuorumCertificate::genesis(&create_committee()).statement;
     let value = Block {
         round: Round(1),
         term: Term(0),
@@ -51,7 +51,7 @@ fn create_block(id: u8, requests: Vec<SignedRequest>) -> ChainBlock {
 }
 
 fn finalize(mempool: &mut Mempool, block: &ChainBlock, timestamp_ms: u64) {
-    let mut certificate = FinalityCertificate::genesis(&create_committee()).into_inner();
+    let mut certificate = FinalityCertificate::genesis(&create_committee()).statement;
     (certificate.statement.block_id, certificate.statement.timestamp_ms) = (block.id, timestamp_ms);
     let batch = block.batch().unwrap().clone();
     mempool.handle_finalized(NOW, &FinalizedBatch { certificate, batch, outcomes: Vec::new() });

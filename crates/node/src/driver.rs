@@ -276,6 +276,10 @@ impl Driver {
                     });
                 }
                 Output::Prove(task) => self.workers.prover.send(ProverCommand::Prove(task)),
+                Output::ExecuteAhead(block) => {
+                    self.stage_timer.handle_proposed(block.proposal.value.height);
+                    self.workers.prover.send(ProverCommand::ExecuteAhead(block));
+                }
                 Output::StandBy => self.workers.prover.send(ProverCommand::StandBy),
                 Output::CancelProof(id) => self.workers.prover.send(ProverCommand::Cancel(id)),
                 Output::Finalized(batch) => self.publish_finalized(batch),
@@ -297,9 +301,6 @@ impl Driver {
 
     fn store_record(&mut self, sequence: u64, record: Record) {
         self.stage_timer.handle_record(&record, &self.services.metrics);
-        if let Record::Block(block) = &record {
-            self.workers.prover.send(ProverCommand::ExecuteAhead(block.clone()));
-        }
         self.workers.writer.write(self.generation, sequence, record);
     }
 

@@ -20,20 +20,17 @@ struct StageTimes {
 }
 
 impl StageTimer {
+    pub fn handle_proposed(&mut self, height: Height) {
+        let times = StageTimes { proposed: Instant::now(), ordered: None, proved: None };
+        self.heights.entry(height).or_insert(times);
+    }
+
     pub fn handle_record(&mut self, record: &Record, metrics: &Metrics) {
-        let now = Instant::now();
-        match record {
-            Record::Block(block) if block.batch.is_some() => {
-                let times = StageTimes { proposed: now, ordered: None, proved: None };
-                self.heights.entry(block.proposal.value.height).or_insert(times);
-            }
-            Record::Proved { header, .. } => {
-                if let Some(times) = self.heights.get_mut(&header.height) {
-                    metrics.record_stage("proposed_to_proved", now - times.proposed);
-                    times.proved = Some(now);
-                }
-            }
-            _ => {}
+        if let Record::Proved { header, .. } = record
+            && let Some(times) = self.heights.get_mut(&header.height)
+        {
+            metrics.record_stage("proposed_to_proved", times.proposed.elapsed());
+            times.proved = Some(Instant::now());
         }
     }
 

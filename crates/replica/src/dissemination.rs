@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, Topic};
 use silverbrook_consensus::{ConsensusMessage, ProposalMessage};
-use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_PROOF_BYTES};
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_PROOF_BYTES, MAX_ROUNDS_AHEAD};
 use silverbrook_types::{
     Batch, BatchProof, Recipients, Round, Signed, SignedProof, Time, ValidatorIndex, encode,
 };
@@ -13,7 +13,7 @@ use silverbrook_types::{
 use crate::{Message, Replica};
 
 /// Shards may overtake the proposals before them, or trail them, by this many rounds.
-const ROUND_SLACK: u64 = 3;
+const ROUND_SLACK: u64 = 3 + MAX_ROUNDS_AHEAD;
 
 /// The payload of `Topic::Batch`. That of `Topic::Proof` is a `SignedProof`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,15 +1,17 @@
 //! Joins consensus with the mempool and finality: what to vote for, and what to propose.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use silverbrook_consensus::ProposalSlot;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{Batch, BatchError, BlockId, ChainBlock, Height, Payload, Round, Time};
+use silverbrook_types::{
+    Batch, BatchError, Block, BlockId, ChainBlock, Height, Payload, Round, Time,
+};
 
-use crate::Replica;
 use crate::job::Task;
 use crate::replica::get_view;
+use crate::{Output, Replica};
 
 #[derive(Default)]
 pub struct Ordering {
@@ -22,15 +24,25 @@ pub struct Ordering {
     last_batch_round: Round,
     /// The rounds of uncommitted batches, and the times at which the chain gained them.
     uncommitted: VecDeque<(Round, u64)>,
-    /// The check of one candidate's requests, and its verdict. One runs at a time.
-    check: Option<(BlockId, Option<Result<(), BatchError>>)>,
+    /// The checks of the candidates' requests.
+    checks: BTreeMap<BlockId, BatchCheck>,
+    /// The round of the last block that the prover was told to execute.
+    executed_round: Round,
     /// Whether the chain has changed since this tick last looked at it.
     is_stale: bool,
 }
 
+struct BatchCheck {
+    round: Round,
+    /// `None` while the signatures are being checked.
+    verdict: Option<Result<(), BatchError>>,
+}
+
 impl Ordering {
     pub fn set_verdict(&mut self, block_id: BlockId, result: Result<(), BatchError>) {
-        self.check = Some((block_id, Some(result)));
+        if let Some(check) = self.checks.get_mut(&block_id) {
+            check.verdict = Some(result);
+        }
     }
 
     pub fn mark_stale(&mut self) {
@@ -52,6 +64,7 @@ impl Replica {
         if let Some(slot) = self.consensus.get_proposal_slot(now) {
             self.consider_proposing(now, &slot);
         }
+        self.consensus.announce_certificate();
     }
 
     /// Whether the leader may order another batch.
@@ -71,19 +84,8 @@ impl Replica {
         };
         let timestamp_ms = candidate.block().timestamp_ms;
         if let Some(batch) = candidate.batch() {
-            match &self.ordering.check {
-                Some((id, Some(verdict))) if *id == candidate.id => {
-                    verdict.clone().map_err(|error| error.to_string())?;
-                }
-                Some((_, None)) => return Ok(()),
-                _ => {
-                    batch.check_form(&self.context.committee).map_err(|error| error.to_string())?;
-                    let (block_id, batch) = (candidate.id, batch.clone());
-                    self.ordering.check = Some((block_id, None));
-                    self.start_job(Task::Batch { block_id, timestamp_ms, batch });
-                    return Ok(());
-                }
-            }
+            let Some(verdict) = self.check_batch(candidate) else { return Ok(()) };
+            verdict.map_err(|error| error.to_string())?;
             self.mempool.set_chain(now, ancestors);
             if self.mempool.has_duplicate(batch, timestamp_ms) {
                 return Err("the batch repeats an ordered request".into());
@@ -100,8 +102,7 @@ impl Replica {
         let Some(chain) = self.consensus.get_chain() else { return };
         let committed_round = self.consensus.get_committed_round(&chain);
         self.mempool.set_chain(now, &chain);
-        let proving_chain = self.get_chain_under_check(now);
-        self.finality.set_chain(now, proving_chain.as_ref().unwrap_or(&chain), committed_round);
+        self.follow_candidates(now, chain.clone(), committed_round);
         let committed = &chain[..chain.partition_point(|it| it.block().round <= committed_round)];
         // A finality vote promises the batch, also if this validator did not vote to order it.
         self.consensus.store_chain(committed);
@@ -122,11 +123,39 @@ impl Replica {
         }
     }
 
-    /// The chain of the candidate whose signatures are being checked. Provers need not wait for them.
-    fn get_chain_under_check(&self, now: Time) -> Option<Vec<ChainBlock>> {
-        let (block_id, None) = self.ordering.check.as_ref()? else { return None };
-        let chain = self.consensus.get_candidate_chain(now).ok()??;
-        (chain.last()?.id == *block_id).then_some(chain)
+    /// Provers start on a batch as soon as it has a provable form: they need wait neither for its
+    /// signatures nor for its round.
+    fn follow_candidates(&mut self, now: Time, mut chain: Vec<ChainBlock>, committed_round: Round) {
+        let (round, voted_count) = (self.consensus.get_round(), chain.len());
+        self.ordering.checks.retain(|_, check| check.round >= round);
+        self.consensus.append_candidates(&mut chain);
+        let mut candidates = chain[voted_count..].iter();
+        if let Some(index) = candidates.position(|it| matches!(self.check_batch(it), Some(Err(_))))
+        {
+            chain.truncate(voted_count + index);
+        }
+        for block in chain.iter().filter(|it| it.batch().is_some()) {
+            if block.block().round > self.ordering.executed_round {
+                self.ordering.executed_round = block.block().round;
+                self.outbox.push(Output::ExecuteAhead(block.stored.clone()));
+            }
+        }
+        self.finality.set_chain(now, &chain, committed_round);
+    }
+
+    /// The verdict on the requests of `candidate`, or `None` while a job checks their signatures.
+    fn check_batch(&mut self, candidate: &ChainBlock) -> Option<Result<(), BatchError>> {
+        let Some(batch) = candidate.batch() else { return Some(Ok(())) };
+        if let Some(check) = self.ordering.checks.get(&candidate.id) {
+            return check.verdict.clone();
+        }
+        let (block_id, &Block { round, timestamp_ms, .. }) = (candidate.id, candidate.block());
+        let verdict = batch.check_form(&self.context.committee).err().map(Err);
+        if verdict.is_none() {
+            self.start_job(Task::Batch { block_id, timestamp_ms, batch: batch.clone() });
+        }
+        self.ordering.checks.insert(block_id, BatchCheck { round, verdict: verdict.clone() });
+        verdict
     }
 
     fn observe_batch(&mut self, now: Time, block: &ChainBlock) {
@@ -152,7 +181,7 @@ impl Replica {
             let wait_ms = self.config.batch_interval_ms.saturating_sub(elapsed_ms);
             if wait_ms > 0 {
                 self.wake_after(now, wait_ms);
-                // An empty block now would still be in flight when the next batch is due.
+                // The next batch commits the earlier ones about as soon as an empty block would.
                 if wait_ms <= slot.last_round_duration_ms {
                     return;
                 }
@@ -163,8 +192,6 @@ impl Replica {
         }
         if slot.needs_commit {
             self.consensus.propose(now, slot, None);
-        } else {
-            self.consensus.announce_certificate();
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use silverbrook_types::{
-    BlockId, Committee, FinalizedBatch, Height, Recipients, Record, ValidatorIndex,
+    BlockId, Committee, FinalizedBatch, Height, Recipients, Record, StoredBlock, ValidatorIndex,
 };
 
 use crate::{Evidence, Job, Message, ProveTask};
@@ -27,6 +27,8 @@ pub enum Output {
     /// Answer with `handle_proof`. Follows the `Finalized` of its base height.
     Prove(ProveTask),
     CancelProof(BlockId),
+    /// A batch that a later `Prove` will probably include.
+    ExecuteAhead(Arc<StoredBlock>),
     /// Repeats while the leader is likely to name this validator as a prover.
     StandBy,
     /// In height order, once durable.

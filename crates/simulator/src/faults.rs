@@ -8,14 +8,14 @@ use silverbrook_adversary::Participant;
 use silverbrook_finality::FinalityMessage;
 use silverbrook_replica::{HistoryResponse, Message, Replica};
 use silverbrook_types::{
-    BatchProof, Certificate, FinalityHeader, FinalizedBatch, ReceiptTree, Signable, Signed,
-    StateRoot, Transition, ValidatorIndex, ValidatorSigner, encode,
+    BatchProof, FinalityHeader, FinalizedBatch, ReceiptTree, Signed, StateRoot, Transition,
+    ValidatorIndex, encode,
 };
 
 use crate::disk::Disk;
 use crate::machine::{Input, Process};
 use crate::simulation::{Event, ProcessEvent, Simulation};
-use crate::stand_ins::SignerStandIn;
+use crate::stand_ins::{SignerStandIn, certify_by_all};
 use crate::{Direction, Fault, PlantedBug, Violation};
 
 /// The network closes a link that carries nothing for this long.
@@ -197,14 +197,7 @@ impl Simulation<'_> {
             ..parent
         };
         let get_signer = |index| SignerStandIn { index, meter: Arc::default() };
-        let message = header.get_signing_digest(genesis_root);
-        let votes: Vec<_> =
-            self.committee.validators().map(|it| get_signer(it).sign_vote(message)).collect();
-        let certificate = Certificate {
-            statement: header,
-            signers: self.committee.validators().collect(),
-            signature: self.committee.scheme().aggregate_votes(&votes).expect("the votes parse"),
-        };
+        let certificate = certify_by_all(&self.committee, header);
         let transition = Transition {
             genesis_root,
             height: header.height,

@@ -12,10 +12,10 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use silverbrook_consensus::safety::{SafetyRules, find_committed_round};
-use silverbrook_simulator::stand_ins::{SignerStandIn, create_committee};
+use silverbrook_simulator::stand_ins::{SignerStandIn, certify_by_all, create_committee};
 use silverbrook_types::{
-    Block, Certificate, Committee, Height, QuorumCertificate, Round, SafetyRecord, Signable, Term,
-    TimeoutCertificate, TimeoutStatement, ValidatorIndex, ValidatorSigner, Verified,
+    Block, Certificate, Committee, Height, QuorumCertificate, Round, SafetyRecord, Term,
+    TimeoutCertificate, TimeoutStatement, ValidatorIndex, Verified,
 };
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
@@ -109,7 +109,8 @@ impl Ordering {
             for high_round in 0..round {
                 let statement =
                     TimeoutStatement { round: Round(round), high_round: Round(high_round) };
-                let Certificate { signers, signature, .. } = model.sign_by_all(statement);
+                let Certificate { signers, signature, .. } =
+                    certify_by_all(&model.committee, statement);
                 let groups = vec![(statement.high_round, signers)];
                 let certificate = TimeoutCertificate { round: statement.round, groups, signature };
                 model
@@ -124,22 +125,15 @@ impl Ordering {
         let block = Block {
             round: Round(round),
             term: Term(0),
-            parent: (*self.get_block(parent).certificate).clone(),
+            parent: self.get_block(parent).certificate.statement,
             timestamp_ms,
             height: Height(0),
             payload: None,
         };
-        let certificate =
-            self.sign_by_all(block.compute_statement()).verify(&self.committee).unwrap();
+        let certificate = certify_by_all(&self.committee, block.compute_statement())
+            .verify(&self.committee)
+            .unwrap();
         self.blocks.push(ModelBlock { round, parent, block: Some(block), certificate });
-    }
-
-    fn sign_by_all<T: Signable>(&self, statement: T) -> Certificate<T> {
-        let message = statement.get_signing_digest(self.committee.genesis_root());
-        let votes: Vec<_> =
-            self.committee.validators().map(|it| create_signer(it).sign_vote(message)).collect();
-        let signature = self.committee.scheme().aggregate_votes(&votes).unwrap();
-        Certificate { statement, signers: self.committee.validators().collect(), signature }
     }
 
     fn get_block(&self, index: BlockIndex) -> &ModelBlock {

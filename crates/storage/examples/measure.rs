@@ -121,8 +121,7 @@ fn create_records(height: u64, request_length: u64) -> (Record, Record) {
     let outcomes = vec![Outcome::Applied; batch.count_operations()];
     let (height, block_id, digest, root) =
         (Height(height), BlockId::default(), Digest::default(), StateRoot::default());
-    let statement = BlockStatement { block_id, round, parent_id: block_id, parent_round: round };
-    let parent = certify(statement);
+    let parent = BlockStatement { block_id, round, parent_id: block_id, parent_round: round };
     let block = Block { round, term: Term(0), parent, timestamp_ms, height, payload: None };
     let block = StoredBlock { proposal: sign(block), batch: Some(batch.clone()) };
     let certificate = certify(FinalityHeader {

@@ -17,8 +17,8 @@ define_bytes!(
 pub struct Block {
     pub round: Round,
     pub term: Term,
-    /// Certifies the parent block.
-    pub parent: QuorumCertificate,
+    /// What the parent's certificate states. The block may be proposed before that certificate exists.
+    pub parent: BlockStatement,
     /// Unix time. Strictly greater than the parent's.
     pub timestamp_ms: u64,
     /// The number of batches up to and including this block.
@@ -110,8 +110,8 @@ impl Block {
         BlockStatement {
             block_id: self.compute_id(),
             round: self.round,
-            parent_id: self.parent.statement.block_id,
-            parent_round: self.parent.statement.round,
+            parent_id: self.parent.block_id,
+            parent_round: self.parent.round,
         }
     }
 }

@@ -28,5 +28,7 @@ pub const MAX_REQUEST_BYTES: usize = 28 << 10;
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// A validator does not vote for a batch further above its finalized height.
 pub const MAX_UNFINALIZED_BATCHES: u64 = 64;
+/// A leader proposes at most this many blocks beyond the one that is being voted on.
+pub const MAX_ROUNDS_AHEAD: u64 = 2;
 /// Bound on the provers that a block names.
 pub const MAX_NAMED_PROVERS: usize = 5;

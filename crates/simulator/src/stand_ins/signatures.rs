@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    BlsSignature, Committee, Digest, Ed25519Signature, GenesisRoot, MemberIndex, Request, Signable,
-    SignatureScheme, SignedRequest, ValidatorIndex, ValidatorSigner,
+    BlsSignature, Certificate, Committee, Digest, Ed25519Signature, GenesisRoot, MemberIndex,
+    Request, Signable, SignatureScheme, SignedRequest, ValidatorIndex, ValidatorSigner,
 };
 
 use super::{CpuMeter, Ledger};
@@ -40,6 +40,15 @@ pub fn create_committee(seed: u64, validator_count: u16, meter: Arc<CpuMeter>) -
         validator_count,
         Arc::new(SignatureStandIn { validator_count, meter }),
     )
+}
+
+/// A certificate with the votes of all validators.
+pub fn certify_by_all<T: Signable>(committee: &Committee, statement: T) -> Certificate<T> {
+    let message = statement.get_signing_digest(committee.genesis_root());
+    let sign = |index| SignerStandIn { index, meter: Arc::default() }.sign_vote(message);
+    let votes: Vec<_> = committee.validators().map(sign).collect();
+    let signature = committee.scheme().aggregate_votes(&votes).expect("there is a vote");
+    Certificate { statement, signers: committee.validators().collect(), signature }
 }
 
 pub fn sign_request(request: Request, genesis_root: GenesisRoot) -> SignedRequest {

@@ -110,7 +110,7 @@ impl Ledger {
         let value = Block {
             round: Round(round),
             term: Term(0),
-            parent: QuorumCertificate::genesis(&self.committee).into_inner(),
+            parent: QuorumCertificate::genesis(&self.committee).statement,
             timestamp_ms: round,
             height: Height(round),
             payload: None,
