@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_broadcast::{BroadcastMessage, Topic};
 use silverbrook_consensus::{Certificates, ConsensusMessage, RejoinReport};
 use silverbrook_finality::{FinalityMessage, HistoryResponse};
-use silverbrook_types::{AnyVote, FinalityCertificate, Height, SignedRequest};
+use silverbrook_types::{
+    AnyVote, FinalityCertificate, Height, SignedRequest, deserialize_requests,
+};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -13,7 +15,7 @@ pub enum Message {
     Finality(FinalityMessage),
     Broadcast(BroadcastMessage),
     /// Requests for the leader.
-    Forward(Vec<SignedRequest>),
+    Forward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
     /// A request that the leader has not ordered in time. Each receiver watches for it too.
     Overdue(SignedRequest),
     /// Asks for an empty batch on an idle chain.

@@ -11,6 +11,7 @@ use crate::{Committee, Digest, MemberOperation, RequestError, RequestKey, Signed
 /// A batch without requests only advances the ledger's timestamp.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
+    #[borsh(deserialize_with = "crate::deserialize_requests")]
     pub requests: Vec<SignedRequest>,
 }
 

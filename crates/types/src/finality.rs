@@ -15,6 +15,7 @@ pub struct BatchProof {
     pub block_id: BlockId,
     pub batch_digest: Digest,
     pub transition: Transition,
+    #[borsh(deserialize_with = "crate::deserialize_outcomes")]
     pub outcomes: Vec<Outcome>,
     pub stark: Vec<u8>,
 }
@@ -44,6 +45,7 @@ pub struct FinalizedBatch {
     pub certificate: FinalityCertificate,
     pub batch: Arc<Batch>,
     /// One outcome per operation, in execution order.
+    #[borsh(deserialize_with = "crate::deserialize_outcomes")]
     pub outcomes: Vec<Outcome>,
 }
 

@@ -27,6 +27,7 @@ pub struct Request {
     pub key: RequestKey,
     /// Unix time after which no batch may include the request.
     pub expiry_ms: u64,
+    #[borsh(deserialize_with = "crate::deserialize_operations")]
     pub operations: Vec<Operation>,
 }
 

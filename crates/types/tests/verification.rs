@@ -285,3 +285,23 @@ fn receipt_verifies_only_with_its_own_outcome_and_position() {
         }
     }
 }
+
+#[test]
+fn decoder_accepts_a_full_batch_and_refuses_one_more_operation() {
+    let fixture = Fixture::new(1);
+    let decode_batch = |lengths: &[usize]| {
+        let sign = |&length| fixture.sign_request(0, 0, vec![Operation::OpenAccount; length]);
+        let batch = Batch { requests: lengths.iter().map(sign).collect() };
+        let decoded = borsh::from_slice::<Batch>(&encode(&batch));
+        decoded.map(|decoded| assert_eq!(decoded, batch)).map_err(|error| error.to_string())
+    };
+    assert_eq!(decode_batch(&[1024; 16]), Ok(()));
+    assert_eq!(
+        decode_batch(&[1025]).unwrap_err(),
+        "the operation count 1025 exceeds the limit of 1024"
+    );
+    assert_eq!(
+        decode_batch(&[&[1024; 16][..], &[1]].concat()).unwrap_err(),
+        "the total operation count 16385 exceeds the limit of 16384"
+    );
+}
