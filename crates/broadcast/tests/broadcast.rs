@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use silverbrook_broadcast::*;
-use silverbrook_types::limits::{FORMAT_VERSION, MAX_MESSAGE_BYTES, RULES_VERSION};
+use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::merkle::MerkleTree;
 use silverbrook_types::*;
 
@@ -24,24 +24,10 @@ impl Cluster {
     fn new(size: usize) -> Self {
         let create_keys = |index| ValidatorKeys::from_seed(&Digest::compute("seed", &index).0);
         let keys: Vec<_> = (0..size).map(create_keys).map(Arc::new).collect();
-        let members = keys.iter().map(|keys| Member {
-            name: String::new(),
-            transfer_key: keys.get_identity_key(),
-            identity_key: keys.get_identity_key(),
-            voting_key: keys.get_voting_key(),
-            account_quota: 0,
-        });
-        let committee = Committee::new(&GenesisDescriptor {
-            format_version: FORMAT_VERSION,
-            rules_version: RULES_VERSION,
-            proof_parameters: Digest::default(),
-            account_root: Digest::default(),
-            state_root: StateRoot::default(),
-            account_count: 0,
-            total_supply: Amount(0),
-            members: members.collect(),
-        })
-        .unwrap();
+        let members =
+            keys.iter().map(|keys| Member::new("", 0, keys, &TransferKey::from_seed(&[0; 32])));
+        let committee =
+            Committee::new(&GenesisDescriptor::from_members(members.collect())).unwrap();
         let create_node = |index: ValidatorIndex| {
             Broadcaster::new(committee.clone(), index, keys[index.as_usize()].clone(), 7)
         };

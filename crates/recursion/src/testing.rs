@@ -4,7 +4,6 @@ use silverbrook_circuit::{OperationsDigest, SizeClass};
 use silverbrook_executor::execute_batch;
 use silverbrook_prover::MemoryTraces;
 use silverbrook_state::State;
-use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
 use silverbrook_types::{
     Account, AccountId, Amount, Committee, Digest, FinalityCertificate, FinalityHeader,
     GenesisDescriptor, Height, Member, MemberIndex, MemberOperation, Operation, Signable,
@@ -43,16 +42,7 @@ impl TestLedger {
         let accounts: Vec<_> = (0..account_count).map(create_account).collect();
         let quotas = members.iter().map(|member| member.account_quota).collect();
         let state = State::new(accounts.clone(), quotas).expect("the accounts are valid");
-        let descriptor = GenesisDescriptor {
-            format_version: FORMAT_VERSION,
-            rules_version: RULES_VERSION,
-            proof_parameters: get_proof_parameters(),
-            account_root: Digest(state.account_root()),
-            state_root: state.root(),
-            account_count,
-            total_supply: Amount(accounts.iter().map(|account| account.balance.0).sum()),
-            members,
-        };
+        let descriptor = state.describe_genesis(members, get_proof_parameters());
         Self { descriptor, genesis_accounts: accounts, state, height: Height(0) }
     }
 

@@ -6,6 +6,7 @@
 
 mod account_proof;
 mod error;
+mod genesis;
 pub mod layout;
 mod state;
 mod tree;

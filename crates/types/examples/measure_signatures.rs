@@ -3,31 +3,16 @@
 use std::error::Error;
 use std::time::Instant;
 
-use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
 use silverbrook_types::*;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let keys: Vec<_> = (0..400).map(|_| TransferKey::from_seed(&rand::random())).collect();
     let create_member = |key: &TransferKey| {
         let validator = ValidatorKeys::from_seed(&rand::random());
-        Member {
-            name: String::new(),
-            transfer_key: key.get_public_key(),
-            identity_key: validator.get_identity_key(),
-            voting_key: validator.get_voting_key(),
-            account_quota: 0,
-        }
+        Member::new("", 0, &validator, key)
     };
-    let committee = Committee::new(&GenesisDescriptor {
-        format_version: FORMAT_VERSION,
-        rules_version: RULES_VERSION,
-        proof_parameters: Digest::default(),
-        account_root: Digest::default(),
-        state_root: StateRoot::default(),
-        account_count: 0,
-        total_supply: Amount(0),
-        members: keys.iter().map(create_member).collect(),
-    })?;
+    let committee =
+        Committee::new(&GenesisDescriptor::from_members(keys.iter().map(create_member).collect()))?;
     let create_request = |_| {
         let member = MemberIndex(rand::random_range(0..400));
         let key = RequestKey { member, id: RequestId(rand::random()) };

@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FORMAT_VERSION, MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY, RULES_VERSION};
-use crate::{Amount, BlsPublicKey, Digest, Ed25519PublicKey, GenesisRoot, StateRoot};
+use crate::{
+    Amount, BlsPublicKey, Digest, Ed25519PublicKey, GenesisRoot, StateRoot, TransferKey,
+    ValidatorKeys,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +55,39 @@ pub enum GenesisError {
     VotingKey(usize),
 }
 
+impl Member {
+    pub fn new(
+        name: impl Into<String>,
+        account_quota: u32,
+        keys: &ValidatorKeys,
+        transfer_key: &TransferKey,
+    ) -> Self {
+        Self {
+            name: name.into(),
+            transfer_key: transfer_key.get_public_key(),
+            identity_key: keys.get_identity_key(),
+            voting_key: keys.get_voting_key(),
+            account_quota,
+        }
+    }
+}
+
 impl GenesisDescriptor {
+    /// A descriptor of this release's versions whose other fields are zero. It defines a committee,
+    /// but commits to no state or circuit.
+    pub fn from_members(members: Vec<Member>) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            rules_version: RULES_VERSION,
+            proof_parameters: Digest::default(),
+            account_root: Digest::default(),
+            state_root: StateRoot::default(),
+            account_count: 0,
+            total_supply: Amount(0),
+            members,
+        }
+    }
+
     pub fn compute_root(&self) -> GenesisRoot {
         GenesisRoot(Digest::compute("genesis", self).0)
     }

@@ -1,7 +1,7 @@
 //! Certificates, votes, requests and receipts under the production signature scheme.
 
 use blst::min_sig::{PublicKey, Signature};
-use silverbrook_types::limits::{FORMAT_VERSION, MAX_EXPIRY_MS, RULES_VERSION};
+use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::*;
 
 struct Fixture {
@@ -18,23 +18,11 @@ impl Fixture {
     fn with_members(size: u8, edit_members: impl FnOnce(&mut [Member])) -> Self {
         let validators: Vec<_> = (0..size).map(|i| ValidatorKeys::from_seed(&[i; 32])).collect();
         let transfer_keys: Vec<_> = (0..size).map(|i| TransferKey::from_seed(&[i; 32])).collect();
-        let members = validators.iter().zip(&transfer_keys).map(|(keys, transfer_key)| Member {
-            name: String::new(),
-            transfer_key: transfer_key.get_public_key(),
-            identity_key: keys.get_identity_key(),
-            voting_key: keys.get_voting_key(),
-            account_quota: 0,
-        });
-        let mut genesis = GenesisDescriptor {
-            format_version: FORMAT_VERSION,
-            rules_version: RULES_VERSION,
-            proof_parameters: Digest::default(),
-            account_root: Digest::default(),
-            state_root: StateRoot::default(),
-            account_count: 0,
-            total_supply: Amount(0),
-            members: members.collect(),
-        };
+        let members = validators
+            .iter()
+            .zip(&transfer_keys)
+            .map(|(keys, transfer_key)| Member::new("", 0, keys, transfer_key));
+        let mut genesis = GenesisDescriptor::from_members(members.collect());
         edit_members(&mut genesis.members);
         Self { committee: Committee::new(&genesis).unwrap(), validators, transfer_keys }
     }

@@ -8,14 +8,13 @@ use rayon::prelude::*;
 use silverbrook_node::NodeConfig;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use silverbrook_types::{
-    Account, Amount, GenesisDescriptor, MemberIndex, TransferKey, ValidatorKeys,
+    Account, Amount, GenesisDescriptor, Member, MemberIndex, TransferKey, ValidatorKeys,
 };
 
 use super::directory::{CONFIG_FILE, ClusterDirectory, DATA_DIRECTORY};
 use super::sizing::{Hardware, SizingOverrides};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{read_file, write_file};
-use crate::genesis::contribution::create_member;
 use crate::genesis::directory::{ACCOUNTS_FILE, DESCRIPTOR_FILE, create_descriptor};
 use crate::keys::{Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, write_key_file};
 use crate::table::accounts::read_accounts;
@@ -102,7 +101,7 @@ impl ClusterSettings {
         let members = (0..count).into_par_iter().map(|index| {
             let keys = ValidatorKeys::from_seed(&derive_seed(VALIDATOR_KEY_FILE, index));
             let transfer_key = TransferKey::from_seed(&derive_seed(TRANSFER_KEY_FILE, index));
-            create_member(format!("member-{index}"), self.account_quota, &keys, &transfer_key)
+            Member::new(format!("member-{index}"), self.account_quota, &keys, &transfer_key)
         });
         let genesis = create_descriptor(members.collect(), &accounts)?;
 

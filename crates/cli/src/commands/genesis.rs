@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use serde_json::json;
-use silverbrook_types::{MemberIndex, TransferKey, ValidatorKeys};
+use silverbrook_types::{Member, MemberIndex, TransferKey, ValidatorKeys};
 
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{print_json, read_json, write_json};
-use crate::genesis::contribution::{Contribution, Declaration, check_contributions, create_member};
+use crate::genesis::contribution::{Contribution, Declaration, check_contributions};
 use crate::genesis::directory::{GenesisDirectory, create_descriptor};
 use crate::keys::{Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file, write_key_file};
 use crate::table::accounts::read_accounts;
@@ -72,7 +72,7 @@ impl ContributeArguments {
         let keys = ValidatorKeys::from_seed(&load_or_generate_key(&dir.join(VALIDATOR_KEY_FILE))?);
         let transfer_key =
             TransferKey::from_seed(&load_or_generate_key(&dir.join(TRANSFER_KEY_FILE))?);
-        let member = create_member(name, account_quota, &keys, &transfer_key);
+        let member = Member::new(name, account_quota, &keys, &transfer_key);
         let contribution = Contribution::new(
             Declaration { index, member, api_url, peer_address },
             &keys,

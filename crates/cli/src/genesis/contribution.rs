@@ -38,21 +38,6 @@ pub struct Declaration {
     pub peer_address: String,
 }
 
-pub fn create_member(
-    name: String,
-    account_quota: u32,
-    keys: &ValidatorKeys,
-    transfer_key: &TransferKey,
-) -> Member {
-    Member {
-        name,
-        transfer_key: transfer_key.get_public_key(),
-        identity_key: keys.get_identity_key(),
-        voting_key: keys.get_voting_key(),
-        account_quota,
-    }
-}
-
 /// Verifies each contribution and their consistency, and returns them in index order.
 pub fn check_contributions(
     mut contributions: Vec<Contribution>,
@@ -191,7 +176,7 @@ mod tests {
         let transfer_key = TransferKey::from_seed(&[transfer_seed; 32]);
         let mut declaration = Declaration {
             index: MemberIndex(index),
-            member: create_member(
+            member: Member::new(
                 format!("m{validator_seed}{transfer_seed}"),
                 0,
                 &keys,

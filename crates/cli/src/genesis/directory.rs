@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use silverbrook_audit::get_proof_parameters;
 use silverbrook_state::State;
-use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
-use silverbrook_types::{Account, Amount, Digest, GenesisDescriptor, Member, encode};
+use silverbrook_types::{Account, GenesisDescriptor, Member, encode};
 
 use crate::error::{InputContext, InputError};
 use crate::files::{read_file, read_json, write_file, write_json};
@@ -22,16 +21,7 @@ pub fn create_descriptor(
 ) -> Result<GenesisDescriptor, InputError> {
     let quotas = members.iter().map(|member| member.account_quota).collect();
     let state = State::new(accounts.to_vec(), quotas).blame_input("genesis")?;
-    let descriptor = GenesisDescriptor {
-        format_version: FORMAT_VERSION,
-        rules_version: RULES_VERSION,
-        proof_parameters: get_proof_parameters(),
-        account_root: Digest(state.account_root()),
-        state_root: state.root(),
-        account_count: state.account_count(),
-        total_supply: Amount(accounts.iter().map(|account| account.balance.0).sum()),
-        members,
-    };
+    let descriptor = state.describe_genesis(members, get_proof_parameters());
     descriptor.validate().blame_input("genesis")?;
     Ok(descriptor)
 }

@@ -18,7 +18,6 @@ use silverbrook_api::{
 use silverbrook_client::{Client, RequestSigner, get_unix_time_ms};
 use silverbrook_executor::execute_batch;
 use silverbrook_state::State;
-use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
 use silverbrook_types::*;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -98,23 +97,12 @@ impl MockLedger {
         let create_account =
             |id: u16| Account { owner: MemberIndex(id % 4), balance: Amount(INITIAL_BALANCE) };
         let state = State::new((0..8).map(create_account).collect(), vec![1; 4]).unwrap();
-        let create_member = |index| Member {
-            name: format!("member-{index}"),
-            transfer_key: TransferKey::from_seed(&[index as u8; 32]).get_public_key(),
-            identity_key: derive_keys(index).get_identity_key(),
-            voting_key: derive_keys(index).get_voting_key(),
-            account_quota: 1,
+        let create_member = |index| {
+            let transfer_key = TransferKey::from_seed(&[index as u8; 32]);
+            Member::new(format!("member-{index}"), 1, &derive_keys(index), &transfer_key)
         };
-        let genesis = GenesisDescriptor {
-            format_version: FORMAT_VERSION,
-            rules_version: RULES_VERSION,
-            proof_parameters: Digest::default(),
-            account_root: Digest(state.account_root()),
-            state_root: state.root(),
-            account_count: 8,
-            total_supply: Amount(8 * INITIAL_BALANCE),
-            members: (0..4).map(create_member).collect(),
-        };
+        let genesis =
+            state.describe_genesis((0..4).map(create_member).collect(), Digest::default());
         let committee = Committee::new(&genesis).unwrap();
         let records = Mutex::new(Records {
             behaviours,

@@ -174,23 +174,8 @@ impl Transport for MockPeers<'_> {
 }
 
 fn create_committee(keys: &ValidatorKeys, state: &State) -> Committee {
-    let member = Member {
-        name: "member".into(),
-        transfer_key: TransferKey::from_seed(&[2; 32]).get_public_key(),
-        identity_key: keys.get_identity_key(),
-        voting_key: keys.get_voting_key(),
-        account_quota: 1000,
-    };
-    let genesis = GenesisDescriptor {
-        format_version: limits::FORMAT_VERSION,
-        rules_version: limits::RULES_VERSION,
-        proof_parameters: Digest::default(),
-        account_root: Digest(state.account_root()),
-        state_root: state.root(),
-        account_count: ACCOUNT_COUNT,
-        total_supply: Amount(100 * u64::from(ACCOUNT_COUNT)),
-        members: vec![member],
-    };
+    let member = Member::new("member", 1000, keys, &TransferKey::from_seed(&[2; 32]));
+    let genesis = state.describe_genesis(vec![member], Digest::default());
     Committee::new(&genesis).unwrap()
 }
 

@@ -11,9 +11,8 @@ use serde::de::DeserializeOwned;
 use silverbrook_api::{Certified, ErrorCode, NodeStatus, Problem, RequestStatus, paths};
 use silverbrook_node::{Node, NodeConfig, ThreadConfig, init_data_dir};
 use silverbrook_state::{AccountProof, State};
-use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
 use silverbrook_types::{
-    Account, AccountId, Amount, Committee, Digest, GenesisDescriptor, Height, Member, MemberIndex,
+    Account, AccountId, Amount, Committee, GenesisDescriptor, Height, Member, MemberIndex,
     Operation, Receipt, Request, RequestId, RequestKey, Signable, SignedRequest, Transfer,
     TransferKey, ValidatorKeys, encode,
 };
@@ -230,25 +229,11 @@ fn create_genesis(validator_count: u8) -> (GenesisDescriptor, Vec<Account>) {
     };
     let create_member = |index| {
         let keys = ValidatorKeys::from_seed(&[index; 32]);
-        Member {
-            name: format!("<b>Utility {index}</b>"),
-            transfer_key: create_transfer_key(index).get_public_key(),
-            identity_key: keys.get_identity_key(),
-            voting_key: keys.get_voting_key(),
-            account_quota: 1,
-        }
+        Member::new(format!("<b>Utility {index}</b>"), 1, &keys, &create_transfer_key(index))
     };
     let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
     let state = State::new(accounts.clone(), vec![1; validator_count.into()]).unwrap();
-    let genesis = GenesisDescriptor {
-        format_version: FORMAT_VERSION,
-        rules_version: RULES_VERSION,
-        proof_parameters: silverbrook_audit::get_proof_parameters(),
-        account_root: Digest(state.account_root()),
-        state_root: state.root(),
-        account_count: ACCOUNT_COUNT,
-        total_supply: Amount(GENESIS_BALANCE * u64::from(ACCOUNT_COUNT)),
-        members: (0..validator_count).map(create_member).collect(),
-    };
+    let members = (0..validator_count).map(create_member).collect();
+    let genesis = state.describe_genesis(members, silverbrook_audit::get_proof_parameters());
     (genesis, accounts)
 }

@@ -7,12 +7,10 @@ use silverbrook_circuit::verify_batch;
 use silverbrook_executor::collect_witness;
 use silverbrook_finality::{ProofError, ProofSystem, VerifiedHistory};
 use silverbrook_stark::Val;
-use silverbrook_types::limits::{FORMAT_VERSION, RULES_VERSION};
 use silverbrook_types::{
-    Amount, Batch, BatchProof, Committee, Digest, FinalityCertificate, FinalityHeader,
-    FinalizedBatch, GenesisDescriptor, Height, Member, MemberOperation, Outcome, ReceiptTree,
-    Request, RequestId, RequestKey, Signable, Signed, TransferKey, Transition, ValidatorIndex,
-    ValidatorKeys, ValidatorSigner,
+    Batch, BatchProof, Committee, Digest, FinalityCertificate, FinalityHeader, FinalizedBatch,
+    Height, Member, MemberOperation, Outcome, ReceiptTree, Request, RequestId, RequestKey,
+    Signable, Signed, TransferKey, Transition, ValidatorIndex, ValidatorKeys, ValidatorSigner,
 };
 
 use crate::fixtures::*;
@@ -34,23 +32,11 @@ impl ProofSystem for StarkVerifier {
 
 fn create_committee(keys: &[ValidatorKeys], transfer_key: &TransferKey) -> Committee {
     let state = create_state();
-    let create_member = |(keys, &account_quota): (&ValidatorKeys, _)| Member {
-        name: "member".into(),
-        transfer_key: transfer_key.get_public_key(),
-        identity_key: keys.get_identity_key(),
-        voting_key: keys.get_voting_key(),
-        account_quota,
+    let create_member = |(keys, &account_quota): (&ValidatorKeys, _)| {
+        Member::new("member", account_quota, keys, transfer_key)
     };
-    let descriptor = GenesisDescriptor {
-        format_version: FORMAT_VERSION,
-        rules_version: RULES_VERSION,
-        proof_parameters: Digest::default(),
-        account_root: Digest(state.account_root()),
-        state_root: state.root(),
-        account_count: state.account_count(),
-        total_supply: Amount(state.accounts().iter().map(|account| account.balance.0).sum()),
-        members: keys.iter().zip(state.quotas()).map(create_member).collect(),
-    };
+    let members = keys.iter().zip(state.quotas()).map(create_member).collect();
+    let descriptor = state.describe_genesis(members, Digest::default());
     Committee::new(&descriptor).unwrap()
 }
 

@@ -233,21 +233,11 @@ pub fn get_length(path: &Path) -> usize {
 }
 
 fn create_genesis(keys: &ValidatorKeys) -> GenesisDescriptor {
+    let member = Member::new("member", 5, keys, &TransferKey::from_seed(&[2; 32]));
     GenesisDescriptor {
-        format_version: limits::FORMAT_VERSION,
-        rules_version: limits::RULES_VERSION,
-        proof_parameters: Digest::default(),
-        account_root: Digest::default(),
-        state_root: StateRoot::default(),
         account_count: ACCOUNT_COUNT,
         total_supply: Amount(1000 * u64::from(ACCOUNT_COUNT)),
-        members: vec![Member {
-            name: "member".into(),
-            transfer_key: TransferKey::from_seed(&[2; 32]).get_public_key(),
-            identity_key: keys.get_identity_key(),
-            voting_key: keys.get_voting_key(),
-            account_quota: 5,
-        }],
+        ..GenesisDescriptor::from_members(vec![member])
     }
 }
 

@@ -9,7 +9,6 @@ use super::{Promise, check_record};
 use crate::fault_test::record::{
     Audit, Call, FinalView, Outage, Read, Record, Response, SentRequest, Submission,
 };
-use crate::genesis::contribution::create_member;
 use crate::genesis::directory::create_descriptor;
 
 const EXPIRY_MS: u64 = 60_000;
@@ -43,7 +42,7 @@ impl Ledger {
         let value = AccountTable { accounts: accounts.collect(), quotas: vec![1; 4] };
         let members = (0..4).map(|index| {
             let (keys, transfer_key) = derive_keys(index);
-            create_member(format!("member-{index}"), 1, &keys, &transfer_key)
+            Member::new(format!("member-{index}"), 1, &keys, &transfer_key)
         });
         let genesis = create_descriptor(members.collect(), &value.accounts).unwrap();
         let committee = Committee::new(&genesis).unwrap();
