@@ -51,7 +51,7 @@ fn create_block(id: u8, requests: Vec<SignedRequest>) -> ChainBlock {
 }
 
 fn finalize(mempool: &mut Mempool, block: &ChainBlock, timestamp_ms: u64) {
-    let mut certificate = FinalityCertificate::genesis(&create_committee()).statement;
+    let mut certificate = FinalityCertificate::genesis(&create_committee()).into_inner();
     (certificate.statement.block_id, certificate.statement.timestamp_ms) = (block.id, timestamp_ms);
     let batch = block.batch().unwrap().clone();
     mempool.handle_finalized(NOW, &FinalizedBatch { certificate, batch, outcomes: Vec::new() });
