@@ -39,14 +39,17 @@ pub struct Broadcaster {
     outputs: VecDeque<BroadcastOutput>,
 }
 
-enum Instance {
-    Direct,
-    /// Once `buffer_id` has left `buffers`, the instance collects no more shards.
-    Coded {
-        header: Signed<ShardHeader>,
-        buffer_id: u64,
-        has_relayed: bool,
-    },
+#[derive(Default)]
+struct Instance {
+    is_delivered: bool,
+    coded: Option<Coded>,
+}
+
+struct Coded {
+    header: Signed<ShardHeader>,
+    /// Once it has left `buffers`, the instance collects no more shards.
+    buffer_id: u64,
+    has_relayed: bool,
 }
 
 struct Buffer {
@@ -81,16 +84,23 @@ impl Broadcaster {
 
     /// Sends `payload` to every other validator. Relays are sampled from `relay_candidates`, the
     /// connected and unbanned peers, and from the other peers only if those are too few.
-    pub fn broadcast(&mut self, topic: Topic, payload: &[u8], relay_candidates: &[ValidatorIndex]) {
+    /// `urgent_peers` get the whole payload in one hop, whatever its size.
+    pub fn broadcast(
+        &mut self,
+        topic: Topic,
+        payload: &[u8],
+        relay_candidates: &[ValidatorIndex],
+        urgent_peers: &[ValidatorIndex],
+    ) {
         let peers = self.list_peers_except(self.index);
-        if peers.is_empty() {
-            return;
-        }
-        let Some(code) = self.code.filter(|_| payload.len() * peers.len() > MAX_DIRECT_BYTES)
-        else {
+        let code = self.code.filter(|_| payload.len() * peers.len() > MAX_DIRECT_BYTES);
+        let mut to = peers.clone();
+        to.retain(|peer| code.is_none() || urgent_peers.contains(peer));
+        if !to.is_empty() {
             let message = BroadcastMessage::Direct { topic, payload: payload.to_vec() };
-            return self.outputs.push_back(BroadcastOutput::Send { to: peers, message });
-        };
+            self.outputs.push_back(BroadcastOutput::Send { to, message });
+        }
+        let Some(code) = code else { return };
         let mut relays = peers;
         relays.shuffle(&mut self.rng);
         relays.sort_by_cached_key(|peer| !relay_candidates.contains(peer));
@@ -126,8 +136,8 @@ impl Broadcaster {
     pub fn retain(&mut self, mut is_needed: impl FnMut(ValidatorIndex, Topic) -> bool) {
         self.origins.retain(|&origin, instances| {
             for (_, instance) in instances.extract_if(.., |&topic, _| !is_needed(origin, topic)) {
-                if let Instance::Coded { buffer_id, .. } = instance {
-                    self.buffers.remove(&buffer_id);
+                if let Some(coded) = instance.coded {
+                    self.buffers.remove(&coded.buffer_id);
                 }
             }
             !instances.is_empty()
@@ -152,12 +162,26 @@ impl Broadcaster {
         if payload.len() > topic.get_max_payload_bytes() {
             return Err("direct payload exceeds its topic's size limit");
         }
-        let instances = self.origins.entry(origin).or_default();
-        if !instances.contains_key(&topic) && instances.len() < MAX_INSTANCES_PER_ORIGIN {
-            instances.insert(topic, Instance::Direct);
-            self.outputs.push_back(BroadcastOutput::Deliver { origin, topic, payload });
+        if self.has_capacity(origin, topic) {
+            self.deliver_once(origin, topic, payload);
         }
         Ok(())
+    }
+
+    fn deliver_once(&mut self, origin: ValidatorIndex, topic: Topic, payload: Vec<u8>) {
+        let instance = self.origins.entry(origin).or_default().entry(topic).or_default();
+        if let Some(coded) = &instance.coded {
+            self.buffers.remove(&coded.buffer_id);
+        }
+        if !std::mem::replace(&mut instance.is_delivered, true) {
+            self.outputs.push_back(BroadcastOutput::Deliver { origin, topic, payload });
+        }
+    }
+
+    fn has_capacity(&self, origin: ValidatorIndex, topic: Topic) -> bool {
+        self.origins.get(&origin).is_none_or(|instances| {
+            instances.contains_key(&topic) || instances.len() < MAX_INSTANCES_PER_ORIGIN
+        })
     }
 
     fn handle_shard(&mut self, from: ValidatorIndex, shard: Shard) -> Result<(), Fault> {
@@ -171,7 +195,8 @@ impl Broadcaster {
         }
         self.open_instance(code, &shard.header)?;
         let instance = self.origins.get_mut(&origin).and_then(|topics| topics.get_mut(&topic));
-        let Some(Instance::Coded { header, buffer_id, has_relayed }) = instance else {
+        let coded = instance.and_then(|instance| instance.coded.as_mut());
+        let Some(Coded { header, buffer_id, has_relayed }) = coded else {
             return Ok(());
         };
         // A second header blames no one: an honest origin that restarts may sign one, and an
@@ -204,13 +229,12 @@ impl Broadcaster {
         Ok(())
     }
 
-    /// Checks `header` and opens its instance, unless one exists or the origin has too many.
+    /// Checks `header` and opens its instance, unless it has a header or the origin has too many.
     fn open_instance(&mut self, code: Code, header: &Signed<ShardHeader>) -> Result<(), Fault> {
         let (origin, ShardHeader { topic, payload_length, relays, .. }) =
             (header.signer, &header.value);
-        if self.origins.get(&origin).is_some_and(|instances| {
-            instances.contains_key(topic) || instances.len() >= MAX_INSTANCES_PER_ORIGIN
-        }) {
+        let instance = self.origins.get(&origin).and_then(|instances| instances.get(topic));
+        if instance.is_some_and(|it| it.coded.is_some()) || !self.has_capacity(origin, *topic) {
             return Ok(());
         }
         let is_peer = |relay: &ValidatorIndex| relay.as_usize() < self.committee.size();
@@ -224,9 +248,12 @@ impl Broadcaster {
         header.verify_signature(&self.committee).map_err(|_| "invalid shard header signature")?;
         let buffer_id = self.next_buffer_id;
         self.next_buffer_id += 1;
-        self.buffers.insert(buffer_id, Buffer { origin, shards: BTreeMap::new(), byte_count: 0 });
-        let instance = Instance::Coded { header: header.clone(), buffer_id, has_relayed: false };
-        self.origins.entry(origin).or_default().insert(*topic, instance);
+        let instance = self.origins.entry(origin).or_default().entry(*topic).or_default();
+        instance.coded = Some(Coded { header: header.clone(), buffer_id, has_relayed: false });
+        if !instance.is_delivered {
+            self.buffers
+                .insert(buffer_id, Buffer { origin, shards: BTreeMap::new(), byte_count: 0 });
+        }
         Ok(())
     }
 
@@ -241,14 +268,13 @@ impl Broadcaster {
             return self.evict_buffers(MAX_BUFFERED_BYTES, |_| true);
         }
         let ShardHeader { topic, payload_length, root, .. } = shard.header.value;
-        let output = match code.decode_payload(buffer.shards, payload_length as usize, root) {
-            Some(payload) => BroadcastOutput::Deliver { origin, topic, payload },
-            None => BroadcastOutput::Misbehaved {
+        match code.decode_payload(buffer.shards, payload_length as usize, root) {
+            Some(payload) => self.deliver_once(origin, topic, payload),
+            None => self.outputs.push_back(BroadcastOutput::Misbehaved {
                 validator: origin,
                 reason: "shards are not the encoding of one payload",
-            },
-        };
-        self.outputs.push_back(output);
+            }),
+        }
     }
 
     /// Keeps the newest selected buffers that fit in `max_bytes`. An honest instance completes

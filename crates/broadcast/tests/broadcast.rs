@@ -39,7 +39,7 @@ impl Cluster {
     /// Returns what `origin` sends for `payload`, without delivering it.
     fn encode(&mut self, origin: usize, topic: Topic, payload: &[u8]) -> Vec<BroadcastOutput> {
         let candidates: Vec<_> = self.committee.validators().collect();
-        self.nodes[origin].broadcast(topic, payload, &candidates);
+        self.nodes[origin].broadcast(topic, payload, &candidates, &[]);
         std::iter::from_fn(|| self.nodes[origin].poll_output()).collect()
     }
 
@@ -108,11 +108,32 @@ fn relays_come_from_the_candidates_and_depend_only_on_the_seed() {
     let candidates: Vec<_> = (30..100).map(ValidatorIndex).collect();
     let sample_relays = || {
         let node = &mut Cluster::new(100).nodes[0];
-        node.broadcast(TOPIC, &create_payload(50_000), &candidates);
+        node.broadcast(TOPIC, &create_payload(50_000), &candidates, &[]);
         get_shard(node.poll_output().unwrap()).header.value.relays
     };
     assert!(sample_relays().iter().all(|relay| candidates.contains(relay)));
     assert_eq!(sample_relays(), sample_relays());
+}
+
+#[test]
+fn urgent_peer_delivers_once_without_shards_and_still_relays() {
+    let (payload, urgent) = (create_payload(300_000), ValidatorIndex(3));
+    for is_overtaken in [false, true] {
+        let mut cluster = Cluster::new(10);
+        let origin = &mut cluster.nodes[0];
+        origin.broadcast(TOPIC, &payload, &[], &[urgent]);
+        let direct = origin.poll_output().unwrap();
+        let shards: Vec<_> = std::iter::from_fn(|| origin.poll_output()).map(get_shard).collect();
+        let own_shard = shards.iter().find(|shard| get_relay(shard) == urgent).unwrap();
+        let mut outputs = vec![direct, send_shard(urgent, own_shard.clone())];
+        outputs.rotate_left(is_overtaken.into());
+        cluster.run(ORIGIN, outputs);
+        assert_eq!(cluster.delivered, BTreeMap::from([(3, payload.clone())]));
+        assert_eq!(cluster.nodes[3].get_buffered_bytes(), 0);
+        assert_eq!(cluster.nodes[4].get_buffered_bytes(), own_shard.data.len());
+        cluster.run(ORIGIN, shards.into_iter().map(|it| send_shard(get_relay(&it), it)).collect());
+        assert_eq!(cluster.delivered.len(), 9);
+    }
 }
 
 #[test]

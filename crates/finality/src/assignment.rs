@@ -6,7 +6,7 @@
 use silverbrook_types::{AvailablePeers, BlockId, Committee, Height, Time, ValidatorIndex};
 
 use crate::FinalityConfig;
-use crate::schedule::{FIRST_UNNAMED_COUNT, get_primaries};
+use crate::schedule::FIRST_UNNAMED_COUNT;
 use crate::state::Slot;
 use crate::timing::ProvingTimes;
 
@@ -103,7 +103,7 @@ impl ProverBook {
     }
 
     pub fn expect_proofs(&mut self, slot: &Slot) {
-        for &prover in get_primaries(&slot.payload) {
+        for &prover in slot.payload.get_primaries() {
             self.expectations.push(Expectation {
                 prover,
                 block_id: slot.entry.block_id,

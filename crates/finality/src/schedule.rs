@@ -1,7 +1,7 @@
 //! When this validator proves. Stage 0 is the block's primaries, stage 1 its named backups, and
 //! each later stage doubles the number of other validators, until all are eligible.
 
-use silverbrook_types::{AvailablePeers, Payload, Recipients, Time, ValidatorIndex};
+use silverbrook_types::{AvailablePeers, Recipients, Time, ValidatorIndex};
 
 use crate::state::Slot;
 use crate::{Finality, FinalityMessage, Output, ProveTask, View};
@@ -33,7 +33,7 @@ impl Finality {
     }
 
     pub(crate) fn get_stage(&self, slot: &Slot, validator: ValidatorIndex) -> u64 {
-        if get_primaries(&slot.payload).contains(&validator) {
+        if slot.payload.get_primaries().contains(&validator) {
             0
         } else if slot.payload.provers.contains(&validator) {
             1
@@ -100,12 +100,8 @@ impl Finality {
     }
 }
 
-pub fn get_primaries(payload: &Payload) -> &[ValidatorIndex] {
-    payload.provers.get(..payload.primary_count.into()).unwrap_or(&payload.provers)
-}
-
 /// Backups do not wait for primaries that are unreachable or banned.
 fn get_current_stage(slot: &Slot, view: &View) -> u64 {
-    let has_primary = get_primaries(&slot.payload).iter().any(|&it| view.peers.contains(it));
+    let has_primary = slot.payload.get_primaries().iter().any(|&it| view.peers.contains(it));
     (view.now.since(slot.start_ms) / slot.deadline_ms).max(u64::from(!has_primary))
 }

@@ -7,7 +7,8 @@ use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, Topic};
 use silverbrook_consensus::{ConsensusMessage, ProposalMessage};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_PROOF_BYTES, MAX_ROUNDS_AHEAD};
 use silverbrook_types::{
-    Batch, BatchProof, Recipients, Round, Signed, SignedProof, Time, ValidatorIndex, encode,
+    Batch, BatchProof, Payload, Recipients, Round, Signed, SignedProof, Time, ValidatorIndex,
+    encode,
 };
 
 use crate::{Message, Replica};
@@ -30,7 +31,7 @@ impl Replica {
         let genesis_root = self.context.committee.genesis_root();
         let proof = Signed::new(proof, genesis_root, index, &*self.context.signer);
 
-        for (to, message) in self.encode_broadcast(topic, &proof) {
+        for (to, message) in self.encode_broadcast(topic, &proof, &[]) {
             self.outbox.send(to, message);
         }
         self.finality.handle_proof(now, Arc::new(proof));
@@ -43,7 +44,10 @@ impl Replica {
         // The shards have two hops ahead of them, so they leave first.
         if let Some(batch) = batch {
             let topic = Topic::Batch(message.proposal.value.round);
-            for (to, message) in self.encode_broadcast(topic, &BatchPayload { message, batch }) {
+            let payload = message.proposal.value.payload.iter();
+            let primaries: Vec<_> = payload.flat_map(Payload::get_primaries).copied().collect();
+            let payload = BatchPayload { message, batch };
+            for (to, message) in self.encode_broadcast(topic, &payload, &primaries) {
                 self.outbox.send_durable(to, message);
             }
         }
@@ -92,8 +96,10 @@ impl Replica {
         &mut self,
         topic: Topic,
         payload: &impl BorshSerialize,
+        urgent_peers: &[ValidatorIndex],
     ) -> Vec<(Recipients, Message)> {
-        self.broadcaster.broadcast(topic, &encode(payload), self.peers.available().as_slice());
+        let relay_candidates = self.peers.available().as_slice();
+        self.broadcaster.broadcast(topic, &encode(payload), relay_candidates, urgent_peers);
         let outputs = std::iter::from_fn(|| self.broadcaster.poll_output());
         let sends = outputs.filter_map(|output| match output {
             BroadcastOutput::Send { to, message } => {

@@ -116,6 +116,12 @@ impl Block {
     }
 }
 
+impl Payload {
+    pub fn get_primaries(&self) -> &[ValidatorIndex] {
+        self.provers.get(..self.primary_count.into()).unwrap_or(&self.provers)
+    }
+}
+
 impl QuorumCertificate {
     pub fn genesis(committee: &Committee) -> Verified<Self> {
         let block_id = BlockId(committee.genesis_root().0);
