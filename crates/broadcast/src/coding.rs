@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use silverbrook_types::merkle::MerkleTree;
 use silverbrook_types::{Committee, Digest};
 
-/// Shards per payload in a large committee. With 133 of 400 validators silent, fewer than half of
-/// 64 sampled relays are honest with probability below 0.1%.
+/// Shards per payload in a large committee.
 const MAX_SHARD_COUNT: usize = 64;
+/// With 133 of 400 validators silent, fewer of the sampled relays are honest in 1 of 100,000
+/// broadcasts. For 32 it is 1 of 1,300, which is once a minute.
+const SAMPLED_ORIGINAL_COUNT: usize = 28;
 /// With at most this many peers, coding saves too little of the origin's bandwidth to pay for a hop.
 const MAX_UNCODED_PEERS: usize = 6;
 
@@ -31,7 +33,7 @@ impl Code {
             let original_count = peer_count - committee.max_faulty();
             Some(Self { shard_count: peer_count, original_count })
         } else {
-            Some(Self { shard_count: MAX_SHARD_COUNT, original_count: MAX_SHARD_COUNT / 2 })
+            Some(Self { shard_count: MAX_SHARD_COUNT, original_count: SAMPLED_ORIGINAL_COUNT })
         }
     }
 
