@@ -16,6 +16,8 @@ use silverbrook_types::{
 
 pub struct Attacker {
     pub context: Context,
+    /// Junk proofs per tick.
+    pub junk_proof_count: usize,
     pub now: Time,
     pub rng: StdRng,
     /// The replica's status at the last tick.
@@ -32,10 +34,11 @@ pub struct Attacker {
 }
 
 impl Attacker {
-    pub fn new(context: Context, seed: u64) -> Self {
+    pub fn new(context: Context, junk_proof_count: usize, seed: u64) -> Self {
         Self {
             peers: context.committee.validators().filter(|&it| it != context.index).collect(),
             context,
+            junk_proof_count,
             now: Time::default(),
             rng: StdRng::seed_from_u64(seed),
             status: Status::default(),

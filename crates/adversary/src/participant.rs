@@ -17,6 +17,8 @@ pub struct Attack {
     pub kind: Kind,
     /// The validator is honest before this Unix time.
     pub onset_unix_ms: u64,
+    /// Junk proofs per tick of 20 ms. The driver sets it to what fills the validator's links.
+    pub junk_proof_count: usize,
 }
 
 pub struct Participant {
@@ -41,8 +43,8 @@ impl Attack {
 impl Participant {
     /// Without an `attack`, the participant is the honest `replica`.
     pub fn new(replica: Replica, context: &Context, attack: Option<Attack>, seed: u64) -> Self {
-        let adversary = attack.map(|Attack { kind, onset_unix_ms }| {
-            let attacker = Attacker::new(context.clone(), seed);
+        let adversary = attack.map(|Attack { kind, onset_unix_ms, junk_proof_count }| {
+            let attacker = Attacker::new(context.clone(), junk_proof_count, seed);
             Box::new(Adversary {
                 onset_unix_ms,
                 strategy: kind.create_strategy(context.index),

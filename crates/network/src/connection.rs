@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use silverbrook_types::ValidatorIndex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout_at};
 
 use crate::chunk::{ChunkHeader, FRAME_OVERHEAD_BYTES, HEADER_BYTES, KEEPALIVE};
 use crate::network::Mesh;
@@ -83,12 +83,21 @@ impl Connection<'_> {
             self.mesh.counters.received_bytes.add(HEADER_BYTES + header.length);
 
             self.is_reader_blocked.store(true, Relaxed);
+            self.wait_until_unmuted().await;
             rate_limiter.acquire(header.length + FRAME_OVERHEAD_BYTES).await;
             if header_bytes != KEEPALIVE {
                 self.handle_chunk(header, chunk).await?;
             }
             self.is_reader_blocked.store(false, Relaxed);
             self.has_read.store(true, Relaxed);
+        }
+    }
+
+    async fn wait_until_unmuted(&self) {
+        let peer = self.mesh.get_peer(self.peer);
+        let get_end_time = || Some(*peer.muted_until.lock()).filter(|&it| it > Instant::now());
+        while let Some(end_time) = get_end_time() {
+            timeout_at(end_time, peer.mute_changed.notified()).await.ok();
         }
     }
 
@@ -103,9 +112,8 @@ impl Connection<'_> {
         let Some(frame) = mesh.reassembly.lock().push_chunk(peer, header, chunk)? else {
             return Ok(());
         };
-        let is_muted = *mesh.get_peer(peer).muted_until.lock() > Instant::now();
         let mut inbox = inbox.lock();
-        if is_muted || (header.lane.is_background() && !inbox.has_capacity(peer, is_single_chunk)) {
+        if header.lane.is_background() && !inbox.has_capacity(peer, is_single_chunk) {
             mesh.counters.dropped_inbound_frames.add(1);
         } else {
             mesh.counters.received_frames.add(1);

@@ -48,6 +48,7 @@ pub(crate) struct Peer {
     pub outbox: Mutex<Option<Outbox>>,
     pub writer_wakeup: Notify,
     pub muted_until: Mutex<Instant>,
+    pub mute_changed: Notify,
     pub accepted_streams: mpsc::Sender<Box<Stream>>,
 }
 
@@ -62,9 +63,19 @@ impl Network {
         let start_time = Instant::now();
         let create_peer = |address| {
             let (accepted_streams, receiver) = mpsc::channel(1);
-            let (outbox, writer_wakeup) = Default::default();
+            let (outbox, writer_wakeup, mute_changed) = Default::default();
             let muted_until = Mutex::new(start_time);
-            (Peer { address, outbox, writer_wakeup, muted_until, accepted_streams }, receiver)
+            (
+                Peer {
+                    address,
+                    outbox,
+                    writer_wakeup,
+                    muted_until,
+                    mute_changed,
+                    accepted_streams,
+                },
+                receiver,
+            )
         };
         let (peers, receivers): (Vec<_>, Vec<_>) =
             config.peers.into_iter().map(|peer| create_peer(peer.address)).unzip();
@@ -116,12 +127,13 @@ impl Network {
         }
     }
 
-    /// Discards the frames that arrive from `peer` during `duration`, which replaces any earlier
-    /// one. Frames to it are still sent.
+    /// Stops reading from `peer` for `duration`, which replaces any earlier one. Flow control then
+    /// stops the peer, so it costs no CPU time. Frames to it are still sent.
     pub fn mute_peer(&self, peer: ValidatorIndex, duration: Duration) {
         const MAX_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
         if let Some(peer) = self.mesh.peers.get(peer.as_usize()) {
             *peer.muted_until.lock() = Instant::now() + duration.min(MAX_DURATION);
+            peer.mute_changed.notify_one();
         }
     }
 

@@ -187,14 +187,19 @@ async fn back_pressure_loses_no_frame_and_does_not_block_another_peer() {
 }
 
 #[tokio::test]
-async fn muted_peer_is_ignored_until_the_mute_ends() {
+async fn muted_peer_is_not_read_until_the_mute_ends() {
     let mut nodes = start_mesh(2).await;
     nodes[0].0.mute_peer(SECOND, Duration::MAX);
-    nodes[1].0.send(&[FIRST], Lane::Priority, "muted".into());
-    wait_until(|| nodes[0].0.get_counters().dropped_inbound_frames == 1).await;
+    nodes[1].0.send(&[FIRST], Lane::Priority, "first".into());
+    let send_until_blocked = || {
+        nodes[1].0.send(&[FIRST], Lane::Bulk, vec![0; 1 << 20].into());
+        nodes[1].0.get_counters().dropped_outbound_frames > 0
+    };
+    wait_until(send_until_blocked).await;
+    let counters = nodes[0].0.get_counters();
+    assert!(counters.received_frames == 0 && counters.received_bytes < 1000, "{counters:?}");
     nodes[0].0.mute_peer(SECOND, Duration::ZERO);
-    nodes[1].0.send(&[FIRST], Lane::Priority, "unmuted".into());
-    assert_eq!(receive_frame(&mut nodes[0].1.replica).await.1, "unmuted");
+    assert_eq!(receive_frame(&mut nodes[0].1.replica).await.1, "first");
 }
 
 #[tokio::test]

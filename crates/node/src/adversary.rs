@@ -17,6 +17,9 @@ use silverbrook_replica::{Context, Replica};
 
 use crate::services::{Services, get_unix_ms};
 
+/// Per peer and tick. With proofs of 330 kB, each link is offered 66 MB/s.
+const JUNK_PROOFS_PER_PEER: usize = 4;
+
 static ATTACK: OnceLock<Attack> = OnceLock::new();
 
 /// Every validator that this process starts later follows `kind` once `delay` has passed. Only the
@@ -24,11 +27,13 @@ static ATTACK: OnceLock<Attack> = OnceLock::new();
 pub fn schedule_attack(kind: Kind, delay: Duration) {
     tracing::warn!(%kind, ?delay, "this validator will misbehave");
     let onset_unix_ms = get_unix_ms().saturating_add(delay.as_millis() as u64);
-    ATTACK.get_or_init(|| Attack { kind, onset_unix_ms });
+    ATTACK.get_or_init(|| Attack { kind, onset_unix_ms, junk_proof_count: 0 });
 }
 
 pub(crate) fn wrap_replica(replica: Replica, context: &Context) -> Participant {
-    Participant::new(replica, context, ATTACK.get().copied(), rand::random())
+    let junk_proof_count = JUNK_PROOFS_PER_PEER * (context.committee.size() - 1);
+    let attack = ATTACK.get().map(|&attack| Attack { junk_proof_count, ..attack });
+    Participant::new(replica, context, attack, rand::random())
 }
 
 pub(crate) fn is_active(kind: Kind, services: &Services) -> bool {

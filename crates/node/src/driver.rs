@@ -293,6 +293,9 @@ impl Driver {
                 Output::Evidence(evidence) => {
                     self.spawn_disk_task(move |services| store_evidence(services, &evidence));
                 }
+                Output::Mute { peer, duration_ms } => {
+                    services.network.mute_peer(peer, Duration::from_millis(duration_ms));
+                }
                 Output::Halt(reason) => return Err(NodeError::Halted(reason)),
             }
         }

@@ -14,17 +14,12 @@ const HISTORY_REPLY_BYTES: usize = 512 << 10;
 
 impl Replica {
     pub fn handle_message(&mut self, now: Time, from: ValidatorIndex, message: Message) {
-        if self.peers.is_banned(from) {
+        if !self.admit_message(now, from, &message) {
             return;
         }
         let reply_bytes = self.estimate_reply_bytes(&message);
         if reply_bytes > 0 && !self.peers.try_charge(now, from, reply_bytes) {
             return;
-        }
-        if let Message::Vote(AnyVote::Ordering(_))
-        | Message::Consensus(ConsensusMessage::Timeout { .. }) = message
-        {
-            self.finality.record_vote(now, from);
         }
         if let Err(fault) = self.dispatch_message(now, from, message) {
             self.ban(now, from, fault);
@@ -52,8 +47,8 @@ impl Replica {
             Verdict::Requests(deliveries) => self.handle_checked_requests(now, deliveries),
             Verdict::Batch { block_id, result } => self.ordering.set_verdict(block_id, result),
             Verdict::Votes { accepted, liars } => {
-                for liar in liars {
-                    self.ban(now, liar, "invalid vote");
+                for peer in liars.into_iter().filter(|&liar| self.peers.ban_votes(now, liar)) {
+                    tracing::warn!(%peer, "banned the votes of a validator for an invalid one");
                 }
                 accepted.into_iter().for_each(|ballot| self.handle_vote(now, ballot));
             }

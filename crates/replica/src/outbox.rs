@@ -41,6 +41,11 @@ pub enum Output {
     /// Catching up height by height is too slow or impossible.
     NeedStateSync,
     Evidence(Evidence),
+    /// The replica ignores `peer` for this long, so its link need not be read.
+    Mute {
+        peer: ValidatorIndex,
+        duration_ms: u64,
+    },
     /// A safety assumption is broken. Stop the validator.
     Halt(String),
 }

@@ -1,4 +1,4 @@
-//! Links, bans, and each peer's budget for the data that it asks for.
+//! Links, bans, and each peer's budgets for the data that it asks for and that it sends unasked.
 
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{AvailablePeers, Time, ValidatorIndex};
@@ -8,6 +8,11 @@ const FIRST_BAN_MS: u64 = 600_000;
 const MAX_BAN_DOUBLINGS: u32 = 7;
 /// Bytes per millisecond that all peers together may request: a faulty third gets 256 Mbit/s.
 const TOTAL_SERVE_BYTES_PER_MS: u64 = 96_000;
+/// Bytes per millisecond that all peers together may send unasked. One share carries this
+/// validator's part of 15 proofs a second from that peer, in a committee of any size.
+const TOTAL_UNSOLICITED_BYTES_PER_MS: u64 = 64_000;
+/// Bounds the responses that a peer can save up by ignoring requests.
+const MAX_OUTSTANDING_REQUESTS: u32 = 64;
 
 pub struct Peers {
     own_index: ValidatorIndex,
@@ -18,10 +23,21 @@ pub struct Peers {
 #[derive(Clone, Copy, Default)]
 struct PeerRecord {
     is_connected: bool,
+    /// A ban also mutes the peer.
     banned_until_ms: Option<u64>,
+    muted_until_ms: Option<u64>,
+    votes_banned_until_ms: Option<u64>,
     ban_count: u32,
-    /// The time at which the peer's budget is full again, in bytes of its own rate.
-    budget_cursor: u64,
+    serve_budget: TokenBucket,
+    unsolicited_budget: TokenBucket,
+    outstanding_request_count: u32,
+}
+
+/// Holds `MAX_MESSAGE_BYTES`, and may be overdrawn by one charge.
+#[derive(Clone, Copy, Default)]
+struct TokenBucket {
+    /// The time at which the bucket is full again, in bytes of its own rate.
+    cursor: u64,
 }
 
 impl Peers {
@@ -39,6 +55,15 @@ impl Peers {
         self.records.get(peer.as_usize()).is_none_or(|record| record.banned_until_ms.is_some())
     }
 
+    /// Whether all messages of `peer` are ignored, because of a ban or an empty budget.
+    pub fn is_muted(&self, peer: ValidatorIndex) -> bool {
+        self.records.get(peer.as_usize()).is_none_or(PeerRecord::is_muted)
+    }
+
+    pub fn are_votes_banned(&self, peer: ValidatorIndex) -> bool {
+        self.records.get(peer.as_usize()).is_none_or(|it| it.votes_banned_until_ms.is_some())
+    }
+
     pub fn is_disconnected(&self, peer: ValidatorIndex) -> bool {
         let record = self.records.get(peer.as_usize());
         peer != self.own_index && record.is_none_or(|record| !record.is_connected)
@@ -48,42 +73,166 @@ impl Peers {
         self.update(peer, |record| record.is_connected = is_connected);
     }
 
+    /// Returns the duration in milliseconds, if the ban is new.
+    pub fn ban(&mut self, now: Time, peer: ValidatorIndex) -> Option<u64> {
+        if peer == self.own_index || self.is_banned(peer) {
+            return None;
+        }
+        self.update(peer, |record| {
+            let duration_ms = record.count_ban();
+            record.banned_until_ms = Some(now.monotonic_ms + duration_ms);
+            duration_ms
+        })
+    }
+
+    /// Ignores only the votes of `peer`. Nobody but the collector sees an invalid vote, so the others
+    /// go on using `peer` as a relay, and blame the leader for omitting the requests that it forwards.
     /// Returns whether the ban is new.
-    pub fn ban(&mut self, now: Time, peer: ValidatorIndex) -> bool {
-        let is_new = peer != self.own_index && !self.is_banned(peer);
+    pub fn ban_votes(&mut self, now: Time, peer: ValidatorIndex) -> bool {
+        let is_new = peer != self.own_index && !self.are_votes_banned(peer);
         if is_new {
             self.update(peer, |record| {
-                let duration_ms = FIRST_BAN_MS << record.ban_count.min(MAX_BAN_DOUBLINGS);
-                record.banned_until_ms = Some(now.monotonic_ms + duration_ms);
-                record.ban_count += 1;
+                record.votes_banned_until_ms = Some(now.monotonic_ms + record.count_ban());
             });
         }
         is_new
     }
 
     pub fn lift_expired_bans(&mut self, now: Time) {
+        let is_expired = |end_ms: &mut u64| *end_ms <= now.monotonic_ms;
         for index in 0..self.records.len() {
-            if self.records[index].banned_until_ms.is_some_and(|end_ms| end_ms <= now.monotonic_ms)
-            {
-                self.update(ValidatorIndex(index as u16), |record| record.banned_until_ms = None);
+            self.update(ValidatorIndex(index as u16), |record| {
+                record.banned_until_ms.take_if(is_expired);
+                record.muted_until_ms.take_if(is_expired);
+                record.votes_banned_until_ms.take_if(is_expired);
+            });
+        }
+    }
+
+    /// Charges a reply of `byte_count` to the budget of `peer`, unless that is empty.
+    pub fn try_charge(&mut self, now: Time, peer: ValidatorIndex, byte_count: usize) -> bool {
+        let bytes_per_ms = TOTAL_SERVE_BYTES_PER_MS / self.records.len() as u64;
+        let record = self.records.get_mut(peer.as_usize());
+        record.is_some_and(|it| it.serve_budget.try_charge(now, bytes_per_ms, byte_count))
+    }
+
+    /// Charges `byte_count` that `peer` sent unasked. If its budget is empty, mutes it until that is
+    /// full again, and returns the duration in milliseconds.
+    pub fn charge_unsolicited(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        byte_count: usize,
+    ) -> Option<u64> {
+        let bytes_per_ms = TOTAL_UNSOLICITED_BYTES_PER_MS / self.records.len() as u64;
+        self.update(peer, |record| {
+            let budget = &mut record.unsolicited_budget;
+            if !budget.try_charge(now, bytes_per_ms, byte_count) {
+                record.muted_until_ms = Some(budget.cursor / bytes_per_ms);
+            }
+            Some(record.muted_until_ms?.saturating_sub(now.monotonic_ms))
+        })?
+    }
+
+    /// Notes a request to `peer` that has a large response.
+    pub fn record_request(&mut self, peer: ValidatorIndex) {
+        self.update(peer, |record| {
+            let count = &mut record.outstanding_request_count;
+            *count = (*count + 1).min(MAX_OUTSTANDING_REQUESTS);
+        });
+    }
+
+    /// Notes a large response from `peer`, and returns whether a request accounts for it.
+    pub fn record_response(&mut self, peer: ValidatorIndex) -> bool {
+        let Some(record) = self.records.get_mut(peer.as_usize()) else { return false };
+        let count = record.outstanding_request_count;
+        record.outstanding_request_count = count.saturating_sub(1);
+        count > 0
+    }
+
+    fn update<T>(
+        &mut self,
+        peer: ValidatorIndex,
+        change: impl FnOnce(&mut PeerRecord) -> T,
+    ) -> Option<T> {
+        let record = self.records.get_mut(peer.as_usize())?;
+        let result = change(record);
+        self.available.set_available(peer, record.is_connected && !record.is_muted());
+        Some(result)
+    }
+}
+
+impl PeerRecord {
+    fn is_muted(&self) -> bool {
+        self.banned_until_ms.is_some() || self.muted_until_ms.is_some()
+    }
+
+    /// Returns the duration of the new ban in milliseconds.
+    fn count_ban(&mut self) -> u64 {
+        self.ban_count += 1;
+        FIRST_BAN_MS << (self.ban_count - 1).min(MAX_BAN_DOUBLINGS)
+    }
+}
+
+impl TokenBucket {
+    fn try_charge(&mut self, now: Time, bytes_per_ms: u64, byte_count: usize) -> bool {
+        let earned = now.monotonic_ms * bytes_per_ms;
+        let has_budget = self.cursor < earned + MAX_MESSAGE_BYTES as u64;
+        if has_budget {
+            self.cursor = self.cursor.max(earned) + byte_count as u64;
+        }
+        has_budget
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: ValidatorIndex = ValidatorIndex(1);
+
+    fn create_peers(size: usize) -> Peers {
+        let mut peers = Peers::new(ValidatorIndex(0), size);
+        peers.set_connected(PEER, true);
+        peers
+    }
+
+    #[test]
+    fn flooding_peer_averages_its_share_and_is_never_banned() {
+        let (mut peers, mut byte_count) = (create_peers(400), 0);
+        for monotonic_ms in 0..1_000_000 {
+            let now = Time { monotonic_ms, unix_ms: 0 };
+            if monotonic_ms % 500 == 0 {
+                peers.lift_expired_bans(now);
+            }
+            if !peers.is_muted(PEER) {
+                byte_count += 330_000;
+                let mute_ms = peers.charge_unsolicited(now, PEER, 330_000);
+                assert_eq!(mute_ms.is_none(), peers.available().contains(PEER));
+            }
+        }
+        assert!((150_000..185_000).contains(&(byte_count / 1000)), "{byte_count} bytes in 1,000 s");
+        assert!(!peers.is_banned(PEER));
+    }
+
+    #[test]
+    fn prover_of_fifteen_proofs_a_second_is_never_muted() {
+        // A whole proof of 500 kB up to 7 validators, and one shard of it beyond.
+        for (size, byte_count) in [(4, 500_000), (7, 500_000), (16, 50_000), (100, 18_000)] {
+            let mut peers = create_peers(size);
+            for monotonic_ms in (0..600_000).step_by(66) {
+                let now = Time { monotonic_ms, unix_ms: 0 };
+                assert_eq!(peers.charge_unsolicited(now, PEER, byte_count), None, "size {size}");
             }
         }
     }
 
-    /// Charges `byte_count` to the token bucket of `peer`, unless that is empty.
-    pub fn try_charge(&mut self, now: Time, peer: ValidatorIndex, byte_count: usize) -> bool {
-        let earned = now.monotonic_ms * (TOTAL_SERVE_BYTES_PER_MS / self.records.len() as u64);
-        let Some(record) = self.records.get_mut(peer.as_usize()) else { return false };
-        let has_budget = record.budget_cursor < earned + MAX_MESSAGE_BYTES as u64;
-        if has_budget {
-            record.budget_cursor = record.budget_cursor.max(earned) + byte_count as u64;
-        }
-        has_budget
-    }
-
-    fn update(&mut self, peer: ValidatorIndex, change: impl FnOnce(&mut PeerRecord)) {
-        let Some(record) = self.records.get_mut(peer.as_usize()) else { return };
-        change(record);
-        self.available.set_available(peer, record.is_connected && record.banned_until_ms.is_none());
+    #[test]
+    fn ban_on_votes_leaves_the_peer_available_and_expires() {
+        let mut peers = create_peers(4);
+        assert!(peers.ban_votes(Time::default(), PEER));
+        assert!(peers.are_votes_banned(PEER) && peers.available().contains(PEER));
+        peers.lift_expired_bans(Time { monotonic_ms: FIRST_BAN_MS, unix_ms: 0 });
+        assert!(!peers.are_votes_banned(PEER));
     }
 }

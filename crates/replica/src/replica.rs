@@ -170,7 +170,7 @@ impl Replica {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outbox.ready.pop_front()
+        self.outbox.ready.pop_front().inspect(|output| self.record_requests(output))
     }
 
     pub(crate) fn wake_after(&mut self, now: Time, delay_ms: u64) {
@@ -179,13 +179,12 @@ impl Replica {
 
     /// Returns whether the ban is new.
     pub(crate) fn ban(&mut self, now: Time, peer: ValidatorIndex, reason: impl Display) -> bool {
-        let is_new = self.peers.ban(now, peer);
-        if is_new {
-            tracing::warn!(%peer, %reason, "banned a validator");
-            self.finality.discard_proofs(peer);
-            self.intake.discard_deliveries(peer);
-        }
-        is_new
+        let Some(duration_ms) = self.peers.ban(now, peer) else { return false };
+        tracing::warn!(%peer, %reason, "banned a validator");
+        self.finality.discard_proofs(peer);
+        self.intake.discard_deliveries(peer);
+        self.outbox.push(Output::Mute { peer, duration_ms });
+        true
     }
 
     pub(crate) fn convict(&mut self, now: Time, evidence: Evidence, reason: impl Display) {

@@ -54,7 +54,9 @@ impl Replica {
             finalized_height: self.outbox.synced_height(),
             certified_height: self.finality.get_certified_height(),
             pending_operations: self.mempool.count_operations(),
-            banned_validators: validators().filter(|&it| self.peers.is_banned(it)).collect(),
+            banned_validators: validators()
+                .filter(|&it| self.peers.is_banned(it) || self.peers.are_votes_banned(it))
+                .collect(),
             missing_validators: validators().filter(|&it| self.peers.is_disconnected(it)).collect(),
         }
     }

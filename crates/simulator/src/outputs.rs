@@ -28,7 +28,7 @@ impl Simulation<'_> {
                 self.machines[index].process_mut().prove_queue.push_back(task);
                 self.start_proof(index);
             }
-            Output::StandBy | Output::ExecuteAhead(_) => {}
+            Output::StandBy | Output::ExecuteAhead(_) | Output::Mute { .. } => {}
             Output::CancelProof(block_id) => {
                 let queue = &mut self.machines[index].process_mut().prove_queue;
                 queue.retain(|task| task.chain.last().is_some_and(|it| it.block_id != block_id));

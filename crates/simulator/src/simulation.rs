@@ -22,6 +22,8 @@ use crate::{Fault, PlantedBug, Report, Scenario, Violation};
 const SAMPLE_INTERVAL_MS: u64 = 100;
 /// A burst of inputs ends after this much modelled work.
 const BURST_US: u64 = 2000;
+/// With proofs of real size, this many per tick fill a link of 1 Gbit/s.
+const JUNK_PROOF_COUNT: usize = 7;
 
 /// Runs `scenario` until every request has a result and the honest validators agree.
 pub fn run_scenario(scenario: &Scenario) -> Result<Report, Violation> {
@@ -242,8 +244,11 @@ impl<'a> Simulation<'a> {
 fn create_machine(scenario: &Scenario, machine: usize) -> Machine {
     let Scenario { seed, validator_count, twin_count, .. } = *scenario;
     let adversary = scenario.adversaries.iter().find(|it| it.machine == machine);
-    let attack =
-        adversary.map(|it| Attack { kind: it.kind, onset_unix_ms: START_UNIX_MS + it.onset_ms });
+    let attack = adversary.map(|it| Attack {
+        kind: it.kind,
+        onset_unix_ms: START_UNIX_MS + it.onset_ms,
+        junk_proof_count: JUNK_PROOF_COUNT,
+    });
     let machine = machine as u16;
     let index =
         ValidatorIndex(if machine < validator_count { machine } else { machine - twin_count });

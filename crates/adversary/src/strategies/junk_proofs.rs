@@ -1,5 +1,5 @@
 //! Corrupts the end of each own proof, so that the verifier does nearly all of its work first. Also
-//! sends an unsolicited junk proof for every block that does not name this validator.
+//! fills its links with a junk proof for the newest block that does not name this validator.
 
 use silverbrook_broadcast::{BroadcastMessage, Topic};
 use silverbrook_replica::Message;
@@ -8,12 +8,10 @@ use silverbrook_types::{BatchProof, Outcome, Round, encode};
 use super::Strategy;
 use crate::attacker::Attacker;
 
-/// With proofs of real size, this uses a fifth of a 1 Gbit/s link.
-const TARGETS_PER_BLOCK: usize = 8;
-
 #[derive(Default)]
 pub struct JunkProofs {
     last_round: Round,
+    junk: Option<Message>,
 }
 
 impl Strategy for JunkProofs {
@@ -25,6 +23,20 @@ impl Strategy for JunkProofs {
     }
 
     fn handle_tick(&mut self, attacker: &mut Attacker) {
+        self.update_junk(attacker);
+        let mut remaining_count = attacker.junk_proof_count;
+        while let Some(junk) = &self.junk
+            && let to = attacker.sample_peers(remaining_count)
+            && !to.is_empty()
+        {
+            remaining_count -= to.len();
+            attacker.send(to, junk.clone());
+        }
+    }
+}
+
+impl JunkProofs {
+    fn update_junk(&mut self, attacker: &Attacker) {
         let (Some(stored), Some((_, template))) = (&attacker.last_block, &attacker.last_finalized)
         else {
             return;
@@ -45,7 +57,6 @@ impl Strategy for JunkProofs {
         proof.transition.height = block.height;
         let topic = Topic::Proof(block.height, proof.block_id);
         let payload = encode(&attacker.sign_value(proof));
-        let to = attacker.sample_peers(TARGETS_PER_BLOCK);
-        attacker.send(to, Message::Broadcast(BroadcastMessage::Direct { topic, payload }));
+        self.junk = Some(Message::Broadcast(BroadcastMessage::Direct { topic, payload }));
     }
 }
