@@ -2,8 +2,9 @@
 
 use silverbrook_recursion::{Checkpoint, RangeError};
 use silverbrook_state::StateError;
-use silverbrook_types::limits::FORMAT_VERSION;
-use silverbrook_types::{Digest, GenesisError, GenesisRoot, Height, StateRoot, VerificationError};
+use silverbrook_types::{
+    Digest, FormatError, GenesisError, GenesisRoot, Height, StateRoot, VerificationError,
+};
 
 use crate::MAX_BUNDLE_BYTES;
 
@@ -11,12 +12,8 @@ use crate::MAX_BUNDLE_BYTES;
 pub enum AuditError {
     #[error("bundle size: {0} bytes exceed the limit of {MAX_BUNDLE_BYTES}")]
     Size(usize),
-    #[error("bundle format: this is not an audit bundle; create one with `export-proof`")]
-    Magic,
-    #[error("bundle format: the version is {0}, but this release reads version {FORMAT_VERSION}")]
-    Version(u16),
-    #[error("bundle format: {0}; the file is truncated or damaged")]
-    Encoding(String),
+    #[error("bundle format: {0}")]
+    Format(#[from] FormatError),
     #[error("genesis root: the bundle is of ledger {actual}, expected {expected}")]
     GenesisRoot { expected: GenesisRoot, actual: GenesisRoot },
     #[error("genesis descriptor: {0}")]

@@ -13,16 +13,16 @@ use serde::Serialize;
 pub use silverbrook_recursion::get_proof_parameters;
 use silverbrook_recursion::{Checkpoint, RangeProof, verify_range};
 use silverbrook_state::compute_state_root;
-use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
-    Amount, Committee, Digest, FinalityCertificate, GenesisDescriptor, GenesisRoot, Height,
-    StateRoot, encode,
+    Amount, BinaryFormat, Committee, Digest, FinalityCertificate, GenesisDescriptor, GenesisRoot,
+    Height, StateRoot,
 };
 
 pub use self::error::AuditError;
 
 pub const MAX_BUNDLE_BYTES: usize = 1_000_000;
-const MAGIC: [u8; 8] = *b"SBKAUDIT";
+const FORMAT: BinaryFormat =
+    BinaryFormat { name: "an audit bundle; create one with `export-proof`", magic: b"SBKAUDIT" };
 
 /// Everything that an auditor needs besides the genesis root.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,7 +53,7 @@ pub fn verify_bundle(genesis_root: GenesisRoot, bytes: &[u8]) -> Result<AuditRep
 
 impl Bundle {
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(MAGIC, FORMAT_VERSION, self))
+        FORMAT.encode_file(self)
     }
 
     /// Checks only the encoding.
@@ -61,12 +61,7 @@ impl Bundle {
         if bytes.len() > MAX_BUNDLE_BYTES {
             return Err(AuditError::Size(bytes.len()));
         }
-        let mut body = bytes.strip_prefix(&MAGIC).ok_or(AuditError::Magic)?;
-        let describe = |error: std::io::Error| AuditError::Encoding(error.to_string());
-        match u16::deserialize(&mut body).map_err(describe)? {
-            FORMAT_VERSION => borsh::from_slice(body).map_err(describe),
-            version => Err(AuditError::Version(version)),
-        }
+        Ok(FORMAT.decode_file(bytes)?)
     }
 
     /// Runs on one thread, because the work is too short to repay starting one per core.

@@ -11,7 +11,7 @@ use silverbrook_recursion::{
 };
 use silverbrook_state::State;
 use silverbrook_types::{
-    Digest, FinalityCertificate, GenesisDescriptor, GenesisRoot, Height, StateRoot,
+    Digest, FinalityCertificate, FormatError, GenesisDescriptor, GenesisRoot, Height, StateRoot,
     VerificationError,
 };
 
@@ -167,11 +167,20 @@ fn malformed_bytes_are_refused() {
     let bytes = create_bundle().encode();
     let audit = |bytes: &[u8]| verify_bundle(FIXTURE.genesis_root, bytes).unwrap_err();
     assert_eq!(audit(&vec![0; MAX_BUNDLE_BYTES + 1]), AuditError::Size(MAX_BUNDLE_BYTES + 1));
-    assert_eq!(audit(&[]), AuditError::Magic);
-    assert_eq!(audit(&[&bytes[..8], &[2, 0], &bytes[10..]].concat()), AuditError::Version(2));
-    assert!(matches!(audit(&[&bytes[..], &[0]].concat()), AuditError::Encoding(_)));
+    assert!(matches!(audit(&[]), AuditError::Format(FormatError::Magic(_))));
+    assert_eq!(
+        audit(&[&bytes[..8], &[2, 0], &bytes[10..]].concat()),
+        FormatError::Version(2).into()
+    );
+    assert!(matches!(
+        audit(&[&bytes[..], &[0]].concat()),
+        AuditError::Format(FormatError::Encoding(_))
+    ));
     for length in (8..bytes.len()).step_by(9973) {
-        assert!(matches!(audit(&bytes[..length]), AuditError::Encoding(_)), "length {length}");
+        assert!(
+            matches!(audit(&bytes[..length]), AuditError::Format(FormatError::Encoding(_))),
+            "length {length}"
+        );
     }
 }
 

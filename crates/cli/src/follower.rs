@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use silverbrook_audit::AuditReport;
-use silverbrook_types::{Digest, FinalityHeader, GenesisRoot, Height};
+use silverbrook_types::{Digest, FinalityHeader, FormatVersion, GenesisRoot, Height};
 
 /// Everything that the follower has accepted. `--state` stores it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follower {
+    format_version: FormatVersion,
     pub genesis_root: GenesisRoot,
     /// The highest audited header, and the URL that served it.
     head: Option<(AuditedHeader, String)>,
@@ -46,7 +47,12 @@ impl From<&AuditReport> for AuditedHeader {
 
 impl Follower {
     pub fn new(genesis_root: GenesisRoot) -> Self {
-        Self { genesis_root, head: None, last_by_url: BTreeMap::new() }
+        Self {
+            format_version: FormatVersion,
+            genesis_root,
+            head: None,
+            last_by_url: BTreeMap::new(),
+        }
     }
 
     pub fn is_known(&self, url: &str, header: AuditedHeader) -> bool {

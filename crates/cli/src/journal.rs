@@ -13,7 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::SavedOperations;
 use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
-    Digest, GenesisRoot, Height, MemberIndex, Operation, Outcome, SignedRequest, encode,
+    Digest, FormatVersion, GenesisRoot, Height, MemberIndex, Operation, Outcome, SignedRequest,
+    encode,
 };
 
 use crate::error::{InputContext, ensure_input};
@@ -57,8 +58,13 @@ impl Journal {
         if !subject_path.try_exists()? {
             write_file(&subject_path, &expected)?;
         }
+        let subject = String::from_utf8_lossy(&read_file(&subject_path)?).into_owned();
+        let version = subject.lines().next().and_then(|line| line.strip_prefix("version "));
+        if let Some(Ok(version)) = version.map(str::parse::<u16>) {
+            FormatVersion::try_from(version).blame_input(subject_path.display())?;
+        }
         ensure_input!(
-            read_file(&subject_path)? == expected.as_bytes(),
+            subject == expected,
             "the journal {} records other transfers, or another member or ledger. Some of those rows \
              may be paid: restore the original file to finish it, and put new rows in a file with a new name",
             directory.display()

@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silverbrook_client::{Client, Endpoint, RequestSigner};
 use silverbrook_types::{
-    AccountId, GenesisDescriptor, GenesisRoot, Height, MemberIndex, TransferKey, ValidatorIndex,
+    AccountId, FormatVersion, GenesisDescriptor, GenesisRoot, Height, MemberIndex, TransferKey,
+    ValidatorIndex,
 };
 
 use crate::cluster::directory::{ClusterDirectory, ClusterManifest};
@@ -31,6 +32,8 @@ pub struct LedgerArguments {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
+    #[serde(default)]
+    pub format_version: FormatVersion,
     pub genesis_root: GenesisRoot,
     pub genesis_file: PathBuf,
     pub transfer_key_file: Option<PathBuf>,
@@ -67,6 +70,7 @@ impl Session {
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
         let manifest: ClusterManifest = read_json(&directory.get_manifest_path())?;
         let profile = Profile {
+            format_version: FormatVersion,
             genesis_root: manifest.genesis_root,
             genesis_file: directory.get_genesis_directory().get_descriptor_path(),
             transfer_key_file: None,

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_state::AccountProof;
-use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
-    AccountId, Committee, FinalityCertificate, GenesisDescriptor, GenesisRoot, Receipt, Request,
-    Signable, encode,
+    AccountId, BinaryFormat, Committee, FinalityCertificate, GenesisDescriptor, GenesisRoot,
+    Receipt, Request, Signable,
 };
 
-use crate::transport::decode_borsh;
 use crate::{ProofError, VerifiedAccount, VerifiedReceipt};
 
-const MAGIC: &[u8] = b"silverbrook proof\n";
+const FORMAT: BinaryFormat =
+    BinaryFormat { name: "a receipt or balance proof file", magic: b"silverbrook proof\n" };
 
 /// One claim, with its finality certificate and the genesis descriptor that holds the signers' keys.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -50,23 +49,14 @@ impl ProofFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        [MAGIC, &FORMAT_VERSION.to_le_bytes(), &encode(self)].concat()
+        FORMAT.encode_file(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, ProofError> {
         if bytes.len() > Self::MAX_BYTES {
             return Err(ProofError::TooLarge(Self::MAX_BYTES));
         }
-        let Some((version, body)) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk)
-        else {
-            return Err(ProofError::Malformed("not a receipt or balance proof file".to_owned()));
-        };
-        match u16::from_le_bytes(*version) {
-            FORMAT_VERSION => decode_borsh(body),
-            version => Err(ProofError::Malformed(format!(
-                "format version {version}, but this release reads version {FORMAT_VERSION}"
-            ))),
-        }
+        FORMAT.decode_file(bytes).map_err(|error| ProofError::Malformed(error.to_string()))
     }
 
     /// Trusts only `genesis_root`.

@@ -27,8 +27,10 @@ pub enum GatewayError {
     Unencrypted(SocketAddr),
     #[error("{} holds no gateway data. On the first start, give --create; a gateway that has lost its data would execute retried keys again", .0.display())]
     MissingStore(PathBuf),
-    #[error("the gateway data belongs to another ledger, member or format version")]
+    #[error("the gateway data belongs to another ledger or member")]
     ForeignStore,
+    #[error("cannot use the gateway data: {0}")]
+    StoreFormat(std::io::Error),
     #[error("{} has mode {mode:o}, so other users can access it; run `chmod 700` on it", path.display())]
     ExposedStore { path: PathBuf, mode: u32 },
     #[error("another gateway is using {}", .0.display())]

@@ -7,9 +7,9 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
-    Digest, GenesisRoot, Height, MemberIndex, Outcome, RequestId, SignedRequest, encode,
+    Digest, FormatVersion, GenesisRoot, Height, MemberIndex, Outcome, RequestId, SignedRequest,
+    encode,
 };
 
 use crate::GatewayError;
@@ -82,10 +82,13 @@ impl Store {
             metadata: open("metadata")?,
             database,
         };
-        let identity = encode(&(FORMAT_VERSION, genesis_root, member));
+        let identity = encode(&(FormatVersion, genesis_root, member));
         match store.metadata.get(IDENTITY_KEY)? {
             Some(stored) if *stored == *identity => {}
-            Some(_) => return Err(GatewayError::ForeignStore),
+            Some(stored) => {
+                FormatVersion::deserialize(&mut &*stored).map_err(GatewayError::StoreFormat)?;
+                return Err(GatewayError::ForeignStore);
+            }
             None if may_create => store.write_metadata(IDENTITY_KEY, identity)?,
             None => return Err(missing()),
         }

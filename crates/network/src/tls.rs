@@ -12,18 +12,18 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use silverbrook_types::ValidatorIndex;
 use silverbrook_types::limits::{EPOCH, FORMAT_VERSION};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::{NetworkConfig, NetworkError};
 
@@ -38,9 +38,10 @@ pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
 pub(crate) struct Authenticator {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
     keys: Arc<PinnedKeys>,
-    protocol: Vec<u8>,
+    /// `silverbrook/VERSION/EPOCH/GENESIS_ROOT`.
+    protocol: String,
 }
 
 #[derive(Debug)]
@@ -51,6 +52,10 @@ struct PinnedKeys {
 
 impl Authenticator {
     pub fn new(config: &NetworkConfig) -> Result<Self, NetworkError> {
+        Self::with_version(config, FORMAT_VERSION)
+    }
+
+    fn with_version(config: &NetworkConfig, version: u16) -> Result<Self, NetworkError> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..aws_lc_rs::default_provider()
@@ -69,8 +74,7 @@ impl Authenticator {
             .filter(|key| keys.validators.get(key) == Some(&config.index))
             .ok_or(NetworkError::IdentityKey(config.index))?;
         let identity = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-        let protocol = format!("silverbrook/{FORMAT_VERSION}/{EPOCH}/{}", config.genesis_root);
-        let protocol = protocol.into_bytes();
+        let protocol = format!("silverbrook/{version}/{EPOCH}/{}", config.genesis_root);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -79,33 +83,52 @@ impl Authenticator {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 identity.clone(),
             )));
-        client.alpn_protocols = vec![protocol.clone()];
+        client.alpn_protocols = vec![protocol.clone().into_bytes()];
         client.resumption = Resumption::disabled();
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(keys.clone())
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        server.alpn_protocols = vec![protocol.clone()];
+        server.alpn_protocols = vec![protocol.clone().into_bytes()];
         server.send_tls13_tickets = 0;
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { connector, acceptor, keys, protocol })
+        Ok(Self { connector: Arc::new(client).into(), server: Arc::new(server), keys, protocol })
     }
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<(ValidatorIndex, Stream)> {
         // The key identifies the server. An address as its name omits the name extension.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        self.identify_peer(self.connector.connect(name, socket).await?.into())
+        let stream = self.connector.connect(name, socket).await;
+        self.identify_peer(stream.map_err(|error| self.explain_mismatch(error, "another"))?.into())
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(ValidatorIndex, Stream)> {
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        self.identify_peer(self.acceptor.accept(socket).await?.into())
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let offered = start.client_hello().alpn().and_then(|mut names| names.next());
+        let offered = offered.unwrap_or_default().escape_ascii().to_string();
+        let stream = start.into_stream(self.server.clone()).await;
+        self.identify_peer(stream.map_err(|error| self.explain_mismatch(error, &offered))?.into())
+    }
+
+    /// Replaces the error of a failed protocol negotiation, which names neither side's protocol.
+    fn explain_mismatch(&self, error: io::Error, peer_protocol: &str) -> io::Error {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(
+                Error::NoApplicationProtocol
+                | Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+            ) => io::Error::other(format!(
+                "the format version, epoch or genesis root differs: this validator uses the \
+                 protocol {}, and the peer uses {peer_protocol}",
+                self.protocol
+            )),
+            _ => error,
+        }
     }
 
     fn identify_peer(&self, stream: Stream) -> io::Result<(ValidatorIndex, Stream)> {
         let (_, session) = stream.get_ref();
-        if session.alpn_protocol() != Some(&self.protocol) {
+        if session.alpn_protocol() != Some(self.protocol.as_bytes()) {
             return Err(io::Error::other("the peer did not name this ledger's genesis root"));
         }
         let key = session.peer_certificates().and_then(|keys| keys.first());
@@ -188,4 +211,38 @@ impl ClientCertVerifier for PinnedKeys {
     }
 
     define_signature_methods!();
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_types::{GenesisRoot, ValidatorKeys};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{DEFAULT_SILENCE_TIMEOUT, PeerConfig};
+
+    #[tokio::test]
+    async fn peer_of_an_unknown_version_is_refused_by_name() {
+        let keys = ValidatorKeys::from_seed(&[1; 32]);
+        let config = NetworkConfig {
+            genesis_root: GenesisRoot([1; 32]),
+            index: ValidatorIndex(0),
+            identity_secret: keys.get_identity_secret(),
+            peers: vec![PeerConfig {
+                address: String::new(),
+                identity_key: keys.get_identity_key(),
+            }],
+            silence_timeout: DEFAULT_SILENCE_TIMEOUT,
+        };
+        let server = Authenticator::new(&config).unwrap();
+        let client = Authenticator::with_version(&config, 77).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let outbound = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (inbound, _) = listener.accept().await.unwrap();
+        let (accepted, connected) = tokio::join!(server.accept(inbound), client.connect(outbound));
+        let message = accepted.unwrap_err().to_string();
+        assert!(message.contains("the peer uses silverbrook/77/0/0101"), "{message}");
+        let message = connected.unwrap_err().to_string();
+        assert!(message.contains("uses the protocol silverbrook/77/0/0101"), "{message}");
+    }
 }

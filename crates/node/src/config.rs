@@ -5,19 +5,22 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use silverbrook_types::FormatVersion;
 
 use crate::{NodeError, ReplicaConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
+    #[serde(default)]
+    pub format_version: FormatVersion,
     /// Holds all mutable state, and no key or configuration.
     pub data_dir: PathBuf,
     /// The seed of the validator's keys: 64 hexadecimal digits, readable only by its owner.
     pub key_file: PathBuf,
     /// The genesis descriptor, as JSON.
     pub genesis_file: PathBuf,
-    /// The genesis accounts, as a Borsh `Vec<Account>`.
+    /// The genesis accounts.
     pub accounts_file: PathBuf,
     pub api_listen: SocketAddr,
     pub peer_listen: SocketAddr,

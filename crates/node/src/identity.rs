@@ -4,7 +4,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use silverbrook_types::{Account, Committee, GenesisDescriptor, ValidatorIndex, ValidatorKeys};
+use silverbrook_types::{
+    Account, Committee, GenesisDescriptor, ValidatorIndex, ValidatorKeys, decode_accounts_file,
+};
 
 use crate::{NodeConfig, NodeError};
 
@@ -42,7 +44,7 @@ impl Identity {
 }
 
 pub(crate) fn read_genesis_accounts(path: &Path) -> Result<Vec<Account>, NodeError> {
-    borsh::from_slice(&read_file(path)?).map_err(|error| NodeError::from_file(path, error))
+    decode_accounts_file(&read_file(path)?).map_err(|error| NodeError::from_file(path, error))
 }
 
 fn read_keys(path: &Path) -> Result<ValidatorKeys, NodeError> {

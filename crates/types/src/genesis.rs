@@ -3,16 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FORMAT_VERSION, MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY, RULES_VERSION};
+use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY, RULES_VERSION};
 use crate::{
-    Amount, BlsPublicKey, Digest, Ed25519PublicKey, GenesisRoot, StateRoot, TransferKey,
-    ValidatorKeys,
+    Amount, BlsPublicKey, Digest, Ed25519PublicKey, FormatVersion, GenesisRoot, StateRoot,
+    TransferKey, ValidatorKeys,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisDescriptor {
-    pub format_version: u16,
+    pub format_version: FormatVersion,
     pub rules_version: u16,
     /// Digest of the proof parameters and verifying keys.
     pub proof_parameters: Digest,
@@ -41,8 +41,6 @@ pub struct Member {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis has format version {0}, but this release reads version {FORMAT_VERSION}")]
-    FormatVersion(u16),
     #[error("genesis has rules version {0}, but this release implements version {RULES_VERSION}")]
     RulesVersion(u16),
     #[error("genesis has {0} members, expected 1 to {MAX_MEMBERS}")]
@@ -77,7 +75,7 @@ impl GenesisDescriptor {
     /// but commits to no state or circuit.
     pub fn from_members(members: Vec<Member>) -> Self {
         Self {
-            format_version: FORMAT_VERSION,
+            format_version: FormatVersion,
             rules_version: RULES_VERSION,
             proof_parameters: Digest::default(),
             account_root: Digest::default(),
@@ -96,13 +94,11 @@ impl GenesisDescriptor {
         self.members.iter().map(|member| member.account_quota).collect()
     }
 
-    /// Checks versions and limits.
+    /// Checks the rules version and the limits.
     pub fn validate(&self) -> Result<(), GenesisError> {
         let quota_sum: u64 = self.get_quotas().into_iter().map(u64::from).sum();
         let capacity = quota_sum + u64::from(self.account_count);
-        if self.format_version != FORMAT_VERSION {
-            Err(GenesisError::FormatVersion(self.format_version))
-        } else if self.rules_version != RULES_VERSION {
+        if self.rules_version != RULES_VERSION {
             Err(GenesisError::RulesVersion(self.rules_version))
         } else if !(1..=MAX_MEMBERS).contains(&self.members.len()) {
             Err(GenesisError::MemberCount(self.members.len()))

@@ -1,6 +1,6 @@
 //! Protocol limits. Changing one changes the rules version.
 
-/// Version of every signed or stored format.
+/// Version of every signed or stored format. `docs/formats.md` says how to change a format.
 pub const FORMAT_VERSION: u16 = 1;
 /// Version of the ledger rules.
 pub const RULES_VERSION: u16 = 1;

@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use silverbrook_node::NodeConfig;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use silverbrook_types::{
-    Account, Amount, GenesisDescriptor, Member, MemberIndex, TransferKey, ValidatorKeys,
+    Account, Amount, FormatVersion, GenesisDescriptor, Member, MemberIndex, TransferKey,
+    ValidatorKeys,
 };
 
 use super::directory::{CONFIG_FILE, ClusterDirectory, DATA_DIRECTORY};
@@ -177,6 +178,7 @@ impl ClusterSettings {
     fn create_config(&self, index: u16, count: u16) -> anyhow::Result<NodeConfig> {
         let loopback = SocketAddr::from((Ipv4Addr::LOCALHOST, DEFAULT_BASE_PORT));
         let mut config = NodeConfig {
+            format_version: FormatVersion,
             data_dir: DATA_DIRECTORY.into(),
             key_file: VALIDATOR_KEY_FILE.into(),
             genesis_file: Path::new("..").join(DESCRIPTOR_FILE),

@@ -77,6 +77,7 @@ impl Arguments {
                 error @ (GatewayError::Unencrypted(_)
                 | GatewayError::MissingStore(_)
                 | GatewayError::ExposedStore { .. }
+                | GatewayError::StoreFormat(_)
                 | GatewayError::ForeignStore),
             ) => Err(InputError(error.to_string()).into()),
             result => Ok(result?),

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde_json::json;
 use silverbrook_client::parse_api_url;
 use silverbrook_node::{NodeConfig, init_data_dir};
-use silverbrook_types::{GenesisRoot, ValidatorIndex, ValidatorKeys};
+use silverbrook_types::{FormatVersion, GenesisRoot, ValidatorIndex, ValidatorKeys};
 
 use crate::cluster::directory::{CONFIG_FILE, DATA_DIRECTORY};
 use crate::error::{InputContext, InputError, ensure_input};
@@ -24,6 +24,7 @@ const PROXIED_API_PORT: u16 = 7400;
 
 /// The comment above each key or table of the two files.
 const COMMENTS: &[(&str, &str)] = &[
+    ("format_version", "The format of this file."),
     ("genesis_root", "Identifies the ledger. Every receipt and balance is verified against it."),
     (
         "genesis_file",
@@ -125,6 +126,7 @@ impl Arguments {
         };
         let peer_port = parse_port(&own.peer_address).expect("the contribution was verified");
         let config = NodeConfig {
+            format_version: FormatVersion,
             data_dir: self
                 .data_dir
                 .as_ref()
@@ -143,6 +145,7 @@ impl Arguments {
         // Relative if possible, since the profile moves to the machine that trades.
         let relative_genesis_file = config.genesis_file.strip_prefix(self.dir.canonicalize()?);
         let profile = Profile {
+            format_version: FormatVersion,
             genesis_root: self.genesis_root,
             genesis_file: relative_genesis_file.unwrap_or(&config.genesis_file).to_owned(),
             transfer_key_file: Some(TRANSFER_KEY_FILE.into()),

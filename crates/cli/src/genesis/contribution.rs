@@ -7,10 +7,10 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use silverbrook_client::parse_api_url;
-use silverbrook_types::limits::{FORMAT_VERSION, MAX_MEMBERS};
+use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, Member, MemberIndex, TransferKey,
-    ValidatorKeys, ValidatorSigner,
+    BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, FormatVersion, Member, MemberIndex,
+    TransferKey, ValidatorKeys, ValidatorSigner,
 };
 
 use crate::error::{InputContext, InputError, ensure_input};
@@ -20,7 +20,7 @@ const MAX_TEXT_BYTES: usize = 128;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Contribution {
-    pub format_version: u16,
+    pub format_version: FormatVersion,
     pub declaration: Declaration,
     /// Proof of possession of the voting key.
     pub possession_proof: BlsSignature,
@@ -83,7 +83,7 @@ impl Contribution {
     pub fn new(declaration: Declaration, keys: &ValidatorKeys, transfer_key: &TransferKey) -> Self {
         let digest = declaration.compute_digest();
         Self {
-            format_version: FORMAT_VERSION,
+            format_version: FormatVersion,
             declaration,
             possession_proof: keys.prove_possession(),
             identity_signature: keys.sign_identity(digest),
@@ -97,11 +97,6 @@ impl Contribution {
 
     fn check_fields(&self) -> Result<(), InputError> {
         let Declaration { index, member, api_url, peer_address } = &self.declaration;
-        let version = self.format_version;
-        ensure_input!(
-            version == FORMAT_VERSION,
-            "format version {version}, expected {FORMAT_VERSION}"
-        );
         ensure_input!(index.as_usize() < MAX_MEMBERS, "the index must be below {MAX_MEMBERS}");
         for (field, text) in
             [("name", &member.name), ("API URL", api_url), ("peer address", peer_address)]
@@ -140,7 +135,7 @@ impl Contribution {
 
 impl Declaration {
     fn compute_digest(&self) -> Digest {
-        Digest::compute("genesis contribution", &(FORMAT_VERSION, self))
+        Digest::compute("genesis contribution", &(FormatVersion, self))
     }
 
     fn get_label(&self) -> String {

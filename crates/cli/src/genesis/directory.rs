@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use silverbrook_audit::get_proof_parameters;
 use silverbrook_state::State;
-use silverbrook_types::{Account, GenesisDescriptor, Member, encode};
+use silverbrook_types::{
+    Account, GenesisDescriptor, Member, decode_accounts_file, encode_accounts_file,
+};
 
 use crate::error::{InputContext, InputError};
 use crate::files::{read_file, read_json, write_file, write_json};
@@ -46,7 +48,7 @@ impl GenesisDirectory {
         descriptor: &GenesisDescriptor,
         accounts: &[Account],
     ) -> anyhow::Result<()> {
-        write_file(&self.get_accounts_path(), encode(&accounts))?;
+        write_file(&self.get_accounts_path(), encode_accounts_file(accounts))?;
         write_json(&self.get_descriptor_path(), descriptor)
     }
 
@@ -56,6 +58,6 @@ impl GenesisDirectory {
 
     pub fn read_accounts(&self) -> Result<Vec<Account>, InputError> {
         let path = self.get_accounts_path();
-        borsh::from_slice(&read_file(&path)?).blame_input(path.display())
+        decode_accounts_file(&read_file(&path)?).blame_input(path.display())
     }
 }

@@ -12,9 +12,9 @@ use silverbrook_api::{Certified, ErrorCode, NodeStatus, Problem, RequestStatus, 
 use silverbrook_node::{Node, NodeConfig, ThreadConfig, init_data_dir};
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::{
-    Account, AccountId, Amount, Committee, GenesisDescriptor, Height, Member, MemberIndex,
-    Operation, Receipt, Request, RequestId, RequestKey, Signable, SignedRequest, Transfer,
-    TransferKey, ValidatorKeys, encode,
+    Account, AccountId, Amount, Committee, FormatVersion, GenesisDescriptor, Height, Member,
+    MemberIndex, Operation, Receipt, Request, RequestId, RequestKey, Signable, SignedRequest,
+    Transfer, TransferKey, ValidatorKeys, encode, encode_accounts_file,
 };
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -54,7 +54,7 @@ impl Cluster {
         let path = |name: &str| directory.path().join(name);
         let (genesis, accounts) = create_genesis(validator_count);
         std::fs::write(path("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
-        std::fs::write(path("accounts.bin"), encode(&accounts)).unwrap();
+        std::fs::write(path("accounts.bin"), encode_accounts_file(&accounts)).unwrap();
         let reserved_ports: Vec<_> = (0..validator_count).map(|_| reserve_port()).collect();
         let peers: Vec<_> = reserved_ports.iter().map(|port| port.local_addr().unwrap()).collect();
         let create_config = |index: u8| {
@@ -63,6 +63,7 @@ impl Cluster {
             std::fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
             let (prover, job, io) = (Some(2), Some(1), Some(1));
             let config = NodeConfig {
+                format_version: FormatVersion,
                 data_dir: path(&format!("data-{index}")),
                 key_file,
                 genesis_file: path("genesis.json"),

@@ -6,7 +6,9 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use silverbrook_api::{ErrorCode, RequestStatus, paths};
 use silverbrook_node::{Node, NodeConfig, NodeError, init_data_dir};
 use silverbrook_storage::Storage;
-use silverbrook_types::{Account, AccountId, Amount, Digest, GenesisDescriptor, Height, encode};
+use silverbrook_types::{
+    Account, AccountId, Amount, Digest, GenesisDescriptor, Height, encode, encode_accounts_file,
+};
 
 use crate::cluster::*;
 
@@ -119,7 +121,7 @@ fn start_refuses_wrong_files_and_names_them() {
     assert!(get_start_error(&without_peers).contains("peers has 0 addresses"));
 
     let account = Account { balance: Amount(1), ..Default::default() };
-    std::fs::write(&config.accounts_file, encode(&vec![account])).unwrap();
+    std::fs::write(&config.accounts_file, encode_accounts_file(&[account])).unwrap();
     assert!(get_start_error(config).contains("accounts.bin: these are not the accounts of"));
 
     let genesis = serde_json::from_slice(&std::fs::read(&config.genesis_file).unwrap()).unwrap();

@@ -1,0 +1,86 @@
+//! The version that opens every stored format, and the encodings of the simplest files.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::FORMAT_VERSION;
+use crate::{Account, encode};
+
+const ACCOUNTS_FORMAT: BinaryFormat =
+    BinaryFormat { name: "a genesis accounts file", magic: b"SBKACCTS" };
+
+/// Encodes as `FORMAT_VERSION`, and decodes from no other number. As the first field of a format,
+/// it names a later version before any field of that version is refused as unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "u16", try_from = "u16")]
+pub struct FormatVersion;
+
+/// A file that holds a magic string, the format version and one Borsh value.
+pub struct BinaryFormat {
+    /// With its article, for error messages.
+    pub name: &'static str,
+    pub magic: &'static [u8],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("this is not {0}")]
+    Magic(&'static str),
+    #[error(
+        "format version {0} is unknown: this release reads version {FORMAT_VERSION}; use the \
+         release that wrote it, or a later one"
+    )]
+    Version(u16),
+    #[error("{0}; the file is truncated or damaged")]
+    Encoding(String),
+}
+
+pub fn encode_accounts_file(accounts: &[Account]) -> Vec<u8> {
+    ACCOUNTS_FORMAT.encode_file(&accounts)
+}
+
+pub fn decode_accounts_file(bytes: &[u8]) -> Result<Vec<Account>, FormatError> {
+    ACCOUNTS_FORMAT.decode_file(bytes)
+}
+
+impl BinaryFormat {
+    pub fn encode_file(&self, value: &impl BorshSerialize) -> Vec<u8> {
+        [self.magic, &encode(&(FormatVersion, value))].concat()
+    }
+
+    pub fn decode_file<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, FormatError> {
+        let mut body = bytes.strip_prefix(self.magic).ok_or(FormatError::Magic(self.name))?;
+        let describe_error = |error: io::Error| FormatError::Encoding(error.to_string());
+        FormatVersion::try_from(u16::deserialize_reader(&mut body).map_err(describe_error)?)?;
+        borsh::from_slice(body).map_err(describe_error)
+    }
+}
+
+impl From<FormatVersion> for u16 {
+    fn from(_: FormatVersion) -> Self {
+        FORMAT_VERSION
+    }
+}
+
+impl TryFrom<u16> for FormatVersion {
+    type Error = FormatError;
+
+    fn try_from(version: u16) -> Result<Self, FormatError> {
+        (version == FORMAT_VERSION).then_some(Self).ok_or(FormatError::Version(version))
+    }
+}
+
+impl BorshSerialize for FormatVersion {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&FORMAT_VERSION, writer)
+    }
+}
+
+impl BorshDeserialize for FormatVersion {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::try_from(u16::deserialize_reader(reader)?)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}
