@@ -10,6 +10,7 @@ mod reads;
 mod server;
 mod store;
 mod submissions;
+mod watermark;
 mod writes;
 
 use std::net::SocketAddr;
@@ -33,6 +34,12 @@ pub enum GatewayError {
     StoreFormat(std::io::Error),
     #[error("{} has mode {mode:o}, so other users can access it; run `chmod 700` on it", path.display())]
     ExposedStore { path: PathBuf, mode: u32 },
+    #[error(
+        "the gateway data is damaged: its last {lost_count} requests are lost, so a retry of their \
+         keys would execute again. Settle every open call against the feed, then delete {}",
+        path.display()
+    )]
+    DamagedStore { path: PathBuf, lost_count: u64 },
     #[error("another gateway is using {}", .0.display())]
     LockedStore(PathBuf),
     #[error("gateway storage failed")]

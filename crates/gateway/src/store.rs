@@ -4,6 +4,7 @@ use std::fs::{DirBuilder, File};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -13,11 +14,13 @@ use silverbrook_types::{
 };
 
 use crate::GatewayError;
+use crate::watermark::Watermark;
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
 /// that answer most look-ups of a new key. Memory is taken only as blocks are read.
 const CACHE_BYTES: u64 = 512 << 20;
 const IDENTITY_KEY: &str = "identity";
+const REQUEST_COUNT_KEY: &str = "request count";
 const HEIGHT_KEY: &str = "verified height";
 
 #[derive(Clone)]
@@ -32,6 +35,7 @@ pub struct Store {
     /// The ids of requests without a resolution.
     pending: Keyspace,
     metadata: Keyspace,
+    watermark: Arc<Watermark>,
 }
 
 /// Where the operations of one idempotency key are.
@@ -74,12 +78,14 @@ impl Store {
             error => error.into(),
         })?;
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        let metadata = open("metadata")?;
         let store = Self {
+            watermark: Arc::new(Watermark::open(directory, read_request_count(&metadata)?)?),
             locations: open("locations")?,
             requests: open("requests")?,
             resolutions: open("resolutions")?,
             pending: open("pending")?,
-            metadata: open("metadata")?,
+            metadata,
             database,
         };
         let identity = encode(&(FormatVersion, genesis_root, member));
@@ -112,7 +118,7 @@ impl Store {
         requests.filter_map(Result::transpose).collect()
     }
 
-    /// Atomic, and durable on return.
+    /// Atomic, and durable on return. Calls must not overlap.
     pub fn write_request(
         &self,
         request: &SignedRequest,
@@ -124,7 +130,10 @@ impl Store {
         for (key, location) in locations {
             batch.insert(&self.locations, *key, encode(location));
         }
-        Ok(batch.commit()?)
+        let request_count = read_request_count(&self.metadata)? + 1;
+        batch.insert(&self.metadata, REQUEST_COUNT_KEY, encode(&request_count));
+        batch.commit()?;
+        self.watermark.write_count(request_count)
     }
 
     /// Needs no fsync: after a crash the request is pending again, and resolves the same way.
@@ -158,7 +167,57 @@ fn create_private_directory(directory: &Path) -> std::io::Result<u32> {
     Ok(directory.metadata()?.permissions().mode() & 0o777)
 }
 
+fn read_request_count(metadata: &Keyspace) -> Result<u64> {
+    Ok(read_value(metadata, REQUEST_COUNT_KEY.as_bytes())?.unwrap_or(0))
+}
+
 fn read_value<T: BorshDeserialize>(keyspace: &Keyspace, key: &[u8]) -> Result<Option<T>> {
     let value = keyspace.get(key)?.map(|bytes| borsh::from_slice(&bytes)).transpose();
     value.map_err(|error| GatewayError::Io("cannot decode gateway data".into(), error))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use silverbrook_types::{Operation, Request, RequestKey};
+
+    use super::*;
+
+    fn open_store(parent: &Path) -> Result<Store> {
+        Store::open(&parent.join("data"), true, GenesisRoot([1; 32]), MemberIndex(0))
+    }
+
+    #[test]
+    fn unknown_version_is_refused_by_name() {
+        let parent = tempfile::tempdir().unwrap();
+        let identity = encode(&(77_u16, "later fields"));
+        open_store(parent.path()).unwrap().write_metadata(IDENTITY_KEY, identity).unwrap();
+        let message = open_store(parent.path()).err().unwrap().to_string();
+        assert!(message.contains("format version 77"), "{message}");
+    }
+
+    #[test]
+    fn loss_of_acknowledged_requests_stops_the_start() {
+        let parent = tempfile::tempdir().unwrap();
+        let store = open_store(parent.path()).unwrap();
+        for index in 1..=3 {
+            let key = RequestKey { member: MemberIndex(0), id: RequestId([0xf0 + index; 16]) };
+            let request = Request { key, expiry_ms: 0, operations: vec![Operation::OpenAccount] };
+            let signed = SignedRequest { request, signature: Default::default() };
+            store.write_request(&signed, &[]).unwrap();
+        }
+        drop(store);
+        assert_eq!(open_store(parent.path()).unwrap().read_pending_requests().unwrap().len(), 3);
+
+        let journal_path = parent.path().join("data/0.jnl");
+        let journal = std::fs::read(&journal_path).unwrap();
+        let offset = journal.windows(16).position(|bytes| bytes == [0xf2; 16]).unwrap();
+        let file = File::options().write(true).open(journal_path).unwrap();
+        file.write_all_at(&[0; 256], offset as u64).unwrap();
+        let error = open_store(parent.path()).err().unwrap();
+        let GatewayError::DamagedStore { path, lost_count: 2 } = error else { panic!("{error}") };
+        std::fs::remove_file(path).unwrap();
+        assert_eq!(open_store(parent.path()).unwrap().read_pending_requests().unwrap().len(), 1);
+    }
 }
