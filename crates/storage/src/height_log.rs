@@ -10,11 +10,11 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::Result;
 use crate::disk::{Directory, format_range_name, parse_range_name};
 use crate::error::tolerate_loss;
 use crate::frame::{FrameReader, FrameWriter};
 use crate::segment::{self, EXTENSION, Layout, SegmentWriter};
+use crate::{Result, StorageError};
 
 pub(crate) const ACTIVE_NAME: &str = "active.log";
 const MAX_SEGMENT_ENTRIES: usize = 8192;
@@ -35,7 +35,9 @@ struct Table {
     sources: RangeMap<u64, Range<u64>>,
     /// The durable part of the active segment.
     active: Option<(Arc<FrameReader>, Layout)>,
-    /// The heights of `sources` and `active`.
+    /// The heights known to be damaged in the active segment.
+    active_damage: RangeSet<u64>,
+    /// The heights of `sources`, and the undamaged ones of `active`.
     stored: RangeSet<u64>,
 }
 
@@ -75,12 +77,12 @@ impl HeightLog {
                 writer.file.get_length() >= self.segment_bytes
                     || writer.layout.offsets.len() >= MAX_SEGMENT_ENTRIES
                     || writer.layout.get_heights().end != height
+                    // A restart keeps only the prefix of an active segment that precedes its damage.
+                    || !self.table.read().active_damage.is_empty()
             };
             if let Some(writer) = active.take_if(must_seal) {
                 let heights = writer.seal()?;
-                let mut table = self.table.write();
-                table.add_sealed(heights);
-                table.active = None;
+                self.table.write().seal_active(heights);
             }
             let writer = match &mut *active {
                 Some(writer) => writer,
@@ -91,10 +93,10 @@ impl HeightLog {
         let Some(writer) = &mut *active else { return Ok(()) };
         writer.file.sync()?;
         let mut table = self.table.write();
-        table.stored.insert(writer.layout.get_heights());
         if let Some((_, layout)) = &mut table.active {
             layout.offsets.extend_from_slice(&writer.layout.offsets[layout.offsets.len()..]);
         }
+        table.add_active();
         Ok(())
     }
 
@@ -112,10 +114,11 @@ impl HeightLog {
         let active = self.table.read().active.as_ref().and_then(|(reader, layout)| {
             layout.get_offset(height).map(|offset| (reader.clone(), offset))
         });
-        if let Some((reader, offset)) = active
-            && let Some(payload) = tolerate_loss(segment::read_entry(&reader, offset, height))?
-        {
-            return Ok(Some(payload));
+        if let Some((reader, offset)) = active {
+            match segment::read_entry(&reader, offset, height) {
+                Err(error) if error.is_data_loss() => self.record_active_damage(height, error)?,
+                result => return result.map(Some),
+            }
         }
         loop {
             let Some(heights) = self.table.read().sources.get(&height).cloned() else {
@@ -165,14 +168,29 @@ impl HeightLog {
         let Some(reader) = tolerate_loss(segment::open_sealed(&self.directory, heights))? else {
             return Ok(RangeSet::from([heights.clone()]));
         };
-        let mut damaged = RangeSet::new();
-        for height in heights.clone() {
-            match segment::read_sealed_entry(&reader, heights, height) {
-                Err(error) if error.is_data_loss() => damaged.insert(height..height + 1),
-                result => drop(result?),
-            }
+        list_damaged(heights.clone(), |height| segment::read_sealed_entry(&reader, heights, height))
+    }
+
+    /// Checks the whole active segment, unless the damage at `height` is already known.
+    fn record_active_damage(&self, height: u64, error: StorageError) -> Result<()> {
+        let table = self.table.read();
+        let is_known = table.active_damage.contains(&height);
+        let Some((reader, layout)) = table.active.clone().filter(|_| !is_known) else {
+            return Ok(());
+        };
+        drop(table);
+        tracing::warn!(%error, "ignoring damaged data");
+        let damaged = list_damaged(layout.get_heights(), |height| {
+            let offset = layout.offsets[(height - layout.first_height) as usize];
+            segment::read_entry(&reader, offset, height)
+        })?;
+        let mut table = self.table.write();
+        // If the segment was sealed meanwhile, the caller finds the damage there.
+        if table.active.as_ref().is_some_and(|(current, _)| Arc::ptr_eq(current, &reader)) {
+            table.active_damage.extend(damaged);
+            table.choose_sources(layout.get_heights());
         }
-        Ok(damaged)
+        Ok(())
     }
 }
 
@@ -201,9 +219,37 @@ impl Table {
                 self.stored.insert(good);
             }
         }
-        let active = self.active.iter().map(|(_, layout)| layout.get_heights());
-        self.stored.extend(active.filter(|heights| !heights.is_empty()));
+        self.add_active();
     }
+
+    fn add_active(&mut self) {
+        if let Some((_, layout)) = &self.active {
+            self.stored.extend(self.active_damage.gaps(&layout.get_heights()));
+        }
+    }
+
+    fn seal_active(&mut self, heights: Range<u64>) {
+        self.active = None;
+        self.add_sealed(heights.clone());
+        if !self.active_damage.is_empty() {
+            let damaged = std::mem::take(&mut self.active_damage);
+            self.mark_damaged(heights, damaged);
+        }
+    }
+}
+
+fn list_damaged(
+    heights: Range<u64>,
+    read_entry: impl Fn(u64) -> Result<Vec<u8>>,
+) -> Result<RangeSet<u64>> {
+    let mut damaged = RangeSet::new();
+    for height in heights {
+        match read_entry(height) {
+            Err(error) if error.is_data_loss() => damaged.insert(height..height + 1),
+            result => drop(result?),
+        }
+    }
+    Ok(damaged)
 }
 
 /// Returns the active segment with the layout and length of its good prefix, unless that is empty.

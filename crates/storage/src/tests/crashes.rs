@@ -332,6 +332,32 @@ fn damage_to_any_other_file_needs_no_operator() {
 }
 
 #[test]
+fn damage_in_the_active_segment_is_a_gap_at_once_and_loses_no_other_height() {
+    let ledger = Ledger::generate(9, 3);
+    let directory = ledger.init();
+    let open = || Storage::open(directory.path(), ledger.get_root(), Options::default()).unwrap();
+    let (storage, _) = open();
+    let path = directory.path().join("history/active.log");
+    let lengths = [1, 2, 3, 4, 5, 6].map(|height| {
+        ledger.finalize(&storage, height..=height);
+        get_length(&path)
+    });
+    edit_file(&path, |bytes| [1, 3].into_iter().for_each(|index| bytes[lengths[index] - 20] ^= 1));
+    let expected_gaps = [Height(2)..Height(3), Height(4)..Height(5)];
+    assert!(matches!(storage.read_batch(Height(2)), Err(StorageError::Missing { .. })));
+    assert_eq!(storage.list_gaps(), expected_gaps);
+
+    ledger.install(&storage, 2..3);
+    ledger.finalize(&storage, 7..=9);
+    assert_eq!(storage.list_gaps(), expected_gaps[1..]);
+    ledger.install(&storage, 4..5);
+    assert_eq!(storage.list_gaps(), []);
+    drop(storage);
+    let (storage, recovered) = open();
+    assert_eq!(ledger.check_recovered(&storage, &recovered), 9);
+}
+
+#[test]
 fn skipped_height_is_refused() {
     let ledger = Ledger::generate(2, 1);
     let directory = ledger.init();
