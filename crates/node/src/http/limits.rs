@@ -18,6 +18,9 @@ use crate::ApiLimits;
 use crate::read_store::CertifiedState;
 use crate::services::Services;
 
+/// A read of a height that is already saved waits at least this long for the read store.
+const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) struct Limits {
     pub rate: DefaultKeyedRateLimiter<IpAddr>,
     pub connections: Capacity,
@@ -109,11 +112,18 @@ impl Api {
         Ok(*height.borrow() >= min_height)
     }
 
-    /// Waits until the validator may answer `query` from its read store.
+    /// Waits until the validator may answer `query` from its read store. The store must first reach
+    /// every height for which a receipt may have left.
     pub async fn wait_for_state(&self, query: ReadQuery) -> Result<(), ApiError> {
-        let min_height = query.min_height.max(self.get_ready_height()?);
+        let saved_height =
+            self.get_ready_height()?.max(self.services.storage.get_finalized_height());
+        let (min_height, mut deadline) =
+            (query.min_height.max(saved_height), compute_deadline(query.wait_ms));
+        if min_height == saved_height {
+            deadline = deadline.max(Instant::now() + APPLY_TIMEOUT);
+        }
         let height = self.services.read_store.height();
-        if self.wait_for_height(height, min_height, compute_deadline(query.wait_ms)).await? {
+        if self.wait_for_height(height, min_height, deadline).await? {
             self.services.read_store.wait_until_unlocked().await;
             return Ok(());
         }

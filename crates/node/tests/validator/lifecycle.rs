@@ -101,6 +101,26 @@ fn retry_while_its_batch_is_unreadable_gets_the_receipt_once_the_batch_is_back()
 }
 
 #[test]
+fn batch_damaged_in_the_active_segment_is_fetched_from_peers_without_a_restart() {
+    let cluster = Cluster::start(4);
+    let request = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
+    let expected = cluster.save(0, &request);
+    let path = cluster.configs[0].data_dir.join("history/active.log");
+    let segment = std::fs::File::options().write(true).open(&path).unwrap();
+    segment.write_all_at(&vec![0; segment.metadata().unwrap().len() as usize], 0).unwrap();
+    assert_eq!(cluster.save(0, &request), expected);
+}
+
+#[test]
+fn read_without_min_height_is_never_below_a_receipt_of_the_same_validator() {
+    let cluster = Cluster::start(1);
+    for id in 1..=5 {
+        cluster.save(0, &cluster.sign_request(0, id, vec![create_transfer(0, 1, 1)]));
+        assert_eq!(cluster.get_balance(0, 0, Height(0)), Some(GENESIS_BALANCE - u64::from(id)));
+    }
+}
+
+#[test]
 fn stop_answers_the_calls_that_are_waiting() {
     let mut cluster = Cluster::start(4);
     (2..4).for_each(|index| cluster.stop_node(index));
