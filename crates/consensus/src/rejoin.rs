@@ -117,9 +117,7 @@ impl Consensus {
     pub(crate) fn advance_rejoin(&mut self) {
         if self.get_phase() == Phase::Recovering && !self.needs_reports() {
             let round = *self.rejoin.rejoin_round.get_or_insert(self.safety.get_rejoin_round());
-            if self.safety.try_finish_recovery(round)
-                || self.safety.try_finish_unanimous_recovery(&self.committee)
-            {
+            if self.safety.try_finish_recovery(round) {
                 self.store_safety_record();
             }
         }

@@ -26,6 +26,8 @@ pub struct SafetyRules {
     record: SafetyRecord,
     genesis_certificate: QuorumCertificate,
     genesis_root: GenesisRoot,
+    /// Whether every certificate needs every validator.
+    is_quorum_unanimous: bool,
     signer: Arc<dyn ValidatorSigner>,
 }
 
@@ -62,6 +64,7 @@ impl SafetyRules {
             record: record.unwrap_or(SafetyRecord { is_recovering: true, ..Default::default() }),
             genesis_certificate: QuorumCertificate::genesis(committee).into_inner(),
             genesis_root: committee.genesis_root(),
+            is_quorum_unanimous: committee.max_faulty() == 0,
             signer,
         }
     }
@@ -170,27 +173,19 @@ impl SafetyRules {
         self.get_round().next()
     }
 
-    /// Rule 5. Returns whether recovery has ended.
+    /// Rules 5 and 7. Returns whether recovery has ended.
     pub fn try_finish_recovery(&mut self, rejoin_round: Round) -> bool {
-        let is_finished = self.high_certificate().statement.round >= rejoin_round;
-        if is_finished {
-            self.record.last_voted_round = self.record.last_voted_round.max(rejoin_round);
-            self.skip_proposals(rejoin_round);
-            self.record.is_recovering = false;
-        }
-        is_finished
-    }
-
-    /// Rule 7. Valid once the certificates of all other validators have been observed. Returns
-    /// whether recovery has ended.
-    pub fn try_finish_unanimous_recovery(&mut self, committee: &Committee) -> bool {
-        let is_unanimous = committee.max_faulty() == 0;
-        if is_unanimous {
-            self.record.last_voted_round = self.record.last_voted_round.max(self.get_round());
-            self.skip_proposals(self.get_rejoin_round());
-            self.record.is_recovering = false;
-        }
-        is_unanimous
+        let skipped_round = if self.high_certificate().statement.round >= rejoin_round {
+            rejoin_round
+        } else if self.is_quorum_unanimous {
+            self.get_round()
+        } else {
+            return false;
+        };
+        self.record.last_voted_round = self.record.last_voted_round.max(skipped_round);
+        self.skip_proposals(rejoin_round);
+        self.record.is_recovering = false;
+        true
     }
 
     /// Rule 4 after a lost record: as a leader, this validator may have proposed ahead of `rejoin_round`.

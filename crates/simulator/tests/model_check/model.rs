@@ -1,34 +1,28 @@
-//! Model check of the production `SafetyRules`: four validators, of which one signs anything and
-//! one may lose its disk once. The network and the leaders are the adversary's.
-//!
-//! A state holds only what the rules' decisions depend on. Each transition rebuilds the real rules
+//! The model. A state holds only what the rules' decisions depend on. Each transition rebuilds the real rules
 //! from it, and calls them with real blocks and verified certificates.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
-use rayon::prelude::*;
 use silverbrook_consensus::safety::{SafetyRules, find_committed_round};
 use silverbrook_simulator::stand_ins::{SignerStandIn, certify_by_all, create_committee};
 use silverbrook_types::{
     Block, Certificate, Committee, Height, QuorumCertificate, Round, SafetyRecord, Term,
     TimeoutCertificate, TimeoutStatement, ValidatorIndex, Verified,
 };
-use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
+use stateright::{Model, Property};
 
-const NO_FORK: &str = "committed blocks form one chain";
-const NO_DOUBLE_VOTE: &str = "no honest validator votes twice in a round";
-const COMMIT: &str = "a block commits";
-const REJOIN: &str = "the wiped validator rejoins";
+pub const NO_FORK: &str = "committed blocks form one chain";
+pub const NO_DOUBLE_VOTE: &str = "no honest validator votes twice in a round";
+pub const ONE_BLOCK_PER_ROUND: &str = "at most one block of a round is certified";
+pub const COMMIT: &str = "a block commits";
+pub const REJOIN: &str = "the wiped validator rejoins";
 
 /// An index into `Ordering::blocks`. Genesis is 0.
 type BlockIndex = u16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Variant {
+pub enum Variant {
     Production,
     /// Two signatures of four make a certificate.
     SmallQuorum,
@@ -38,13 +32,17 @@ enum Variant {
     RejoinEarly,
     /// Any certified child commits its parent.
     CommitAcrossGap,
+    /// The rejoin rule of 2 or 3 validators, whatever the size of the committee.
+    RejoinAsIfUnanimous,
 }
 
-struct Ordering {
+pub struct Ordering {
     variant: Variant,
     round_count: u64,
-    may_lose_disk: bool,
+    pub may_lose_disk: bool,
     committee: Committee,
+    /// The committee that the rules are given.
+    rules_committee: Committee,
     /// Every possible block: two per round and parent.
     blocks: Vec<ModelBlock>,
     /// By round and highest reported round.
@@ -72,14 +70,15 @@ struct Validator {
 }
 
 /// The honest validators. Only the first may lose its disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct State {
-    validators: [Validator; 3],
-    has_lost_disk: bool,
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    validators: Vec<Validator>,
+    /// The highest round that a peer had reached when the disk was lost.
+    loss_round: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Action {
+pub enum Action {
     Vote(usize, BlockIndex),
     /// Time out in the round after this certified block, or after this timed-out round.
     TimeOutAfterBlock(usize, BlockIndex),
@@ -90,8 +89,12 @@ enum Action {
 }
 
 impl Ordering {
-    fn new(variant: Variant, round_count: u64) -> Self {
-        let committee = create_committee(0, 4, Arc::default());
+    pub fn new(variant: Variant, validator_count: u16, round_count: u64) -> Self {
+        let committee = create_committee(0, validator_count, Arc::default());
+        let rules_committee = match variant {
+            Variant::RejoinAsIfUnanimous => create_committee(0, 3, Arc::default()),
+            _ => committee.clone(),
+        };
         let certificate = QuorumCertificate::genesis(&committee);
         let blocks = vec![ModelBlock { round: 0, parent: 0, block: None, certificate }];
         let mut model = Self {
@@ -99,6 +102,7 @@ impl Ordering {
             round_count,
             may_lose_disk: true,
             committee,
+            rules_committee,
             blocks,
             timeouts: BTreeMap::new(),
         };
@@ -140,9 +144,11 @@ impl Ordering {
         &self.blocks[usize::from(index)]
     }
 
-    /// The faulty validator supplies one signature of every certificate.
+    /// The faulty validator, if there is one, supplies one signature of every certificate.
     fn count_honest_signers(&self) -> usize {
-        self.committee.quorum() - 1 - usize::from(self.variant == Variant::SmallQuorum)
+        self.committee.quorum()
+            - self.committee.max_faulty()
+            - usize::from(self.variant == Variant::SmallQuorum)
     }
 
     fn list_certified(&self, state: &State) -> BTreeSet<BlockIndex> {
@@ -191,7 +197,7 @@ impl Ordering {
     }
 
     fn create_rules(&self, record: Option<SafetyRecord>) -> SafetyRules {
-        SafetyRules::new(&self.committee, Arc::new(create_signer(ValidatorIndex(0))), record)
+        SafetyRules::new(&self.rules_committee, Arc::new(create_signer(ValidatorIndex(0))), record)
     }
 
     fn observe_record(&self, rules: &mut SafetyRules, validator: &Validator) {
@@ -214,15 +220,25 @@ impl Ordering {
     }
 
     fn lose_disk(&self, state: &mut State) -> SafetyRules {
-        state.has_lost_disk = true;
+        let mut rules = self.create_rules(None);
+        state.validators[1..].iter().for_each(|peer| self.observe_record(&mut rules, peer));
+        // Only `has_voted_twice` reads the round, and only without a fault budget.
+        state.loss_round =
+            Some(if self.committee.max_faulty() == 0 { rules.get_round().0 } else { u64::MAX });
         if self.variant == Variant::RejoinAtOnce {
             return self.create_rules(Some(SafetyRecord::default()));
         }
-        let mut rules = self.create_rules(None);
-        state.validators[1..].iter().for_each(|peer| self.observe_record(&mut rules, peer));
         let shortfall = u64::from(self.variant == Variant::RejoinEarly);
         state.validators[0].rejoin_round = Some(rules.get_rejoin_round().0 - shortfall);
         rules
+    }
+
+    /// With 2 or 3 validators, the wiped one may repeat a round that no peer had reached. A leader
+    /// stores its round before it proposes, so the first vote was for its own block.
+    fn has_voted_twice(&self, state: &State, index: usize) -> bool {
+        let last_round = state.loss_round.filter(|_| index == 0).unwrap_or(u64::MAX);
+        let rounds = state.validators[index].votes.iter().map(|&it| self.get_block(it).round);
+        !rounds.filter(|&it| it <= last_round).is_sorted_by(|earlier, later| earlier < later)
     }
 }
 
@@ -231,7 +247,8 @@ impl Model for Ordering {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        let honest_count = self.committee.size() - self.committee.max_faulty();
+        vec![State { validators: vec![Validator::default(); honest_count], loss_round: None }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -250,7 +267,8 @@ impl Model for Ordering {
             actions
                 .extend((1..self.round_count).map(|round| Action::TimeOutAfterRound(index, round)));
         }
-        actions.extend((self.may_lose_disk && !state.has_lost_disk).then_some(Action::LoseDisk));
+        actions
+            .extend((self.may_lose_disk && state.loss_round.is_none()).then_some(Action::LoseDisk));
         if state.validators[0].rejoin_round.is_some() {
             actions.extend(certified.iter().map(|&block| Action::Rejoin(block)));
         }
@@ -304,7 +322,7 @@ impl Model for Ordering {
             }
         };
         self.save_rules(&rules, &mut state.validators[index]);
-        // The two validators that keep their disks are interchangeable.
+        // The validators that keep their disks are interchangeable.
         state.validators[1..].sort();
         (state != *previous).then_some(state)
     }
@@ -318,16 +336,18 @@ impl Model for Ordering {
                 pairs.all(|(a, b)| model.is_ancestor(a, b) || model.is_ancestor(b, a))
             }),
             Property::always(NO_DOUBLE_VOTE, |model: &Self, state: &State| {
-                state.validators.iter().all(|validator| {
-                    let rounds = validator.votes.iter().map(|&it| model.get_block(it).round);
-                    rounds.is_sorted_by(|earlier, later| earlier < later)
-                })
+                (0..state.validators.len()).all(|index| !model.has_voted_twice(state, index))
+            }),
+            Property::always(ONE_BLOCK_PER_ROUND, |model: &Self, state| {
+                let rounds =
+                    model.list_certified(state).into_iter().map(|it| model.get_block(it).round);
+                rounds.is_sorted_by(|earlier, later| earlier < later)
             }),
             Property::sometimes(COMMIT, |model: &Self, state| {
                 model.list_committed(state).iter().any(|&it| it != 0)
             }),
             Property::sometimes(REJOIN, |_, state: &State| {
-                state.has_lost_disk && state.validators[0].rejoin_round.is_none()
+                state.loss_round.is_some() && state.validators[0].rejoin_round.is_none()
             }),
         ]
     }
@@ -335,85 +355,4 @@ impl Model for Ordering {
 
 fn create_signer(index: ValidatorIndex) -> SignerStandIn {
     SignerStandIn { index, meter: Arc::default() }
-}
-
-fn count_threads() -> usize {
-    std::thread::available_parallelism().map_or(1, |count| count.get().min(8))
-}
-
-fn assert_violation(variant: Variant, property: &'static str) {
-    let checker = Ordering::new(variant, 3).checker().threads(count_threads());
-    let checker = checker.finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
-    checker.assert_any_discovery(property);
-}
-
-/// The properties with a counterexample or an example in random executions of five rounds. The
-/// library's own simulation cannot report a path through a model that refuses actions.
-fn check_randomly(variant: Variant) -> BTreeSet<&'static str> {
-    let model = Ordering::new(variant, 5);
-    let run_execution = |seed| {
-        let (mut rng, mut state) = (StdRng::seed_from_u64(seed), State::default());
-        loop {
-            let mut actions = Vec::new();
-            model.actions(&state, &mut actions);
-            actions.shuffle(&mut rng);
-            match actions.into_iter().find_map(|action| model.next_state(&state, action)) {
-                Some(next) => state = next,
-                None => break,
-            }
-        }
-        // Votes are never withdrawn, so the last state shows every violation.
-        let is_found = |it: &Property<Ordering>| {
-            (it.condition)(&model, &state) == (it.expectation == Expectation::Sometimes)
-        };
-        model.properties().into_iter().filter(is_found).map(|it| it.name).collect::<Vec<_>>()
-    };
-    (0..10_000).into_par_iter().flat_map_iter(run_execution).collect()
-}
-
-fn check_exhaustively(model: Ordering) -> impl Checker<Ordering> {
-    let checker = model.checker().threads(count_threads()).spawn_dfs().join();
-    println!("{} distinct states", checker.unique_state_count());
-    checker.assert_no_discovery(NO_FORK);
-    checker.assert_no_discovery(NO_DOUBLE_VOTE);
-    checker.assert_any_discovery(COMMIT);
-    checker
-}
-
-#[test]
-fn production_rules_never_fork_in_any_execution_of_three_rounds() {
-    check_exhaustively(Ordering { may_lose_disk: false, ..Ordering::new(Variant::Production, 3) });
-}
-
-/// `MODEL_ROUNDS=3` visits 6 million states in 3 core-minutes.
-#[test]
-fn production_rules_never_fork_in_any_execution_of_two_rounds_with_a_disk_loss() {
-    let round_count = std::env::var("MODEL_ROUNDS").map_or(2, |text| text.parse().unwrap());
-    check_exhaustively(Ordering::new(Variant::Production, round_count))
-        .assert_any_discovery(REJOIN);
-}
-
-#[test]
-fn production_rules_never_fork_in_random_executions_of_five_rounds() {
-    assert_eq!(check_randomly(Variant::Production), [COMMIT, REJOIN].into());
-}
-
-#[test]
-fn committing_across_a_gap_in_rounds_forks() {
-    assert!(check_randomly(Variant::CommitAcrossGap).contains(NO_FORK));
-}
-
-#[test]
-fn quorum_of_half_the_validators_forks() {
-    assert_violation(Variant::SmallQuorum, NO_FORK);
-}
-
-#[test]
-fn rejoining_at_once_after_a_disk_loss_votes_twice() {
-    assert_violation(Variant::RejoinAtOnce, NO_DOUBLE_VOTE);
-}
-
-#[test]
-fn rejoining_one_round_early_votes_twice() {
-    assert_violation(Variant::RejoinEarly, NO_DOUBLE_VOTE);
 }
