@@ -101,6 +101,13 @@ impl Simulation<'_> {
             self.report.expired_count += 1;
             return;
         }
+        let holder = request.last_machine.map(|it| &self.machines[it]).filter(|it| it.is_honest);
+        let process = holder.and_then(|machine| machine.process.as_ref());
+        if !self.scenario.workload.retries_accepted_requests
+            && process.is_some_and(|it| it.accepted.iter().any(|&(other, _)| other == index))
+        {
+            return self.schedule_attempt(index, FAILOVER_MS);
+        }
         let preferred =
             &mut self.clients.preferred_machines[request.signed.request.key.member.as_usize()];
         if request.last_machine == Some(*preferred) {

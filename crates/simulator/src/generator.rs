@@ -10,6 +10,13 @@ use crate::{Direction, Fault, Noise, Scenario};
 
 const FAULTS_START_MS: u64 = 1000;
 const FAULTS_END_MS: u64 = 25_000;
+const OUTAGE_MS: u64 = 3_600_000;
+/// Longer than the expiry of a request and than every backoff.
+const SHORT_OUTAGE_MS: u64 = 90_000;
+/// A short scenario is this many times shorter, and has the gaps between its faults shortened alike.
+const SHORT_DIVISOR: u64 = 4;
+/// One short scenario in this many sends proofs as shards, which takes 64 frames for each validator.
+const SHARDED_SEED_INTERVAL: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
@@ -38,6 +45,8 @@ struct Generator {
     scenario: Scenario,
     /// The machines that may lose their disk or their clock.
     unreliable: Vec<usize>,
+    /// Divides the length of the scenario and the gaps between its episodes, but not their durations.
+    time_divisor: u64,
 }
 
 impl Profile {
@@ -47,8 +56,25 @@ impl Profile {
 
     /// Adds this profile's faults to `scenario`, and varies its load and settings.
     pub fn vary_scenario(self, scenario: Scenario) -> Scenario {
-        let mut generator = Generator::new(scenario);
+        let scenario = self.add_faults(Generator::new(scenario, 1));
+        if self == Self::FaultFree { scenario } else { scenario.with_sharded_proofs() }
+    }
 
+    /// A quarter of the length of [`Self::generate_scenario`], with denser faults. In half of
+    /// the seeds, a client does not retry a request that an honest validator holds.
+    pub fn generate_short_scenario(self, seed: u64, validator_count: u16) -> Scenario {
+        let generator = Generator::new(Scenario::new(seed, validator_count), SHORT_DIVISOR);
+        let mut scenario = self.add_faults(generator);
+        scenario.workload.retries_accepted_requests =
+            (seed / SHARDED_SEED_INTERVAL + seed) % 2 == 1;
+        if seed.is_multiple_of(SHARDED_SEED_INTERVAL) {
+            scenario.with_sharded_proofs()
+        } else {
+            scenario
+        }
+    }
+
+    fn add_faults(self, mut generator: Generator) -> Scenario {
         if self != Self::FaultFree {
             generator.vary_settings();
         }
@@ -75,25 +101,21 @@ impl Profile {
                 generator.add_network_faults(5000);
             }
         }
-        if self == Self::FaultFree {
-            generator.scenario
-        } else {
-            generator.scenario.with_sharded_proofs()
-        }
+        generator.scenario
     }
 }
 
 impl Generator {
-    fn new(scenario: Scenario) -> Self {
-        let mut generator =
-            Self { rng: StdRng::seed_from_u64(!scenario.seed), scenario, unreliable: Vec::new() };
+    fn new(scenario: Scenario, time_divisor: u64) -> Self {
+        let rng = StdRng::seed_from_u64(!scenario.seed);
+        let mut generator = Self { rng, scenario, unreliable: Vec::new(), time_divisor };
         generator.unreliable = generator.draw_machines(generator.scenario.get_max_faulty().into());
         generator
     }
 
     fn vary_settings(&mut self) {
         let (rng, scenario) = (&mut self.rng, &mut self.scenario);
-        scenario.workload.end_ms = FAULTS_END_MS + rng.random_range(0..8000);
+        scenario.workload.end_ms = (FAULTS_END_MS + rng.random_range(0..8000)) / self.time_divisor;
         scenario.workload.requests_per_second = draw_item(rng, &[1, 5, 40]);
         scenario.prover.base_ms = draw_item(rng, &[20, 100, 300]);
         scenario.prover.cold_start_ms = draw_item(rng, &[0, 0, 1000]);
@@ -104,8 +126,9 @@ impl Generator {
     /// Adds episodes one after another, with gaps of up to `max_gap_ms`. `add_episode` takes the
     /// start time and returns the end time.
     fn add_episodes(&mut self, max_gap_ms: u64, add_episode: fn(&mut Self, u64) -> u64) {
+        let max_gap_ms = max_gap_ms / self.time_divisor;
         let mut time_ms = FAULTS_START_MS + self.rng.random_range(0..max_gap_ms);
-        while time_ms < FAULTS_END_MS {
+        while time_ms < FAULTS_END_MS / self.time_divisor {
             time_ms = add_episode(self, time_ms) + self.rng.random_range(1..max_gap_ms);
         }
     }
@@ -181,9 +204,9 @@ impl Generator {
 
     fn add_outage(&mut self) {
         let start_ms = self.rng.random_range(2000..4000);
-        let end_ms = start_ms + 3_600_000;
+        let end_ms = start_ms + if self.time_divisor == 1 { OUTAGE_MS } else { SHORT_OUTAGE_MS };
         self.scenario.workload.idle_ms = start_ms + 3000..end_ms - 3000;
-        self.scenario.workload.end_ms = end_ms + 8000;
+        self.scenario.workload.end_ms = end_ms + 8000 / self.time_divisor;
         let isolated = self.draw_machines(self.scenario.count_machines() / 2);
         if self.rng.random() {
             let closes_links = self.rng.random();
@@ -226,7 +249,7 @@ impl Generator {
         for adversary in &mut self.scenario.adversaries {
             let own_kind = draw_item(&mut self.rng, Kind::value_variants());
             adversary.kind = draw_item(&mut self.rng, &[shared_kind, own_kind]);
-            adversary.onset_ms = self.rng.random_range(0..8000);
+            adversary.onset_ms = self.rng.random_range(0..8000 / self.time_divisor);
         }
     }
 

@@ -19,6 +19,9 @@ struct Arguments {
     /// Number of consecutive seeds to run.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    /// Run a quarter of the time with denser faults, for many seeds of a large committee.
+    #[arg(long)]
+    short: bool,
     /// Submit 30,000 transfers a second, with proofs of real size.
     #[arg(long)]
     peak_load: bool,
@@ -51,7 +54,8 @@ fn main() -> ExitCode {
             .init();
     }
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seeds);
-    let reports: Vec<_> = (seeds.into_par_iter())
+    // Seeds differ tenfold in cost, so each thread takes one at a time.
+    let mut reports: Vec<_> = (seeds.par_bridge())
         .filter_map(|seed| {
             let result = run_scenario(&arguments.create_scenario(seed));
             result
@@ -60,6 +64,7 @@ fn main() -> ExitCode {
                 .map(|it| (seed, it))
         })
         .collect();
+    reports.sort_by_key(|(seed, _)| *seed);
     print_worst("p99", &reports, |report| report.get_percentile_ms(99));
     if let [(_, report)] = &reports[..] {
         print!("{}", report.format_messages());
@@ -72,7 +77,10 @@ fn main() -> ExitCode {
 
 impl Arguments {
     fn create_scenario(&self, seed: u64) -> Scenario {
-        let mut scenario = self.profile.generate_scenario(seed, self.validators);
+        let mut scenario = match self.short {
+            true => self.profile.generate_short_scenario(seed, self.validators),
+            false => self.profile.generate_scenario(seed, self.validators),
+        };
         if let Some(kind) = self.byzantine {
             scenario = scenario.with_attack(kind);
         }

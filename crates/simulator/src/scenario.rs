@@ -47,6 +47,9 @@ pub struct Workload {
     pub operations_per_request: usize,
     /// This many of the highest-numbered members send requests of the largest size instead. The report's latencies leave them out.
     pub greedy_member_count: u16,
+    /// Whether a client fails over while an honest validator still holds its request. Such a retry
+    /// hides a validator that has lost the request.
+    pub retries_accepted_requests: bool,
 }
 
 /// A machine proves one batch at a time.
@@ -141,6 +144,7 @@ impl Scenario {
                 requests_per_second: 40,
                 operations_per_request: 2,
                 greedy_member_count: 0,
+                retries_accepted_requests: true,
             },
             prover: ProverModel {
                 base_ms: 60,
