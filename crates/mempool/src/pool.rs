@@ -115,7 +115,9 @@ impl Mempool {
         source: Source,
     ) -> Result<(), Overloaded> {
         let key = request.request.key;
+        let lifetime_ms = request.request.expiry_ms.saturating_sub(now.unix_ms);
         let entry = Entry {
+            monotonic_expiry_ms: now.monotonic_ms.saturating_add(lifetime_ms),
             signed: request.into_inner(),
             arrival_ms: now.monotonic_ms,
             is_local: source == Source::Local,
@@ -187,10 +189,11 @@ impl Mempool {
     pub fn remove_stale(&mut self, now: Time, keeps_forwarded: bool) {
         self.urgent.retain(|_, (key, _)| self.queue.get(*key).is_some());
         let urgent: HashSet<_> = self.urgent.values().map(|(key, _)| *key).collect();
-        let time_ms = now.unix_ms.max(self.finalized_timestamp_ms);
         self.queue.retain(|entry| {
             let request = &entry.signed.request;
-            request.expiry_ms >= time_ms
+            request.expiry_ms >= self.finalized_timestamp_ms
+                && (request.expiry_ms >= now.unix_ms
+                    || now.monotonic_ms <= entry.monotonic_expiry_ms)
                 && (keeps_forwarded || entry.is_local || urgent.contains(&request.key))
         });
     }
@@ -234,10 +237,12 @@ impl Mempool {
 
     /// The urgent request that has waited longest.
     pub fn get_oldest_urgent(&self) -> Option<WatchedRequest<'_>> {
-        let requests = self.urgent.values().filter_map(|&(key, since_ms)| {
-            Some(WatchedRequest { signed: &self.queue.get(key)?.signed, since_ms })
-        });
-        requests.min_by_key(|request| request.since_ms)
+        // Every tick calls this, so only a report that is older than the best so far is looked up.
+        self.urgent.values().fold(None, |oldest, &(key, since_ms)| {
+            let is_older = oldest.as_ref().is_none_or(|it| since_ms < it.since_ms);
+            let entry = is_older.then(|| self.queue.get(key)).flatten();
+            entry.map(|it| WatchedRequest { signed: &it.signed, since_ms }).or(oldest)
+        })
     }
 
     /// Selects requests for a batch at `timestamp_ms` on the current chain. Urgent ones, oldest

@@ -8,6 +8,8 @@ pub struct Entry {
     pub signed: SignedRequest,
     /// Monotonic time of arrival.
     pub arrival_ms: u64,
+    /// The entry is kept until this time, so that a step of the Unix clock cannot drop it.
+    pub monotonic_expiry_ms: u64,
     /// Whether a client of this validator submitted the request.
     pub is_local: bool,
 }
