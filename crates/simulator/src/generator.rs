@@ -16,7 +16,7 @@ const SHORT_OUTAGE_MS: u64 = 90_000;
 /// A short scenario is this many times shorter, and has the gaps between its faults shortened alike.
 const SHORT_DIVISOR: u64 = 4;
 /// One short scenario in this many sends proofs as shards, which takes 64 frames for each validator.
-const SHARDED_SEED_INTERVAL: u64 = 8;
+const SHARDED_SEED_INTERVAL: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
@@ -60,18 +60,17 @@ impl Profile {
         if self == Self::FaultFree { scenario } else { scenario.with_sharded_proofs() }
     }
 
-    /// A quarter of the length of [`Self::generate_scenario`], with denser faults. In half of
-    /// the seeds, a client does not retry a request that an honest validator holds.
+    /// A quarter of the length of [`Self::generate_scenario`], with denser faults. It also varies
+    /// the clients' retries, and whether the leader proposes ahead of its rounds.
     pub fn generate_short_scenario(self, seed: u64, validator_count: u16) -> Scenario {
-        let generator = Generator::new(Scenario::new(seed, validator_count), SHORT_DIVISOR);
-        let mut scenario = self.add_faults(generator);
-        scenario.workload.retries_accepted_requests =
-            (seed / SHARDED_SEED_INTERVAL + seed) % 2 == 1;
-        if seed.is_multiple_of(SHARDED_SEED_INTERVAL) {
-            scenario.with_sharded_proofs()
-        } else {
-            scenario
-        }
+        let mut generator = Generator::new(Scenario::new(seed, validator_count), SHORT_DIVISOR);
+        let Generator { rng, scenario, .. } = &mut generator;
+        scenario.workload.retries_accepted_requests = rng.random();
+        scenario.config.batch_interval_ms =
+            draw_item(rng, &[10, scenario.config.batch_interval_ms]);
+        let is_sharded = rng.random_ratio(1, SHARDED_SEED_INTERVAL);
+        let scenario = self.add_faults(generator);
+        if is_sharded { scenario.with_sharded_proofs() } else { scenario }
     }
 
     fn add_faults(self, mut generator: Generator) -> Scenario {

@@ -64,8 +64,8 @@ pub enum Input {
     Frame { from: ValidatorIndex, frame: Rc<[u8]> },
     Link { peer: ValidatorIndex, is_connected: bool },
     Request(usize),
-    Job(JobResult),
-    Proof(BatchProof),
+    Job(Box<JobResult>),
+    Proof(Box<BatchProof>),
     Synced(u64),
     FinalizedSynced(Height),
 }
@@ -101,8 +101,8 @@ impl Machine {
                 }
             }
             Input::Link { peer, is_connected } => replica.handle_link(now, peer, is_connected),
-            Input::Job(result) => replica.handle_job_result(now, result),
-            Input::Proof(proof) => replica.handle_proof(now, proof),
+            Input::Job(result) => replica.handle_job_result(now, *result),
+            Input::Proof(proof) => replica.handle_proof(now, *proof),
             Input::Synced(sequence) => replica.handle_synced(now, sequence),
             Input::FinalizedSynced(height) => replica.handle_finalized_synced(now, height),
             Input::Request(_) => unreachable!("requests go through the clients"),

@@ -67,7 +67,7 @@ impl Simulation<'_> {
         self.start_sync(index, lane);
     }
 
-    pub fn finish_proof(&mut self, index: usize, proof: Option<BatchProof>) {
+    pub fn finish_proof(&mut self, index: usize, proof: Option<Box<BatchProof>>) {
         self.machines[index].process_mut().is_proving = false;
         if let Some(proof) = proof {
             self.push_input(index, Input::Proof(proof));
@@ -166,7 +166,7 @@ impl Simulation<'_> {
         workers.sort_unstable();
         workers[0] = workers[0].max(self.now_ms * 1000) + duration_us;
         let delay_ms = workers[0].div_ceil(1000) - self.now_ms;
-        self.schedule_for_process(index, delay_ms, ProcessEvent::Input(Input::Job(result)));
+        self.schedule_for_process(index, delay_ms, ProcessEvent::Input(Input::Job(result.into())));
     }
 
     fn start_proof(&mut self, index: usize) {
@@ -185,7 +185,7 @@ impl Simulation<'_> {
             + u64::from(is_cold) * model.cold_start_ms
             + self.rng.random_range(0..=duration_ms / 10);
         self.report.proof_count += u64::from(self.is_measuring());
-        self.schedule_for_process(index, duration_ms, ProcessEvent::Proved(proof));
+        self.schedule_for_process(index, duration_ms, ProcessEvent::Proved(proof.map(Box::new)));
     }
 
     pub fn is_measuring(&self) -> bool {

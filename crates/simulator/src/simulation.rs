@@ -57,8 +57,9 @@ pub struct Simulation<'a> {
     events: BTreeMap<u64, Vec<Event>>,
 }
 
+/// Large and rare payloads are boxed, because millions of frames are queued at once.
 pub enum Event {
-    Fault(Fault),
+    Fault(Box<Fault>),
     /// Arrives only if the link `link_id` is still open.
     Frame {
         from: usize,
@@ -88,7 +89,7 @@ pub enum ProcessEvent {
         lane: usize,
         record_count: usize,
     },
-    Proved(Option<BatchProof>),
+    Proved(Option<Box<BatchProof>>),
     StateSync,
 }
 
@@ -117,10 +118,10 @@ impl<'a> Simulation<'a> {
             committee,
         };
         for machine in 0..machine_count {
-            simulation.schedule(0, Event::Fault(Fault::Restart(machine)));
+            simulation.schedule(0, Event::Fault(Fault::Restart(machine).into()));
         }
         for (time_ms, fault) in &scenario.faults {
-            simulation.schedule(*time_ms, Event::Fault(fault.clone()));
+            simulation.schedule(*time_ms, Event::Fault(fault.clone().into()));
         }
         simulation.schedule(0, Event::CreateRequest);
         simulation.schedule(0, Event::Sample);
@@ -161,7 +162,7 @@ impl<'a> Simulation<'a> {
 
     fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
         match event {
-            Event::Fault(fault) => self.inject_fault(fault)?,
+            Event::Fault(fault) => self.inject_fault(*fault)?,
             Event::Frame { from, to, link_id, frame } => {
                 if self.machines[to].links[from] == Some(link_id) {
                     let from = self.machines[from].context.index;

@@ -1,5 +1,6 @@
 //! Seeded runs with crash, network, disk and clock faults. Each run applies every checker.
 
+use clap::ValueEnum;
 use rayon::prelude::*;
 use silverbrook_simulator::{Direction, Fault, Profile, Report, Scenario, run_scenario};
 
@@ -76,6 +77,35 @@ fn promises_hold_through_all_faults_at_once() {
 #[test]
 fn promises_hold_with_a_third_of_the_validators_run_as_twins() {
     run_profile(Profile::Twins, 25);
+}
+
+#[test]
+fn promises_hold_in_short_scenarios_of_every_profile() {
+    let small = (0..40).flat_map(|seed| [(seed, 4), (seed, 7)]);
+    let runs: Vec<_> = small.chain([(0, 100)]).collect();
+    for profile in Profile::value_variants() {
+        runs.par_iter().for_each(|&(seed, validator_count)| {
+            if let Err(violation) =
+                run_scenario(&profile.generate_short_scenario(seed, validator_count))
+            {
+                panic!("{profile:?}, seed {seed}, {validator_count} validators: {violation}");
+            }
+        });
+    }
+}
+
+#[test]
+fn accepted_request_is_saved_although_the_clock_steps_past_its_expiry_and_back() {
+    let mut scenario = Scenario::new(0, 4);
+    (scenario.workload.end_ms, scenario.workload.retries_accepted_requests) = (3000, false);
+    let (isolated, direction) = (vec![0, 1], Direction::Both);
+    let partition = Fault::Partition { isolated, direction, closes_links: false };
+    scenario.faults = vec![(2000, partition), (5000, Fault::Heal)];
+    for machine in 0..4 {
+        scenario.faults.push((3000, Fault::SkewClock { machine, offset_ms: 200_000 }));
+        scenario.faults.push((4000, Fault::SkewClock { machine, offset_ms: 0 }));
+    }
+    assert_eq!(run_scenario(&scenario).unwrap().expired_count, 0);
 }
 
 #[test]
