@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpid, kill_process};
 use silverbrook_api::paths;
 use silverbrook_client::Endpoint;
 use tokio::process::{Child, Command};
@@ -41,7 +41,8 @@ impl Supervisor {
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut child = Command::new(&entry.command[0])
             .args(&entry.command[1..])
-            .stdin(Stdio::null())
+            .arg("--stop-on-stdin-eof")
+            .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
             .stderr(log)
             .kill_on_drop(true)
@@ -50,6 +51,8 @@ impl Supervisor {
         entry.pid = child.id();
         let (index, mut stop_signal) = (entry.index, self.stop_signal.subscribe());
         self.children.spawn(async move {
+            // The kernel closes this pipe however this process ends, which stops the validator.
+            let _stdin = child.stdin.take();
             tokio::select! {
                 _ = child.wait() => {}
                 _ = stop_signal.changed() => stop_child(&mut child).await,
@@ -119,6 +122,15 @@ pub fn listen_for_termination() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Sends SIGTERM to this process once its standard input is closed.
+pub fn stop_on_stdin_eof() -> std::io::Result<()> {
+    let wait_for_eof = || {
+        _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        _ = kill_process(getpid(), Signal::TERM);
+    };
+    std::thread::Builder::new().name("stdin".into()).spawn(wait_for_eof).map(drop)
 }
 
 async fn stop_child(child: &mut Child) {

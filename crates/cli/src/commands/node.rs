@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use silverbrook_node::{NodeConfig, NodeError, run_node};
 use silverbrook_storage::StorageError;
 
+use crate::cluster::supervisor::stop_on_stdin_eof;
 use crate::error::{InputContext, InputError};
 use crate::predecessor::wait_for_resources;
 
@@ -13,6 +14,9 @@ pub struct Arguments {
     /// The node.toml that `init` or `devnet` wrote
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Stop when standard input is closed. `devnet` sets it, so that no validator outlives it
+    #[arg(long, hide = true)]
+    stop_on_stdin_eof: bool,
     #[cfg(feature = "adversary")]
     #[command(flatten)]
     adversary: crate::byzantine::NodeAdversary,
@@ -22,6 +26,9 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         #[cfg(feature = "adversary")]
         self.adversary.schedule_attack();
+        if self.stop_on_stdin_eof {
+            stop_on_stdin_eof()?;
+        }
         let config = NodeConfig::load(&self.config).blame_input("--config")?;
         let mut result = run_node(config.clone());
         if let Err(NodeError::Storage(StorageError::Locked { .. }) | NodeError::Listen { .. }) =

@@ -1,7 +1,10 @@
 //! Crashes of validators and of the client.
 
+use std::path::Path;
+
 use rustix::process::Signal;
 use serde_json::json;
+use silverbrook_storage::check_unlocked;
 
 use crate::harness::{Workspace, lock_machine, wait_until};
 
@@ -65,6 +68,18 @@ fn load_survives_killing_every_validator_and_the_devnet_resumes() {
     assert_eq!(expect_equal_balances(&workspace, height), expected);
     let transfer = workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1");
     assert!(transfer["height"].as_u64().unwrap() > height);
+}
+
+#[test]
+fn validators_stop_when_the_devnet_is_killed() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.process.send_signal(Signal::KILL);
+    // An orphan's pid exists until init reaps it, so the test observes the lock instead.
+    for index in 0..4 {
+        let data_directory = Path::new(devnet.get_field(index, "data_dir"));
+        wait_until("the validator exits", || check_unlocked(data_directory).is_ok());
+    }
 }
 
 #[test]
