@@ -14,7 +14,7 @@ use silverbrook_circuit::tables::{LeafColumns, OperationColumns, RangeColumns};
 use silverbrook_circuit::{BatchTable, OperationsDigest, PublicValues, SizeClass, join_proof};
 use silverbrook_executor::Witness;
 use silverbrook_stark::hash::{Digest, encode_state_root};
-use silverbrook_stark::{ProvingKey, Trace, Val};
+use silverbrook_stark::{PackedTrace, ProvingKey, Trace, Val};
 use silverbrook_types::Transition;
 
 /// Returns the proof that `silverbrook_circuit::verify_batch` accepts for `witness`.
@@ -22,8 +22,12 @@ use silverbrook_types::Transition;
 /// # Panics
 /// May panic if `witness` was changed after the executor returned it.
 pub fn prove_batch(witness: &Witness) -> Vec<u8> {
-    let class = SizeClass::select(&witness.operations, witness.account_count);
-    MemoryTraces::generate(witness, class).complete(&witness.transition, &witness.siblings).prove()
+    // Entering the pool once makes each of the many short parallel steps cheaper to start.
+    rayon::scope(|_| {
+        let class = SizeClass::select(&witness.operations, witness.account_count);
+        let traces = MemoryTraces::generate(witness, class);
+        traces.complete_packed(&witness.transition, &witness.siblings).prove()
+    })
 }
 
 /// The operation and leaf tables. With the siblings, they determine the other two tables.
@@ -34,10 +38,10 @@ pub struct MemoryTraces {
 }
 
 /// All tables of one batch, with the statement that their hashes yield.
-pub struct BatchTraces {
+pub struct BatchTraces<T = Trace> {
     pub class: SizeClass,
     /// In the order of [`BatchTable::ALL`].
-    pub traces: [Trace; BatchTable::ALL.len()],
+    pub traces: [T; BatchTable::ALL.len()],
     pub transition: Transition,
     pub operations_digest: OperationsDigest,
 }
@@ -64,25 +68,36 @@ impl MemoryTraces {
 
     /// Adds the tree and range tables. Only the genesis root and the height of `transition` are
     /// read: the roots are computed.
-    pub fn complete(self, transition: &Transition, siblings: &[Digest]) -> BatchTraces {
+    pub fn complete_packed(
+        self,
+        transition: &Transition,
+        siblings: &[Digest],
+    ) -> BatchTraces<PackedTrace> {
         let operation_rows = OperationColumns::from_rows(&self.operations.values);
         let leaf_rows = LeafColumns::from_rows(&self.leaves.values);
-        let mut tree = allocate_trace(self.class, BatchTable::Tree);
-        let (roots, range) = rayon::join(
-            || tree::fill_table(&mut tree, operation_rows, leaf_rows, siblings),
-            || generate_range_trace(self.class, operation_rows),
+        let ((tree, roots), [operations, leaves, range]) = rayon::join(
+            || tree::generate_table(self.class.tree_height(), operation_rows, leaf_rows, siblings),
+            || {
+                let range = generate_range_trace(self.class, operation_rows);
+                [&self.operations, &self.leaves, &range].map(PackedTrace::from_rows)
+            },
         );
         let [previous_root, new_root] = roots.state.map(encode_state_root);
         BatchTraces {
             class: self.class,
-            traces: [tree, self.operations, self.leaves, range],
+            traces: [tree, operations, leaves, range],
             transition: Transition { previous_root, new_root, ..*transition },
             operations_digest: OperationsDigest::from_roots(roots.operations),
         }
     }
+
+    /// [`Self::complete_packed`], with rows that a test can read and edit.
+    pub fn complete(self, transition: &Transition, siblings: &[Digest]) -> BatchTraces {
+        self.complete_packed(transition, siblings).convert_traces(PackedTrace::to_rows)
+    }
 }
 
-impl BatchTraces {
+impl<T> BatchTraces<T> {
     /// Returns the public values of each table.
     pub fn encode_public_values(&self) -> Vec<Vec<Val>> {
         PublicValues::new(&self.transition, &self.operations_digest)
@@ -90,10 +105,24 @@ impl BatchTraces {
             .to_table_values()
     }
 
+    fn convert_traces<U>(&self, convert: impl Fn(&T) -> U) -> BatchTraces<U> {
+        let Self { class, transition, operations_digest, .. } = *self;
+        let traces = self.traces.each_ref().map(convert);
+        BatchTraces { class, traces, transition, operations_digest }
+    }
+}
+
+impl BatchTraces {
     pub fn prove(&self) -> Vec<u8> {
-        let key = get_proving_key(self.class);
+        self.convert_traces(PackedTrace::from_rows).prove()
+    }
+}
+
+impl BatchTraces<PackedTrace> {
+    pub fn prove(self) -> Vec<u8> {
+        let (key, public_values) = (get_proving_key(self.class), self.encode_public_values());
         let proof = key
-            .prove(&self.traces, &self.encode_public_values())
+            .prove_packed(self.traces.into(), &public_values)
             .expect("the traces were allocated with the heights of the key");
         join_proof(self.class, &key.verifying_key().encode_proof(&proof))
     }

@@ -1,4 +1,5 @@
-//! Fills the tree table level by level. Each node is hashed once, as its row is written.
+//! Fills the tree table in two passes. The first hashes level by level and records each row's
+//! inputs. The second expands all rows at once, and does most of the work.
 
 use std::{array, mem};
 
@@ -8,14 +9,16 @@ use silverbrook_circuit::operations_digest::OPERATION_TREE_DEPTH;
 use silverbrook_circuit::tables::{
     LeafColumns, OPERATION_LEAF_LEVEL, OperationColumns, TreeColumns,
 };
-use silverbrook_stark::hash::{Digest, WIDTH};
-use silverbrook_stark::poseidon2::fill_permutations;
-use silverbrook_stark::{Trace, Val};
+use silverbrook_stark::hash::Digest;
+use silverbrook_stark::poseidon2::trace_permutation;
+use silverbrook_stark::{PackedTrace, PackedVal, Trace, Val, impl_columns};
 use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, STATE_ROOT_LEVEL, encode_account_count, feed_forward,
+    hash_pairs,
 };
 
-type Row = TreeColumns<Val>;
+/// Rows that one task hashes: about 40 microseconds.
+const TASK_ROW_COUNT: usize = 256;
 
 pub(crate) struct Roots {
     /// Old and new.
@@ -24,11 +27,22 @@ pub(crate) struct Roots {
     pub operations: [Digest; 2],
 }
 
-/// One position of a level, with its digest in both trees.
-#[derive(Clone, Default)]
-struct Node {
-    index: u32,
-    digests: [Digest; 2],
+/// The columns of [`TreeColumns`] that determine the others. A padding row is all zeros.
+#[repr(C)]
+struct InputColumns<T> {
+    is_active: T,
+    level: T,
+    index: T,
+    is_accessed: [T; 2],
+    /// By tree, then by side.
+    children: [[Digest<T>; 2]; 2],
+}
+impl_columns!(InputColumns);
+
+/// The accessed positions of one level in ascending order, with their digests in both trees.
+struct Nodes {
+    indices: Vec<u32>,
+    digests: Vec<[Digest; 2]>,
 }
 
 /// The inputs of one row.
@@ -40,25 +54,33 @@ struct Parent<'a> {
     children: [[Option<&'a Digest>; 2]; 2],
 }
 
-/// `trace` must be zero on entry.
-pub(crate) fn fill_table(
-    trace: &mut Trace,
+pub(crate) fn generate_table(
+    height: usize,
     operation_rows: &[OperationColumns<Val>],
     leaf_rows: &[LeafColumns<Val>],
     siblings: &[Digest],
-) -> Roots {
-    let mut writer = RowWriter { unused_rows: Row::from_rows_mut(&mut trace.values) };
+) -> (PackedTrace, Roots) {
+    let mut inputs = Trace::new(Val::zero_vec(height * InputColumns::WIDTH), InputColumns::WIDTH);
+    let mut writer = RowWriter { unused_rows: InputColumns::from_rows_mut(&mut inputs.values) };
     let state = writer.write_state_tree(operation_rows, leaf_rows, siblings);
     let operations = writer.write_operation_tree(operation_rows);
+    (PackedTrace::derive_from(&inputs, TreeColumns::WIDTH, expand_row), Roots { state, operations })
+}
 
-    let mut padding = [Row::default()];
-    hash_rows(&mut padding, &[Parent::default()], |_, _| {});
-    writer.unused_rows.par_iter_mut().with_min_len(256).for_each(|row| *row = padding[0]);
-    Roots { state, operations }
+fn expand_row(input: &[PackedVal], row: &mut [PackedVal]) {
+    let (input, row) = (InputColumns::from_row(input), TreeColumns::from_row_mut(row));
+    (row.is_active, row.level, row.index) = (input.is_active, input.level, input.index);
+    row.is_accessed = input.is_accessed;
+    for (hash, children) in row.hashes.iter_mut().zip(&input.children) {
+        let state = array::from_fn(|index| children.as_flattened()[index]);
+        let (permutation, output) = trace_permutation(state);
+        (hash.children, hash.permutation) = (*children, permutation);
+        hash.digest = feed_forward(&state, &output);
+    }
 }
 
 struct RowWriter<'a> {
-    unused_rows: &'a mut [Row],
+    unused_rows: &'a mut [InputColumns<Val>],
 }
 
 impl RowWriter<'_> {
@@ -68,34 +90,33 @@ impl RowWriter<'_> {
         leaf_rows: &[LeafColumns<Val>],
         siblings: &[Digest],
     ) -> [Digest; 2] {
-        let mut nodes: Vec<Node> = (leaf_rows.iter())
+        let (indices, digests) = (leaf_rows.iter())
             .filter(|row| row.is_active.is_one())
-            .map(|row| Node { index: row.index.as_canonical_u32(), digests: row.encode_leaves() })
-            .collect();
+            .map(|row| (row.index.as_canonical_u32(), row.encode_leaves()))
+            .unzip();
+        let mut nodes = Nodes { indices, digests };
         let mut siblings = siblings.iter();
         for level in 0..STATE_ROOT_LEVEL {
             if level == COUNT_NODE_LEVEL {
                 let last_row = &operation_rows[operation_rows.len() - 1];
                 let counts = [operation_rows[0].account_count, last_row.new_account_count];
-                nodes.push(Node {
-                    index: COUNT_NODE_INDEX,
-                    digests: counts.map(encode_account_count),
-                });
+                nodes.indices.push(COUNT_NODE_INDEX);
+                nodes.digests.push(counts.map(encode_account_count));
             }
             nodes = self.write_level(level + 1, &find_parents(&nodes, || siblings.next()));
         }
-        nodes[0].digests
+        nodes.digests[0]
     }
 
     fn write_operation_tree(&mut self, operation_rows: &[OperationColumns<Val>]) -> [Digest; 2] {
-        let mut nodes: Vec<Node> = (0..)
+        let (indices, digests) = (0_u32..)
             .zip(operation_rows.as_chunks().0)
             .filter(|(_, [even, _])| (even.is_transfer + even.is_open).is_one())
-            .map(|(index, [even, odd])| Node {
-                index,
-                digests: [even.get_fields().encode_leaf(false), odd.get_fields().encode_leaf(true)],
+            .map(|(index, [even, odd])| {
+                (index, [even.get_fields().encode_leaf(false), odd.get_fields().encode_leaf(true)])
             })
-            .collect();
+            .unzip();
+        let mut nodes = Nodes { indices, digests };
         for level in 1..=OPERATION_TREE_DEPTH {
             let mut parents = find_parents(&nodes, || None);
             if level == OPERATION_TREE_DEPTH && parents.is_empty() {
@@ -103,76 +124,47 @@ impl RowWriter<'_> {
             }
             nodes = self.write_level(OPERATION_LEAF_LEVEL + level, &parents);
         }
-        nodes[0].digests
+        nodes.digests[0]
     }
 
-    fn write_level(&mut self, level: usize, parents: &[Parent]) -> Vec<Node> {
+    fn write_level(&mut self, level: usize, parents: &[Parent]) -> Nodes {
         let rows;
         (rows, self.unused_rows) = mem::take(&mut self.unused_rows).split_at_mut(parents.len());
-        hash_rows(rows, parents, |row, parent| {
-            row.is_active = Val::ONE;
-            row.level = Val::from_usize(level);
-            row.index = Val::from_u32(parent.index);
-            row.is_accessed = parent.is_accessed.map(Val::from_bool);
-        })
+        let mut digests = vec![[Digest::default(); 2]; parents.len()];
+        let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
+        tasks.zip(digests.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), digests)| {
+            for (row, parent) in rows.iter_mut().zip(parents) {
+                row.is_active = Val::ONE;
+                row.level = Val::from_usize(level);
+                row.index = Val::from_u32(parent.index);
+                row.is_accessed = parent.is_accessed.map(Val::from_bool);
+                row.children = array::from_fn(|tree| {
+                    array::from_fn(|side| parent.children[side][tree].copied().unwrap_or_default())
+                });
+            }
+            hash_pairs(digests.as_flattened_mut(), |index| rows[index / 2].children[index % 2]);
+        });
+        Nodes { indices: parents.iter().map(|parent| parent.index).collect(), digests }
     }
 }
 
-/// Pairs up `nodes`, which are sorted by index, and takes each missing child from `next_sibling`.
+/// Pairs up `nodes`, and takes each missing child from `next_sibling`.
 fn find_parents<'a>(
-    nodes: &'a [Node],
+    nodes: &'a Nodes,
     mut next_sibling: impl FnMut() -> Option<&'a Digest>,
 ) -> Vec<Parent<'a>> {
-    let create_parent = |family: &'a [Node]| {
-        let children = [0, 1].map(|side| family.iter().find(|node| node.index % 2 == side));
-        Parent {
-            index: family[0].index / 2,
-            is_accessed: children.map(|child| child.is_some()),
-            children: children.map(|child| match child {
-                Some(node) => node.digests.each_ref().map(Some),
-                None => [next_sibling(); 2],
-            }),
+    let mut parents = Vec::with_capacity(nodes.indices.len());
+    let mut digests = nodes.digests.iter();
+    for family in nodes.indices.chunk_by(|left, right| left / 2 == right / 2) {
+        let mut parent = Parent { index: family[0] / 2, ..Parent::default() };
+        if family.len() == 1 {
+            parent.children = [[next_sibling(); 2]; 2];
         }
-    };
-    nodes.chunk_by(|left, right| left.index / 2 == right.index / 2).map(create_parent).collect()
-}
-
-/// Writes the hash columns of each row and calls `write_header` on it, in parallel.
-fn hash_rows(
-    rows: &mut [Row],
-    parents: &[Parent],
-    write_header: impl Fn(&mut Row, &Parent) + Sync,
-) -> Vec<Node> {
-    /// Small enough for a task's rows to stay in the cache between the passes below.
-    const TASK_ROW_COUNT: usize = 64;
-    let get_input = |children: &[Digest; 2]| -> [Val; WIDTH] {
-        array::from_fn(|index| children.as_flattened()[index])
-    };
-    let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
-    let mut nodes = vec![Node::default(); parents.len()];
-    tasks.zip(nodes.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), nodes)| {
-        for (row, parent) in rows.iter_mut().zip(parents) {
-            write_header(row, parent);
-            for (tree, hash) in row.hashes.iter_mut().enumerate() {
-                hash.children =
-                    parent.children.map(|child| child[tree].copied().unwrap_or_default());
-            }
+        for (index, [first, second]) in family.iter().zip(&mut digests) {
+            parent.is_accessed[*index as usize % 2] = true;
+            parent.children[*index as usize % 2] = [Some(first), Some(second)];
         }
-        for tree in 0..2 {
-            fill_permutations(
-                rows,
-                |row| get_input(&row.hashes[tree].children),
-                |row, columns, output| {
-                    let hash = &mut row.hashes[tree];
-                    hash.permutation = *columns;
-                    hash.digest = feed_forward(&get_input(&hash.children), output);
-                },
-            );
-        }
-        for (node, (row, parent)) in nodes.iter_mut().zip(rows.iter().zip(parents)) {
-            node.index = parent.index;
-            node.digests = row.hashes.each_ref().map(|hash| hash.digest);
-        }
-    });
-    nodes
+        parents.push(parent);
+    }
+    parents
 }

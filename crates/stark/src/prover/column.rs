@@ -3,15 +3,16 @@
 use std::ops::{Deref, DerefMut};
 
 use p3_field::{BasedVectorSpace, PackedValue, PrimeCharacteristicRing};
-use p3_matrix::Matrix;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::config::{EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
-use crate::lanes::{LANE_COUNT, pack_rows};
-use crate::table::Trace;
+use crate::lanes::LANE_COUNT;
 
 /// Vectors of each column that one parallel task processes.
 pub const BLOCK_LENGTH: usize = 16;
+/// Zeroing fewer vectors than this takes less time than waking another thread.
+const MIN_ZEROING_TASK_LENGTH: usize = 4096;
 
 /// The rows of one column. Its size is a power of two, which allocators serve without waste.
 #[derive(Clone, Default)]
@@ -48,6 +49,12 @@ impl Column {
             Some(rows) => *PackedVal::from_slice(rows),
             None => PackedVal::from_fn(|lane| values[(row + lane) % values.len()]),
         }
+    }
+}
+
+impl From<Vec<PackedVal>> for Column {
+    fn from(vectors: Vec<PackedVal>) -> Self {
+        Self(vectors)
     }
 }
 
@@ -110,16 +117,24 @@ pub fn generate_columns<Scratch>(
     create_scratch: impl Fn() -> Scratch + Send + Sync,
     fill: impl Fn(&mut Scratch, &mut Block) + Send + Sync,
 ) -> Vec<Column> {
-    let mut columns: Vec<_> = (0..width).into_par_iter().map(|_| Column::new(length)).collect();
+    let indices = (0..width).into_par_iter().with_min_len(MIN_ZEROING_TASK_LENGTH.div_ceil(length));
+    let mut columns: Vec<_> = indices.map(|_| Column::new(length)).collect();
     let mut chunks: Vec<_> = columns.iter_mut().map(|c| c.chunks_mut(block_length)).collect();
-    let blocks: Vec<_> = (0..length)
-        .step_by(block_length)
-        .map(|start| Block { start, columns: chunks.iter_mut().flat_map(Iterator::next).collect() })
-        .collect();
-    blocks
-        .into_par_iter()
-        .with_min_len(2)
-        .for_each_init(create_scratch, |scratch, mut block| fill(scratch, &mut block));
+    let blocks = (0..length).step_by(block_length).map(|start| Block {
+        start,
+        columns: chunks.iter_mut().flat_map(Iterator::next).collect(),
+    });
+    // Threads take one block at a time, so all finish together whatever their speeds, and each
+    // creates its scratch space once.
+    let worker_count = rayon::current_num_threads().min(blocks.len());
+    let queue = Mutex::new(blocks);
+    let take_block = || queue.lock().next();
+    (0..worker_count).into_par_iter().with_max_len(1).for_each(|_| {
+        let mut scratch = None;
+        while let Some(mut block) = take_block() {
+            fill(scratch.get_or_insert_with(&create_scratch), &mut block);
+        }
+    });
     columns
 }
 
@@ -127,17 +142,4 @@ pub fn generate_columns<Scratch>(
 #[inline]
 pub fn get_extension(columns: &[Column], index: usize) -> PackedChallenge {
     PackedChallenge::from_basis_coefficients_fn(|coefficient| columns[coefficient][index])
-}
-
-pub fn transpose_trace(trace: &Trace) -> Vec<Column> {
-    let width = trace.width;
-    let fill = |_: &mut (), block: &mut Block| {
-        let groups = trace.values[block.start * LANE_COUNT * width..]
-            .chunks_exact(LANE_COUNT * width)
-            .take(block.len());
-        for (offset, rows) in groups.enumerate() {
-            pack_rows(rows, width, |column, vector| block.columns[column][offset] = vector);
-        }
-    };
-    generate_columns(width, trace.height() / LANE_COUNT, 4 * BLOCK_LENGTH, || (), fill)
 }

@@ -14,6 +14,7 @@ use p3_field::{
 use rayon::prelude::*;
 
 use super::column::Column;
+use super::packed_trace::PackedTrace;
 use crate::config::{LOG_BLOWUP, PackedVal, Val};
 use crate::lanes::LANE_COUNT;
 
@@ -79,6 +80,19 @@ impl Domain {
     /// Extends `columns`, which are evaluations on coset `source`, or on the trace domain if
     /// `source` is `None`.
     pub fn extend(&self, columns: Vec<Column>, source: Option<usize>) -> Extension {
+        self.extend_each(columns.into_par_iter(), source)
+    }
+
+    /// Copies each column just before its transforms, which then find it in the cache.
+    pub fn extend_trace(&self, trace: &PackedTrace) -> Extension {
+        self.extend_each((0..trace.width()).into_par_iter().map(|c| trace.copy_column(c)), None)
+    }
+
+    fn extend_each(
+        &self,
+        columns: impl IndexedParallelIterator<Item = Column>,
+        source: Option<usize>,
+    ) -> Extension {
         let inverse = source.map_or(&self.trace_inverse, |index| &self.cosets[index].inverse);
         let scale = Val::ONE.div_2exp_u64(self.log_height as u64);
         let extend_column = |mut column: Column| {
@@ -96,8 +110,7 @@ impl Domain {
             cosets
         };
         let mut extension = Extension::default();
-        for cosets in columns.into_par_iter().with_max_len(1).map(extend_column).collect::<Vec<_>>()
-        {
+        for cosets in columns.with_max_len(1).map(extend_column).collect::<Vec<_>>() {
             extension.iter_mut().zip(cosets).for_each(|(columns, column)| columns.push(column));
         }
         extension

@@ -9,6 +9,7 @@ mod domain;
 mod fri;
 mod lookup;
 mod opening;
+mod packed_trace;
 mod preprocessed;
 mod quotient;
 mod tree;
@@ -22,10 +23,11 @@ use p3_fri::{PcsProverTranscript, PcsShape};
 use p3_lookup::{LogUpGadget, LookupTerminal};
 use rayon::prelude::*;
 
-use self::column::{Column, transpose_trace};
+use self::column::Column;
 use self::domain::Domain;
 use self::lookup::LookupArgument;
 use self::opening::OpeningPoints;
+pub use self::packed_trace::PackedTrace;
 use self::preprocessed::Preprocessed;
 pub(crate) use self::quotient::ConstraintCollector;
 use self::quotient::QuotientInput;
@@ -69,12 +71,24 @@ impl<A: Table> ProvingKey<A> {
     /// Only dimensions are checked: a witness that violates a constraint yields a proof that the
     /// verifier rejects.
     pub fn prove(&self, traces: &[Trace], public_values: &[Vec<Val>]) -> Result<Proof, ProveError> {
-        check_witness_dimensions(&self.verifying_key.shape, traces, public_values)?;
+        let dimensions = traces.iter().map(|trace| (trace.width, trace.values.len())).collect();
+        check_witness_dimensions(&self.verifying_key.shape, dimensions, public_values)?;
+        self.prove_packed(traces.par_iter().map(PackedTrace::from_rows).collect(), public_values)
+    }
+
+    /// [`Self::prove`] without the transposition of the traces.
+    pub fn prove_packed(
+        &self,
+        traces: Vec<PackedTrace>,
+        public_values: &[Vec<Val>],
+    ) -> Result<Proof, ProveError> {
+        let dimensions = traces.iter().map(|trace| (trace.width(), trace.count_cells())).collect();
+        check_witness_dimensions(&self.verifying_key.shape, dimensions, public_values)?;
         // Entering the pool once makes each of the many short parallel steps cheaper to start.
         Ok(rayon::scope(|_| self.run_protocol(traces, public_values)))
     }
 
-    fn run_protocol(&self, traces: &[Trace], public_values: &[Vec<Val>]) -> Proof {
+    fn run_protocol(&self, traces: Vec<PackedTrace>, public_values: &[Vec<Val>]) -> Proof {
         let (key, shape) = (&self.verifying_key, &self.verifying_key.shape);
         let preprocessed = self.preprocessed.committed.as_ref();
         let mut challenger = create_challenger();
@@ -148,14 +162,16 @@ impl<A: Table> ProvingKey<A> {
     }
 
     /// Returns the columns of each table that its lookups read, and the main commitment.
-    fn commit_main(&self, traces: &[Trace]) -> (Vec<Vec<Column>>, CommittedMatrices) {
-        let (lookup_inputs, matrices) = (traces.par_iter().zip(&self.verifying_key.shape.tables))
-            .map(|(trace, table)| {
-                let columns = transpose_trace(trace);
-                let inputs = copy_columns(&columns, &table.lookup_program.list_reads().main);
-                (inputs, self.domains[&table.log_height].extend(columns, None))
-            })
-            .unzip();
+    fn commit_main(&self, traces: Vec<PackedTrace>) -> (Vec<Vec<Column>>, CommittedMatrices) {
+        let (lookup_inputs, matrices) =
+            (traces.into_par_iter().zip(&self.verifying_key.shape.tables))
+                .map(|(trace, table)| {
+                    rayon::join(
+                        || trace.copy_columns(&table.lookup_program.list_reads().main),
+                        || self.domains[&table.log_height].extend_trace(&trace),
+                    )
+                })
+                .unzip();
         (lookup_inputs, CommittedMatrices::new(matrices))
     }
 
@@ -228,15 +244,6 @@ impl<A: Table> ProvingKey<A> {
     }
 }
 
-/// Copies the columns that `reads` lists, and leaves the others empty.
-fn copy_columns(columns: &[Column], reads: &[Vec<usize>; 2]) -> Vec<Column> {
-    let copy = |(index, column): (usize, &Column)| {
-        let is_read = reads.iter().any(|indices| indices.contains(&index));
-        if is_read { column.clone() } else { Column::default() }
-    };
-    columns.par_iter().enumerate().map(copy).collect()
-}
-
 fn describe_transcript(shape: &Shape) -> BatchShape {
     let tables = || shape.tables.iter();
     BatchShape {
@@ -251,21 +258,22 @@ fn describe_transcript(shape: &Shape) -> BatchShape {
     }
 }
 
+/// `dimensions` has the width and the cell count of each trace.
 fn check_witness_dimensions(
     shape: &Shape,
-    traces: &[Trace],
+    dimensions: Vec<(usize, usize)>,
     public_values: &[Vec<Val>],
 ) -> Result<(), ProveError> {
     let check = |name: String, actual: usize, expected: usize| {
         if actual == expected { Ok(()) } else { Err(ProveError { name, expected, actual }) }
     };
-    check("the trace count".into(), traces.len(), shape.tables.len())?;
+    check("the trace count".into(), dimensions.len(), shape.tables.len())?;
     check("the count of public value lists".into(), public_values.len(), shape.tables.len())?;
     for (index, table) in shape.tables.iter().enumerate() {
         let describe = |quantity| format!("the {quantity} of table {index}");
-        let (trace, values) = (&traces[index], &public_values[index]);
-        check(describe("width"), trace.width, table.width)?;
-        check(describe("cell count"), trace.values.len(), table.width << table.log_height)?;
+        let ((width, cell_count), values) = (dimensions[index], &public_values[index]);
+        check(describe("width"), width, table.width)?;
+        check(describe("cell count"), cell_count, table.width << table.log_height)?;
         check(describe("public value count"), values.len(), table.public_value_count)?;
     }
     Ok(())

@@ -66,7 +66,8 @@ impl<'a> OpeningPoints<'a> {
         };
         let sums = (0..length / block_length)
             .into_par_iter()
-            .with_min_len(4)
+            .with_min_len(2)
+            .with_max_len(4)
             .fold(create_sums, add_block)
             .reduce(create_sums, |left, right| {
                 left.iter().zip(right).map(|(&x, y)| x + y).collect()

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::column::{Column, transpose_trace};
-use super::copy_columns;
+use super::column::Column;
 use super::domain::Domain;
+use super::packed_trace::PackedTrace;
 use super::tree::CommittedMatrices;
 use crate::error::KeyError;
 use crate::shape::Shape;
@@ -35,12 +35,11 @@ impl Preprocessed {
                      expected {expected:?}"
                 )));
             }
-            let columns = trace.as_ref().map(transpose_trace).unwrap_or_default();
-            let reads = shape.lookup_program.list_reads();
-            lookup_inputs.push(copy_columns(&columns, &reads.preprocessed));
-            if !columns.is_empty() {
-                matrices.push(domains[&shape.log_height].extend(columns, None));
-            }
+            let trace = trace.as_ref().map(PackedTrace::from_rows);
+            let reads = shape.lookup_program.list_reads().preprocessed;
+            lookup_inputs
+                .push(trace.as_ref().map_or(Vec::new(), |trace| trace.copy_columns(&reads)));
+            matrices.extend(trace.map(|trace| domains[&shape.log_height].extend_trace(&trace)));
         }
         let committed = (!matrices.is_empty()).then(|| CommittedMatrices::new(matrices));
         Ok(Self { committed, lookup_inputs })

@@ -4,6 +4,7 @@
 //! `r` and `r + n/2` of one coset, and each level is a lane-wise operation on two halves.
 
 use std::array;
+use std::sync::OnceLock;
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
 use p3_symmetric::Permutation;
@@ -13,7 +14,7 @@ use rayon::prelude::*;
 use super::column::{BLOCK_LENGTH, prefetch};
 use super::domain::{COSET_COUNT, Extension};
 use crate::config::{Commitment, LOG_BLOWUP, PackedVal, Val};
-use crate::hash::{DIGEST_LENGTH, Digest, Poseidon2, RATE, WIDTH, permute_many, truncate};
+use crate::hash::{Digest, Poseidon2, RATE, WIDTH, compress_packed, permute_many, truncate};
 use crate::lanes::LANE_COUNT;
 use crate::mmcs::Siblings;
 
@@ -21,10 +22,17 @@ use crate::mmcs::Siblings;
 pub type MatrixView<'a> = [Vec<&'a [PackedVal]>; COSET_COUNT];
 
 pub struct Tree {
-    /// Leaf level first, down to one vector per coset. A level lists coset after coset.
-    packed_levels: Vec<Vec<Digest<PackedVal>>>,
+    /// Leaf level first, down to one vector per coset.
+    packed_levels: Vec<Level>,
     /// The remaining levels in leaf order, up to the root.
     top_levels: Vec<Vec<Digest>>,
+}
+
+struct Level {
+    /// Vectors per coset.
+    length: usize,
+    /// Blocks of at most `BLOCK_LENGTH` vectors, coset after coset.
+    blocks: Vec<OnceLock<Vec<Digest<PackedVal>>>>,
 }
 
 /// Extended matrices and their tree.
@@ -56,14 +64,18 @@ impl CommittedMatrices {
 impl Tree {
     pub fn new(matrices: &[MatrixView]) -> Self {
         let leaf_length = matrices.iter().map(|matrix| matrix[0][0].len()).max().unwrap_or(1);
-        let mut packed_levels: Vec<Vec<_>> = Vec::new();
-        for length in (0..=leaf_length.ilog2()).map(|level| leaf_length >> level) {
-            let columns: MatrixView = array::from_fn(|coset| {
+        let lengths = (0..=leaf_length.ilog2()).map(|level| leaf_length >> level);
+        let select_columns = |length: usize| -> MatrixView {
+            array::from_fn(|coset| {
                 let columns = matrices.iter().flat_map(|matrix| &matrix[coset]);
                 columns.copied().filter(|column| column.len() == length).collect()
-            });
-            packed_levels.push(hash_level(length, &columns, packed_levels.last()));
-        }
+            })
+        };
+        let columns: Vec<_> = lengths.clone().map(select_columns).collect();
+        let packed_levels: Vec<_> = lengths.map(Level::new).collect();
+        (0..COSET_COUNT).into_par_iter().with_max_len(1).for_each(|coset| {
+            hash_subtree(&packed_levels, &columns, coset, 0);
+        });
 
         let mut tree = Self { packed_levels, top_levels: Vec::new() };
         let level = tree.packed_levels.len() - 1;
@@ -79,7 +91,7 @@ impl Tree {
     }
 
     pub fn get_depth(&self) -> usize {
-        get_depth(self.packed_levels[0].len())
+        get_depth(COSET_COUNT * self.packed_levels[0].length)
     }
 
     pub fn get_root(&self) -> Digest {
@@ -111,9 +123,26 @@ impl Tree {
         let Some(digests) = self.packed_levels.get(level) else {
             return self.top_levels[level - self.packed_levels.len()][index];
         };
-        let (coset, row) = locate_node(index, get_depth(digests.len()));
-        let vectors = &digests[coset * digests.len() / COSET_COUNT + row / LANE_COUNT];
+        let (coset, row) = locate_node(index, get_depth(COSET_COUNT * digests.length));
+        let vectors = &digests.get_digests(coset, row / LANE_COUNT)[0];
         array::from_fn(|element| vectors[element].as_slice()[row % LANE_COUNT])
+    }
+}
+
+impl Level {
+    fn new(length: usize) -> Self {
+        let block_count = COSET_COUNT * length.div_ceil(BLOCK_LENGTH);
+        Self { length, blocks: vec![OnceLock::new(); block_count] }
+    }
+
+    fn get_block(&self, coset: usize, vector: usize) -> &OnceLock<Vec<Digest<PackedVal>>> {
+        &self.blocks[coset * self.length.div_ceil(BLOCK_LENGTH) + vector / BLOCK_LENGTH]
+    }
+
+    /// Returns the digests from index `vector` to the end of its block.
+    fn get_digests(&self, coset: usize, vector: usize) -> &[Digest<PackedVal>] {
+        let block = self.get_block(coset, vector).get();
+        &block.expect("a block is hashed before it is read")[vector % BLOCK_LENGTH..]
     }
 }
 
@@ -127,56 +156,65 @@ fn get_depth(vector_count: usize) -> usize {
     (vector_count * LANE_COUNT).ilog2() as usize
 }
 
-/// Returns a level with `length` vectors per coset: the hashes of the rows of `columns`, the
-/// compressions of `children`, or the compression of both.
-fn hash_level(
-    length: usize,
-    columns: &MatrixView,
-    children: Option<&Vec<Digest<PackedVal>>>,
+/// Hashes the block of the last of `levels` that starts at vector `start`, and all blocks below it.
+/// A node is the hash of its row, the compression of its children, or the compression of both.
+///
+/// A block waits only for its own children, so no thread idles at the end of a level.
+fn hash_subtree(levels: &[Level], columns: &[MatrixView], coset: usize, start: usize) {
+    let (level, lower_levels) = levels.split_last().expect("a tree has at least one level");
+    let (row_columns, block_length) =
+        (&columns[lower_levels.len()][coset], BLOCK_LENGTH.min(level.length));
+    let digests = match lower_levels.last() {
+        None => hash_rows(row_columns, start, block_length),
+        Some(children) => {
+            let hash_children = || {
+                let hash_child = |start| hash_subtree(lower_levels, columns, coset, start);
+                if children.length > BLOCK_LENGTH {
+                    rayon::join(|| hash_child(start), || hash_child(start + level.length));
+                } else {
+                    hash_child(0);
+                }
+                let left = &children.get_digests(coset, start)[..block_length];
+                compress_each(left, children.get_digests(coset, start + level.length))
+            };
+            if row_columns.is_empty() {
+                hash_children()
+            } else {
+                let (row_hashes, nodes) =
+                    rayon::join(|| hash_rows(row_columns, start, block_length), hash_children);
+                compress_each(&nodes, &row_hashes)
+            }
+        }
+    };
+    level.get_block(coset, start).get_or_init(|| digests);
+}
+
+#[inline(never)]
+fn compress_each(
+    left: &[Digest<PackedVal>],
+    right: &[Digest<PackedVal>],
 ) -> Vec<Digest<PackedVal>> {
-    let mut level = Vec::new();
-    let block_length = BLOCK_LENGTH.min(length);
-    rayon::iter::repeat_n([PackedVal::ZERO; DIGEST_LENGTH], COSET_COUNT * length)
-        .with_min_len(1024)
-        .collect_into_vec(&mut level);
-    let blocks = level.par_chunks_exact_mut(block_length).enumerate();
-    // A block of wide rows takes about a millisecond, and a block of plain nodes 15 microseconds.
-    let max_task_length = if columns[0].is_empty() { 32 } else { 1 };
-    blocks.with_max_len(max_task_length).for_each(|(block, digests)| {
-        let (coset, start) = (block * block_length / length, block * block_length % length);
-        let mut states = [[PackedVal::ZERO; WIDTH]; BLOCK_LENGTH];
-        let states = &mut states[..block_length];
-        for (index, group) in columns[coset].chunks(RATE).enumerate() {
-            for (element, column) in group.iter().enumerate() {
-                for (state, vector) in states.iter_mut().zip(&column[start..]) {
-                    state[element] = *vector;
-                }
-            }
-            // Hardware prefetchers cannot follow hundreds of columns.
-            let upcoming = columns[coset].chunks(RATE).nth(index + 1).unwrap_or_default();
-            for (offset, state) in states.iter_mut().enumerate() {
-                upcoming.iter().for_each(|column| prefetch(&column[start + offset]));
-                Poseidon2.permute_mut(state);
+    left.iter().zip(right).map(|(&left, &right)| compress_packed(left, right)).collect()
+}
+
+/// Returns the hashes of vectors `start..start + length` of `columns`.
+// Inlined, the states would take 16 kB in every frame of the recursion.
+#[inline(never)]
+fn hash_rows(columns: &[&[PackedVal]], start: usize, length: usize) -> Vec<Digest<PackedVal>> {
+    let mut states = [[PackedVal::ZERO; WIDTH]; BLOCK_LENGTH];
+    let states = &mut states[..length];
+    for (index, group) in columns.chunks(RATE).enumerate() {
+        for (element, column) in group.iter().enumerate() {
+            for (state, vector) in states.iter_mut().zip(&column[start..]) {
+                state[element] = *vector;
             }
         }
-        if let Some(children) = children {
-            let (left, right) = children[2 * length * coset + start..].split_at(length);
-            for (offset, (state, row_hash)) in states.iter_mut().zip(&mut *digests).enumerate() {
-                *row_hash = truncate(*state);
-                state[..DIGEST_LENGTH].copy_from_slice(&left[offset]);
-                state[DIGEST_LENGTH..].copy_from_slice(&right[offset]);
-            }
-            states.iter_mut().for_each(|state| Poseidon2.permute_mut(state));
-            if !columns[coset].is_empty() {
-                for (state, row_hash) in states.iter_mut().zip(&*digests) {
-                    state[DIGEST_LENGTH..].copy_from_slice(row_hash);
-                }
-                states.iter_mut().for_each(|state| Poseidon2.permute_mut(state));
-            }
+        // Hardware prefetchers cannot follow hundreds of columns.
+        let upcoming = columns.chunks(RATE).nth(index + 1).unwrap_or_default();
+        for (offset, state) in states.iter_mut().enumerate() {
+            upcoming.iter().for_each(|column| prefetch(&column[start + offset]));
+            Poseidon2.permute_mut(state);
         }
-        for (digest, state) in digests.iter_mut().zip(states) {
-            digest.copy_from_slice(&state[..DIGEST_LENGTH]);
-        }
-    });
-    level
+    }
+    states.iter().map(|&state| truncate(state)).collect()
 }

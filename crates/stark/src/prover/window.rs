@@ -15,7 +15,9 @@ pub struct WindowBlock<'a> {
 
 impl<'a> WindowBlock<'a> {
     pub fn new(columns: &'a [Column], reads: &'a [Vec<usize>; 2]) -> Self {
-        let rows = [(); 2].map(|()| Column::new(BLOCK_LENGTH * columns.len()));
+        // A row that is never read needs only one vector of zeros per column.
+        let get_length = |reads: &Vec<usize>| if reads.is_empty() { 1 } else { BLOCK_LENGTH };
+        let rows = reads.each_ref().map(|reads| Column::new(get_length(reads) * columns.len()));
         Self { columns, reads, rows }
     }
 
@@ -42,7 +44,8 @@ impl<'a> WindowBlock<'a> {
     #[inline]
     pub fn get_rows(&self, offset: usize) -> [&[PackedVal]; 2] {
         let width = self.columns.len();
-        [&self.rows[0][offset * width..][..width], &self.rows[1][offset * width..][..width]]
+        let get_start = |row: usize| if self.reads[row].is_empty() { 0 } else { offset * width };
+        [&self.rows[0][get_start(0)..][..width], &self.rows[1][get_start(1)..][..width]]
     }
 
     #[inline]
