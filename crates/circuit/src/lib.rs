@@ -1,8 +1,8 @@
 //! The constraints and the verifier of the batch proof. `docs/proof.md` has the soundness argument.
 //!
 //! Invariants:
-//! - Every public value comes from the caller. A proof selects only its size class, and every
-//!   class has the same constraints.
+//! - Every public value comes from the caller. A proof names only its size class. Every class has
+//!   the same constraints, and [`verify_batch`] accepts only the smallest that holds the batch.
 //! - This crate reads no balance and does not link the executor or the prover.
 
 pub mod operations_digest;
@@ -32,6 +32,8 @@ pub enum BatchError {
     EmptyProof,
     #[error("proof has size class {index}, expected an index below {}", SizeClass::ALL.len())]
     UnknownSizeClass { index: u8 },
+    #[error("proof has size class {actual}, expected class {expected} for this batch")]
+    WrongSizeClass { expected: usize, actual: usize },
     #[error("invalid digest: {0}")]
     Digest(#[from] NonCanonicalLimb),
     #[error(transparent)]
@@ -40,16 +42,26 @@ pub enum BatchError {
 
 /// Checks that `operations`, executed in order on the previous root of `transition`, have exactly
 /// `outcomes` and yield its new root.
+///
+/// A valid proof in a larger class than the batch needs is refused: a prover that varied its class
+/// could multiply the work of aggregation.
 pub fn verify_batch(
     transition: &Transition,
     operations: &[MemberOperation],
     outcomes: &[Outcome],
     proof: &[u8],
 ) -> Result<(), BatchError> {
-    verify_transition(transition, &OperationsDigest::compute(operations, outcomes)?, proof)
+    let operations_digest = OperationsDigest::compute(operations, outcomes)?;
+    let expected = SizeClass::select(operations, outcomes).index();
+    let actual = split_proof(proof)?.0.index();
+    if actual != expected {
+        return Err(BatchError::WrongSizeClass { expected, actual });
+    }
+    verify_transition(transition, &operations_digest, proof)
 }
 
-/// [`verify_batch`] for a caller that has only the digest of the operations and outcomes.
+/// [`verify_batch`] for a caller that has only the digest of the operations and outcomes. It
+/// accepts any size class.
 pub fn verify_transition(
     transition: &Transition,
     operations_digest: &OperationsDigest,

@@ -1,6 +1,5 @@
-//! The fixed table heights from which a prover chooses, and the size of a batch in rows.
+//! The fixed table heights of a batch proof, and the size of a batch in rows.
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use silverbrook_stark::VerifyingKey;
@@ -19,6 +18,9 @@ const TREE_LOG_HEIGHTS: [usize; 8] = [9, 12, 13, 14, 15, 16, 17, 19];
 const CLASS_COUNT: usize = TREE_LOG_HEIGHTS.len();
 /// Skewed traffic over 2 million accounts needs 8 to 12 tree rows per operation.
 const TREE_ROWS_PER_OPERATION_ROW: usize = 8;
+/// A backlog is cut to the next smaller class if that holds this share of it. The rest waits for
+/// one batch interval, and the proof costs half as much.
+const MIN_CUT_PERCENT: usize = 75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SizeClass(usize);
@@ -28,33 +30,43 @@ impl SizeClass {
     pub const ALL: [Self; CLASS_COUNT] =
         [Self(0), Self(1), Self(2), Self(3), Self(4), Self(5), Self(6), Self(7)];
 
-    /// Returns the smallest class that holds `operations` whatever their outcomes, or the largest
-    /// class if there are more than [`MAX_BATCH_OPERATIONS`].
-    pub fn select(operations: &[MemberOperation], account_count: u32) -> Self {
-        let mut size = BatchSize::new(account_count);
-        operations.iter().for_each(|operation| size.add_operation(operation));
-        Self::ALL.into_iter().find(|class| class.holds(&size)).unwrap_or(Self(CLASS_COUNT - 1))
+    /// The largest class that [`Self::choose_batch_length`] fills. The only larger one costs four
+    /// times as much, and exists so that every ordered batch can be proved.
+    pub const LARGEST_CHOSEN: Self = Self(CLASS_COUNT - 2);
+
+    /// Returns the smallest class that holds `operations` with `outcomes`, which is the only class
+    /// that validators accept. Above [`MAX_BATCH_OPERATIONS`] it returns the largest class.
+    pub fn select(operations: &[MemberOperation], outcomes: &[Outcome]) -> Self {
+        let results = operations.iter().zip(outcomes.iter().copied()).enumerate();
+        BatchSize::new(results).select_class(operations.len())
+    }
+
+    /// [`Self::select`] before the outcomes are known. Without opens the two are equal. With opens
+    /// this is an upper bound, if `account_count` is the count before the batch.
+    pub fn estimate(operations: &[MemberOperation], account_count: u32) -> Self {
+        BatchSize::estimate(operations, account_count).select_class(operations.len())
+    }
+
+    /// Returns how many of a backlog's `operations` a leader should put in one batch, so that little
+    /// of its proof is padding. `account_count` is as for [`Self::estimate`].
+    pub fn choose_batch_length(operations: &[MemberOperation], account_count: u32) -> usize {
+        let size = BatchSize::estimate(operations, account_count);
+        let class = size.select_class(operations.len());
+        let Some(smaller) = class.0.checked_sub(1).map(Self) else { return operations.len() };
+        let length = size.count_fitting_operations(smaller, operations);
+        let should_cut =
+            class > Self::LARGEST_CHOSEN || 100 * length >= MIN_CUT_PERCENT * operations.len();
+        if should_cut { length } else { operations.len() }
     }
 
     /// Returns the length of the longest prefix of `operations` that this class holds and that
-    /// does not end inside a linked group. `account_count` matters only for opens.
+    /// does not end inside a linked group. `account_count` is as for [`Self::estimate`].
     pub fn count_fitting_operations(
         self,
         operations: &[MemberOperation],
         account_count: u32,
     ) -> usize {
-        let mut size = BatchSize::new(account_count);
-        let mut prefix_length = 0;
-        for operation in operations {
-            size.add_operation(operation);
-            if !self.holds(&size) {
-                break;
-            }
-            if !matches!(operation.operation, Operation::Transfer(transfer) if transfer.linked) {
-                prefix_length = size.operation_count;
-            }
-        }
-        prefix_length
+        BatchSize::estimate(operations, account_count).count_fitting_operations(self, operations)
     }
 
     pub fn index(self) -> usize {
@@ -93,58 +105,70 @@ impl SizeClass {
                 .expect("the tables and heights are constants that a test checks")
         })
     }
-
-    fn holds(self, size: &BatchSize) -> bool {
-        size.operation_count <= self.max_operations()
-            && size.count_tree_rows() <= self.tree_height()
-    }
 }
 
-/// An upper bound on the rows of a growing batch. It is exact for a batch without opens.
+/// The rows that each prefix of a batch needs.
 struct BatchSize {
-    operation_count: usize,
-    next_account_id: u32,
-    leaf_indices: BTreeSet<u32>,
-    state_node_count: usize,
+    /// Each accessed leaf's index with the index of the first operation that accesses it, sorted.
+    leaves: Vec<(u32, u32)>,
 }
 
 impl BatchSize {
-    fn new(account_count: u32) -> Self {
-        Self {
-            operation_count: 0,
-            next_account_id: account_count,
-            // Every batch hashes the ancestors of the account count node. This index lies below it.
-            leaf_indices: BTreeSet::from([COUNT_NODE_INDEX << COUNT_NODE_LEVEL]),
-            state_node_count: STATE_ROOT_LEVEL - COUNT_NODE_LEVEL,
+    /// `results` has the index of an operation with each outcome that it may have.
+    fn new<'a>(results: impl Iterator<Item = (usize, (&'a MemberOperation, Outcome))>) -> Self {
+        // One integer per access sorts about twice as fast as a pair.
+        let mut accesses = Vec::with_capacity(2 * results.size_hint().0);
+        for (index, (operation, outcome)) in results {
+            accesses.extend(get_addresses(operation, outcome).map(|address| {
+                u64::from(address / SLOTS_PER_LEAF as u32) << u32::BITS | index as u64
+            }));
         }
+        accesses.sort_unstable();
+        accesses.dedup_by_key(|access| *access >> u32::BITS);
+        let split_access = |&access: &u64| ((access >> u32::BITS) as u32, access as u32);
+        Self { leaves: accesses.iter().map(split_access).collect() }
     }
 
-    fn add_operation(&mut self, operation: &MemberOperation) {
-        self.operation_count += 1;
+    fn estimate(operations: &[MemberOperation], account_count: u32) -> Self {
         // The addresses of a transfer do not depend on its outcome. An open counts for both of its.
-        self.add_addresses(get_addresses(operation, Outcome::QuotaExceeded));
-        if operation.operation == Operation::OpenAccount {
-            let outcome = Outcome::Opened(AccountId(self.next_account_id));
-            self.add_addresses(get_addresses(operation, outcome));
-            self.next_account_id = self.next_account_id.saturating_add(1);
-        }
+        let indexed = operations.iter().enumerate();
+        let rejected = indexed.clone().map(|(index, it)| (index, (it, Outcome::QuotaExceeded)));
+        let opens = indexed.filter(|(_, it)| it.operation == Operation::OpenAccount);
+        let opened = (opens.zip(account_count..=u32::MAX))
+            .map(|((index, it), id)| (index, (it, Outcome::Opened(AccountId(id)))));
+        Self::new(rejected.chain(opened))
     }
 
-    fn add_addresses(&mut self, addresses: [u32; 2]) {
-        for index in addresses.map(|address| address / SLOTS_PER_LEAF as u32) {
-            if self.leaf_indices.insert(index) {
-                // The new path ends where it meets the path of its nearest neighbour.
-                let below = self.leaf_indices.range(..index).next_back();
-                let above = self.leaf_indices.range(index + 1..).next();
-                let lengths = below.into_iter().chain(above).map(|other| (other ^ index).ilog2());
-                self.state_node_count += lengths.min().unwrap_or_default() as usize;
+    fn select_class(&self, operation_count: usize) -> SizeClass {
+        let row_count = self.count_tree_rows(operation_count);
+        let holds = |class: &SizeClass| {
+            operation_count <= class.max_operations() && row_count <= class.tree_height()
+        };
+        SizeClass::ALL.into_iter().find(holds).unwrap_or(SizeClass(CLASS_COUNT - 1))
+    }
+
+    fn count_fitting_operations(&self, class: SizeClass, operations: &[MemberOperation]) -> usize {
+        let ends_group = |&length: &usize| !matches!(operations[length - 1].operation, Operation::Transfer(it) if it.linked);
+        let lengths: Vec<_> =
+            (1..=operations.len().min(class.max_operations())).filter(ends_group).collect();
+        let fitting_count =
+            lengths.partition_point(|&length| self.count_tree_rows(length) <= class.tree_height());
+        lengths[..fitting_count].last().copied().unwrap_or(0)
+    }
+
+    /// Returns the tree rows of the first `operation_count` operations.
+    fn count_tree_rows(&self, operation_count: usize) -> usize {
+        // Every batch hashes the ancestors of the account count node, which is right of all leaves.
+        let mut row_count = STATE_ROOT_LEVEL - COUNT_NODE_LEVEL;
+        let mut right_index = COUNT_NODE_INDEX << COUNT_NODE_LEVEL;
+        for &(index, first_operation) in self.leaves.iter().rev() {
+            if (first_operation as usize) < operation_count {
+                // A leaf's path ends where it meets the path of its right neighbour.
+                row_count += (index ^ right_index).ilog2() as usize;
+                right_index = index;
             }
         }
-    }
-
-    fn count_tree_rows(&self) -> usize {
         let levels = 1..=OPERATION_TREE_DEPTH;
-        let operation_nodes = levels.map(|level| count_level_nodes(self.operation_count, level));
-        self.state_node_count + operation_nodes.sum::<usize>()
+        row_count + levels.map(|level| count_level_nodes(operation_count, level)).sum::<usize>()
     }
 }

@@ -22,6 +22,12 @@ pub trait ProofSystem: Send + Sync {
     fn choose_batch_length(&self, operations: &[MemberOperation]) -> usize {
         operations.len()
     }
+
+    /// Whether `operations` need over half of the largest proof that a leader chooses. Scattered
+    /// accounts reach that with a quarter of the operations that a batch may have.
+    fn is_near_capacity(&self, _operations: &[MemberOperation]) -> bool {
+        false
+    }
 }
 
 /// A proof that holds for the batch and the roots that it names.

@@ -10,10 +10,6 @@ use silverbrook_types::{GenesisDescriptor, MemberOperation, Outcome, Transition}
 use crate::metrics::Metrics;
 use crate::{NodeError, ThreadConfig};
 
-/// A backlog is cut to the next smaller size class if that holds this share of it. The rest waits
-/// for one batch interval, and the proof costs half as much.
-const MIN_CUT_PERCENT: usize = 75;
-
 pub(crate) struct StarkProofSystem {
     metrics: Arc<Metrics>,
     /// Only estimates the cost of opening accounts, so the count at start-up is close enough.
@@ -43,14 +39,11 @@ impl ProofSystem for StarkProofSystem {
     }
 
     fn choose_batch_length(&self, operations: &[MemberOperation]) -> usize {
-        let smaller_index =
-            SizeClass::select(operations, self.account_count).index().checked_sub(1);
-        smaller_index
-            .map(|index| {
-                SizeClass::ALL[index].count_fitting_operations(operations, self.account_count)
-            })
-            .filter(|count| 100 * count >= MIN_CUT_PERCENT * operations.len())
-            .unwrap_or(operations.len())
+        SizeClass::choose_batch_length(operations, self.account_count)
+    }
+
+    fn is_near_capacity(&self, operations: &[MemberOperation]) -> bool {
+        SizeClass::estimate(operations, self.account_count) >= SizeClass::LARGEST_CHOSEN
     }
 }
 

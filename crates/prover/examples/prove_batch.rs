@@ -96,7 +96,7 @@ fn measure_batch(
     operations: &[MemberOperation],
     thread_count: usize,
 ) -> Result<[f64; 10], Box<dyn Error>> {
-    let class = SizeClass::select(operations, state.account_count());
+    let class = SizeClass::estimate(operations, state.account_count());
     // The first use of a class builds its key, which a validator does once.
     class.verifying_key();
     let (result, execute_time) =
@@ -158,7 +158,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     let mut operations =
                         traffic.draw_transfers(transfer_count.min(MAX_BATCH_OPERATIONS));
                     if arguments.fill {
-                        let index = SizeClass::select(&operations, account_count).index();
+                        let index = SizeClass::estimate(&operations, account_count).index();
                         let class = SizeClass::ALL[index.saturating_sub(1)];
                         operations
                             .truncate(class.count_fitting_operations(&operations, account_count));

@@ -24,7 +24,7 @@ use silverbrook_types::Transition;
 pub fn prove_batch(witness: &Witness) -> Vec<u8> {
     // Entering the pool once makes each of the many short parallel steps cheaper to start.
     rayon::scope(|_| {
-        let class = SizeClass::select(&witness.operations, witness.account_count);
+        let class = SizeClass::select(&witness.operations, &witness.outcomes);
         let traces = MemoryTraces::generate(witness, class);
         traces.complete_packed(&witness.transition, &witness.siblings).prove()
     })

@@ -166,7 +166,11 @@ impl Replica {
         self.monitor_batch(now, batch);
         let operation_count = batch.count_operations();
         // A leader may cut a backlog at a size class, which holds at least half of it.
-        if 2 * operation_count >= self.config.max_batch_operations {
+        let max_count = self.config.max_batch_operations;
+        if 2 * operation_count >= max_count
+            || (8 * operation_count >= max_count
+                && self.context.proof_system.is_near_capacity(&batch.collect_operations()))
+        {
             self.monitor.excuse_delay(now);
         } else {
             self.ordering.uncommitted.push_back((block.block().round, now.monotonic_ms));

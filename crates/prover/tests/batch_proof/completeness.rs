@@ -3,6 +3,8 @@
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use proptest::prelude::*;
 use proptest::sample::select;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use silverbrook_circuit::tables::TreeColumns;
 use silverbrook_circuit::{OperationsDigest, SizeClass, verify_batch};
 use silverbrook_executor::{collect_witness, execute_batch};
@@ -102,6 +104,10 @@ proptest! {
 
             let traces = generate_traces(&witness);
             prop_assert_eq!(check_constraints(&traces), Ok(()));
+            if let Some(smaller) = SizeClass::ALL[..traces.class.index()].last() {
+                let has_more_rows = count_tree_rows(&traces) > smaller.tree_height();
+                prop_assert!(has_more_rows || operations.len() > smaller.max_operations());
+            }
             prop_assert_eq!(traces.transition, witness.transition);
             let digest = OperationsDigest::compute(&operations, &witness.outcomes)?;
             prop_assert_eq!(traces.operations_digest, digest);
@@ -186,6 +192,26 @@ fn fitting_prefix_does_not_split_a_linked_group() {
     assert_eq!(class.count_fitting_operations(&operations, 7), 10);
 }
 
+/// Ids are uniform below each account count. The last count is the worst case of any ledger.
+#[test]
+fn chosen_batch_avoids_the_largest_class_and_fills_over_half_of_its_own() {
+    for account_count in [2_000_000, 20_000_000, MAX_ACCOUNTS] {
+        let mut generator = StdRng::seed_from_u64(account_count.into());
+        let mut draw_id = || generator.random_range(0..account_count);
+        let backlog: Vec<_> = (0..MAX_BATCH_OPERATIONS)
+            .map(|_| create_transfer(0, draw_id(), draw_id(), 1))
+            .collect();
+        for backlog_length in (1_000..MAX_BATCH_OPERATIONS).step_by(250) {
+            let length = SizeClass::choose_batch_length(&backlog[..backlog_length], account_count);
+            let class = SizeClass::estimate(&backlog[..length], account_count);
+            let capacity = class.count_fitting_operations(&backlog, account_count);
+            assert!(class <= SizeClass::LARGEST_CHOSEN, "{account_count}, {backlog_length}");
+            assert!(100 * length >= 55 * capacity, "{account_count}: {length} of {capacity}");
+            assert!(4 * length >= 3 * backlog_length || class == SizeClass::LARGEST_CHOSEN);
+        }
+    }
+}
+
 /// A full state needs 8 GB, so the witness only claims the account count, under its own root.
 #[test]
 fn last_account_id_can_be_opened_and_credited() {
@@ -225,7 +251,7 @@ fn full_class_holds_opens_whatever_their_outcomes() {
         for class in SizeClass::ALL.into_iter().take(3) {
             let length = class.count_fitting_operations(&operations, state.account_count());
             let traces = generate_traces(&execute_operations(state.clone(), &operations[..length]));
-            assert_eq!(traces.class, class);
+            assert!(traces.class <= class);
             assert_eq!(check_constraints(&traces), Ok(()));
         }
     }

@@ -64,7 +64,7 @@ pub fn execute_operations(mut state: State, operations: &[MemberOperation]) -> W
 }
 
 pub fn generate_traces(witness: &Witness) -> BatchTraces {
-    let class = SizeClass::select(&witness.operations, witness.account_count);
+    let class = SizeClass::select(&witness.operations, &witness.outcomes);
     MemoryTraces::generate(witness, class).complete(&witness.transition, &witness.siblings)
 }
 

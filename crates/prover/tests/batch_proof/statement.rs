@@ -1,7 +1,9 @@
 //! A valid proof holds for its own statement only, and malformed input gets an error.
 
-use silverbrook_circuit::{BatchError, SizeClass, verify_batch};
-use silverbrook_prover::prove_batch;
+use silverbrook_circuit::{
+    BatchError, OperationsDigest, SizeClass, verify_batch, verify_transition,
+};
+use silverbrook_prover::{MemoryTraces, prove_batch};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
 use silverbrook_types::{AccountId, GenesisRoot, Height, Outcome, StateRoot, Transition};
 
@@ -49,6 +51,19 @@ fn proof_is_rejected_for_any_other_statement() {
 }
 
 #[test]
+fn valid_proof_in_a_larger_class_than_needed_is_refused() {
+    let witness = execute_operations(create_state(), &create_mixed_batch());
+    let traces = MemoryTraces::generate(&witness, SizeClass::ALL[1])
+        .complete(&witness.transition, &witness.siblings);
+    let proof = traces.prove();
+    assert_eq!(verify_transition(&witness.transition, &traces.operations_digest, &proof), Ok(()));
+    assert_eq!(
+        verify_batch(&witness.transition, &witness.operations, &witness.outcomes, &proof),
+        Err(BatchError::WrongSizeClass { expected: 0, actual: 1 })
+    );
+}
+
+#[test]
 fn malformed_input_gets_a_specific_error() {
     let witness = execute_operations(create_state(), &[]);
     let (transition, proof) = (witness.transition, prove_batch(&witness));
@@ -56,9 +71,13 @@ fn malformed_input_gets_a_specific_error() {
 
     assert_eq!(verify(transition, &[]), BatchError::EmptyProof);
     assert_eq!(verify(transition, &[255]), BatchError::UnknownSizeClass { index: 255 });
+    let digest = OperationsDigest::compute(&[], &[]).unwrap();
     for index in 1..SizeClass::ALL.len() as u8 {
         let relabelled = [&[index], &proof[1..]].concat();
-        assert!(matches!(verify(transition, &relabelled), BatchError::Proof(_)));
+        let expected = BatchError::WrongSizeClass { expected: 0, actual: index.into() };
+        assert_eq!(verify(transition, &relabelled), expected);
+        let result = verify_transition(&transition, &digest, &relabelled);
+        assert!(matches!(result, Err(BatchError::Proof(_))));
     }
     assert!(matches!(verify(transition, &proof[..proof.len() - 1]), BatchError::Proof(_)));
     let height = Height(MAX_HEIGHT + HEIGHT.0);
