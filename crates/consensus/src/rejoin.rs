@@ -115,7 +115,14 @@ impl Consensus {
     }
 
     pub(crate) fn advance_rejoin(&mut self) {
-        if self.get_phase() == Phase::Recovering && !self.needs_reports() {
+        if self.get_phase() == Phase::Active && self.rejoin.rejoin_round.is_none() {
+            // The record may be from a backup that no certificate exposes. A second proposal for a
+            // round would get this validator banned. The first leader of a new ledger does not wait.
+            let round = *self.rejoin.rejoin_round.insert(self.safety.get_rejoin_round());
+            if self.get_round() > Round(1) {
+                self.safety.skip_proposals(round);
+            }
+        } else if self.get_phase() == Phase::Recovering && !self.needs_reports() {
             let round = *self.rejoin.rejoin_round.get_or_insert(self.safety.get_rejoin_round());
             if self.safety.try_finish_recovery(round) {
                 self.store_safety_record();

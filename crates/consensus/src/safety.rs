@@ -188,8 +188,8 @@ impl SafetyRules {
         true
     }
 
-    /// Rule 4 after a lost record: as a leader, this validator may have proposed ahead of `rejoin_round`.
-    fn skip_proposals(&mut self, rejoin_round: Round) {
+    /// Rule 4 after a lost or possibly stale record: as a leader, this validator may have proposed ahead of `rejoin_round`.
+    pub(crate) fn skip_proposals(&mut self, rejoin_round: Round) {
         let last_round = rejoin_round + MAX_ROUNDS_AHEAD;
         self.record.last_proposed_round = self.record.last_proposed_round.max(last_round);
     }

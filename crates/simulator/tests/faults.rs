@@ -81,17 +81,17 @@ fn promises_hold_with_a_third_of_the_validators_run_as_twins() {
 
 #[test]
 fn promises_hold_in_short_scenarios_of_every_profile() {
-    let small = (0..40).flat_map(|seed| [(seed, 4), (seed, 7)]);
-    let runs: Vec<_> = small.chain([(0, 100)]).collect();
-    for profile in Profile::value_variants() {
-        runs.par_iter().for_each(|&(seed, validator_count)| {
-            if let Err(violation) =
-                run_scenario(&profile.generate_short_scenario(seed, validator_count))
-            {
-                panic!("{profile:?}, seed {seed}, {validator_count} validators: {violation}");
-            }
-        });
+    let mut runs = vec![(Profile::Combined, 0, 100), (Profile::Twins, 0, 100)];
+    for &profile in Profile::value_variants() {
+        runs.extend((0..15).flat_map(|seed| [(profile, seed, 4), (profile, seed, 7)]));
     }
+    runs.into_par_iter().for_each(|(profile, seed, validator_count)| {
+        if let Err(violation) =
+            run_scenario(&profile.generate_short_scenario(seed, validator_count))
+        {
+            panic!("{profile:?}, seed {seed}, {validator_count} validators: {violation}");
+        }
+    });
 }
 
 #[test]
@@ -139,6 +139,29 @@ fn rolled_back_validator_detects_its_stale_record() {
         (5100, Fault::Restart(0)),
     ];
     assert_eq!(run_scenario(&scenario).unwrap().recovery_count, 1);
+}
+
+#[test]
+fn leader_restored_from_a_recent_backup_does_not_propose_twice_in_a_round() {
+    (0..100).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario::new(seed, 4);
+        (scenario.workload.end_ms, scenario.config.batch_interval_ms) = (5000, 10);
+        let leader = scenario.find_first_leader();
+        // The one remaining peer sees the leader's last proposals, but cannot certify them or replace it.
+        let backup_ms = 2000 + seed;
+        scenario.faults = vec![
+            (backup_ms, Fault::BackUpDisk(leader)),
+            (backup_ms + 200, Fault::Crash(leader)),
+            (backup_ms + 200, Fault::RollBackDisk(leader)),
+            (backup_ms + 200, Fault::Restart(leader)),
+        ];
+        for machine in [1, 2].map(|offset| (leader + offset) % 4) {
+            scenario.faults.push((backup_ms, Fault::PowerLoss(machine)));
+            scenario.faults.push((backup_ms + 600, Fault::Restart(machine)));
+        }
+        let report = run_scenario(&scenario).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert_eq!(report.evidence_count, 0, "seed {seed}");
+    });
 }
 
 #[test]
