@@ -22,7 +22,7 @@ mod predecessor;
 mod session;
 mod table;
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -66,7 +66,8 @@ fn main() -> ExitCode {
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // Standard error may be a file on the full disk that caused the error.
+            _ = writeln!(std::io::stderr(), "error: {error:#}");
             error::get_exit_code(&error)
         }
     }

@@ -57,6 +57,8 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let wait_for_signal = async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
+        // With a handler, a write past the file size limit returns an error that names the file.
+        let _file_size = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         tokio::select! {
             _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
             _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),

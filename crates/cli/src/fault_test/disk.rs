@@ -1,10 +1,11 @@
-//! Copies and damages the data directory of a stopped validator.
+//! Copies and damages the data directory of a stopped validator, and makes the writes of a running one fail.
 
 use std::fs;
 use std::io::Result;
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
+use rustix::process::Pid;
 
 pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
     for path in list_files(source)? {
@@ -36,6 +37,25 @@ pub fn damage_directory(directory: &Path, rng: &mut impl RngExt) -> Result<Vec<S
         descriptions.push(format!("{} {}", name.display(), damage?));
     }
     Ok(descriptions)
+}
+
+/// Sets the file size limit of the process `pid` just past the end of one log in `directory`. The write
+/// that crosses the limit is cut short, and writes beyond it fail, as on a full disk.
+#[cfg(target_os = "linux")]
+pub fn limit_file_size(pid: Pid, directory: &Path, rng: &mut impl RngExt) -> Result<()> {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    /// Every log grows past this size before it is replaced.
+    const MAX_LENGTH: u64 = 8 << 20;
+    let name = ["voting.log", "history/active.log", "proofs/active.log"][rng.random_range(0..3)];
+    let length = fs::metadata(directory.join(name)).map_or(0, |metadata| metadata.len());
+    let limit = Some(length.min(MAX_LENGTH) + rng.random_range(0..4096));
+    prlimit(Some(pid), Resource::Fsize, Rlimit { current: limit, maximum: limit })?;
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn limit_file_size(_: Pid, _: &Path, _: &mut impl RngExt) -> Result<()> {
+    Err(std::io::Error::other("disk-full faults need Linux; select others with --faults"))
 }
 
 /// Recursive and sorted.

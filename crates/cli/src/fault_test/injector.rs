@@ -12,7 +12,7 @@ use silverbrook_api::{NodeStatus, paths};
 use silverbrook_types::ValidatorIndex;
 use tokio::time::{sleep, timeout};
 
-use super::disk::{copy_directory, damage_directory};
+use super::disk::{copy_directory, damage_directory, limit_file_size};
 use super::record::Outage;
 use super::recorder::Recorder;
 use crate::cluster::directory::{ClusterDirectory, ValidatorEntry};
@@ -39,6 +39,10 @@ pub enum Fault {
     PauseQuorum,
     /// SIGKILL and restart, of every honest validator
     KillAll,
+    /// Writes that tear and fail until the validator exits, within the fault budget. Linux only
+    DiskFull,
+    /// The same on more than a third
+    DiskFullQuorum,
 }
 
 pub struct Injector<'a> {
@@ -87,7 +91,9 @@ impl Injector<'_> {
         let budget = (committee.max_faulty() + targets.len()).saturating_sub(committee.size());
         let count = match fault {
             Fault::KillAll => targets.len(),
-            Fault::KillQuorum | Fault::PauseQuorum => committee.size() - committee.quorum() + 1,
+            Fault::KillQuorum | Fault::PauseQuorum | Fault::DiskFullQuorum => {
+                committee.size() - committee.quorum() + 1
+            }
             _ => budget,
         };
         targets.shuffle(rng);
@@ -111,7 +117,10 @@ impl Injector<'_> {
         }
         let data_directories = targets.iter().map(|v| self.entries[v.as_usize()].data_dir.clone());
         let data_directories = data_directories.collect_vec();
-        self.kill_validators(targets).await?;
+        match fault {
+            Fault::DiskFull | Fault::DiskFullQuorum => self.fail_writes(targets, rng).await?,
+            _ => self.kill_validators(targets).await?,
+        }
         if fault == Fault::Rollback {
             for directory in &data_directories {
                 copy_directory(directory, &directory.with_extension("old"))?;
@@ -210,6 +219,29 @@ impl Injector<'_> {
         Ok(())
     }
 
+    /// Returns once each target has stopped itself on a failed write.
+    async fn fail_writes(
+        &mut self,
+        targets: &[ValidatorIndex],
+        rng: &mut impl RngExt,
+    ) -> anyhow::Result<()> {
+        for &validator in targets {
+            limit_file_size(
+                self.get_pid(validator)?,
+                &self.entries[validator.as_usize()].data_dir,
+                rng,
+            )?;
+        }
+        for _ in targets {
+            let description = timeout(self.recorder.timeout, self.supervisor.wait_for_exit()).await;
+            let description =
+                description.context("a validator keeps running although its writes fail")?;
+            ensure!(description.contains("exit status: 1;"), description);
+            tracing::info!("{description}");
+        }
+        Ok(())
+    }
+
     fn start_validators(&mut self, targets: &[ValidatorIndex]) -> anyhow::Result<()> {
         targets.iter().try_for_each(|validator| {
             let log_path = self.directory.get_log_path(validator.0);
@@ -218,12 +250,14 @@ impl Injector<'_> {
     }
 
     fn send_signal(&self, targets: &[ValidatorIndex], signal: Signal) -> anyhow::Result<()> {
-        targets.iter().try_for_each(|validator| {
-            let pid = self.entries[validator.as_usize()].pid;
-            let pid = pid.and_then(|pid| Pid::from_raw(pid as i32));
-            let pid = pid.with_context(|| format!("validator {validator} was not started here"))?;
-            Ok(kill_process(pid, signal)?)
-        })
+        targets
+            .iter()
+            .try_for_each(|&validator| Ok(kill_process(self.get_pid(validator)?, signal)?))
+    }
+
+    fn get_pid(&self, validator: ValidatorIndex) -> anyhow::Result<Pid> {
+        let pid = self.entries[validator.as_usize()].pid.and_then(|pid| Pid::from_raw(pid as i32));
+        pid.with_context(|| format!("validator {validator} was not started here"))
     }
 }
 

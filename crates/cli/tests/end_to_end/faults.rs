@@ -21,7 +21,7 @@ fn promises_hold_through_every_kind_of_fault() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let result = run_fault_test(&workspace, "");
     assert_eq!(result["audits"], 4);
-    assert_eq!(result["recovery_ms"].as_array().unwrap().len(), 3);
+    assert_eq!(result["recovery_ms"].as_array().unwrap().len(), 4);
 
     let check = "fault-test check --record net/fault-test.record";
     assert_eq!(workspace.expect_json(0, check), result);
