@@ -153,6 +153,10 @@ impl Process {
         std::fs::read_to_string(&self.log_path).unwrap()
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn send_signal(&mut self, signal: Signal) {
         if self.child.try_wait().unwrap().is_none() {
             kill_process(Pid::from_child(&self.child), signal).unwrap();
@@ -201,9 +205,19 @@ impl Devnet {
 
     /// Runs the validator's `command` from `cluster.json`.
     pub fn restart_validator(&mut self, workspace: &Workspace, index: usize) {
+        self.restarted.push(self.start_validator(workspace, index, &[]));
+    }
+
+    /// Runs the validator's `command` as the last arguments of the command `wrapper`.
+    pub fn start_validator(
+        &self,
+        workspace: &Workspace,
+        index: usize,
+        wrapper: &[&str],
+    ) -> Process {
         let command = self.manifest["validators"][index]["command"].as_array().unwrap();
-        self.restarted
-            .push(workspace.start_process(command.iter().map(|part| part.as_str().unwrap())));
+        let command = command.iter().map(|part| part.as_str().unwrap());
+        workspace.start_process(wrapper.iter().copied().chain(command))
     }
 
     /// Stops the validator that was restarted last, and returns its output.

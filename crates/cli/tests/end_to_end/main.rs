@@ -8,3 +8,4 @@ mod gateway;
 mod harness;
 mod recovery;
 mod storage;
+mod system_faults;
