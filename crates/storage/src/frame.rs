@@ -93,12 +93,13 @@ impl FrameReader {
         Ok((self.decode(&payload, offset)?, next_offset))
     }
 
-    /// Whether a frame header with a valid checksum starts anywhere after `offset`.
-    pub fn has_frame_after(&self, offset: u64) -> Result<bool> {
-        let bytes = self.read_bytes(offset, (self.get_length()? - offset) as usize)?;
+    /// The offset of the first frame header with a valid checksum after `offset`.
+    pub fn find_frame_after(&self, offset: u64) -> Result<Option<u64>> {
+        let bytes = self.read_bytes(offset, self.get_length()?.saturating_sub(offset) as usize)?;
         let mut candidates = bytes.windows(FRAME_HEADER_BYTES as usize).zip(offset..).skip(1);
-        Ok(candidates.any(|(header, offset)| {
-            self.parse_frame_header(header, offset).is_some_and(|(length, _)| length > 0)
+        Ok(candidates.find_map(|(header, offset)| {
+            let (length, _) = self.parse_frame_header(header, offset)?;
+            (length > 0).then_some(offset)
         }))
     }
 

@@ -42,7 +42,7 @@ struct Table {
 }
 
 impl HeightLog {
-    /// Opens the log for writing, and seals the good prefix of the segment that was active.
+    /// Opens the log for writing, and seals the segment that was active, without its torn tail.
     pub fn open(directory: Directory, segment_bytes: u64) -> Result<Self> {
         directory.prepare()?;
         match scan_active(&directory)? {
@@ -77,7 +77,7 @@ impl HeightLog {
                 writer.file.get_length() >= self.segment_bytes
                     || writer.layout.offsets.len() >= MAX_SEGMENT_ENTRIES
                     || writer.layout.get_heights().end != height
-                    // A restart keeps only the prefix of an active segment that precedes its damage.
+                    // The damage may be in the file header, without which a restart reads no entry.
                     || !self.table.read().active_damage.is_empty()
             };
             if let Some(writer) = active.take_if(must_seal) {
@@ -252,7 +252,7 @@ fn list_damaged(
     Ok(damaged)
 }
 
-/// Returns the active segment with the layout and length of its good prefix, unless that is empty.
+/// Returns the active segment with its layout and its length up to the last good entry, if it has one.
 fn scan_active(directory: &Directory) -> Result<Option<(FrameReader, Layout, u64)>> {
     let Some(reader) = tolerate_loss(FrameReader::open(directory, ACTIVE_NAME))? else {
         return Ok(None);

@@ -24,18 +24,27 @@ pub(crate) struct SegmentWriter {
 }
 
 impl Layout {
-    /// Finds the longest good prefix of an unsealed segment, and its length in bytes.
+    /// Finds the entries of an unsealed segment, and its length in bytes up to the last good one.
+    /// A damaged entry between good ones gets an offset at which a read fails.
     pub fn scan(reader: &FrameReader) -> Result<(Self, u64)> {
         let (mut layout, mut length) = (Self::default(), FILE_HEADER_BYTES);
-        loop {
-            match read_any_entry(reader, length) {
-                Ok((height, _, next_offset)) if layout.push(height, length).is_ok() => {
-                    length = next_offset;
+        let mut next_offset = Some(length);
+        while let Some(offset) = next_offset {
+            next_offset = match read_any_entry(reader, offset) {
+                Ok((height, _, end)) => {
+                    // Each skipped entry took at least a byte, which bounds the offsets.
+                    let skipped_count =
+                        height.saturating_sub(layout.get_heights().end).min(offset - length);
+                    if !layout.offsets.is_empty() {
+                        layout.offsets.extend(std::iter::repeat_n(length, skipped_count as usize));
+                    }
+                    layout.push(height, offset).ok().inspect(|()| length = end).map(|()| end)
                 }
-                Err(error) if !error.is_data_loss() => return Err(error),
-                _ => return Ok((layout, length)),
-            }
+                Err(error) if error.is_data_loss() => reader.find_frame_after(offset)?,
+                Err(error) => return Err(error),
+            };
         }
+        Ok((layout, length))
     }
 
     pub fn get_heights(&self) -> Range<u64> {

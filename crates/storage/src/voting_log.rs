@@ -134,7 +134,9 @@ fn replay_log(directory: &Directory, acknowledged: Watermark) -> Result<(VotingS
             Err(error) => return Err(error),
         }
     }
-    if (Watermark { generation, length }) < acknowledged || reader.has_frame_after(length)? {
+    if (Watermark { generation, length }) < acknowledged
+        || reader.find_frame_after(length)?.is_some()
+    {
         tracing::warn!(offset = length, "the voting log lost acknowledged records; rejoining");
         state.safety = None;
     }

@@ -7,6 +7,7 @@ use tempfile::TempDir;
 
 use super::faults::run_with_fault;
 use super::fixture::*;
+use crate::frame::FILE_HEADER_BYTES;
 use crate::{Options, Storage, StorageError};
 
 /// A voting log with a group for each of rounds 1 to 3, its length after each group (and before the
@@ -355,6 +356,33 @@ fn damage_in_the_active_segment_is_a_gap_at_once_and_loses_no_other_height() {
     drop(storage);
     let (storage, recovered) = open();
     assert_eq!(ledger.check_recovered(&storage, &recovered), 9);
+}
+
+#[test]
+fn restart_keeps_the_batches_that_follow_damage_in_the_active_segment() {
+    let ledger = Ledger::generate(5, 1);
+    let source = ledger.init();
+    let (storage, _) = Storage::open(source.path(), ledger.get_root(), Options::default()).unwrap();
+    let lengths = [1, 2, 3, 4, 5].map(|height| {
+        ledger.finalize(&storage, height..=height);
+        get_length(&source.path().join("history/active.log"))
+    });
+    drop(storage);
+    let first_offset = FILE_HEADER_BYTES as usize;
+    for (bytes, heights) in [
+        (first_offset..first_offset + 1, 1..2),
+        (lengths[1] - 1..lengths[1], 2..3),
+        (lengths[0] + 20..lengths[2] + 20, 2..5),
+    ] {
+        let directory = copy_directory(source.path());
+        edit_file(&directory.path().join("history/active.log"), |file| {
+            file[bytes].iter_mut().for_each(|byte| *byte ^= 1)
+        });
+        let (storage, recovered) = ledger.open(directory.path());
+        assert_eq!(ledger.check_recovered(&storage, &recovered), heights.start - 1);
+        ledger.install(&storage, heights);
+        assert_eq!(ledger.check_recovered(&storage, &storage.recover().unwrap()), 5);
+    }
 }
 
 #[test]
