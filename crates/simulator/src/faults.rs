@@ -46,6 +46,14 @@ impl Simulation<'_> {
                 self.replace_disk(machine, Disk::initialize(), false);
             }
             Fault::WipeDisk(machine) => self.replace_disk(machine, Disk::default(), false),
+            Fault::DamageDisk { machine, lost_height_count, loses_safety_record } => {
+                let mut disk = self.machines[machine].disk.clone();
+                disk.history.truncate(disk.history.len().saturating_sub(lost_height_count));
+                disk.safety.take_if(|_| loses_safety_record);
+                let is_stale = !loses_safety_record
+                    && self.safety.is_stale(self.machines[machine].context.index);
+                self.replace_disk(machine, disk, is_stale);
+            }
             Fault::BackUpDisk(machine) => {
                 self.machines[machine].backup = Some(self.machines[machine].disk.clone());
             }

@@ -27,9 +27,12 @@ pub enum Profile {
     Network,
     /// Wiped and rolled-back disks, on at most a third of the machines.
     Disks,
+    /// Lost history and safety records, on at most a third of the machines, with crashes and
+    /// network faults.
+    Damage,
     /// Clock steps of up to hours, on less than a third of the machines.
     Clocks,
-    /// All of the above at once.
+    /// Crashes, network faults, wiped and rolled-back disks and clock steps at once.
     Combined,
     /// No quorum for an hour.
     Outage,
@@ -84,6 +87,11 @@ impl Profile {
             Self::Disks => {
                 generator.add_episodes(3000, Generator::add_disk_loss);
                 generator.add_episodes(8000, Generator::add_crash);
+            }
+            Self::Damage => {
+                generator.add_episodes(3000, Generator::add_disk_damage);
+                generator.add_episodes(8000, Generator::add_crash);
+                generator.add_network_faults(5000);
             }
             Self::Clocks => generator.add_episodes(3000, Generator::add_clock_step),
             Self::Combined => {
@@ -189,6 +197,19 @@ impl Generator {
         let loss =
             draw_item(&mut self.rng, &[Fault::WipeDisk(machine), Fault::RollBackDisk(machine)]);
         let end_ms = self.add_fault(loss_ms, loss) + self.draw_duration() / 4;
+        self.add_fault(end_ms, Fault::Restart(machine))
+    }
+
+    fn add_disk_damage(&mut self, start_ms: u64) -> u64 {
+        let Some(&machine) = self.unreliable.choose(&mut self.rng) else { return FAULTS_END_MS };
+        let lost_height_count = draw_item(&mut self.rng, &[0, 1, 3, 20]);
+        let damage = Fault::DamageDisk {
+            machine,
+            lost_height_count,
+            loses_safety_record: self.rng.random(),
+        };
+        self.add_fault(start_ms, Fault::Crash(machine));
+        let end_ms = self.add_fault(start_ms, damage) + self.draw_duration() / 4;
         self.add_fault(end_ms, Fault::Restart(machine))
     }
 

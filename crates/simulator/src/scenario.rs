@@ -71,6 +71,12 @@ pub enum Fault {
     Restart(usize),
     /// Empties the disk of a stopped machine.
     WipeDisk(usize),
+    /// Drops the last heights of a stopped machine's history, and perhaps its safety record.
+    DamageDisk {
+        machine: usize,
+        lost_height_count: usize,
+        loses_safety_record: bool,
+    },
     BackUpDisk(usize),
     /// Replaces the disk of a stopped machine with its last backup.
     RollBackDisk(usize),

@@ -65,6 +65,11 @@ fn promises_hold_through_wiped_and_rolled_back_disks() {
 }
 
 #[test]
+fn promises_hold_through_lost_history_and_safety_records() {
+    assert!(run_profile(Profile::Damage, 15).iter().any(|report| report.recovery_count > 0));
+}
+
+#[test]
 fn promises_hold_through_clock_steps() {
     run_profile(Profile::Clocks, 15);
 }

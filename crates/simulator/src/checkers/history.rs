@@ -45,6 +45,11 @@ impl SafetyChecker {
         self.votes.note_disk_loss(validator, is_rollback);
     }
 
+    /// Whether `validator` has a rolled-back disk and has not detected that.
+    pub fn is_stale(&self, validator: ValidatorIndex) -> bool {
+        self.votes.is_stale(validator)
+    }
+
     /// Replaces a finalized record by the history's equivalent, so that disks share its memory.
     pub fn share_record(&self, record: Record) -> Record {
         let Record::Finalized { batch, .. } = &record else { return record };

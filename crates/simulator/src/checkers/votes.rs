@@ -38,6 +38,10 @@ impl VoteLog {
         (log.has_lost_disk, log.is_stale) = (true, is_rollback);
     }
 
+    pub fn is_stale(&self, validator: ValidatorIndex) -> bool {
+        self.signers[validator.as_usize()].is_stale
+    }
+
     pub fn check_recovery(&mut self, validator: ValidatorIndex) -> Result<(), Violation> {
         let log = &mut self.signers[validator.as_usize()];
         log.is_stale = false;
