@@ -10,5 +10,6 @@ mod fairness;
 mod ordered;
 mod pool;
 mod queue;
+mod service;
 
 pub use pool::{Mempool, Overloaded, Source, WatchedRequest};

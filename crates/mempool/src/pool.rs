@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
     Batch, BlockId, ChainBlock, FinalizedBatch, RequestKey, SignedRequest, Time, ValidatorIndex,
     Verified,
@@ -11,6 +11,11 @@ use silverbrook_types::{
 use crate::fairness::FairShares;
 use crate::ordered::{OrderedRequests, iterate_expiries};
 use crate::queue::{Entry, Queue};
+use crate::service::ServiceRates;
+
+/// The backlog that a member may build up before any of it is ordered. It keeps batches full while
+/// a refused client waits to retry.
+const BURST_OPERATIONS: usize = 2 * MAX_BATCH_OPERATIONS;
 
 pub struct Mempool {
     queue: Queue,
@@ -24,6 +29,7 @@ pub struct Mempool {
     /// Local entries below this sequence number were forwarded to the leader.
     forwarded_sequence: u64,
     shares: FairShares,
+    service_rates: ServiceRates,
     finalized_timestamp_ms: u64,
     capacity: usize,
     member_share: usize,
@@ -53,7 +59,8 @@ pub struct WatchedRequest<'a> {
 
 impl Mempool {
     /// `capacity` counts operations. A member whose oldest request has waited `max_delay_ms` is
-    /// refused beyond its share.
+    /// refused beyond its share. So is a local client whose backlog, less a burst allowance, would
+    /// take half that time to drain.
     pub fn new(
         member_count: usize,
         capacity: usize,
@@ -73,6 +80,7 @@ impl Mempool {
             urgent: BTreeMap::new(),
             forwarded_sequence: 0,
             shares: FairShares::default(),
+            service_rates: ServiceRates::new(max_delay_ms / 2),
             finalized_timestamp_ms,
             capacity,
             member_share: (capacity / member_count).clamp(1, MAX_REQUEST_OPERATIONS),
@@ -100,11 +108,17 @@ impl Mempool {
     }
 
     /// Whether the member of `key` may add a request.
-    fn has_capacity(&self, now: Time, key: RequestKey) -> bool {
+    fn has_capacity(&self, now: Time, key: RequestKey, source: Source) -> bool {
         let Some(member) = self.queue.members().get(&key.member) else { return true };
         let oldest_ms = member.entries.values().next().map_or(0, |entry| entry.arrival_ms);
+        // A forwarded request was admitted elsewhere, and refusing it only has it sent again.
+        let is_draining = source != Source::Local
+            || member.operation_count
+                < BURST_OPERATIONS + self.service_rates.count_recent_operations(now, key.member);
         member.operation_count < self.member_share
-            || self.count_operations() < self.capacity && now.since(oldest_ms) < self.max_delay_ms
+            || is_draining
+                && self.count_operations() < self.capacity
+                && now.since(oldest_ms) < self.max_delay_ms
     }
 
     /// Succeeds also if the request is already pending or ordered.
@@ -134,7 +148,7 @@ impl Mempool {
                 return Err(Overloaded);
             }
             self.urgent.insert(reporter, (key, now.monotonic_ms));
-        } else if self.queue.get(key).is_none() && !self.has_capacity(now, key) {
+        } else if self.queue.get(key).is_none() && !self.has_capacity(now, key, source) {
             return Err(Overloaded);
         }
         // A member may sign two requests with one key. One that cannot be ordered must not block the other.
@@ -162,7 +176,11 @@ impl Mempool {
         for (id, batch) in &batches[common_count..] {
             self.ordered.append_unfinalized(batch);
             let entries = batch.requests.iter().filter_map(|it| self.queue.remove(it.request.key));
-            let local_entries = entries.filter(|entry| entry.is_local).collect();
+            let local_entries: Vec<_> = entries.filter(|entry| entry.is_local).collect();
+            for entry in &local_entries {
+                let member = entry.signed.request.key.member;
+                self.service_rates.record_operations(now, member, entry.count_operations());
+            }
             self.chain.push((*id, local_entries));
             self.shares.charge_batch(batch, &self.queue);
         }
@@ -217,6 +235,12 @@ impl Mempool {
         self.forwarded_sequence = 0;
     }
 
+    /// The local requests that a fair leader would order next, until they reach `operation_limit`.
+    pub fn collect_next_local(&self, operation_limit: usize) -> Vec<SignedRequest> {
+        let entries = self.shares.iterate_entries(&self.queue).filter(|entry| entry.is_local);
+        collect_until_limit(entries, operation_limit)
+    }
+
     pub fn get_oldest_local(&self) -> Option<WatchedRequest<'_>> {
         let (_, entry) = self.queue.iterate_local(0).next()?;
         Some(WatchedRequest { signed: &entry.signed, since_ms: entry.arrival_ms })
@@ -227,12 +251,7 @@ impl Mempool {
         let mut entries: Vec<_> = self.iterate_urgent().collect();
         let first_index = offset.checked_rem(entries.len()).unwrap_or(0);
         entries.rotate_left(first_index);
-        let mut operation_count = 0;
-        let fitting = entries.into_iter().take_while(|entry| {
-            operation_count += entry.count_operations();
-            operation_count - entry.count_operations() < operation_limit
-        });
-        fitting.map(|entry| entry.signed.clone()).collect()
+        collect_until_limit(entries.into_iter(), operation_limit)
     }
 
     /// The urgent request that has waited longest.
@@ -298,4 +317,17 @@ impl Mempool {
             self.queue.push(Entry { arrival_ms: now.monotonic_ms, ..entry });
         }
     }
+}
+
+/// The requests of `entries`, up to and including the one that reaches `operation_limit`.
+fn collect_until_limit<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    operation_limit: usize,
+) -> Vec<SignedRequest> {
+    let mut operation_count = 0;
+    let fitting = entries.take_while(|entry| {
+        operation_count += entry.count_operations();
+        operation_count - entry.count_operations() < operation_limit
+    });
+    fitting.map(|entry| entry.signed.clone()).collect()
 }

@@ -68,6 +68,54 @@ fn backlog_of_one_member_neither_delays_nor_refuses_another() {
     assert_eq!(members, [0, 3, 0]);
 }
 
+fn create_full_request(member: u16, id: u8) -> Verified<SignedRequest> {
+    let mut signed = create_request(member, id).into_inner();
+    signed.request.operations = vec![Operation::OpenAccount; limits::MAX_REQUEST_OPERATIONS];
+    signed.verify(&create_committee()).unwrap()
+}
+
+/// Submits full requests of member 0 from `first_id` on, and counts them until one is refused.
+fn count_admitted(mempool: &mut Mempool, now: Time, first_id: u8) -> usize {
+    let admit = |&id: &u8| mempool.insert(now, create_full_request(0, id), Source::Local).is_ok();
+    (first_id..=u8::MAX).take_while(admit).count()
+}
+
+#[test]
+fn local_backlog_is_limited_to_a_burst_and_what_was_recently_ordered() {
+    let mut mempool = Mempool::new(4, 1 << 20, 5000, &[], 0);
+    assert_eq!(count_admitted(&mut mempool, NOW, 0), 32);
+    mempool.insert(NOW, create_full_request(1, 0), Source::Local).unwrap();
+
+    let first = create_block(1, mempool.take_unforwarded(16 * 1024));
+    mempool.set_chain(NOW, std::slice::from_ref(&first));
+    assert_eq!(count_admitted(&mut mempool, NOW, 32), 16 + 16);
+
+    // After half of max_delay_ms, only the second batch counts as recent.
+    let later = Time { monotonic_ms: 2500, ..NOW };
+    let second = create_block(2, mempool.take_unforwarded(16 * 1024));
+    mempool.set_chain(later, &[first, second]);
+    assert_eq!(count_admitted(&mut mempool, later, 64), 16);
+}
+
+#[test]
+fn forwarded_backlog_may_exceed_the_burst_allowance() {
+    let mut mempool = Mempool::new(4, 1 << 20, 5000, &[], 0);
+    for id in 0..100 {
+        mempool.insert(NOW, create_full_request(0, id), Source::Forwarded).unwrap();
+    }
+}
+
+#[test]
+fn next_local_requests_include_a_light_member_behind_a_backlog() {
+    let mut mempool = Mempool::new(4, 1 << 20, 5000, &[], 0);
+    count_admitted(&mut mempool, NOW, 0);
+    mempool.insert(NOW, create_request(1, 0), Source::Local).unwrap();
+    mempool.insert(NOW, create_request(2, 0), Source::Forwarded).unwrap();
+    let requests = mempool.collect_next_local(2048);
+    let members: Vec<_> = requests.iter().map(|signed| signed.request.key.member.0).collect();
+    assert_eq!(members, [0, 1, 0]);
+}
+
 #[test]
 fn local_request_of_an_abandoned_block_is_forwarded_again() {
     let mut mempool = Mempool::new(4, 200, 5000, &[], 0);

@@ -146,8 +146,7 @@ impl Replica {
 
     fn check_requests(&mut self, now: Time) -> Option<&'static str> {
         let timeout_ms = self.consensus.get_leader_timeout_ms();
-        let committee = &self.context.committee;
-        if self.monitor.fairness.is_starved(committee) {
+        if self.monitor.fairness.is_starved(&self.context.committee) {
             return Some("it gives a member less than its share");
         }
         let mut delay_ms = 0;
@@ -157,10 +156,14 @@ impl Replica {
                 delay_ms > timeout_ms * 2 / 5 || now.since(local.since_ms) > timeout_ms * 3 / 2;
             if is_overdue && self.monitor.escalation.try_acquire(now, timeout_ms) {
                 self.outbox.send(Recipients::Peers, Message::Overdue(local.signed.clone()));
-                self.mempool.reset_forwarding();
+                match delay_ms > timeout_ms * 2 / 5 {
+                    true => self.mempool.reset_forwarding(),
+                    false => self.repeat_next_forwards(),
+                }
             }
         }
         if let Some(urgent) = self.mempool.get_oldest_urgent() {
+            let committee = &self.context.committee;
             let urgent_delay_ms = self.measure_delay(now, urgent.since_ms);
             let age_ms = self.measure_in_term(now, urgent.since_ms);
             if age_ms > timeout_ms

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use silverbrook_mempool::Source;
-use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_CLOCK_DRIFT_MS};
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_CLOCK_DRIFT_MS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
     Recipients, RequestError, SignedRequest, Term, Throttle, Time, ValidatorIndex, Verified,
 };
@@ -16,6 +16,13 @@ const MAX_CONCURRENT_CHECKS: usize = 3;
 const REQUESTS_PER_CHECK: usize = 256;
 /// A `Forward` takes requests until it has this many operations.
 const OPERATIONS_PER_FORWARD: usize = 2048;
+/// Signatures that await a check: the bound for all senders together, and the least for each.
+const MAX_UNCHECKED_REQUESTS: usize = 8 * MAX_BATCH_OPERATIONS;
+const MIN_UNCHECKED_REQUESTS_PER_SENDER: usize = 8192;
+/// Operations cost little to check, so this many count as one request.
+const OPERATIONS_PER_UNCHECKED_REQUEST: usize = 8;
+/// The operations that all validators together send again in one leader timeout of overload.
+const REPEATED_OPERATIONS: usize = 16 * MAX_BATCH_OPERATIONS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
@@ -32,7 +39,7 @@ pub struct Intake {
     /// Monotonic time since which an empty batch is expected.
     pub heartbeat_since_ms: Option<u64>,
     unchecked: VecDeque<Delivery<Vec<SignedRequest>>>,
-    /// Operations in `unchecked`, by sender.
+    /// The cost of `unchecked`, by sender.
     unchecked_counts: BTreeMap<ValidatorIndex, usize>,
     check_count: usize,
     forwarding_term: Term,
@@ -95,11 +102,11 @@ impl Replica {
         } else if self.mempool.has_urgent(sender) {
             return;
         }
-        let limit = (8 * MAX_BATCH_OPERATIONS / self.context.committee.size())
-            .max(4 * OPERATIONS_PER_FORWARD);
+        let limit = (MAX_UNCHECKED_REQUESTS / self.context.committee.size())
+            .max(MIN_UNCHECKED_REQUESTS_PER_SENDER);
         let count = self.intake.unchecked_counts.entry(sender).or_default();
-        if !requests.is_empty() && *count + count_operations(&requests) <= limit {
-            *count += count_operations(&requests);
+        if !requests.is_empty() && *count + compute_check_cost(&requests) <= limit {
+            *count += compute_check_cost(&requests);
             self.intake.unchecked.push_back(Delivery { sender, source, requests });
         }
     }
@@ -137,13 +144,26 @@ impl Replica {
             {
                 request_count += delivery.requests.len();
                 let count = self.intake.unchecked_counts.entry(delivery.sender).or_default();
-                *count = count.saturating_sub(count_operations(&delivery.requests));
+                *count = count.saturating_sub(compute_check_cost(&delivery.requests));
                 deliveries.push(delivery);
             }
             self.intake.check_count += 1;
             self.start_job(Task::Requests(deliveries));
         }
         self.forward_requests(now);
+    }
+
+    /// Sends the head of the local backlog again, in case the leader dropped it. While batches are
+    /// full the rest could not be ordered soon, and all backlogs would saturate the leader's link.
+    pub(crate) fn repeat_next_forwards(&mut self) {
+        let leader = self.consensus.get_leader(0);
+        // The last request may pass the limit, and a `Forward` holds at most a batch.
+        let limit = (REPEATED_OPERATIONS / self.context.committee.size())
+            .min(MAX_BATCH_OPERATIONS - MAX_REQUEST_OPERATIONS);
+        let requests = self.mempool.collect_next_local(limit);
+        if leader != self.context.index && !requests.is_empty() {
+            self.outbox.send(leader, Message::Forward(requests));
+        }
     }
 
     fn forward_requests(&mut self, now: Time) {
@@ -166,7 +186,8 @@ impl Replica {
     }
 }
 
-/// An empty request counts as one, so that it uses up its sender's share too.
-fn count_operations(requests: &[SignedRequest]) -> usize {
-    requests.iter().map(|signed| signed.request.operations.len().max(1)).sum()
+/// In requests. An empty one counts too, so that it uses up its sender's share.
+fn compute_check_cost(requests: &[SignedRequest]) -> usize {
+    let lengths = requests.iter().map(|signed| signed.request.operations.len());
+    lengths.map(|length| 1 + length / OPERATIONS_PER_UNCHECKED_REQUEST).sum()
 }
