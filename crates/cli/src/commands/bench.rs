@@ -21,6 +21,7 @@ use crate::load::get_signer;
 use crate::load::replay::{check_by_replay, collect_balances};
 use crate::load::report::{Report, Sample, write_timeline};
 use crate::load::runner::{LoadRow, ReadReport, send_reads, send_transfers};
+use crate::load::sender::MemberSender;
 use crate::load::workload::{Workload, parse_non_negative};
 use crate::session::Session;
 use crate::table::receipts::write_receipts;
@@ -59,6 +60,9 @@ pub struct Arguments {
     /// Least time between a member's requests [default: 5 ms, rising to 50 ms at 400 members]
     #[arg(long, value_name = "MS")]
     linger_ms: Option<u16>,
+    /// Sign each transfer as a request of its own
+    #[arg(long, conflicts_with = "linger_ms")]
+    unbatched: bool,
     /// Start a gateway for this member, and post 7 in 8 of its transfers there
     #[arg(long, value_name = "MEMBER")]
     gateway: Option<MemberIndex>,
@@ -122,9 +126,9 @@ impl Arguments {
 
         let duration =
             Duration::from_millis(schedule.last().map_or(0, |last| last.offset_ms.into()));
-        let batchers = self.create_batchers(&session, members, duration)?;
+        let senders = self.create_senders(&session, members, duration)?;
         let read_clients =
-            batchers.keys().map(|&member| session.get_member_client(member)).try_collect()?;
+            senders.keys().map(|&member| session.get_member_client(member)).try_collect()?;
         let read_accounts = rows.iter().take(1 << 20).map(|row| row.transfer.to).collect();
         let (gateway, _gateway_guard) = match self.gateway {
             Some(member) => {
@@ -144,8 +148,7 @@ impl Arguments {
         });
         let progress = create_progress_bar(rows.len());
         let statuses =
-            send_transfers(&batchers, gateway.as_ref(), &rows, start, self.timeout, &progress)
-                .await;
+            send_transfers(&senders, gateway.as_ref(), &rows, start, self.timeout, &progress).await;
         progress.finish_and_clear();
         let reads = match reads {
             Some(task) => Some(task.await?),
@@ -189,23 +192,30 @@ impl Arguments {
         verdict
     }
 
-    fn create_batchers(
+    fn create_senders(
         &self,
         session: &Session,
         members: RangeInclusive<u16>,
         duration: Duration,
-    ) -> anyhow::Result<HashMap<MemberIndex, Batcher>> {
+    ) -> anyhow::Result<HashMap<MemberIndex, MemberSender>> {
         let config = BatcherConfig {
             linger: self.linger_ms.map(|linger_ms| Duration::from_millis(linger_ms.into())),
             expiry: REQUEST_EXPIRY,
             timeout: duration + self.timeout,
             max_pending_operations: MAX_PENDING_OPERATIONS,
         };
-        let create_batcher = |member| {
+        let create_sender = |member| {
             let signer = session.load_signer(Some(member))?;
-            Ok((member, Batcher::new(&session.client, signer, config)?))
+            let sender = match self.unbatched {
+                true => {
+                    let client = session.get_member_client(member)?;
+                    MemberSender::Unbatched { client, signer: signer.into(), config }
+                }
+                false => MemberSender::Batched(Batcher::new(&session.client, signer, config)?),
+            };
+            Ok((member, sender))
         };
-        members.map(MemberIndex).map(create_batcher).collect()
+        members.map(MemberIndex).map(create_sender).collect()
     }
 
     fn get_start_time(&self) -> Instant {

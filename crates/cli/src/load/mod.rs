@@ -4,6 +4,7 @@ pub mod gateway;
 pub mod replay;
 pub mod report;
 pub mod runner;
+pub mod sender;
 pub mod workload;
 
 use silverbrook_types::{Account, AccountId, MemberIndex};

@@ -30,6 +30,8 @@ pub struct Report {
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
     pub worst_member_p99_ms: Option<f64>,
+    /// Under overload by a few members, this shows how the others are served.
+    pub median_member_p99_ms: Option<f64>,
     /// The highest height that holds a transfer of the run.
     pub height: Height,
     /// The longest time without a receipt while a transfer that was later saved was outstanding.
@@ -54,6 +56,7 @@ impl Report {
         let mut latencies_us = samples.iter().map(Sample::get_latency_us).collect_vec();
         let by_member = samples.iter().map(|s| (s.member, s.get_latency_us())).into_group_map();
         let member_p99s = by_member.into_values().map(|mut list| compute_percentile(&mut list, 99));
+        let mut member_p99s = member_p99s.collect_vec();
         let intervals_us = samples.iter().filter_map(Sample::get_interval_us).collect_vec();
         let end_us = intervals_us.iter().map(|&(_, end_us)| end_us).max().unwrap_or_default();
         let positions = samples.iter().filter_map(|sample| sample.status.get_position());
@@ -65,7 +68,8 @@ impl Report {
             p50_ms: convert_to_ms(compute_percentile(&mut latencies_us, 50)),
             p99_ms: convert_to_ms(compute_percentile(&mut latencies_us, 99)),
             max_ms: convert_to_ms(compute_percentile(&mut latencies_us, 100)),
-            worst_member_p99_ms: member_p99s.max().and_then(convert_to_ms),
+            worst_member_p99_ms: convert_to_ms(compute_percentile(&mut member_p99s, 100)),
+            median_member_p99_ms: convert_to_ms(compute_percentile(&mut member_p99s, 50)),
             height: positions.map(|(height, _)| height).max().unwrap_or_default(),
             longest_stall_ms: find_longest_stall_us(intervals_us) as f64 / 1e3,
             statuses: samples.iter().counts_by(|s| s.status.as_str()).into_iter().collect(),
@@ -135,6 +139,7 @@ mod tests {
         assert_eq!((report.submitted, report.saved, report.saved_per_second), (200, 199, 1000.0));
         assert_eq!((report.p50_ms, report.p99_ms), (Some(100.0), Some(198.0)));
         assert_eq!((report.max_ms, report.worst_member_p99_ms), (None, None));
+        assert_eq!(report.median_member_p99_ms, Some(198.0));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::Serialize;
-use silverbrook_client::{Batcher, Client};
+use silverbrook_client::Client;
 use silverbrook_types::{AccountId, MemberIndex, Operation, Transfer};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -18,11 +18,10 @@ use tokio::time::{sleep_until, timeout};
 
 use super::gateway::GatewayTarget;
 use super::report::{compute_percentile, convert_to_ms};
+use super::sender::MemberSender;
 use crate::table::receipts::RowStatus;
 use crate::table::transfers::ScheduledTransfer;
 
-/// Bound on the transfers of one member and millisecond that enter the batcher together.
-const MAX_GROUP_LENGTH: usize = 64;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A row of the schedule, with the member that signs it.
@@ -43,7 +42,7 @@ pub struct ReadReport {
 
 /// Returns the status of each of `rows`, at the latest `drain_timeout` after the last send.
 pub async fn send_transfers(
-    batchers: &HashMap<MemberIndex, Batcher>,
+    senders: &HashMap<MemberIndex, MemberSender>,
     gateway: Option<&Arc<GatewayTarget>>,
     rows: &[LoadRow],
     start: Instant,
@@ -84,9 +83,10 @@ pub async fn send_transfers(
         }
         indices.sort_by_key(|&index| rows[index].member);
         let by_member = indices.chunk_by(|&a, &b| rows[a].member == rows[b].member);
-        for group in by_member.flat_map(|indices| indices.chunks(MAX_GROUP_LENGTH)) {
+        let get_sender = |indices: &[usize]| &senders[&rows[indices[0]].member];
+        for group in by_member.flat_map(|it| it.chunks(get_sender(it).get_max_group_length())) {
             let operations = group.iter().map(|&index| create_operation(&rows[index])).collect();
-            let Ok(ticket) = batchers[&rows[group[0]].member].enqueue_operations(operations) else {
+            let Ok(completion) = get_sender(group).send_operations(operations) else {
                 group.iter().for_each(|&index| statuses.lock()[index] = RowStatus::Refused);
                 progress.inc(group.len() as u64);
                 continue;
@@ -94,7 +94,7 @@ pub async fn send_transfers(
             let (group, statuses) = (group.to_vec(), statuses.clone());
             let (running, progress) = (running.clone(), progress.clone());
             tokio::spawn(async move {
-                let completion = ticket.wait_for_completion().await;
+                let completion = completion.await;
                 let latency = scheduled_at.elapsed();
                 progress.inc(group.len() as u64);
                 let mut statuses = statuses.lock();

@@ -1,0 +1,50 @@
+//! The ways in which a member's transfers become requests.
+
+use std::pin::Pin;
+use std::sync::Arc;
+
+use silverbrook_client::{Batcher, BatcherConfig, Client, ClientError, Completion, RequestSigner};
+use silverbrook_types::Operation;
+
+/// Bound on the transfers of one member and millisecond that enter the batcher together.
+const MAX_GROUP_LENGTH: usize = 64;
+
+pub enum MemberSender {
+    Batched(Batcher),
+    /// Signs each transfer as a request of its own, with no bound on the requests in flight.
+    Unbatched {
+        client: Client,
+        signer: Arc<RequestSigner>,
+        config: BatcherConfig,
+    },
+}
+
+impl MemberSender {
+    pub fn get_max_group_length(&self) -> usize {
+        match self {
+            Self::Batched(_) => MAX_GROUP_LENGTH,
+            Self::Unbatched { .. } => 1,
+        }
+    }
+
+    /// Does not block. An unbatched request is signed by the task that awaits the result.
+    pub fn send_operations(
+        &self,
+        operations: Vec<Operation>,
+    ) -> Result<Pin<Box<dyn Future<Output = Completion> + Send>>, ClientError> {
+        match self {
+            Self::Batched(batcher) => {
+                Ok(Box::pin(batcher.enqueue_operations(operations)?.wait_for_completion()))
+            }
+            Self::Unbatched { client, signer, config } => {
+                let operations = signer.check_operations(operations)?;
+                let (client, signer, config) = (client.clone(), signer.clone(), *config);
+                Ok(Box::pin(async move {
+                    let request = signer.sign_request(operations, config.expiry);
+                    let request = request.expect("the operations and the expiry are valid");
+                    client.submit_request(request, config.timeout).await
+                }))
+            }
+        }
+    }
+}
