@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use silverbrook_replica::SubmitError;
 use silverbrook_storage::{RequestLookup, StorageError};
-use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
     AbsenceStatement, Committee, Digest, FinalizedBatch, Request, RequestError, RequestKey,
     Signable, SignedRequest, Verified,
@@ -15,7 +15,8 @@ use silverbrook_types::{
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::driver::Input;
-use crate::services::{Services, get_unix_ms};
+use crate::request_filter::RequestFilter;
+use crate::services::{FinalizedHead, Services, get_unix_ms};
 
 /// A pause after each group, so that under load signatures are checked together at half the cost.
 const GROUP_INTERVAL: Duration = Duration::from_millis(2);
@@ -85,6 +86,10 @@ impl Reply {
     }
 }
 
+pub(crate) fn create_request_filter(head: FinalizedHead) -> RequestFilter {
+    RequestFilter::new(head, CONFLICT_WINDOW_MS + MAX_CLOCK_DRIFT_MS)
+}
+
 pub(crate) fn run_admission(services: &Services, queue: &Receiver<(SignedRequest, Reply)>) {
     while let Some(first) = services.supervisor.receive(queue) {
         let group = std::iter::once(first).chain(queue.try_iter()).take(MAX_GROUP_REQUESTS);
@@ -141,11 +146,13 @@ fn look_up_new_request(services: &Services, summary: RequestSummary) -> Admissio
     if summary.expiry_ms < now_ms {
         return look_up_request(services, summary);
     }
-    match services.storage.find_request(
-        summary.key,
-        now_ms.saturating_sub(CONFLICT_WINDOW_MS),
-        |_| true,
-    ) {
+    let since_ms = now_ms.saturating_sub(CONFLICT_WINDOW_MS);
+    // The caller has registered a waiter, which hears of every batch after this head.
+    let head = *services.finalized_head.borrow();
+    if services.request_filter.read().is_absent(summary.key, since_ms, head) {
+        return Admission::Undecided;
+    }
+    match services.storage.find_request(summary.key, since_ms, |_| true) {
         Ok(RequestLookup::Absent { .. }) => Admission::Undecided,
         Ok(RequestLookup::Found { batch, request_index })
             if summary.is_for(&batch.batch.requests[request_index].request, services) =>

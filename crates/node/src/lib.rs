@@ -23,6 +23,7 @@ mod proof_system;
 mod proving;
 mod read_store;
 mod receipts;
+mod request_filter;
 mod services;
 mod stage_timer;
 mod state_sync;

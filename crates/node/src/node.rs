@@ -14,6 +14,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{broadcast, watch};
 
+use crate::admission::create_request_filter;
 use crate::aggregation::{AggregationHandle, run_aggregation};
 use crate::driver::{Driver, DriverHandle, Workers, get_finalized_head, get_time};
 use crate::identity::Identity;
@@ -124,6 +125,7 @@ impl Node {
             driver,
             read_store: ReadStore::new(accounts),
             receipts: Receipts::new(genesis_root),
+            request_filter: RwLock::new(create_request_filter(head)),
             replica_view: RwLock::default(),
             finalized_events: broadcast::Sender::new(FINALIZED_EVENT_CAPACITY),
             finalized_head: watch::Sender::new(head),

@@ -13,7 +13,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::watch;
 
 use crate::identity::{Identity, read_genesis_accounts};
-use crate::services::{FinalizedEvent, Services};
+use crate::services::{FinalizedEvent, FinalizedHead, Services};
 use crate::supervisor::Priority;
 use crate::{NodeConfig, NodeError};
 
@@ -182,6 +182,12 @@ pub(crate) fn run_applier(
     loop {
         let event = runtime.block_on(services.supervisor.run_until_stop(events.recv()));
         let height = *services.read_store.height.borrow();
+        if let Some(Ok(FinalizedEvent::Batch { batch, .. })) = &event {
+            let FinalityHeader { height, timestamp_ms, .. } = *batch.header();
+            let keys = batch.batch.requests.iter().map(|signed| signed.request.key);
+            let head = FinalizedHead { height, timestamp_ms };
+            services.request_filter.write().insert_batch(head, keys);
+        }
         match event {
             None | Some(Err(RecvError::Closed)) => return Ok(()),
             Some(Ok(FinalizedEvent::Batch { batch, .. }))

@@ -16,6 +16,7 @@ use crate::identity::Identity;
 use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
 use crate::receipts::Receipts;
+use crate::request_filter::RequestFilter;
 use crate::status::ReplicaView;
 use crate::supervisor::Supervisor;
 
@@ -32,6 +33,7 @@ pub(crate) struct Services {
     pub driver: DriverHandle,
     pub read_store: ReadStore,
     pub receipts: Receipts,
+    pub request_filter: RwLock<RequestFilter>,
     pub replica_view: RwLock<ReplicaView>,
     pub finalized_events: broadcast::Sender<FinalizedEvent>,
     /// The last height that is finalized and durable.
