@@ -9,8 +9,9 @@ use p3_symmetric::Permutation;
 use silverbrook_stark::hash::{Poseidon2, WIDTH};
 use silverbrook_stark::{PackedVal, Val, get_packing_width};
 
-const CALL_COUNT: usize = 10_000;
-const SAMPLE_COUNT: usize = 101;
+/// A sample is short, so that few are interrupted on a busy machine.
+const CALL_COUNT: usize = 200;
+const SAMPLE_COUNT: usize = 5_001;
 
 fn main() {
     let library = default_koalabear_poseidon2_16();

@@ -7,7 +7,9 @@
 //! accesses memory. Stable Rust offers them in no other form.
 #![allow(unsafe_code)]
 
+use std::arch::asm;
 use std::arch::x86_64::*;
+use std::array;
 use std::mem::transmute;
 use std::ops::Add;
 
@@ -37,17 +39,30 @@ impl Add for Lanes {
     }
 }
 
-/// A multiplicand and its product with `NEGATIVE_INVERSE`.
+/// An odd multiplicand below 2^32, and its product with `NEGATIVE_INVERSE` less one.
 #[derive(Clone, Copy)]
 pub struct Factor {
     value: u64,
     scaled: u64,
 }
 
+/// A constant that [`Lanes::cube_each`] adds to its result at no cost. It is stored between 1 and `P`.
+#[derive(Clone, Copy)]
+pub struct Offset(u64);
+
 impl Factor {
     pub fn new(value: Val) -> Self {
         let value = u64::from(value.as_canonical_u32());
-        Self { value, scaled: value.wrapping_mul(NEGATIVE_INVERSE) }
+        let value = if value % 2 == 0 { value + P } else { value };
+        Self { value, scaled: value.wrapping_mul(NEGATIVE_INVERSE).wrapping_sub(1) }
+    }
+}
+
+impl Offset {
+    pub const ZERO: Self = Self(CARRY_CORRECTION);
+
+    pub fn new(value: Val) -> Self {
+        Self((CARRY_CORRECTION - 1 + u64::from(value.as_canonical_u32())) % P + 1)
     }
 }
 
@@ -66,62 +81,106 @@ impl Lanes {
         }
     }
 
-    /// Inverts [`Self::split`] for values below 2^32.
+    /// Inverts [`Self::split`] for values below `2 * P`.
     #[inline(always)]
     pub fn merge([even, odd]: [Self; 2]) -> PackedVal {
-        // SAFETY: 2^32 < 3 * P, so two conditional subtractions leave a canonical element.
+        // SAFETY: one conditional subtraction leaves a canonical element.
         unsafe {
-            let subtract =
-                |x| _mm512_min_epu32(x, _mm512_sub_epi32(x, _mm512_set1_epi32(P as i32)));
             let merged = _mm512_mask_shuffle_epi32::<_MM_PERM_CCAA>(even.0, 0xaaaa, odd.0);
-            transmute::<__m512i, PackedVal>(subtract(subtract(merged)))
+            let difference = _mm512_sub_epi32(merged, _mm512_set1_epi32(P as i32));
+            transmute::<__m512i, PackedVal>(_mm512_min_epu32(merged, difference))
         }
     }
 
-    /// Returns `self + MULTIPLE * P - other`. Requires `other <= MULTIPLE * P`.
+    /// Returns `self - other`. Requires `other <= self`.
     #[inline(always)]
-    pub fn subtract<const MULTIPLE: u64>(self, other: Self) -> Self {
-        Self(unsafe { _mm512_sub_epi64((self + Self::splat(MULTIPLE * P)).0, other.0) })
+    pub fn subtract(self, other: Self) -> Self {
+        Self(unsafe { _mm512_sub_epi64(self.0, other.0) })
     }
 
+    /// Returns `addend` plus the low 52 bits of the integer `self * factor`.
     #[inline(always)]
-    pub fn shift_left<const BITS: u32>(self) -> Self {
-        Self(unsafe { _mm512_slli_epi64::<BITS>(self.0) })
+    pub fn multiply_small(self, factor: u64, addend: Self) -> Self {
+        Self(unsafe { _mm512_madd52lo_epu64(addend.0, self.0, Self::splat(factor).0) })
     }
 
-    /// Returns a congruent value below `2^31 + self / 128`.
-    #[inline(always)]
-    pub fn reduce(self) -> Self {
-        unsafe {
-            let multiple = _mm512_mul_epu32(_mm512_srli_epi64::<31>(self.0), Self::splat(P).0);
-            Self(_mm512_sub_epi64(self.0, multiple))
-        }
-    }
-
-    /// Returns `self * factor / radix`. The result is below 2^32 if `self` is below 2^45.
+    /// Returns `self * factor / radix`, at least 1 and at most `P + self / 2^20`.
+    /// Requires `0 < self < 2^52`.
     #[inline(always)]
     pub fn multiply(self, factor: Factor) -> Self {
-        self.multiply_scaled(Self::splat(factor.value), Self::splat(factor.scaled))
+        self.multiply_add(factor, Self::splat(1))
     }
 
-    /// Returns `self^3 / radix^2`. The result is below 2^32 if `self` is below 2^42.
-    #[inline(always)]
-    pub fn cube(self) -> Self {
-        let (zero, inverse) = (Self::splat(0).0, Self::splat(NEGATIVE_INVERSE).0);
-        let scaled = Self(unsafe { _mm512_madd52lo_epu64(zero, self.0, inverse) });
-        self.multiply_scaled(self, scaled).multiply_scaled(self, scaled)
-    }
-
-    /// Montgomery multiplication. The result is below `2 * P + self * factor / radix`.
+    /// [`Self::multiply`], plus `addend - 1`.
     ///
-    /// The quotient makes the low halves of `self * factor` and `quotient * P` add up to
-    /// `radix - 1` instead of zero. That sum never carries, so only the high halves are needed.
+    /// The low half of `self * factor` is not zero, because `factor` is odd. It therefore adds up to
+    /// exactly the radix with the low half of `quotient * P`, and that carry is the missing 1.
     #[inline(always)]
-    fn multiply_scaled(self, factor: Self, scaled: Self) -> Self {
-        unsafe {
-            let quotient = _mm512_madd52lo_epu64(Self::splat(NEGATIVE_INVERSE).0, self.0, scaled.0);
-            let high = _mm512_madd52hi_epu64(Self::splat(CARRY_CORRECTION).0, self.0, factor.0);
-            Self(_mm512_madd52hi_epu64(high, quotient, Self::splat(P).0))
-        }
+    pub fn multiply_add(self, factor: Factor, addend: Self) -> Self {
+        let high = unsafe { _mm512_madd52hi_epu64(addend.0, self.0, Self::splat(factor.value).0) };
+        self.add_reduction(factor.scaled, Self(high))
     }
+
+    /// [`Self::multiply_add`] by 16, whose product has no high half. Requires `0 < self < 2^48`.
+    #[inline(always)]
+    pub fn multiply_add_16(self, addend: Self) -> Self {
+        self.add_reduction(16 * NEGATIVE_INVERSE - 1, addend)
+    }
+
+    /// Returns `x^3 / radix^2 + offset` for each `x` of `values`. A result is not zero, and is below
+    /// 2^32 if `x` is below 2^42.
+    ///
+    /// Each of the two Montgomery quotients makes the low halves of the product and of
+    /// `quotient * P` add up to `radix - 1` instead of zero. That sum never carries, whatever the
+    /// operands, so only the high halves are needed.
+    #[inline(always)]
+    pub fn cube_each<const N: usize>(values: [Self; N], offsets: &[Offset; N]) -> [Self; N] {
+        let [zero, inverse, correction, modulus] =
+            [0, NEGATIVE_INVERSE, CARRY_CORRECTION, P].map(|value| [Self::splat(value); N]);
+        let scaled = multiply_each::<false, N>(zero, values, inverse);
+        let high = multiply_each::<true, N>(correction, values, values);
+        let quotients = multiply_each::<false, N>(inverse, values, scaled);
+        let squares = multiply_each::<true, N>(high, quotients, modulus);
+        let quotients = multiply_each::<false, N>(inverse, squares, scaled);
+        let offsets = array::from_fn(|index| Self::splat(offsets[index].0));
+        let high = multiply_each::<true, N>(offsets, squares, values);
+        multiply_each::<true, N>(high, quotients, modulus)
+    }
+
+    /// Adds the high half of `quotient * P` to `high`. The instruction overwrites its addend, so
+    /// computing the quotient as `self + self * scaled` saves a copy.
+    #[inline(always)]
+    fn add_reduction(self, scaled: u64, high: Self) -> Self {
+        let quotient = self.multiply_small(scaled, self);
+        Self(unsafe { _mm512_madd52hi_epu64(high.0, quotient.0, Self::splat(P).0) })
+    }
+}
+
+/// Adds the high or the low 52 bits of each product to `sums`.
+///
+/// The compiler keeps assembly in program order. With intrinsics it emits each S-box as one chain
+/// of dependent instructions, which fills the processor's scheduler with waiting ones.
+#[inline(always)]
+fn multiply_each<const HIGH: bool, const N: usize>(
+    mut sums: [Lanes; N],
+    left: [Lanes; N],
+    right: [Lanes; N],
+) -> [Lanes; N] {
+    for index in 0..N {
+        macro_rules! emit {
+            ($instruction:literal) => {
+                unsafe {
+                    asm!(
+                        concat!($instruction, " {}, {}, {}"),
+                        inout(zmm_reg) sums[index].0,
+                        in(zmm_reg) left[index].0,
+                        in(zmm_reg) right[index].0,
+                        options(nomem, nostack, preserves_flags),
+                    )
+                }
+            };
+        }
+        if HIGH { emit!("vpmadd52huq") } else { emit!("vpmadd52luq") }
+    }
+    sums
 }

@@ -1,7 +1,8 @@
 //! Poseidon2 on the 64-bit lanes of [`super::ifma`]. Hashing is most of the prover's time.
 //!
-//! Magnitudes: a product is below 2^32, the external layer multiplies by at most 35, and every
-//! value stays below 2^39, which leaves three bits of margin for `Lanes::cube`.
+//! Magnitudes: an S-box output is below 2^32 and the external layer multiplies by at most 35. Every
+//! S-box input is below 2^39, which leaves three bits of margin for `Lanes::cube_each`. No lane is zero
+//! after the first S-box, as `Lanes::multiply` requires.
 //!
 //! Scales: a lane holds its element times a constant. Each S-box maps the scale `s` to
 //! `s^3 / radix^2`. The input has scale 2^32; after the initial rounds it is changed to the radix,
@@ -19,7 +20,7 @@ use p3_koala_bear::{
 use p3_monty_31::PackedMontyField31AVX512;
 use p3_symmetric::Permutation;
 
-use super::ifma::{Factor, Lanes, RADIX_BITS};
+use super::ifma::{Factor, Lanes, Offset, P, RADIX_BITS};
 use super::{Poseidon2, WIDTH};
 use crate::config::{PackedVal, Val};
 
@@ -30,16 +31,25 @@ type State = [Lanes; WIDTH];
 /// 3, 4, 2^-8, 1/8 and 2^-24. Elements 0, 1, 2 and 14 have -2, 1, 2 and -1/16.
 const PAIRS: [[usize; 6]; 2] = [[3, 4, 5, 9, 10, 11], [6, 7, 8, 12, 13, 15]];
 
+/// Each unreduced mean is reduced once in this many updates.
+const REDUCTION_INTERVAL: usize = 5;
+
+/// The constants of a full round that follows an external layer are added before that layer.
 struct Constants {
-    initial: [[u64; WIDTH]; 4],
-    partial: [u64; PARTIAL_CONSTANTS.len()],
-    terminal: [[u64; WIDTH]; 4],
+    input: [u64; WIDTH],
+    initial: [[Offset; WIDTH]; 4],
+    /// Each has `4 * P` added, so that an S-box output can be subtracted.
+    partial: [u64; PARTIAL_CONSTANTS.len() + 1],
+    first_terminal: [u64; WIDTH],
+    terminal: [[Offset; WIDTH]; 4],
     /// Changes the scale after the initial rounds.
     entry: Factor,
     /// Half of `entry`.
     half_entry: Factor,
     pairs: [PairFactors; 6],
     minus_one_sixteenth: Factor,
+    one: Factor,
+    two: Factor,
     exit: Factor,
 }
 
@@ -56,18 +66,26 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
     let (radix, packed_scale) = (Val::TWO.exp_u64(RADIX_BITS), Val::TWO.exp_u64(32));
     let rescale = |constant: Val, scale: Val| u64::from((constant * scale).as_canonical_u32());
     let mut scale = packed_scale;
-    let initial = INITIAL_CONSTANTS.map(|constants| {
-        let scaled = constants.map(|constant| rescale(constant, scale));
+    let input = invert_external_layer(INITIAL_CONSTANTS[0]).map(|value| rescale(value, scale));
+    let list_offsets = |next_constants: Option<&[Val; WIDTH]>, scale: Val| {
+        let values = invert_external_layer(next_constants.copied().unwrap_or_default());
+        values.map(|value| Offset::new(value * scale))
+    };
+    let initial = array::from_fn(|round| {
         scale = scale.cube() / radix.square();
-        scaled
+        list_offsets(INITIAL_CONSTANTS.get(round + 1), scale)
     });
     let entry = radix.square() / scale;
     let invert = |exponent| Val::ONE.div_2exp_u64(exponent);
     let diagonal = [invert(1), Val::new(3), Val::new(4), invert(8), invert(3), invert(24)];
     Constants {
+        input,
         initial,
-        partial: PARTIAL_CONSTANTS.map(|constant| rescale(constant, radix)),
-        terminal: FINAL_CONSTANTS.map(|row| row.map(|constant| rescale(constant, radix))),
+        partial: array::from_fn(|round| {
+            4 * P + rescale(PARTIAL_CONSTANTS.get(round).copied().unwrap_or_default(), radix)
+        }),
+        first_terminal: FINAL_CONSTANTS[0].map(|constant| rescale(constant, radix)),
+        terminal: array::from_fn(|round| list_offsets(FINAL_CONSTANTS.get(round + 1), radix)),
         entry: Factor::new(entry),
         half_entry: Factor::new(entry.halve()),
         pairs: diagonal.map(|factor| PairFactors {
@@ -76,9 +94,19 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
             exit: Factor::new(factor * radix),
         }),
         minus_one_sixteenth: Factor::new(-invert(4) * radix),
+        one: Factor::new(radix),
+        two: Factor::new(radix.double()),
         exit: Factor::new(packed_scale),
     }
 });
+
+/// The layer multiplies each group by a circulant matrix, then adds the sum of all groups.
+fn invert_external_layer(values: [Val; WIDTH]) -> [Val; WIDTH] {
+    let get_group_sum = |index: usize| values[index % 4..].iter().copied().step_by(4).sum::<Val>();
+    let mixed: [_; WIDTH] = array::from_fn(|i| values[i] - get_group_sum(i) / Val::new(5));
+    let inverse_row = [-4, 3, -11, 17].map(|entry| Val::from_i8(entry) / Val::new(35));
+    array::from_fn(|i| (0..4).map(|j| inverse_row[j] * mixed[i / 4 * 4 + (i + j) % 4]).sum())
+}
 
 impl Permutation<[PackedMontyField31AVX512<KoalaBearParameters>; WIDTH]> for Poseidon2 {
     fn permute_mut(&self, packed: &mut [PackedVal; WIDTH]) {
@@ -104,12 +132,15 @@ impl Permutation<[Val; WIDTH]> for Poseidon2 {
     }
 }
 
-/// Permutes one or two states. Inputs and outputs are Montgomery forms below 2^32.
+/// Permutes one or two states. Inputs and outputs are Montgomery forms below `2 * P`.
 #[inline(always)]
-fn permute_states(states: &mut [State]) {
+fn permute_states<const COUNT: usize>(states: &mut [State; COUNT]) {
     let constants = &*CONSTANTS;
-    for group in states.as_flattened_mut().as_chunks_mut().0 {
-        *group = mix_group(*group);
+    for state in &mut *states {
+        for (group, input) in state.as_chunks_mut::<4>().0.iter_mut().zip(constants.input.chunks(4))
+        {
+            *group = mix_group(array::from_fn(|index| group[index] + Lanes::splat(input[index])));
+        }
     }
     constants.initial.iter().for_each(|round| apply_full_round::<true>(states, round));
     apply_partial_rounds(states, constants);
@@ -126,14 +157,12 @@ fn permute_states(states: &mut [State]) {
 /// The external layer is [`mix_group`] followed by the addition of [`sum_columns`]. A round starts
 /// with the second step of the preceding layer, if `ADD_SUMS`, and ends with the first of its own.
 #[inline(never)]
-fn apply_full_round<const ADD_SUMS: bool>(states: &mut [State], constants: &[u64; WIDTH]) {
+fn apply_full_round<const ADD_SUMS: bool>(states: &mut [State], offsets: &[Offset; WIDTH]) {
     for state in states {
         let sums = if ADD_SUMS { sum_columns(state) } else { [Lanes::splat(0); 4] };
-        for (group, constants) in state.as_chunks_mut().0.iter_mut().zip(constants.chunks(4)) {
-            for index in 0..4 {
-                group[index] = (group[index] + sums[index] + Lanes::splat(constants[index])).cube();
-            }
-            *group = mix_group(*group);
+        for (group, offsets) in state.as_chunks_mut::<4>().0.iter_mut().zip(offsets.as_chunks().0) {
+            let inputs = array::from_fn(|index| group[index] + sums[index]);
+            *group = mix_group(Lanes::cube_each(inputs, offsets));
         }
     }
 }
@@ -157,8 +186,10 @@ fn sum_columns(state: &State) -> [Lanes; 4] {
 /// `(a - b) / 2` is `d * m[n - 1]`. The sum needs only the means, so a pair costs one update a
 /// round instead of two. During the rounds a pair's slots hold its last two means.
 #[inline(never)]
-fn apply_partial_rounds(states: &mut [State], constants: &Constants) {
-    let mut tails = [Lanes::splat(0); 2];
+fn apply_partial_rounds<const COUNT: usize>(output: &mut [State; COUNT], constants: &Constants) {
+    // Only a local copy stays in registers from one round to the next.
+    let states = &mut { *output };
+    let mut tails = [Lanes::splat(0); COUNT];
     for (state, tail) in states.iter_mut().zip(&mut tails) {
         let sums = sum_columns(state);
         for index in [0, 1, 2, 14] {
@@ -168,57 +199,76 @@ fn apply_partial_rounds(states: &mut [State], constants: &Constants) {
             let (first, second) = (PAIRS[0][pair], PAIRS[1][pair]);
             let (a, b) = (state[first] + sums[first % 4], state[second] + sums[second % 4]);
             state[first] = (a + b).multiply(constants.half_entry);
-            state[second] = a.subtract::<128>(b).multiply(factors.entry);
+            state[second] = (a + Lanes::splat(128 * P)).subtract(b).multiply(factors.entry);
         }
-        state[0] = (state[0] + Lanes::splat(constants.partial[0])).cube();
-        *tail = sum_tail(state, PAIRS[0]);
+        state[0] = state[0] + Lanes::splat(constants.partial[0]);
+        *tail = sum_tail(state, PAIRS[0], constants);
     }
-    for next in constants.partial[1..].chunks(2) {
-        apply_partial_round::<1>(states, &mut tails, Some(next[0]), constants);
-        apply_partial_round::<0>(states, &mut tails, next.get(1).copied(), constants);
+    for next_constants in constants.partial[1..].as_chunks::<{ 2 * REDUCTION_INTERVAL }>().0 {
+        let [unreduced @ .., first, second] = next_constants;
+        for [first, second] in unreduced.as_chunks().0 {
+            apply_partial_round::<1, false, _>(states, &mut tails, *first, constants);
+            apply_partial_round::<0, false, _>(states, &mut tails, *second, constants);
+        }
+        apply_partial_round::<1, true, _>(states, &mut tails, *first, constants);
+        apply_partial_round::<0, true, _>(states, &mut tails, *second, constants);
     }
-    for state in states {
+    for state in &mut *states {
         for (pair, factors) in constants.pairs.iter().enumerate() {
             let (first, second) = (PAIRS[0][pair], PAIRS[1][pair]);
             let (mean, offset) = (state[first], state[second].multiply(factors.exit));
-            (state[first], state[second]) = (mean + offset, mean.subtract::<4>(offset));
+            state[first] = mean + offset;
+            state[second] = (mean + Lanes::splat(2 * P)).subtract(offset);
+        }
+        for (element, &constant) in state.iter_mut().zip(&constants.first_terminal) {
+            *element = *element + Lanes::splat(constant);
         }
     }
+    *output = *states;
 }
 
-/// Overwrites the older mean of each pair, which is in `PAIRS[SLOT]`. Element 0 has already passed
-/// this round's S-box, and passes the next round's here, so that no instruction waits for it.
+/// Overwrites the older mean of each pair, which is in `PAIRS[SLOT]`. Element 0 already has this
+/// round's constant added, and gets `next_constant` here.
 ///
-/// By induction a tail is below 2^33, a sum below 3 * 2^32, a mean below 2^34 and element 1, which
-/// accumulates every sum, below 2^38. An unreduced tail is then below 2^39.
+/// By induction a tail is below 2^33, a sum below 3 * 2^32, a reduced element below 2^34 and element
+/// 1, which accumulates every sum, below 2^38. Elements with a small integer factor are reduced only
+/// if `REDUCE`. After four updates the largest, with factor 16, is below 2^50.1, and the one with
+/// factor 9 below 2^47, so an unreduced tail is below 2^51.3.
 #[inline(always)]
-fn apply_partial_round<const SLOT: usize>(
-    states: &mut [State],
+fn apply_partial_round<const SLOT: usize, const REDUCE: bool, const COUNT: usize>(
+    states: &mut [State; COUNT],
     tails: &mut [Lanes],
-    next_constant: Option<u64>,
+    next_constant: u64,
     constants: &Constants,
 ) {
-    let slots = PAIRS[SLOT];
-    for (state, tail) in states.iter_mut().zip(tails) {
-        let sum = *tail + state[0];
-        let head = tail.subtract::<4>(state[0]);
-        state[0] = next_constant.map_or(head, |constant| (head + Lanes::splat(constant)).cube());
+    let (slots, pairs) = (PAIRS[SLOT], &constants.pairs);
+    let heads = Lanes::cube_each(array::from_fn(|i| states[i][0]), &[Offset::ZERO; COUNT]);
+    for ((state, tail), head) in states.iter_mut().zip(tails).zip(heads) {
+        state[0] = (*tail + Lanes::splat(next_constant)).subtract(head);
+        let sum = *tail + head;
+        let addend = sum + Lanes::splat(1);
         state[1] = state[1] + sum;
-        state[2] = state[2].shift_left::<1>().reduce() + sum;
-        state[14] = state[14].multiply(constants.minus_one_sixteenth) + sum;
-        // Small squares are cheaper as shifts, since the multipliers limit the speed.
-        state[slots[1]] = (state[slots[1]].shift_left::<3>() + state[slots[1]]).reduce() + sum;
-        state[slots[2]] = state[slots[2]].shift_left::<4>().reduce() + sum;
-        for pair in [0, 3, 4, 5] {
-            state[slots[pair]] = state[slots[pair]].multiply(constants.pairs[pair].square) + sum;
+        state[14] = state[14].multiply_add(constants.minus_one_sixteenth, addend);
+        for (index, integer, factor) in
+            [(2, 2, constants.two), (slots[1], 9, pairs[1].square), (slots[2], 16, pairs[2].square)]
+        {
+            state[index] = match REDUCE {
+                true => state[index].multiply_add(factor, addend),
+                false => state[index].multiply_small(integer, sum),
+            };
         }
-        *tail = sum_tail(state, slots);
+        for pair in [0, 3, 4] {
+            state[slots[pair]] = state[slots[pair]].multiply_add(pairs[pair].square, addend);
+        }
+        // 2^-48 is 16 / radix.
+        state[slots[5]] = state[slots[5]].multiply_add_16(addend);
+        *tail = sum_tail(state, slots, constants);
     }
 }
 
 /// Returns the sum of elements 1 to 15, where `slots` hold the current means.
 #[inline(always)]
-fn sum_tail(state: &State, [a, b, c, d, e, f]: [usize; 6]) -> Lanes {
+fn sum_tail(state: &State, [a, b, c, d, e, f]: [usize; 6], constants: &Constants) -> Lanes {
     let means = (state[a] + state[b]) + (state[c] + state[d]) + (state[e] + state[f]);
-    ((means + (state[1] + state[2])) + (means + state[14])).reduce()
+    ((means + (state[1] + state[2])) + (means + state[14])).multiply(constants.one)
 }
