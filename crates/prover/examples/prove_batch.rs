@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use silverbrook_circuit::{OperationsDigest, SizeClass, verify_batch};
-use silverbrook_executor::execute_batch;
+use silverbrook_executor::{compute_outcomes, execute_batch};
 use silverbrook_prover::{MemoryTraces, prove_batch};
 use silverbrook_state::State;
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
@@ -33,6 +33,9 @@ struct Arguments {
     skew: Vec<f64>,
     #[arg(long, value_delimiter = ',', default_value = "7500")]
     transfers: Vec<usize>,
+    /// Shorten each batch as a leader shortens its backlog.
+    #[arg(long, conflicts_with = "fill")]
+    cut: bool,
     /// Shorten each batch until it fills the next smaller size class.
     #[arg(long)]
     fill: bool,
@@ -90,12 +93,18 @@ fn measure<T>(run: impl FnOnce() -> T) -> (T, Duration) {
     (run(), start.elapsed())
 }
 
-/// Returns the figures of one batch, in the order of the header line.
+/// Returns the figures of one batch, in the order of the header line. `replayed` is another batch
+/// of the same length, so that neither finds its accounts in the cache.
 fn measure_batch(
     state: &mut State,
     operations: &[MemberOperation],
+    replayed: &[MemberOperation],
     thread_count: usize,
-) -> Result<[f64; 10], Box<dyn Error>> {
+) -> Result<[f64; 11], Box<dyn Error>> {
+    let (result, replay_time) = measure(|| -> Result<_, Box<dyn Error>> {
+        Ok(state.apply_outcomes(replayed, &compute_outcomes(state, replayed)?)?)
+    });
+    result?;
     let class = SizeClass::estimate(operations, state.account_count());
     // The first use of a class builds its key, which a validator does once.
     class.verifying_key();
@@ -103,7 +112,8 @@ fn measure_batch(
         measure(|| execute_batch(state, GenesisRoot::default(), Height(1), operations));
     let (witness, _) = result?;
     let (_, trace_time) = measure(|| {
-        MemoryTraces::generate(&witness, class).complete(&witness.transition, &witness.siblings)
+        MemoryTraces::generate(&witness, class)
+            .complete_packed(&witness.transition, &witness.siblings)
     });
     let (proof, prove_time) = measure(|| prove_batch(&witness));
     let (digest, digest_time) =
@@ -124,6 +134,7 @@ fn measure_batch(
         proof.len() as f64 / 1e3,
         to_milliseconds(digest_time),
         to_milliseconds(verify_time),
+        to_milliseconds(replay_time),
     ])
 }
 
@@ -141,9 +152,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!(
         "execute = rules, witness and rehashing; prove includes trace; verify includes digest"
     );
+    println!("replay = rules and rehashing, which a validator would run instead of verifying");
     println!(
         " accounts  skew  transfers  tree_rows    op_rows execute_ms   trace_ms   prove_ms \
-         core_us/tr   proof_kB  digest_ms  verify_ms"
+         core_us/tr   proof_kB  digest_ms  verify_ms  replay_ms"
     );
     for &account_count in &arguments.accounts {
         let create_account = |id| Account { owner: get_owner(id), balance: Amount(1_000_000) };
@@ -157,13 +169,22 @@ fn main() -> Result<(), Box<dyn Error>> {
                 for _ in 0..arguments.repeats.get() {
                     let mut operations =
                         traffic.draw_transfers(transfer_count.min(MAX_BATCH_OPERATIONS));
-                    if arguments.fill {
+                    if arguments.cut {
+                        operations
+                            .truncate(SizeClass::choose_batch_length(&operations, account_count));
+                    } else if arguments.fill {
                         let index = SizeClass::estimate(&operations, account_count).index();
                         let class = SizeClass::ALL[index.saturating_sub(1)];
                         operations
                             .truncate(class.count_fitting_operations(&operations, account_count));
                     }
-                    runs.push(measure_batch(&mut state, &operations, arguments.threads)?);
+                    let replayed = traffic.draw_transfers(operations.len());
+                    runs.push(measure_batch(
+                        &mut state,
+                        &operations,
+                        &replayed,
+                        arguments.threads,
+                    )?);
                 }
                 print!("{account_count:9} {skew:5}");
                 for column in 0..runs[0].len() {
