@@ -1,8 +1,4 @@
 //! Packs one member's operations into requests.
-//!
-//! Every validator checks every request's signature, so under load a member must not sign each
-//! operation alone. A request leaves at once if it is full or the previous one left at least a
-//! linger ago; otherwise it collects operations until then.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,16 +6,14 @@ use std::time::Duration;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{MemberIndex, Operation, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
 
+use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
 
 /// The default linger keeps all members together below this many requests per second, whose
 /// signatures cost each validator a fifth of a core.
 const LEDGER_REQUESTS_PER_SECOND: u32 = 8_000;
 const MIN_DEFAULT_LINGER: Duration = Duration::from_millis(5);
-const MAX_REQUESTS_IN_FLIGHT: usize = 2_048;
-const LINGER_PER_REQUEST_IN_FLIGHT: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
@@ -41,8 +35,8 @@ pub struct BatcherConfig {
 #[derive(Clone)]
 pub struct Batcher {
     signer: Arc<RequestSigner>,
-    queue: mpsc::UnboundedSender<Entry>,
-    /// One permit per pending operation, which is what bounds `queue`.
+    queue: mpsc::Sender<Entry>,
+    /// One permit per pending operation, so `queue` is never full.
     capacity: Arc<Semaphore>,
     max_pending_operations: u32,
 }
@@ -75,9 +69,10 @@ impl BatcherConfig {
     }
 }
 
-/// Lengthens `linger` while many requests are in flight, so a slow ledger gets fewer, larger requests.
-pub fn extend_linger(linger: Duration, in_flight_count: usize) -> Duration {
-    linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count as u32)
+impl AsRef<[Operation]> for Entry {
+    fn as_ref(&self) -> &[Operation] {
+        &self.operations
+    }
 }
 
 impl Batcher {
@@ -91,10 +86,10 @@ impl Batcher {
         signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
         let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
         let signer = Arc::new(signer);
-        let (queue, entries) = mpsc::unbounded_channel();
-        tokio::spawn(send_requests(client, signer.clone(), config, entries));
         let max_pending_operations =
             config.max_pending_operations.max(MAX_REQUEST_OPERATIONS as u32);
+        let (queue, entries) = mpsc::channel(max_pending_operations as usize);
+        tokio::spawn(send_requests(client, signer.clone(), config, entries));
         let capacity = Arc::new(Semaphore::new(max_pending_operations as usize));
         Ok(Self { signer, queue, capacity, max_pending_operations })
     }
@@ -126,7 +121,7 @@ impl Batcher {
     fn push_entry(&self, operations: Vec<Operation>, capacity: OwnedSemaphorePermit) -> Ticket {
         let (result, ticket) = oneshot::channel();
         // Sending fails only while the runtime shuts down.
-        _ = self.queue.send(Entry { operations, result, _capacity: capacity });
+        _ = self.queue.try_send(Entry { operations, result, _capacity: capacity });
         Ticket(ticket)
     }
 }
@@ -145,36 +140,15 @@ async fn send_requests(
     client: Client,
     signer: Arc<RequestSigner>,
     config: BatcherConfig,
-    mut queue: mpsc::UnboundedReceiver<Entry>,
+    queue: mpsc::Receiver<Entry>,
 ) {
-    let linger = config.get_linger(client.committee().size());
+    let mut groups = GroupReceiver::new(queue, config.get_linger(client.committee().size()));
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
-    let mut next_send_at = Instant::now();
-    let mut overflow = None;
     loop {
-        let first = if overflow.is_some() { overflow.take() } else { queue.recv().await };
-        let Some(first) = first else { return };
         let permit = request_permits.clone().acquire_owned().await;
-        let mut operations = first.operations.clone();
-        let mut entries = vec![first];
-        while operations.len() < MAX_REQUEST_OPERATIONS {
-            // Tokio's timers have a granularity of 1 ms, which an idle client must not wait for.
-            let entry = match queue.try_recv() {
-                Ok(entry) => Some(entry),
-                Err(_) if Instant::now() >= next_send_at => None,
-                Err(_) => timeout_at(next_send_at, queue.recv()).await.ok().flatten(),
-            };
-            let Some(entry) = entry else { break };
-            if operations.len() + entry.operations.len() > MAX_REQUEST_OPERATIONS {
-                overflow = Some(entry);
-                break;
-            }
-            operations.extend_from_slice(&entry.operations);
-            entries.push(entry);
-        }
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
-        next_send_at = Instant::now() + extend_linger(linger, in_flight_count);
-
+        let Some(entries) = groups.receive_group(in_flight_count).await else { return };
+        let operations = entries.iter().flat_map(|entry| &entry.operations).copied().collect();
         let request = signer.sign_request(operations, config.expiry);
         let request = request.expect("each entry and the expiry were checked before");
         let client = client.clone();

@@ -7,18 +7,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner, extend_linger};
-use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_client::{
+    Client, Completion, DEFAULT_EXPIRY, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, RequestSigner,
+};
 use silverbrook_types::{Digest, Height, Operation, RequestId, SignedRequest};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{block_in_place, spawn_blocking};
-use tokio::time::{Instant, timeout_at};
 
 use crate::GatewayError;
 use crate::store::{Location, Resolution, Store};
 
 const MAX_QUEUED_CALLS: usize = 8_192;
-const MAX_PENDING_REQUESTS: usize = 2_048;
 const RETRY_AFTER_MS: u64 = 500;
 
 pub struct Submissions {
@@ -38,6 +37,12 @@ struct Call {
     operations: Vec<Operation>,
     operations_digest: Digest,
     reply: oneshot::Sender<Result<Location, Problem>>,
+}
+
+impl AsRef<[Operation]> for Call {
+    fn as_ref(&self) -> &[Operation] {
+        &self.operations
+    }
 }
 
 impl Submissions {
@@ -69,7 +74,7 @@ impl Submissions {
         }
         let writer = submissions.clone();
         tokio::spawn(async move {
-            if let Err(error) = writer.assign_calls(calls, linger).await {
+            if let Err(error) = writer.assign_calls(GroupReceiver::new(calls, linger)).await {
                 writer.report_failure(error);
             }
         });
@@ -127,37 +132,32 @@ impl Submissions {
 
     async fn assign_calls(
         self: &Arc<Self>,
-        mut calls: mpsc::Receiver<Call>,
-        linger: Duration,
+        mut groups: GroupReceiver<Call>,
     ) -> Result<(), GatewayError> {
-        let (mut group, mut operation_count) = (Vec::<Call>::new(), 0);
-        let mut group_keys = HashSet::new();
-        let mut next_send_at = Instant::now();
         loop {
-            let call = match calls.try_recv() {
-                Ok(call) => Some(call),
-                Err(_) if group.is_empty() => calls.recv().await,
-                // Tokio's timers have a granularity of 1 ms, which an idle gateway must not wait for.
-                Err(_) if Instant::now() >= next_send_at => None,
-                Err(_) => timeout_at(next_send_at, calls.recv()).await.ok().flatten(),
-            };
-            let fits_group = call.as_ref().is_some_and(|call| {
-                operation_count + call.operations.len() <= MAX_REQUEST_OPERATIONS
-                    && !group_keys.contains(&call.key)
-            });
-            if !fits_group && !group.is_empty() {
-                next_send_at = Instant::now() + extend_linger(linger, self.pending.lock().len());
-                block_in_place(|| self.store_group(std::mem::take(&mut group)))?;
-                group_keys.clear();
-                operation_count = 0;
+            let in_flight_count = self.pending.lock().len();
+            let Some(calls) = groups.receive_group(in_flight_count).await else { return Ok(()) };
+            block_in_place(|| self.assign_group(calls))?;
+        }
+    }
+
+    /// A call that repeats a key of the same group is answered once the first is stored.
+    fn assign_group(self: &Arc<Self>, mut calls: Vec<Call>) -> Result<(), GatewayError> {
+        while !calls.is_empty() {
+            let (mut new_calls, mut new_keys) = (Vec::new(), HashSet::new());
+            for call in std::mem::take(&mut calls) {
+                if new_keys.contains(&call.key) {
+                    calls.push(call);
+                } else if let Some(call) = self.answer_known_call(call)? {
+                    new_keys.insert(call.key.clone());
+                    new_calls.push(call);
+                }
             }
-            if let Some(call) = call.map(|call| self.answer_known_call(call)).transpose()?.flatten()
-            {
-                operation_count += call.operations.len();
-                group_keys.insert(call.key.clone());
-                group.push(call);
+            if !new_calls.is_empty() {
+                self.store_group(new_calls)?;
             }
         }
+        Ok(())
     }
 
     /// Returns the call if its operations need signing.
@@ -168,7 +168,7 @@ impl Submissions {
                 Err(Problem::new(ErrorCode::RequestConflict, detail))
             }
             Some(location) if !self.is_expired(location.request_id)? => Ok(location),
-            _ if self.pending.lock().len() >= MAX_PENDING_REQUESTS => Err(describe_overload()),
+            _ if self.pending.lock().len() >= MAX_REQUESTS_IN_FLIGHT => Err(describe_overload()),
             _ => return Ok(Some(call)),
         };
         // The caller may have disconnected.

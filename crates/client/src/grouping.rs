@@ -1,0 +1,65 @@
+//! Decides which queued entries share a request.
+//!
+//! Every validator checks every request's signature, so under load a member must not sign each
+//! operation alone. A group closes at once if it is full or the previous one closed at least a
+//! linger ago; otherwise it collects entries until then.
+
+use std::time::Duration;
+
+use silverbrook_types::Operation;
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+/// Bound on one member's requests without a result.
+pub const MAX_REQUESTS_IN_FLIGHT: usize = 2_048;
+/// The linger grows with the requests in flight, so a slow ledger gets fewer, larger requests.
+const LINGER_PER_REQUEST_IN_FLIGHT: Duration = Duration::from_micros(50);
+
+/// The receiving end of a queue whose entries each hold 1 to 1,024 operations.
+pub struct GroupReceiver<T> {
+    queue: mpsc::Receiver<T>,
+    linger: Duration,
+    next_close_at: Instant,
+    /// The entry that did not fit into the previous group.
+    overflow: Option<T>,
+}
+
+impl<T: AsRef<[Operation]>> GroupReceiver<T> {
+    pub fn new(queue: mpsc::Receiver<T>, linger: Duration) -> Self {
+        Self { queue, linger, next_close_at: Instant::now(), overflow: None }
+    }
+
+    /// Returns entries that fit into one request, in queue order, or `None` once the queue is
+    /// closed. Cancelling it drops the entries collected so far.
+    pub async fn receive_group(&mut self, in_flight_count: usize) -> Option<Vec<T>> {
+        let first = match self.overflow.take() {
+            Some(entry) => entry,
+            None => self.queue.recv().await?,
+        };
+        let mut operation_count = first.as_ref().len();
+        let mut group = vec![first];
+        while operation_count < MAX_REQUEST_OPERATIONS
+            && let Some(entry) = self.receive_before_close().await
+        {
+            operation_count += entry.as_ref().len();
+            if operation_count > MAX_REQUEST_OPERATIONS {
+                self.overflow = Some(entry);
+            } else {
+                group.push(entry);
+            }
+        }
+        let linger = self.linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count as u32);
+        self.next_close_at = Instant::now() + linger;
+        Some(group)
+    }
+
+    async fn receive_before_close(&mut self) -> Option<T> {
+        match self.queue.try_recv() {
+            Ok(entry) => Some(entry),
+            // Tokio's timers have a granularity of 1 ms, which an idle client must not wait for.
+            Err(_) if Instant::now() >= self.next_close_at => None,
+            Err(_) => timeout_at(self.next_close_at, self.queue.recv()).await.ok()?,
+        }
+    }
+}
