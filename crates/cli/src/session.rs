@@ -15,7 +15,7 @@ use silverbrook_types::{
 use crate::cluster::directory::{ClusterDirectory, ClusterManifest};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{get_parent, read_file, read_json};
-use crate::keys::{TRANSFER_KEY_FILE, read_key_file};
+use crate::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
 use crate::load::get_signer;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -154,7 +154,7 @@ impl Session {
             }
         };
         let path = path.map_err(|message| InputError(message.to_owned()))?;
-        let key = TransferKey::from_seed(&read_key_file(&path)?);
+        let key = TransferKey::from_seed(&read_key_file(&path, KeyKind::Transfer)?);
         let signer = RequestSigner::new(&self.client, key).blame_input(path.display())?;
         ensure_input!(
             member.is_none_or(|member| member == signer.member()),

@@ -16,7 +16,7 @@ pub struct NodeConfig {
     pub format_version: FormatVersion,
     /// Holds all mutable state, and no key or configuration.
     pub data_dir: PathBuf,
-    /// The seed of the validator's keys: 64 hexadecimal digits, readable only by its owner.
+    /// The seed of the validator's keys, readable only by its owner.
     pub key_file: PathBuf,
     /// The genesis descriptor, as JSON.
     pub genesis_file: PathBuf,

@@ -1,6 +1,5 @@
 //! Loads the files that say which ledger this is and which of its validators runs here.
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,7 +7,7 @@ use silverbrook_types::{
     Account, Committee, GenesisDescriptor, ValidatorIndex, ValidatorKeys, decode_accounts_file,
 };
 
-use crate::{NodeConfig, NodeError};
+use crate::{KeyKind, NodeConfig, NodeError};
 
 pub(crate) struct Identity {
     pub genesis: GenesisDescriptor,
@@ -30,7 +29,7 @@ impl Identity {
                 committee.size()
             )));
         }
-        let keys = read_keys(&config.key_file)?;
+        let keys = ValidatorKeys::from_seed(&KeyKind::Validator.read_file(&config.key_file)?);
         let public_keys = (keys.get_identity_key(), keys.get_voting_key());
         let mut members = committee.validators().zip(&genesis.members);
         let Some((index, _)) =
@@ -45,19 +44,6 @@ impl Identity {
 
 pub(crate) fn read_genesis_accounts(path: &Path) -> Result<Vec<Account>, NodeError> {
     decode_accounts_file(&read_file(path)?).map_err(|error| NodeError::from_file(path, error))
-}
-
-fn read_keys(path: &Path) -> Result<ValidatorKeys, NodeError> {
-    let metadata = std::fs::metadata(path).map_err(|error| NodeError::from_file(path, error))?;
-    let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        let reason = format!("mode {mode:o} gives other users access; run `chmod 600` on it");
-        return Err(NodeError::from_file(path, reason));
-    }
-    // The decoder's own error would quote a character of the secret.
-    let seed = hex::FromHex::from_hex(read_file(path)?.trim_ascii())
-        .map_err(|_| NodeError::from_file(path, "expected 64 hexadecimal digits"))?;
-    Ok(ValidatorKeys::from_seed(&seed))
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, NodeError> {

@@ -17,7 +17,7 @@ use super::sizing::{Hardware, SizingOverrides};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{read_file, write_file};
 use crate::genesis::directory::{ACCOUNTS_FILE, DESCRIPTOR_FILE, create_descriptor};
-use crate::keys::{Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, write_key_file};
+use crate::keys::{KeyKind, Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, write_key_file};
 use crate::table::accounts::read_accounts;
 
 const DEFAULT_BASE_PORT: u16 = 7400;
@@ -120,13 +120,15 @@ impl ClusterSettings {
             std::fs::create_dir_all(directory.get_member_path(index, ""))?;
             write_file(&directory.get_first_start_marker(index), "")?;
             write_file(&directory.get_member_path(index, CONFIG_FILE), config.to_toml()?)?;
-            for file in [VALIDATOR_KEY_FILE, TRANSFER_KEY_FILE] {
+            for (file, kind) in
+                [(VALIDATOR_KEY_FILE, KeyKind::Validator), (TRANSFER_KEY_FILE, KeyKind::Transfer)]
+            {
                 let path = directory.get_member_path(index, file);
                 // An interrupted generation may have left a key, which never signed anything.
                 if path.exists() {
                     std::fs::remove_file(&path)?;
                 }
-                write_key_file(&path, &derive_seed(file, index))?;
+                write_key_file(&path, kind, &derive_seed(file, index))?;
             }
             anyhow::Ok(())
         })?;

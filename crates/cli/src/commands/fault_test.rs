@@ -21,7 +21,7 @@ use crate::fault_test::record::{Outage, Record};
 use crate::fault_test::recorder::Recorder;
 use crate::fault_test::traffic::Traffic;
 use crate::files::{OutputFile, print_json, read_file, read_json};
-use crate::keys::{TRANSFER_KEY_FILE, read_key_file};
+use crate::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
 use crate::session::Session;
 
 const RECORD_FILE: &str = "fault-test.record";
@@ -158,7 +158,7 @@ impl LoadArguments {
         let ClusterManifest { validators, .. } = read_json(&directory.get_manifest_path())?;
         let key_paths =
             validators.iter().map(|v| directory.get_member_path(v.index.0, TRANSFER_KEY_FILE));
-        let seeds = key_paths.map(|path| read_key_file(&path));
+        let seeds = key_paths.map(|path| read_key_file(&path, KeyKind::Transfer));
         let keys = seeds.map_ok(|seed| TransferKey::from_seed(&seed)).try_collect()?;
         let byzantine = validators.iter().filter(|entry| entry.is_byzantine());
         let byzantine = byzantine.map(|entry| entry.index).collect();

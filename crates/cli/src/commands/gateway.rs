@@ -13,7 +13,7 @@ use silverbrook_types::MemberIndex;
 use crate::cluster::supervisor::listen_for_termination;
 use crate::error::InputError;
 use crate::files::print_json;
-use crate::keys::{read_key_file, write_key_file};
+use crate::keys::{KeyKind, read_key_file, write_key_file};
 use crate::session::LedgerArguments;
 
 /// 20 s below the ledger's limit, for clock error.
@@ -55,7 +55,7 @@ impl Arguments {
         let session = self.ledger.open_session()?;
         let signer = session.load_signer(self.member)?;
         if self.create && !self.token_file.exists() {
-            write_key_file(&self.token_file, &rand::random())?;
+            write_key_file(&self.token_file, KeyKind::GatewayToken, &rand::random())?;
         }
         // Over HTTP/1.1 each waiting call holds a connection.
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
@@ -65,7 +65,7 @@ impl Arguments {
             listen: self.listen,
             data_dir: self.data_dir,
             may_create: self.create,
-            token: hex::encode(read_key_file(&self.token_file)?),
+            token: hex::encode(read_key_file(&self.token_file, KeyKind::GatewayToken)?),
             expiry: Duration::from_secs(self.expiry),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
         };

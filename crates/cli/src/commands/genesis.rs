@@ -7,10 +7,13 @@ use serde_json::json;
 use silverbrook_types::{Member, MemberIndex, TransferKey, ValidatorKeys};
 
 use crate::error::{InputContext, InputError, ensure_input};
-use crate::files::{print_json, read_json, write_json};
+use crate::files::{print_json, read_json, write_file, write_json};
 use crate::genesis::contribution::{Contribution, Declaration, check_contributions};
 use crate::genesis::directory::{GenesisDirectory, create_descriptor};
-use crate::keys::{Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file, write_key_file};
+use crate::keys::{
+    KeyKind, Seed, TRANSFER_KEY_FILE, UNUSED_KEY_MARKER, VALIDATOR_KEY_FILE, read_key_file,
+    write_key_file,
+};
 use crate::table::accounts::read_accounts;
 
 #[derive(clap::Subcommand)]
@@ -69,9 +72,26 @@ impl ContributeArguments {
     fn run(self) -> anyhow::Result<()> {
         let Self { dir, index, name, api_url, peer_address, account_quota } = self;
         std::fs::create_dir_all(&dir).blame_input(dir.display())?;
-        let keys = ValidatorKeys::from_seed(&load_or_generate_key(&dir.join(VALIDATOR_KEY_FILE))?);
+        let path = dir.join("contribution.json");
+        let key_paths = [VALIDATOR_KEY_FILE, TRANSFER_KEY_FILE].map(|name| dir.join(name));
+        for key_path in &key_paths {
+            // A second key under the same name could later be copied over the one in genesis.
+            ensure_input!(
+                key_path.exists() || !path.exists(),
+                "{} exists, but {} does not; put the key back, or use a new --dir for new keys",
+                path.display(),
+                key_path.display()
+            );
+        }
+        let [validator_path, transfer_path] = key_paths;
+        if !validator_path.exists() {
+            let explanation = "validator.key has never voted. `init` deletes this file.\n";
+            write_file(&dir.join(UNUSED_KEY_MARKER), explanation)?;
+        }
+        let keys =
+            ValidatorKeys::from_seed(&load_or_generate_key(&validator_path, KeyKind::Validator)?);
         let transfer_key =
-            TransferKey::from_seed(&load_or_generate_key(&dir.join(TRANSFER_KEY_FILE))?);
+            TransferKey::from_seed(&load_or_generate_key(&transfer_path, KeyKind::Transfer)?);
         let member = Member::new(name, account_quota, &keys, &transfer_key);
         let contribution = Contribution::new(
             Declaration { index, member, api_url, peer_address },
@@ -79,7 +99,6 @@ impl ContributeArguments {
             &transfer_key,
         );
         contribution.verify()?;
-        let path = dir.join("contribution.json");
         write_json(&path, &contribution)?;
         tracing::info!(
             "publish {}; back up the two key files and keep them secret",
@@ -119,11 +138,11 @@ impl AssembleArguments {
     }
 }
 
-fn load_or_generate_key(path: &Path) -> anyhow::Result<Seed> {
+fn load_or_generate_key(path: &Path, kind: KeyKind) -> anyhow::Result<Seed> {
     if !path.exists() {
-        write_key_file(path, &rand::random())?;
+        write_key_file(path, kind, &rand::random())?;
     }
-    Ok(read_key_file(path)?)
+    Ok(read_key_file(path, kind)?)
 }
 
 fn list_contribution_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {

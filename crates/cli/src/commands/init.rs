@@ -1,7 +1,7 @@
 //! `init`: a member's configuration for an assembled genesis, and its validator's first start.
 
 use std::fmt::Write;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use itertools::Itertools;
@@ -12,10 +12,12 @@ use silverbrook_types::{FormatVersion, GenesisRoot, ValidatorIndex, ValidatorKey
 
 use crate::cluster::directory::{CONFIG_FILE, DATA_DIRECTORY};
 use crate::error::{InputContext, InputError, ensure_input};
-use crate::files::{print_json, read_json, write_file};
+use crate::files::{print_json, read_json, sync_parent, write_file};
 use crate::genesis::contribution::{Declaration, check_contributions, parse_port};
 use crate::genesis::directory::{GenesisDirectory, create_descriptor};
-use crate::keys::{TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file};
+use crate::keys::{
+    KeyKind, TRANSFER_KEY_FILE, UNUSED_KEY_MARKER, VALIDATOR_KEY_FILE, read_key_file,
+};
 use crate::session::Profile;
 
 const PROFILE_FILE: &str = "profile.toml";
@@ -90,15 +92,19 @@ pub struct Arguments {
     /// Where the validator keeps its state [default: DIR/data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// [default: the API URL's port on all interfaces; 127.0.0.1:7400 behind an https proxy]
+    /// [default: the API URL's port, on all interfaces unless its host is loopback; 127.0.0.1:7400
+    /// behind an https proxy]
     #[arg(long, value_name = "IP:PORT")]
     api_listen: Option<SocketAddr>,
-    /// [default: the peer address's port on all interfaces]
+    /// [default: the peer address's port, on all interfaces unless its host is loopback]
     #[arg(long, value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
     /// This validator has run before and its machine was lost, so it must recover from its peers
     #[arg(long)]
     recover: bool,
+    /// This validator has never run, although DIR has no validator.unused from `genesis contribute`
+    #[arg(long, conflicts_with = "recover")]
+    first_start: bool,
 }
 
 impl Arguments {
@@ -109,11 +115,19 @@ impl Arguments {
             "{} exists, so this validator is initialized. After a lost disk, only start `node` again",
             config_path.display()
         );
+        let marker_path = self.dir.join(UNUSED_KEY_MARKER);
+        ensure_input!(
+            self.recover || self.first_start || marker_path.exists(),
+            "{} is missing, so this key may have voted. Give --recover if the validator has run \
+             before, or --first-start if it never has",
+            marker_path.display()
+        );
         let genesis =
             GenesisDirectory(self.genesis.canonicalize().blame_input(self.genesis.display())?);
         let declarations = self.verify_genesis(&genesis)?;
         let key_path = self.dir.join(VALIDATOR_KEY_FILE);
-        let identity_key = ValidatorKeys::from_seed(&read_key_file(&key_path)?).get_identity_key();
+        let identity_key = ValidatorKeys::from_seed(&read_key_file(&key_path, KeyKind::Validator)?)
+            .get_identity_key();
         let own = declarations.iter().find(|d| d.member.identity_key == identity_key);
         let own = own.ok_or_else(|| {
             InputError(format!("no member in genesis has the key {}", key_path.display()))
@@ -121,10 +135,13 @@ impl Arguments {
 
         let api_url = parse_api_url(&own.api_url)?;
         let default_api_listen = match api_url.port_or_known_default() {
-            Some(port) if api_url.scheme() == "http" => (Ipv4Addr::UNSPECIFIED, port),
-            _ => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT),
+            Some(port) if api_url.scheme() == "http" => {
+                select_listen_address(api_url.host_str().unwrap_or_default(), port)
+            }
+            _ => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT).into(),
         };
         let peer_port = parse_port(&own.peer_address).expect("the contribution was verified");
+        let (peer_host, _) = own.peer_address.rsplit_once(':').unwrap_or_default();
         let config = NodeConfig {
             format_version: FormatVersion,
             data_dir: self
@@ -134,8 +151,8 @@ impl Arguments {
             key_file: VALIDATOR_KEY_FILE.into(),
             genesis_file: genesis.get_descriptor_path(),
             accounts_file: genesis.get_accounts_path(),
-            api_listen: self.api_listen.unwrap_or(default_api_listen.into()),
-            peer_listen: self.peer_listen.unwrap_or((Ipv4Addr::UNSPECIFIED, peer_port).into()),
+            api_listen: self.api_listen.unwrap_or(default_api_listen),
+            peer_listen: self.peer_listen.unwrap_or(select_listen_address(peer_host, peer_port)),
             peers: declarations.iter().map(|d| d.peer_address.clone()).collect(),
             threads: Default::default(),
             replica: Default::default(),
@@ -162,6 +179,9 @@ impl Arguments {
             })?;
         }
         write_file(&config_path, config_text)?;
+        if marker_path.exists() {
+            std::fs::remove_file(&marker_path).and_then(|()| sync_parent(&marker_path))?;
+        }
         tracing::info!(
             "start the validator with `silverbrook node --config {}`",
             config_path.display()
@@ -185,6 +205,17 @@ impl Arguments {
         }
         Ok(declarations)
     }
+}
+
+/// All interfaces of the host's address family, unless the host is reachable only over loopback.
+fn select_listen_address(host: &str, port: u16) -> SocketAddr {
+    let address = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(address) if address.is_loopback() => address,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(address, port)
 }
 
 /// Explains each key, and comments out those in tables, so that they follow the release's defaults.

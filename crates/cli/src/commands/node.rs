@@ -41,6 +41,7 @@ impl Arguments {
             // A service manager must not restart the validator for these.
             Err(
                 error @ (NodeError::Config(_)
+                | NodeError::File { .. }
                 | NodeError::Genesis(_)
                 | NodeError::ProofParameters { .. }),
             ) => Err(InputError(error.to_string()).into()),

@@ -20,9 +20,9 @@ fn members_launch_a_ledger_and_trade_with_their_profiles() {
             workspace.get_path(name).metadata().unwrap().permissions().mode() & 0o777,
             0o600
         );
-        assert!(
-            !workspace.read_file("m0/contribution.json").contains(workspace.read_file(name).trim())
-        );
+        let key_text = workspace.read_file(name);
+        let digits = key_text.lines().last().unwrap();
+        assert!(!workspace.read_file("m0/contribution.json").contains(digits));
     }
     workspace.write_file("accounts.csv", "account,member,balance\n0,0,10\n1,1,10\n");
     let assemble = "genesis assemble --accounts-file accounts.csv";
@@ -50,16 +50,27 @@ fn members_launch_a_ledger_and_trade_with_their_profiles() {
     let wrong_root = format!("init --dir m0 --genesis genesis --genesis-root {}", "0".repeat(64));
     workspace.expect_error(2, &wrong_root, "but --genesis-root is");
     let _nodes = [0, 1, 2, 3].map(|index| {
-        let port = base_port + 2 * index;
-        let listen = format!("--api-listen 127.0.0.1:{port} --peer-listen 127.0.0.1:{}", port + 1);
-        assert_eq!(
-            workspace.expect_json(0, &format!("{init} --dir m{index} {listen}"))["index"],
-            index
-        );
+        assert_eq!(workspace.expect_json(0, &format!("{init} --dir m{index}"))["index"], index);
         workspace.start_command(&format!("node --config m{index}/node.toml"))
     });
     workspace.expect_error(2, &format!("{init} --dir m0"), "is initialized");
     assert!(workspace.read_file("m0/node.toml").contains("\n#leader_timeout_ms = "));
+
+    assert!(!workspace.read_file("m0/node.toml").contains("0.0.0.0"));
+
+    std::fs::create_dir(workspace.get_path("restored")).unwrap();
+    for name in ["validator.key", "contribution.json"] {
+        let [from, to] =
+            ["m0", "restored"].map(|directory| workspace.get_path(directory).join(name));
+        std::fs::copy(from, to).unwrap();
+    }
+    assert!(!workspace.get_path("m0/validator.unused").exists());
+    workspace.expect_error(2, &format!("{init} --dir restored"), "Give --recover");
+    workspace.expect_json(0, &format!("{init} --dir restored --recover"));
+    assert!(!workspace.get_path("restored/data").exists());
+    let contribute = "genesis contribute --dir restored --index 0 --name utility-0";
+    let addresses = "--api-url http://127.0.0.1:1 --peer-address 127.0.0.1:2";
+    workspace.expect_error(2, &format!("{contribute} {addresses}"), "put the key back");
 
     let extra_peer = workspace.read_file("m0/node.toml").replace("peers = [", "peers = [\"\",");
     workspace.write_file("m0/extra-peer.toml", extra_peer);

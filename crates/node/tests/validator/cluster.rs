@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use silverbrook_api::{Certified, ErrorCode, NodeStatus, Problem, RequestStatus, paths};
-use silverbrook_node::{Node, NodeConfig, ThreadConfig, init_data_dir};
+use silverbrook_node::{KeyKind, Node, NodeConfig, ThreadConfig, init_data_dir};
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::{
     Account, AccountId, Amount, Committee, FormatVersion, GenesisDescriptor, Height, Member,
@@ -59,7 +59,7 @@ impl Cluster {
         let peers: Vec<_> = reserved_ports.iter().map(|port| port.local_addr().unwrap()).collect();
         let create_config = |index: u8| {
             let key_file = path(&format!("key-{index}"));
-            std::fs::write(&key_file, hex::encode([index; 32]) + "\n").unwrap();
+            std::fs::write(&key_file, KeyKind::Validator.format_file(&[index; 32])).unwrap();
             std::fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
             let (prover, job, io) = (Some(2), Some(1), Some(1));
             let config = NodeConfig {

@@ -4,7 +4,7 @@ use std::fs::Permissions;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use silverbrook_api::{ErrorCode, RequestStatus, paths};
-use silverbrook_node::{Node, NodeConfig, NodeError, init_data_dir};
+use silverbrook_node::{KeyKind, Node, NodeConfig, NodeError, init_data_dir};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
     Account, AccountId, Amount, Digest, GenesisDescriptor, Height, encode, encode_accounts_file,
@@ -149,9 +149,10 @@ fn start_refuses_wrong_files_and_names_them() {
     std::fs::write(&config.genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
     assert!(get_start_error(config).contains("genesis has the proof parameters 0000"));
 
-    std::fs::write(&config.key_file, "ab".repeat(32)).unwrap();
+    let other_key = KeyKind::Validator.format_file(&[0xab; 32]);
+    std::fs::write(&config.key_file, &other_key).unwrap();
     assert!(get_start_error(config).contains("key-0: no validator in"));
-    std::fs::write(&config.key_file, "ab".repeat(31) + "a%").unwrap();
+    std::fs::write(&config.key_file, other_key.replace("ab\n", "a%\n")).unwrap();
     assert!(get_start_error(config).ends_with("key-0: expected 64 hexadecimal digits"));
     std::fs::set_permissions(&config.key_file, Permissions::from_mode(0o644)).unwrap();
     assert!(get_start_error(config).contains("chmod 600"));

@@ -1,0 +1,94 @@
+//! Files that hold a 32-byte secret as 64 hexadecimal digits, readable only by their owner.
+//!
+//! A key's digits follow a line that names its kind and format version, so that one secret is never
+//! used as another. No error quotes the file's digits.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use hex::FromHex;
+use silverbrook_types::limits::FORMAT_VERSION;
+
+use crate::NodeError;
+
+pub type Seed = [u8; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyKind {
+    Validator,
+    Transfer,
+    /// Has no header line, because callers send the file's contents as their bearer token.
+    GatewayToken,
+}
+
+impl KeyKind {
+    pub fn format_file(self, seed: &Seed) -> String {
+        let header = self.get_label().map(|label| format!("{label} version {FORMAT_VERSION}\n"));
+        format!("{}{}\n", header.unwrap_or_default(), hex::encode(seed))
+    }
+
+    pub fn read_file(self, path: &Path) -> Result<Seed, NodeError> {
+        let metadata = path.metadata().map_err(|error| NodeError::from_file(path, error))?;
+        let mode = metadata.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            let reason = format!("mode {mode:o} gives other users access; run `chmod 600` on it");
+            return Err(NodeError::from_file(path, reason));
+        }
+        let text = std::fs::read_to_string(path).map_err(|e| NodeError::from_file(path, e))?;
+        self.parse_text(&text).map_err(|reason| NodeError::from_file(path, reason))
+    }
+
+    fn parse_text(self, text: &str) -> Result<Seed, String> {
+        let mut digits = text;
+        if let Some(label) = self.get_label() {
+            let parse_header = || {
+                let (header, body) = text.split_once('\n')?;
+                let version = header.trim().strip_prefix(label)?.strip_prefix(" version ")?;
+                Some((version.parse::<u16>().ok()?, body))
+            };
+            let (version, body) = parse_header().ok_or_else(|| {
+                format!("expected the first line `{label} version {FORMAT_VERSION}`")
+            })?;
+            if version != FORMAT_VERSION {
+                return Err(format!(
+                    "format version {version}, but this release reads version {FORMAT_VERSION}"
+                ));
+            }
+            digits = body;
+        }
+        // The decoder's own error would quote a character of the secret.
+        Seed::from_hex(digits.trim()).map_err(|_| "expected 64 hexadecimal digits".to_owned())
+    }
+
+    fn get_label(self) -> Option<&'static str> {
+        match self {
+            Self::Validator => Some("silverbrook validator key"),
+            Self::Transfer => Some("silverbrook transfer key"),
+            Self::GatewayToken => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::KeyKind::*;
+
+    #[test]
+    fn secret_is_read_only_as_its_own_kind() {
+        for written in [Validator, Transfer, GatewayToken] {
+            let text = written.format_file(&[0xab; 32]).replace('\n', "\r\n");
+            for read in [Validator, Transfer, GatewayToken] {
+                match read.parse_text(&text) {
+                    Ok(seed) => assert_eq!((read, seed), (written, [0xab; 32])),
+                    Err(message) => assert!(read != written && !message.contains("abab")),
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn unknown_version_is_refused_by_name() {
+        let text = Transfer.format_file(&[1; 32]).replace("version 1", "version 2");
+        assert!(Transfer.parse_text(&text).unwrap_err().starts_with("format version 2,"));
+    }
+}
