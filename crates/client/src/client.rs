@@ -10,6 +10,7 @@ use silverbrook_types::{
 use tokio::sync::Semaphore;
 
 use crate::certificates::{CertificateCache, SharedCertificate};
+use crate::liveness::Probes;
 use crate::routing::{Route, Suspensions};
 use crate::{ClientError, Endpoint, ProofError};
 
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     endpoints: Vec<Endpoint>,
     certificates: CertificateCache,
     pub(crate) suspensions: Suspensions,
+    pub(crate) probes: Probes,
     /// Moving average of the time from a batch's timestamp to its verified receipt.
     pub(crate) finality_delay: Mutex<Duration>,
     pub(crate) resolution_permits: Semaphore,
@@ -49,6 +51,7 @@ impl Client {
             endpoints: Endpoint::create_all(urls)?,
             certificates: CertificateCache::default(),
             suspensions: Suspensions::new(committee.size()),
+            probes: Probes::default(),
             finality_delay: Mutex::default(),
             resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
             genesis,

@@ -1,5 +1,5 @@
 //! Runs one idempotent call against validators until a response verifies: it honours retry delays,
-//! replaces a validator that fails, and hedges against one that stays silent.
+//! replaces a validator that fails or is unresponsive, and hedges against one that is slow.
 
 use std::collections::BTreeSet;
 use std::pin::Pin;
@@ -67,9 +67,12 @@ impl Client {
         let mut launch_at = start;
         let mut hedge_count = 0u32;
         let mut backoff = MIN_RETRY_DELAY;
+        // The newest attempt's validator and start time, until it is found unresponsive.
+        let mut watched = None;
+        let mut substitute = None;
         loop {
             if Instant::now() >= launch_at {
-                if let Some((oldest, _)) = attempts.0.first() {
+                if let (Some((oldest, _)), None) = (attempts.0.first(), substitute) {
                     hedge_count += 1;
                     if hedge_count == 1 && start.elapsed() >= schedule.slow_threshold {
                         route.skip_validator(*oldest, suspensions);
@@ -84,7 +87,11 @@ impl Client {
                 }
                 let is_excluded =
                     |validator| failed.contains(&validator) || attempts.contains(validator);
-                if let Some(validator) = route.select_validator(suspensions, is_excluded) {
+                let substitute = substitute.take().filter(|&validator| !is_excluded(validator));
+                if let Some(validator) =
+                    substitute.or_else(|| route.select_validator(suspensions, is_excluded))
+                {
+                    watched = Some((validator, Instant::now()));
                     let attempt =
                         self.clone().call_validator(validator, last_error.clone(), call.clone());
                     attempts.0.push((validator, Box::pin(attempt)));
@@ -107,6 +114,7 @@ impl Client {
                     }
                     Err(_) => {
                         failed.insert(validator);
+                        watched.take_if(|(other, _)| *other == validator);
                         let next = route.select_validator(suspensions, |v| attempts.contains(v));
                         let is_next_healthy = next.is_some_and(|v| suspensions.get_fault(v).is_none());
                         launch_at = Instant::now();
@@ -121,6 +129,10 @@ impl Client {
                     return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                 }
                 () = sleep_until(launch_at) => {}
+                Some(responsive) = async move {
+                    let (validator, started_at) = watched?;
+                    Some(self.find_substitute(validator, started_at).await)
+                } => (watched, substitute, launch_at) = (None, Some(responsive), Instant::now()),
             }
         }
     }

@@ -15,6 +15,7 @@ mod client;
 mod error;
 mod failover;
 mod grouping;
+mod liveness;
 mod proof_file;
 mod read;
 mod receipt;

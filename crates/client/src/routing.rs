@@ -108,10 +108,30 @@ impl Route {
 
     /// Moves the cursor past `validator`, unless it is no longer the first choice.
     pub(crate) fn skip_validator(&self, validator: ValidatorIndex, suspensions: &Suspensions) {
-        if self.select_validator(suspensions, |_| false) == Some(validator)
-            && let Some(index) = self.order.iter().position(|&other| other == validator)
+        self.move_cursor(validator, (validator, 1), suspensions);
+    }
+
+    /// Moves the cursor from `validator` to `substitute`, unless `validator` is no longer the first
+    /// choice.
+    pub(crate) fn substitute_validator(
+        &self,
+        validator: ValidatorIndex,
+        substitute: ValidatorIndex,
+        suspensions: &Suspensions,
+    ) {
+        self.move_cursor(validator, (substitute, 0), suspensions);
+    }
+
+    fn move_cursor(
+        &self,
+        from: ValidatorIndex,
+        (to, offset): (ValidatorIndex, usize),
+        suspensions: &Suspensions,
+    ) {
+        if self.select_validator(suspensions, |_| false) == Some(from)
+            && let Some(index) = self.order.iter().position(|&other| other == to)
         {
-            *self.cursor.lock() = ((index + 1) % self.order.len(), Instant::now());
+            *self.cursor.lock() = ((index + offset) % self.order.len(), Instant::now());
         }
     }
 

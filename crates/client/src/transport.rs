@@ -1,14 +1,17 @@
 //! HTTP calls to one validator. Nothing that they return is verified.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{RequestBuilder, Url, redirect};
 use serde::de::DeserializeOwned;
 use silverbrook_api::{BORSH_CONTENT_TYPE, Problem};
+use tokio::time::Instant;
 
 use crate::{CallError, ClientError, ProofError};
 
@@ -28,6 +31,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Endpoint {
     http: reqwest::Client,
     base_url: String,
+    last_received_at: Arc<Mutex<Instant>>,
 }
 
 impl Endpoint {
@@ -50,6 +54,7 @@ impl Endpoint {
             Ok(Self {
                 http: http.clone(),
                 base_url: parsed.as_str().trim_end_matches('/').to_owned(),
+                last_received_at: Arc::new(Mutex::new(Instant::now())),
             })
         };
         urls.iter().map(create_endpoint).collect()
@@ -83,16 +88,23 @@ impl Endpoint {
         Ok(decode_borsh(&self.send_call(call, MAX_SMALL_BODY_BYTES).await?)?)
     }
 
+    /// When the last part of any response arrived, or else when the endpoint was created.
+    pub(crate) fn get_last_received_at(&self) -> Instant {
+        *self.last_received_at.lock()
+    }
+
     async fn send_call(
         &self,
         call: RequestBuilder,
         max_bytes: usize,
     ) -> Result<Vec<u8>, CallError> {
         let mut response = call.send().await.map_err(|error| self.convert_error(&error))?;
+        *self.last_received_at.lock() = Instant::now();
         let status = response.status();
         let max_bytes = if status.is_success() { max_bytes } else { MAX_SMALL_BODY_BYTES };
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|e| self.convert_error(&e))? {
+            *self.last_received_at.lock() = Instant::now();
             if body.len() + chunk.len() > max_bytes {
                 return Err(ProofError::TooLarge(max_bytes).into());
             }

@@ -31,7 +31,7 @@ async fn submit_transfer(client: &Client, signer: &RequestSigner) -> SavedOperat
 
 #[tokio::test]
 async fn faulty_validator_is_bypassed_with_the_same_bytes_and_then_avoided() {
-    let faults = [Silent, NotReady, Overloaded, Halted, RefusesButOrders, ClaimsAbsence];
+    let faults = [Silent, Paused, NotReady, Overloaded, Halted, RefusesButOrders, ClaimsAbsence];
     let lies = [AltersValue, ForgesCertificate, Replays, SendsHugeBody];
     let check_behaviour = async |behaviour: Behaviour| {
         let (ledger, client, signer) = start_ledger([Honest; 4]).await;
@@ -63,6 +63,14 @@ async fn one_honest_validator_is_enough_to_submit() {
     let (ledger, client, signer) = start_ledger([Silent, Silent, ForgesCertificate, Honest]).await;
     assert_eq!(submit_transfer(&client, &signer).await.outcomes(), [Outcome::Applied]);
     assert_eq!(ledger.records.lock().executed.len(), 1);
+}
+
+#[tokio::test]
+async fn paused_validator_is_replaced_by_a_responsive_one_without_a_hedge() {
+    let (_ledger, client, _) = start_ledger([Paused, Paused, Honest, Paused]).await;
+    // A read of all accounts is hedged only after 15 s.
+    let table = client.get_all_accounts(Height(0), Duration::from_secs(14)).await.unwrap();
+    assert_eq!(table.accounts().len(), 8);
 }
 
 #[tokio::test]

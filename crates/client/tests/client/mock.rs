@@ -28,8 +28,10 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
     Honest,
-    /// Accepts each call and never responds.
+    /// Passes health checks, and never responds to other calls.
     Silent,
+    /// Responds to nothing.
+    Paused,
     NotReady,
     /// Refuses with a retry delay.
     Overloaded,
@@ -80,6 +82,7 @@ pub async fn start_ledger(behaviours: [Behaviour; 4]) -> (Arc<MockLedger>, Clien
             .route(paths::REQUESTS, post(handle_submission))
             .route(paths::ACCOUNT_PROOF, get(handle_account_read))
             .route(paths::ACCOUNTS, get(handle_table_read))
+            .route(paths::HEALTH, get(handle_health_check))
             .with_state((ledger.clone(), index));
         tokio::spawn(axum::serve(listener, router).into_future());
     }
@@ -201,12 +204,18 @@ impl MockLedger {
     async fn apply_common_faults(&self, index: usize) -> Result<Behaviour, Response> {
         let behaviour = self.records.lock().behaviours[index];
         match behaviour {
-            Behaviour::Silent => std::future::pending().await,
+            Behaviour::Silent | Behaviour::Paused => std::future::pending().await,
             Behaviour::NotReady => Err(refuse_call(ErrorCode::NotReady)),
             Behaviour::Overloaded => Err(refuse_call(ErrorCode::Overloaded)),
             Behaviour::SendsHugeBody => Err(vec![0u8; 8 << 20].into_response()),
             _ => Ok(behaviour),
         }
+    }
+}
+
+async fn handle_health_check(Extension((ledger, index)): Validator) {
+    if ledger.records.lock().behaviours[index] == Behaviour::Paused {
+        std::future::pending().await
     }
 }
 
