@@ -3,9 +3,11 @@
 //!
 //! Invariants: an idempotency key and the signed request that carries its operations are fsynced
 //! together before the request is sent; those operations are signed again only after a proof that
-//! the request expired; every result and balance is verified against the genesis root.
+//! the request expired; a key that may have been deleted is refused; every result and balance is
+//! verified against the genesis root.
 
 mod bodies;
+mod key;
 mod reads;
 mod server;
 mod store;
@@ -28,10 +30,12 @@ pub enum GatewayError {
     Unencrypted(SocketAddr),
     #[error("{} holds no gateway data. On the first start, give --create; a gateway that has lost its data would execute retried keys again", .0.display())]
     MissingStore(PathBuf),
-    #[error("the gateway data belongs to another ledger or member")]
-    ForeignStore,
+    #[error("{} already holds gateway data; give --create on the first start only", .0.display())]
+    ExistingStore(PathBuf),
     #[error("cannot use the gateway data: {0}")]
-    StoreFormat(std::io::Error),
+    StoreFormat(silverbrook_types::FormatError),
+    #[error("{} names another ledger or member", .0.display())]
+    ForeignStore(PathBuf),
     #[error("{} has mode {mode:o}, so other users can access it; run `chmod 700` on it", path.display())]
     ExposedStore { path: PathBuf, mode: u32 },
     #[error(

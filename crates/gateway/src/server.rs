@@ -15,7 +15,7 @@ use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use silverbrook_api::server::add_fallbacks;
 use silverbrook_api::{ErrorCode, Problem, paths};
-use silverbrook_client::{BatcherConfig, Client, RequestSigner};
+use silverbrook_client::{BatcherConfig, Client, RequestSigner, get_unix_time_ms};
 use silverbrook_types::{Operation, ValidatorIndex};
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
@@ -40,8 +40,10 @@ pub(crate) type Gateway = Arc<Submissions>;
 pub struct GatewayConfig {
     pub listen: SocketAddr,
     pub data_dir: PathBuf,
-    /// Whether `data_dir` may be new.
-    pub may_create: bool,
+    /// Whether `data_dir` is created instead of opened.
+    pub is_first_start: bool,
+    /// The age at which a UUIDv7 key is deleted, and from then on refused.
+    pub key_retention: Duration,
     pub token: String,
     /// Time from signing a request to its expiry, at most 120 s.
     pub expiry: Duration,
@@ -103,14 +105,14 @@ pub async fn run_gateway(
 
     let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
     let committee = client.committee();
-    let store = Store::open(
-        &config.data_dir,
-        config.may_create,
-        committee.genesis_root(),
-        signer.member(),
-    )?;
+    let (genesis_root, member) = (committee.genesis_root(), signer.member());
+    let store = if config.is_first_start {
+        Store::create(&config.data_dir, genesis_root, member, get_unix_time_ms())?
+    } else {
+        Store::open(&config.data_dir, genesis_root, member)?
+    };
     let linger = BatcherConfig::default().get_linger(committee.size());
-    let (gateway, mut failures) = Submissions::start(client, signer, store, linger, config.expiry)?;
+    let (gateway, mut failures) = Submissions::start(client, signer, store, linger, &config)?;
     let service = build_router(gateway, &config.token).into_make_service();
 
     on_listening(listener.local_addr().map_err(describe_error)?);

@@ -2,6 +2,7 @@
 //! then sends. Being the only writer of keys, it also serializes concurrent calls with one key.
 
 use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,22 +10,27 @@ use parking_lot::Mutex;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::{
     Client, Completion, DEFAULT_EXPIRY, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, RequestSigner,
+    get_unix_time_ms,
 };
 use silverbrook_types::{Digest, Height, Operation, RequestId, SignedRequest};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::sleep;
 
-use crate::GatewayError;
-use crate::store::{Location, Resolution, Store};
+use crate::key::IdempotencyKey;
+use crate::store::{Location, OperationsDigest, Pruner, Resolution, Store};
+use crate::{GatewayConfig, GatewayError};
 
 const MAX_QUEUED_CALLS: usize = 8_192;
 const RETRY_AFTER_MS: u64 = 500;
+const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Submissions {
     pub client: Client,
     pub signer: RequestSigner,
     pub store: Store,
     expiry: Duration,
+    key_retention: Duration,
     queue: mpsc::Sender<Call>,
     /// Each sender is dropped once its request's resolution is stored.
     pending: Mutex<HashMap<RequestId, watch::Sender<Option<Arc<Resolution>>>>>,
@@ -33,9 +39,9 @@ pub struct Submissions {
 }
 
 struct Call {
-    key: String,
+    key: IdempotencyKey,
     operations: Vec<Operation>,
-    operations_digest: Digest,
+    operations_digest: OperationsDigest,
     reply: oneshot::Sender<Result<Location, Problem>>,
 }
 
@@ -52,7 +58,7 @@ impl Submissions {
         signer: RequestSigner,
         store: Store,
         linger: Duration,
-        expiry: Duration,
+        config: &GatewayConfig,
     ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<GatewayError>), GatewayError> {
         let (queue, calls) = mpsc::channel(MAX_QUEUED_CALLS);
         let (failures, failure_receiver) = mpsc::unbounded_channel();
@@ -63,7 +69,8 @@ impl Submissions {
             client,
             signer,
             store,
-            expiry,
+            expiry: config.expiry,
+            key_retention: config.key_retention,
             queue,
             pending,
             stored_height,
@@ -78,18 +85,39 @@ impl Submissions {
                 writer.report_failure(error);
             }
         });
+        let pruner = submissions.clone();
+        tokio::spawn(async move {
+            let Err(error) = pruner.prune_keys().await;
+            pruner.report_failure(error);
+        });
         Ok((submissions, failure_receiver))
+    }
+
+    /// Fails if `key`, which is not stored or never executed, is too old to be known as unused.
+    pub fn check_key_age(&self, key: &IdempotencyKey) -> Result<(), Problem> {
+        let Some(time_ms) = key.get_time_ms() else { return Ok(()) };
+        let minimum_ms = self.store.get_horizon_ms().max(self.get_retention_cutoff_ms());
+        if time_ms >= minimum_ms {
+            return Ok(());
+        }
+        let detail = format!(
+            "this UUIDv7 key has the time {time_ms} ms, but the gateway's records start at \
+             {minimum_ms} ms. This call changed nothing; an earlier call with the key may have \
+             executed, so check the feed before you use a new key"
+        );
+        Err(Problem::new(ErrorCode::HistoryPruned, detail))
     }
 
     /// Returns where the operations of `key` are, once that is durable.
     pub async fn submit_operations(
         &self,
-        key: String,
+        key: IdempotencyKey,
         operations: Vec<Operation>,
     ) -> Result<Location, Problem> {
         let operations = (self.signer.check_operations(operations))
             .map_err(|error| Problem::new(ErrorCode::InvalidRequest, error))?;
-        let operations_digest = Digest::compute("gateway operations", &operations);
+        let digest = Digest::compute("gateway operations", &operations);
+        let operations_digest = std::array::from_fn(|index| digest.0[index]);
         let (reply, location) = oneshot::channel();
         (self.queue.try_send(Call { key, operations, operations_digest, reply }))
             .map_err(|_| describe_overload())?;
@@ -128,6 +156,19 @@ impl Submissions {
         // Sending fails only if the gateway is already stopping.
         _ = self.failures.send(error);
         problem
+    }
+
+    fn get_retention_cutoff_ms(&self) -> u64 {
+        get_unix_time_ms().saturating_sub(self.key_retention.as_millis() as u64)
+    }
+
+    async fn prune_keys(&self) -> Result<Infallible, GatewayError> {
+        let mut pruner = Pruner::new(self.store.clone());
+        loop {
+            let has_pruned = block_in_place(|| pruner.prune_batch(self.get_retention_cutoff_ms()))?;
+            // Even a backlog pauses, since the journal's lock is not fair to the writer of keys.
+            sleep(if has_pruned { Duration::from_millis(1) } else { PRUNING_INTERVAL }).await;
+        }
     }
 
     async fn assign_calls(
@@ -169,7 +210,10 @@ impl Submissions {
             }
             Some(location) if !self.is_expired(location.request_id)? => Ok(location),
             _ if self.pending.lock().len() >= MAX_REQUESTS_IN_FLIGHT => Err(describe_overload()),
-            _ => return Ok(Some(call)),
+            _ => match self.check_key_age(&call.key) {
+                Ok(()) => return Ok(Some(call)),
+                Err(problem) => Err(problem),
+            },
         };
         // The caller may have disconnected.
         _ = call.reply.send(answer);
@@ -190,7 +234,7 @@ impl Submissions {
             Location { operations_digest: call.operations_digest, request_id, range }
         };
         let locations: Vec<_> = calls.iter().map(locate).collect();
-        let keys = calls.iter().map(|call| call.key.as_str());
+        let keys = calls.iter().map(|call| &call.key);
         self.store.write_request(&request, &keys.zip(locations.clone()).collect::<Vec<_>>())?;
         self.send_request(request);
         for (call, location) in calls.into_iter().zip(locations) {

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
-use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
-use axum::http::request::Parts;
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{DEFAULT_WAIT_MS, ErrorCode, MAX_WAIT_MS, Problem, WaitQuery};
 use silverbrook_client::ProofFile;
@@ -14,16 +13,16 @@ use silverbrook_types::Operation;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::bodies::{OperationResult, SavedSubmission, TransferList};
+use crate::key::IdempotencyKey;
 use crate::reads::{READ_TIMEOUT, describe_client_error};
 use crate::server::Gateway;
 use crate::store::{Location, Resolution};
 
-const MAX_KEY_LENGTH: usize = 255;
-
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header, names("Idempotency-Key"))]
-pub struct IdempotencyKey(
-    /// Chosen by the caller, once per submission. Retries repeat it.
+struct KeyHeader(
+    /// Chosen by the caller, once per submission, preferably as a UUIDv7. Retries repeat it.
+    #[expect(dead_code, reason = "it only describes the parameter")]
     #[param(pattern = "^[!-~]{1,255}$")]
     String,
 );
@@ -39,11 +38,11 @@ type Saved = Result<Json<SavedSubmission>, Problem>;
 ///
 /// Executes at most once per key. After any 5xx response or a lost connection, repeat the call with
 /// the same key and body.
-#[utoipa::path(post, path = "/v1/transfers", params(IdempotencyKey, WaitQuery), request_body = TransferList,
+#[utoipa::path(post, path = "/v1/transfers", params(KeyHeader, WaitQuery), request_body = TransferList,
     responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
 pub async fn submit_transfers(
     State(gateway): State<Gateway>,
-    IdempotencyKey(key): IdempotencyKey,
+    key: IdempotencyKey,
     Query(query): Query<WaitQuery>,
     body: Result<Json<TransferList>, JsonRejection>,
 ) -> Saved {
@@ -58,11 +57,11 @@ pub async fn submit_transfers(
 }
 
 /// Open an account
-#[utoipa::path(post, path = "/v1/accounts", params(IdempotencyKey, WaitQuery),
+#[utoipa::path(post, path = "/v1/accounts", params(KeyHeader, WaitQuery),
     responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
 pub async fn open_account(
     State(gateway): State<Gateway>,
-    IdempotencyKey(key): IdempotencyKey,
+    key: IdempotencyKey,
     Query(query): Query<WaitQuery>,
 ) -> Saved {
     let location = gateway.submit_operations(key, vec![Operation::OpenAccount]).await?;
@@ -101,28 +100,15 @@ pub async fn get_receipt(
         .encode())
 }
 
-impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let header = parts.headers.get("idempotency-key").and_then(|value| value.to_str().ok());
-        Ok(Self(check_key(header.unwrap_or_default())?.to_owned()))
-    }
-}
-
-fn check_key(key: &str) -> Result<&str, Problem> {
-    if (1..=MAX_KEY_LENGTH).contains(&key.len()) && key.bytes().all(|it| it.is_ascii_graphic()) {
-        return Ok(key);
-    }
-    let detail =
-        format!("expected an Idempotency-Key of 1 to {MAX_KEY_LENGTH} visible ASCII characters");
-    Err(Problem::new(ErrorCode::Malformed, detail))
-}
-
 fn find_location(gateway: &Gateway, key: &str) -> Result<Location, Problem> {
-    let location = gateway.store.read_location(check_key(key)?);
-    (location.map_err(|error| gateway.report_failure(error))?)
-        .ok_or_else(|| Problem::new(ErrorCode::UnknownRequest, "no submission has this key"))
+    let key = IdempotencyKey::parse(key)?;
+    match gateway.store.read_location(&key).map_err(|error| gateway.report_failure(error))? {
+        Some(location) => Ok(location),
+        None => {
+            gateway.check_key_age(&key)?;
+            Err(Problem::new(ErrorCode::UnknownRequest, "no submission has this key"))
+        }
+    }
 }
 
 async fn wait_for_result(gateway: &Gateway, location: Location, query: WaitQuery) -> Saved {

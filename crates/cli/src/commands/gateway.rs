@@ -32,7 +32,7 @@ pub struct Arguments {
     /// Holds the bearer token: 64 hexadecimal digits, readable only by its owner
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
-    /// First start: create the data directory and the token file if they are missing
+    /// First start only: create the data directory, and the token file if it is missing
     #[arg(long)]
     create: bool,
     /// Any address other than loopback needs TLS
@@ -42,6 +42,11 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_EXPIRY.as_secs())]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_EXPIRY_SECONDS))]
     expiry: u64,
+    /// Delete idempotency keys that are UUIDv7s at this age, and refuse them from then on. Other keys
+    /// are never deleted
+    #[arg(long, value_name = "DAYS", default_value_t = 30)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    key_retention_days: u16,
     /// Certificate chain, as PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -64,7 +69,8 @@ impl Arguments {
         let config = GatewayConfig {
             listen: self.listen,
             data_dir: self.data_dir,
-            may_create: self.create,
+            is_first_start: self.create,
+            key_retention: Duration::from_hours(24) * self.key_retention_days.into(),
             token: hex::encode(read_key_file(&self.token_file, KeyKind::GatewayToken)?),
             expiry: Duration::from_secs(self.expiry),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
@@ -77,8 +83,9 @@ impl Arguments {
                 error @ (GatewayError::Unencrypted(_)
                 | GatewayError::MissingStore(_)
                 | GatewayError::ExposedStore { .. }
+                | GatewayError::ExistingStore(_)
                 | GatewayError::StoreFormat(_)
-                | GatewayError::ForeignStore),
+                | GatewayError::ForeignStore(_)),
             ) => Err(InputError(error.to_string()).into()),
             result => Ok(result?),
         }

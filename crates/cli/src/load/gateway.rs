@@ -136,8 +136,7 @@ impl GatewayTarget {
             })
         });
         let body = json!({ "transfers": transfers.collect::<Value>() }).to_string();
-        // Random like a UUID, since sequential keys are cheaper to store.
-        let key = format!("{:032x}", rand::random::<u128>());
+        let key = uuid::Uuid::now_v7().to_string();
         let connection = &self.connections[rows[0].row_index % CONNECTION_COUNT];
         let SavedSubmission { height, results } = loop {
             let call = connection.post(self.url.clone()).bearer_auth(&self.token);

@@ -1,33 +1,47 @@
 //! The durable record of idempotency keys, signed requests and their results.
 
+mod pruning;
+
 use std::fs::{DirBuilder, File};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
-    Digest, FormatVersion, GenesisRoot, Height, MemberIndex, Outcome, RequestId, SignedRequest,
-    encode,
+    FormatVersion, GenesisRoot, Height, MemberIndex, Outcome, RequestId, SignedRequest, encode,
 };
 
+pub use self::pruning::Pruner;
 use crate::GatewayError;
 use crate::watermark::Watermark;
+use crate::key::{IdempotencyKey, encode_time_prefix};
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
 /// that answer most look-ups of a new key. Memory is taken only as blocks are read.
 const CACHE_BYTES: u64 = 512 << 20;
-const IDENTITY_KEY: &str = "identity";
 const REQUEST_COUNT_KEY: &str = "request count";
 const HEIGHT_KEY: &str = "verified height";
+const HORIZON_KEY: &str = "horizon";
+/// A text file with the format version, ledger and member. It is written last, and read before the
+/// database is opened, so that no release modifies the data of a later one.
+const IDENTITY_FILE: &str = "identity";
+const VERSION_LABEL: &str = "silverbrook gateway data version ";
+const DATABASE_DIRECTORY: &str = "database";
 
 #[derive(Clone)]
 pub struct Store {
     database: Database,
-    /// Idempotency key to [`Location`].
-    locations: Keyspace,
+    /// Opaque idempotency key to [`Location`].
+    opaque_locations: Keyspace,
+    /// UUID to [`Location`].
+    timestamped_locations: Keyspace,
+    /// For each request without an opaque key: the time of its newest key and its id, to its id.
+    prunable_requests: Keyspace,
     /// Request id to `SignedRequest`.
     requests: Keyspace,
     /// Request id to [`Resolution`].
@@ -36,12 +50,16 @@ pub struct Store {
     pending: Keyspace,
     metadata: Keyspace,
     watermark: Arc<Watermark>,
+    horizon_ms: Arc<AtomicU64>,
 }
+
+/// Only detects a caller's mistake, so it is truncated: it is a third of each stored key.
+pub type OperationsDigest = [u8; 16];
 
 /// Where the operations of one idempotency key are.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Location {
-    pub operations_digest: Digest,
+    pub operations_digest: OperationsDigest,
     pub request_id: RequestId,
     pub range: Range<u32>,
 }
@@ -55,54 +73,94 @@ pub enum Resolution {
 type Result<T> = std::result::Result<T, GatewayError>;
 
 impl Store {
-    pub fn open(
+    /// Fails if `directory` holds a store, so that a start script cannot keep `--create` and
+    /// silently replace lost data. Keys from before `now_ms` may be in such data, and are refused.
+    pub fn create(
         directory: &Path,
-        may_create: bool,
         genesis_root: GenesisRoot,
         member: MemberIndex,
+        now_ms: u64,
     ) -> Result<Self> {
-        let missing = || GatewayError::MissingStore(directory.to_owned());
-        if !may_create && !directory.exists() {
-            return Err(missing());
+        let identity_path = directory.join(IDENTITY_FILE);
+        if identity_path.exists() {
+            return Err(GatewayError::ExistingStore(directory.to_owned()));
         }
-        let mode = create_private_directory(directory).map_err(|error| {
-            GatewayError::Io(format!("cannot create {}", directory.display()), error)
+        let describe_error =
+            |error| GatewayError::Io(format!("cannot create {}", directory.display()), error);
+        create_private_directory(directory).map_err(describe_error)?;
+        let store = Self::open_database(directory)?;
+        let horizon_ms = store.horizon_ms.fetch_max(now_ms, Ordering::SeqCst).max(now_ms);
+        store.write_metadata(HORIZON_KEY, encode(&horizon_ms))?;
+        let write_identity = || {
+            let temporary_path = identity_path.with_extension("tmp");
+            std::fs::write(&temporary_path, format_identity(genesis_root, member))?;
+            File::open(&temporary_path)?.sync_all()?;
+            std::fs::rename(temporary_path, &identity_path)?;
+            File::open(directory)?.sync_all()
+        };
+        write_identity().map_err(describe_error)?;
+        Ok(store)
+    }
+
+    pub fn open(directory: &Path, genesis_root: GenesisRoot, member: MemberIndex) -> Result<Self> {
+        let missing = || GatewayError::MissingStore(directory.to_owned());
+        let identity_path = directory.join(IDENTITY_FILE);
+        let identity = std::fs::read_to_string(&identity_path).map_err(|e| match e.kind() {
+            std::io::ErrorKind::NotFound => missing(),
+            _ => GatewayError::Io(format!("cannot read {}", identity_path.display()), e),
         })?;
+        let version = identity.lines().next().and_then(|line| line.strip_prefix(VERSION_LABEL));
+        if let Some(Ok(version)) = version.map(str::parse::<u16>) {
+            FormatVersion::try_from(version).map_err(GatewayError::StoreFormat)?;
+        }
+        if identity != format_identity(genesis_root, member) {
+            return Err(GatewayError::ForeignStore(identity_path));
+        }
+        let store = Self::open_database(directory)?;
+        // fjall creates a database that is absent.
+        if store.metadata.contains_key(HORIZON_KEY)? { Ok(store) } else { Err(missing()) }
+    }
+
+    fn open_database(directory: &Path) -> Result<Self> {
+        let metadata = directory.metadata().map_err(|error| {
+            GatewayError::Io(format!("cannot read {}", directory.display()), error)
+        })?;
+        let mode = metadata.permissions().mode() & 0o777;
         if mode & 0o077 != 0 {
             return Err(GatewayError::ExposedStore { path: directory.to_owned(), mode });
         }
         // Recovery fsyncs the journal, so a request whose fsync a crash interrupted is safe to send.
-        let builder = Database::builder(directory).cache_size(CACHE_BYTES);
+        let builder = Database::builder(directory.join(DATABASE_DIRECTORY)).cache_size(CACHE_BYTES);
         let database = builder.open().map_err(|error| match error {
             fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
             error => error.into(),
         })?;
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let metadata = open("metadata")?;
-        let store = Self {
-            watermark: Arc::new(Watermark::open(directory, read_request_count(&metadata)?)?),
-            locations: open("locations")?,
+        let horizon_ms: u64 = read_value(&metadata, HORIZON_KEY.as_bytes())?.unwrap_or_default();
+        Ok(Self {
+            opaque_locations: open("opaque_locations")?,
+            timestamped_locations: open("timestamped_locations")?,
+            prunable_requests: open("prunable_requests")?,
             requests: open("requests")?,
             resolutions: open("resolutions")?,
             pending: open("pending")?,
+            watermark: Arc::new(Watermark::open(directory, read_request_count(&metadata)?)?),
+            horizon_ms: Arc::new(horizon_ms.into()),
             metadata,
             database,
-        };
-        let identity = encode(&(FormatVersion, genesis_root, member));
-        match store.metadata.get(IDENTITY_KEY)? {
-            Some(stored) if *stored == *identity => {}
-            Some(stored) => {
-                FormatVersion::deserialize(&mut &*stored).map_err(GatewayError::StoreFormat)?;
-                return Err(GatewayError::ForeignStore);
-            }
-            None if may_create => store.write_metadata(IDENTITY_KEY, identity)?,
-            None => return Err(missing()),
-        }
-        Ok(store)
+        })
     }
 
-    pub fn read_location(&self, key: &str) -> Result<Option<Location>> {
-        read_value(&self.locations, key.as_bytes())
+    /// A timestamped key below this time may have been used although it is not stored. Call this
+    /// after [`Self::read_location`], because a deletion may come between the two.
+    pub fn get_horizon_ms(&self) -> u64 {
+        self.horizon_ms.load(Ordering::SeqCst)
+    }
+
+    pub fn read_location(&self, key: &IdempotencyKey) -> Result<Option<Location>> {
+        let (keyspace, bytes) = self.select_keyspace(key);
+        read_value(keyspace, bytes)
     }
 
     pub fn read_request(&self, id: RequestId) -> Result<Option<SignedRequest>> {
@@ -122,13 +180,20 @@ impl Store {
     pub fn write_request(
         &self,
         request: &SignedRequest,
-        locations: &[(&str, Location)],
+        locations: &[(&IdempotencyKey, Location)],
     ) -> Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        batch.insert(&self.requests, request.request.key.id.0, encode(request));
-        batch.insert(&self.pending, request.request.key.id.0, []);
+        let id = request.request.key.id;
+        batch.insert(&self.requests, id.0, encode(request));
+        batch.insert(&self.pending, id.0, []);
         for (key, location) in locations {
-            batch.insert(&self.locations, *key, encode(location));
+            let (keyspace, bytes) = self.select_keyspace(key);
+            batch.insert(keyspace, bytes, encode(location));
+        }
+        let mut times_ms = locations.iter().map(|(key, _)| key.get_time_ms());
+        if let Some(newest_ms) = times_ms.try_fold(0, |newest, time| Some(time?.max(newest))) {
+            let key = [&encode_time_prefix(newest_ms)[..], &id.0].concat();
+            batch.insert(&self.prunable_requests, key, encode(&id));
         }
         let request_count = read_request_count(&self.metadata)? + 1;
         batch.insert(&self.metadata, REQUEST_COUNT_KEY, encode(&request_count));
@@ -152,19 +217,29 @@ impl Store {
         self.write_metadata(HEIGHT_KEY, encode(&height))
     }
 
+    fn select_keyspace<'k>(&self, key: &'k IdempotencyKey) -> (&Keyspace, &'k [u8]) {
+        match key {
+            IdempotencyKey::Timestamped(uuid) => (&self.timestamped_locations, uuid.as_bytes()),
+            IdempotencyKey::Opaque(text) => (&self.opaque_locations, text.as_bytes()),
+        }
+    }
+
     fn write_metadata(&self, key: &str, value: Vec<u8>) -> Result<()> {
         self.metadata.insert(key, value)?;
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
 }
 
-/// Returns the directory's mode. fjall syncs the directory's entries, but not its parent's.
-fn create_private_directory(directory: &Path) -> std::io::Result<u32> {
+fn format_identity(genesis_root: GenesisRoot, member: MemberIndex) -> String {
+    format!("{VERSION_LABEL}{FORMAT_VERSION}\ngenesis {genesis_root}\nmember {member}\n")
+}
+
+fn create_private_directory(directory: &Path) -> std::io::Result<()> {
     if !directory.exists() {
         DirBuilder::new().mode(0o700).create(directory)?;
         File::open(directory.join(".."))?.sync_all()?;
     }
-    Ok(directory.metadata()?.permissions().mode() & 0o777)
+    Ok(())
 }
 
 fn read_request_count(metadata: &Keyspace) -> Result<u64> {
@@ -172,8 +247,11 @@ fn read_request_count(metadata: &Keyspace) -> Result<u64> {
 }
 
 fn read_value<T: BorshDeserialize>(keyspace: &Keyspace, key: &[u8]) -> Result<Option<T>> {
-    let value = keyspace.get(key)?.map(|bytes| borsh::from_slice(&bytes)).transpose();
-    value.map_err(|error| GatewayError::Io("cannot decode gateway data".into(), error))
+    keyspace.get(key)?.map(|bytes| decode_value(&bytes)).transpose()
+}
+
+fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
+    borsh::from_slice(bytes).map_err(|e| GatewayError::Io("cannot decode gateway data".into(), e))
 }
 
 #[cfg(test)]
@@ -185,14 +263,19 @@ mod tests {
     use super::*;
 
     fn open_store(parent: &Path) -> Result<Store> {
-        Store::open(&parent.join("data"), true, GenesisRoot([1; 32]), MemberIndex(0))
+        Store::open(&parent.join("data"), GenesisRoot([1; 32]), MemberIndex(0))
+    }
+
+    fn create_store(parent: &Path) -> Store {
+        Store::create(&parent.join("data"), GenesisRoot([1; 32]), MemberIndex(0), 0).unwrap()
     }
 
     #[test]
     fn unknown_version_is_refused_by_name() {
         let parent = tempfile::tempdir().unwrap();
-        let identity = encode(&(77_u16, "later fields"));
-        open_store(parent.path()).unwrap().write_metadata(IDENTITY_KEY, identity).unwrap();
+        drop(create_store(parent.path()));
+        let identity = format!("{VERSION_LABEL}77\nlater fields\n");
+        std::fs::write(parent.path().join("data").join(IDENTITY_FILE), identity).unwrap();
         let message = open_store(parent.path()).err().unwrap().to_string();
         assert!(message.contains("format version 77"), "{message}");
     }
@@ -200,7 +283,7 @@ mod tests {
     #[test]
     fn loss_of_acknowledged_requests_stops_the_start() {
         let parent = tempfile::tempdir().unwrap();
-        let store = open_store(parent.path()).unwrap();
+        let store = create_store(parent.path());
         for index in 1..=3 {
             let key = RequestKey { member: MemberIndex(0), id: RequestId([0xf0 + index; 16]) };
             let request = Request { key, expiry_ms: 0, operations: vec![Operation::OpenAccount] };
@@ -210,7 +293,7 @@ mod tests {
         drop(store);
         assert_eq!(open_store(parent.path()).unwrap().read_pending_requests().unwrap().len(), 3);
 
-        let journal_path = parent.path().join("data/0.jnl");
+        let journal_path = parent.path().join("data/database/0.jnl");
         let journal = std::fs::read(&journal_path).unwrap();
         let offset = journal.windows(16).position(|bytes| bytes == [0xf2; 16]).unwrap();
         let file = File::options().write(true).open(journal_path).unwrap();

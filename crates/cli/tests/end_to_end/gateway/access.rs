@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use reqwest::{Certificate, Client, Version};
 use rustix::process::Signal;
 use serde_json::json;
+use uuid::Uuid;
 
 use super::{COMMAND, CREATE, Caller, RESTART, RUNTIME, create_body, send_once, start_gateway};
 use crate::harness::{Workspace, find_free_ports};
@@ -87,8 +88,15 @@ fn data_directory_is_private_exclusive_and_never_created_implicitly() {
     workspace.expect_error(
         2,
         &restart.replace("--member 0", "--member 1"),
-        "another ledger, member",
+        "another ledger or member",
     );
+    workspace.expect_error(2, &format!("{COMMAND} {CREATE}"), "first start only");
+    let identity = workspace.read_file("data/identity");
+    workspace.write_file("data/identity", identity.replace("version 1", "version 2"));
+    workspace.expect_error(2, &restart, "format version 2");
+    workspace.write_file("data/identity", identity);
+    std::fs::remove_dir_all(workspace.get_path("data/database")).unwrap();
+    workspace.expect_error(2, &restart, "holds no gateway data");
     let data_directory = workspace.get_path("data");
     set_permissions(&data_directory, Permissions::from_mode(0o750)).unwrap();
     workspace.expect_error(2, &restart, "has mode 750");
@@ -138,4 +146,24 @@ fn invalid_submission_is_refused_and_leaves_its_key_unused() {
     assert_eq!(get_code("key", pad_body((1 << 20) + 1)), "body_too_large");
     assert_eq!(caller.get_json("/v1/submissions/key")["code"], "unknown_request");
     assert_eq!(get_code("key", pad_body(1 << 20)), "result_pending");
+}
+
+#[test]
+fn timestamped_key_is_refused_after_the_data_is_lost() {
+    let workspace = create_workspace();
+    let post_key = |caller: &Caller, key: &str| {
+        let call = caller.create_post("/v1/transfers?wait_ms=0", key, create_body(0, 1, 1));
+        send_once(call)["code"].take()
+    };
+    let (mut process, caller) = start_gateway(&workspace, CREATE);
+    let key = Uuid::now_v7().to_string();
+    assert_eq!(post_key(&caller, &key), "result_pending");
+    process.send_signal(Signal::KILL);
+    process.wait_for_exit();
+    std::fs::remove_dir_all(workspace.get_path("data")).unwrap();
+
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    assert_eq!(post_key(&caller, &key), "history_pruned");
+    assert_eq!(caller.get_json(&format!("/v1/submissions/{key}"))["code"], "history_pruned");
+    assert_eq!(post_key(&caller, &Uuid::now_v7().to_string()), "result_pending");
 }
