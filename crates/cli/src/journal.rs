@@ -17,9 +17,11 @@ use silverbrook_types::{
     encode,
 };
 
-use crate::error::{InputContext, ensure_input};
+use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{lock_file, read_file, sync_parent, write_file};
 use crate::table::receipts::RowStatus;
+
+const SUBJECT_FILE: &str = "subject";
 
 pub struct Journal {
     directory: PathBuf,
@@ -40,31 +42,74 @@ pub struct SavedResult {
     latency_us: u64,
 }
 
-impl Journal {
-    pub fn open(
-        directory: &Path,
+/// The transfers that a journal serves.
+pub struct Subject {
+    text: String,
+}
+
+impl Subject {
+    pub fn new(
         genesis_root: GenesisRoot,
         member: MemberIndex,
         requests: &[Vec<Operation>],
-    ) -> anyhow::Result<Self> {
+    ) -> Self {
+        let digest = Digest::compute("submit journal", &requests);
+        let text = format!(
+            "version {FORMAT_VERSION}\ngenesis {genesis_root}\nmember {member}\ntransfers {digest}\n"
+        );
+        Self { text }
+    }
+
+    /// The file in `registry` that holds the path of this subject's latest journal.
+    fn get_record_path(&self, registry: &Path) -> PathBuf {
+        registry.join(Digest::compute("submit subject", &self.text).to_string())
+    }
+
+    /// Fails if the journal in `directory` would be a second one for this subject, as it is for a
+    /// renamed or copied CSV file.
+    pub fn check_not_repeated(&self, registry: &Path, directory: &Path) -> Result<(), InputError> {
+        let record_path = self.get_record_path(registry);
+        ensure_input!(
+            !record_path.exists() || directory.join(SUBJECT_FILE).exists(),
+            "the same rows were submitted with the journal {}. To finish that run, give its journal \
+             as --journal; to pay the rows again, give --repeat",
+            String::from_utf8_lossy(&read_file(&record_path)?)
+        );
+        Ok(())
+    }
+
+    /// `submit` still works if `registry` is read-only, with only its journal as protection.
+    pub fn register_journal(&self, registry: &Path, journal: &Journal) {
+        let write_record = || {
+            std::fs::create_dir_all(registry).and_then(|()| sync_parent(registry))?;
+            let path = journal.directory.canonicalize()?;
+            write_file(&self.get_record_path(registry), path.as_os_str().as_encoded_bytes())
+        };
+        if let Err(error) = write_record() {
+            tracing::warn!(
+                "cannot write to {}: {error:#}; a copy of this CSV file would be paid again",
+                registry.display()
+            );
+        }
+    }
+}
+
+impl Journal {
+    pub fn open(directory: &Path, subject: &Subject) -> anyhow::Result<Self> {
         let created = std::fs::create_dir_all(directory).and_then(|()| sync_parent(directory));
         created.blame_input(format_args!("cannot create the journal {}", directory.display()))?;
         let lock = lock_file(&directory.join("lock"), "`submit`")?;
-        let digest = Digest::compute("submit journal", &requests);
-        let expected = format!(
-            "version {FORMAT_VERSION}\ngenesis {genesis_root}\nmember {member}\ntransfers {digest}\n"
-        );
-        let subject_path = directory.join("subject");
+        let subject_path = directory.join(SUBJECT_FILE);
         if !subject_path.try_exists()? {
-            write_file(&subject_path, &expected)?;
+            write_file(&subject_path, &subject.text)?;
         }
-        let subject = String::from_utf8_lossy(&read_file(&subject_path)?).into_owned();
-        let version = subject.lines().next().and_then(|line| line.strip_prefix("version "));
+        let stored = String::from_utf8_lossy(&read_file(&subject_path)?).into_owned();
+        let version = stored.lines().next().and_then(|line| line.strip_prefix("version "));
         if let Some(Ok(version)) = version.map(str::parse::<u16>) {
             FormatVersion::try_from(version).blame_input(subject_path.display())?;
         }
         ensure_input!(
-            subject == expected,
+            stored == subject.text,
             "the journal {} records other transfers, or another member or ledger. Some of those rows \
              may be paid: restore the original file to finish it, and put new rows in a file with a new name",
             directory.display()

@@ -49,6 +49,8 @@ pub struct Session {
     preferred_validator: Option<ValidatorIndex>,
     keys: KeySource,
     height_path: PathBuf,
+    /// Records which files of transfers `submit` has sent.
+    pub submission_registry: PathBuf,
 }
 
 enum KeySource {
@@ -106,7 +108,8 @@ impl Session {
         let height_path =
             directory.join(format!("verified-height-{:.16}", genesis_root.to_string()));
         client.raise_verified_height(exchange_height(&height_path, Height(0)));
-        Ok(Self { client, preferred_validator, keys, height_path })
+        let submission_registry = directory.join("submitted");
+        Ok(Self { client, preferred_validator, keys, height_path, submission_registry })
     }
 
     /// The client that calls only `validator`, or else the one that fails over.

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use hex::FromHex;
+use silverbrook_types::FormatVersion;
 use silverbrook_types::limits::FORMAT_VERSION;
 
 use crate::NodeError;
@@ -49,11 +50,7 @@ impl KeyKind {
             let (version, body) = parse_header().ok_or_else(|| {
                 format!("expected the first line `{label} version {FORMAT_VERSION}`")
             })?;
-            if version != FORMAT_VERSION {
-                return Err(format!(
-                    "format version {version}, but this release reads version {FORMAT_VERSION}"
-                ));
-            }
+            FormatVersion::try_from(version).map_err(|error| error.to_string())?;
             digits = body;
         }
         // The decoder's own error would quote a character of the secret.
@@ -89,6 +86,6 @@ mod tests {
     #[test]
     fn unknown_version_is_refused_by_name() {
         let text = Transfer.format_file(&[1; 32]).replace("version 1", "version 2");
-        assert!(Transfer.parse_text(&text).unwrap_err().starts_with("format version 2,"));
+        assert!(Transfer.parse_text(&text).unwrap_err().starts_with("format version 2 "));
     }
 }

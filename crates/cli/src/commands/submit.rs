@@ -17,9 +17,9 @@ use silverbrook_types::{Height, MemberIndex, MemberOperation, Operation, Outcome
 
 use super::create_progress_bar;
 use crate::arguments::parse_seconds;
-use crate::error::{InputError, ensure_input};
+use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, print_json};
-use crate::journal::{Journal, JournalEntry, SavedResult};
+use crate::journal::{Journal, JournalEntry, SavedResult, Subject};
 use crate::session::LedgerArguments;
 use crate::table::receipts::{RowStatus, write_receipts};
 use crate::table::transfers::read_payments;
@@ -40,9 +40,12 @@ pub struct Arguments {
     /// Predict the outcomes from the current balances, and send nothing
     #[arg(long, conflicts_with = "receipts")]
     dry_run: bool,
-    /// Record of what was signed. Rows are paid again under a new one [default: CSV.journal]
+    /// Record of what was signed, from which a rerun resumes [default: CSV.journal]
     #[arg(long, value_name = "DIR")]
     journal: Option<PathBuf>,
+    /// Pay these rows although the same rows were submitted under another file name or journal
+    #[arg(long)]
+    repeat: bool,
     /// Requests of up to 1,024 rows in flight. Above 1, rows may execute out of file order
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     concurrency: u16,
@@ -57,13 +60,16 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
+        let journal_path = self.resolve_journal_path()?;
         let payments = read_payments(&self.transfers)?;
         let requests = self.split_into_requests(&payments)?;
         let signer =
             session.load_debit_signer(self.member, payments[0].1.from, self.timeout).await?;
         let client = session.get_member_client(signer.member())?;
-        let journal_path =
-            self.journal.clone().unwrap_or_else(|| self.transfers.with_added_extension("journal"));
+        let subject = Subject::new(client.committee().genesis_root(), signer.member(), &requests);
+        if !self.repeat {
+            subject.check_not_repeated(&session.submission_registry, &journal_path)?;
+        }
         if self.dry_run {
             if journal_path.exists() {
                 tracing::warn!(
@@ -77,12 +83,8 @@ impl Arguments {
         }
 
         let receipts_file = self.receipts.as_deref().map(OutputFile::create).transpose()?;
-        let journal = Journal::open(
-            &journal_path,
-            client.committee().genesis_root(),
-            signer.member(),
-            &requests,
-        )?;
+        let journal = Journal::open(&journal_path, &subject)?;
+        subject.register_journal(&session.submission_registry, &journal);
         let mut statuses = Vec::with_capacity(payments.len());
         let mut resumed_count = 0;
         let progress = create_progress_bar(payments.len());
@@ -126,6 +128,24 @@ impl Arguments {
             statuses.iter().filter_map(|status| status.get_position()).map(|(height, _)| height);
         let names = statuses.iter().map(|status| status.as_str()).collect_vec();
         self.report_statuses(&payments, &names, heights.max().unwrap_or_default(), resumed_count)
+    }
+
+    /// The default is beside the file itself, so that every link to it has the same journal.
+    fn resolve_journal_path(&self) -> Result<PathBuf, InputError> {
+        let path = self.transfers.display();
+        let metadata = self.transfers.metadata().blame_input(format_args!("cannot read {path}"))?;
+        if !metadata.is_file() {
+            let message = || InputError(format!("{path} is not a regular file, so give --journal"));
+            return self.journal.clone().ok_or_else(message);
+        }
+        let target = self.transfers.canonicalize().blame_input(&path)?;
+        ensure_input!(
+            self.receipts
+                .iter()
+                .all(|receipts| receipts.canonicalize().ok().as_ref() != Some(&target)),
+            "--receipts would overwrite {path}, which a rerun needs"
+        );
+        Ok(self.journal.clone().unwrap_or_else(|| target.with_added_extension("journal")))
     }
 
     /// Fills requests in file order, without splitting a linked group.

@@ -12,6 +12,8 @@ use crate::error::{InputContext, InputError};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Bound on the lines above the header.
 const MAX_TITLE_LINES: usize = 20;
+/// `ref` and `link` resemble `reference` and `linked`; `region` and `line` do not.
+const MIN_NAME_SIMILARITY: f64 = 0.84;
 
 /// The column names of a table. [`Row`] addresses a column by name.
 #[derive(Clone, Copy)]
@@ -181,12 +183,26 @@ fn find_header(text: &str, schema: Schema) -> Result<Header, String> {
 fn check_names(names: &[String], schema: Schema) -> Result<(), String> {
     for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
         if !schema.required.iter().chain(schema.optional).any(|known| known == name) {
+            // Ignoring a misspelled `linked` would pay one half of an atomic trade.
+            let mut absent =
+                schema.optional.iter().filter(|known| !names.iter().any(|n| n == *known));
+            if let Some(known) = absent.find(|known| resembles_name(name, known)) {
+                return Err(format!(
+                    "the column `{}` resembles `{known}`; rename it to that, or to a different \
+                     word if it is to be ignored",
+                    shorten_text(name)
+                ));
+            }
             tracing::warn!("ignoring the column `{}`", shorten_text(name));
         } else if names[..index].contains(name) {
             return Err(format!("the header has two columns named `{name}`"));
         }
     }
     Ok(())
+}
+
+fn resembles_name(name: &str, known: &str) -> bool {
+    name.contains(known) || strsim::jaro_winkler(name, known) > MIN_NAME_SIMILARITY
 }
 
 fn normalize_name(name: &str) -> String {

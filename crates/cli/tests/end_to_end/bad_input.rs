@@ -37,7 +37,15 @@ fn bad_arguments_are_refused_before_any_request() {
     );
     workspace.write_file("unsorted.csv", "offset_ms,from,to,amount\n5,0,1,1\n4,0,1,1\n");
     workspace.write_file("dangling.csv", "from,to,amount,linked\n0,1,1,yes\n");
+    workspace.write_file("typo.csv", "from,to,amount,link\n0,1,1,yes\n0,2,1,\n");
+    workspace.write_file("state.json", r#"{"format_version": 2}"#);
+    let root = "0".repeat(64);
+    let follow = format!("audit --genesis-root {root} --follow --url http://127.0.0.1:1");
     for (arguments, expected) in [
+        (&*format!("{follow} --state state.json"), "format version 2"),
+        ("submit --cluster net --transfers typo.csv", "resembles `linked`"),
+        ("submit --cluster net --transfers typo.csv --receipts ./typo.csv", "would overwrite"),
+        ("submit --cluster net --transfers /dev/null", "give --journal"),
         ("devnet --dir new --validators 0 --accounts 8", "--validators"),
         ("devnet --dir new --validators 4", "--accounts or --accounts-file"),
         ("devnet --dir new --validators 4 --accounts 8 --base-port 65530", "do not fit"),

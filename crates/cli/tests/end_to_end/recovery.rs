@@ -170,8 +170,20 @@ fn interrupted_submit_pays_each_row_once() {
     assert_eq!(get_balance(), "1000002100");
     assert_eq!(workspace.expect_json(0, "statement --cluster net --account 1")["entries"], 2100);
 
+    workspace.write_file("copy.csv", workspace.read_file("pay.csv"));
+    let submit_copy = "submit --cluster net --transfers copy.csv";
+    workspace.expect_error(2, submit_copy, "give --repeat");
+    workspace.expect_json(0, &format!("{submit_copy} --journal pay.csv.journal"));
+    assert_eq!(get_balance(), "1000002100");
+    for _ in 0..2 {
+        workspace.expect_json(0, &format!("{submit_copy} --repeat"));
+        assert_eq!(get_balance(), "1000004200");
+    }
+
     workspace.write_file("pay.csv", format!("from,to,amount\n{}", "0,1,1\n".repeat(2101)));
     workspace.expect_error(2, submit, "records other transfers");
+    workspace.write_file("pay.csv.journal/subject", "version 2\n");
+    workspace.expect_error(2, submit, "format version 2");
     workspace.write_file("bad.csv", "from,to,amount,linked\n0,1,1,true\n1,0,1,\n");
     workspace.expect_error(
         1,
