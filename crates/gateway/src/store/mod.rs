@@ -18,8 +18,8 @@ use silverbrook_types::{
 
 pub use self::pruning::Pruner;
 use crate::GatewayError;
-use crate::watermark::Watermark;
 use crate::key::{IdempotencyKey, encode_time_prefix};
+use crate::watermark::Watermark;
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
 /// that answer most look-ups of a new key. Memory is taken only as blocks are read.
