@@ -3,6 +3,8 @@
 //! No agreement is needed: the block carries the leader's choice, and every validator sees the same
 //! proofs and misses, so a new leader starts with nearly the same record.
 
+use std::cmp::Reverse;
+
 use silverbrook_types::{AvailablePeers, BlockId, Committee, Height, Time, ValidatorIndex};
 
 use crate::FinalityConfig;
@@ -14,8 +16,11 @@ const BACKUP_COUNT: usize = 2;
 /// A prover's first proof also loads the accounts and maps its memory, so it gets this many deadlines
 /// and a partner. Otherwise each newcomer would miss, and be replaced by another newcomer.
 const COLD_DEADLINE_COUNT: u64 = 3;
-/// A prover with this many slow proofs in a row ranks like one with a miss.
-const SLOW_PROOF_LIMIT: u64 = 2;
+/// A prover is demoted once this many of its last eight proofs were slow.
+const SLOW_PROOF_LIMIT: u32 = 3;
+/// A first demotion lasts this long, and each further one four times as long. It ends before the
+/// prover releases its memory, because a slow spell is usually over sooner than a newcomer is warm.
+const FIRST_DEMOTION_MS: u64 = 30_000;
 /// A primary's proof is still received this many deadlines after the start, even once it is not
 /// needed, because only a whole proof shows that the prover works.
 const EXPECTATION_DEADLINE_COUNT: u64 = 4;
@@ -49,8 +54,10 @@ struct ProverRecord {
     is_silent: bool,
     /// Whether it has ever sent a proof.
     is_warm: bool,
-    /// Consecutive slow proofs, and the time of the last.
-    slow_proofs: (u64, u64),
+    /// One bit for each of its last proofs, set if that was slow.
+    slow_proofs: u8,
+    /// The start and the duration of its last demotion.
+    demotion_ms: (u64, u64),
     last_assignment: u64,
     /// When its last ordering vote or timeout arrived. Only the leader receives those.
     last_vote_ms: u64,
@@ -87,6 +94,12 @@ impl ProverBook {
 
     pub fn get_deadline_ms(&self, operation_count: usize) -> u64 {
         self.times.get_deadline_ms(operation_count)
+    }
+
+    /// After this long, the first named backup starts.
+    pub fn get_hedge_delay_ms(&self, operation_count: usize) -> u64 {
+        let delay_ms = self.times.get_hedge_delay_ms(operation_count);
+        delay_ms.unwrap_or_else(|| self.get_deadline_ms(operation_count))
     }
 
     /// After this long, a proof that has not arrived may have gone only to other validators.
@@ -137,14 +150,15 @@ impl ProverBook {
         {
             let duration_ms = now.since(expected.start_ms);
             record.is_silent = false;
+            // A late proof is only a slow one.
+            record.miss_count = record.miss_count.saturating_sub(expected.is_missed.into());
             if !std::mem::replace(&mut record.is_warm, true) {
-                record.miss_count = record.miss_count.saturating_sub(1);
                 continue;
             }
-            if !self.times.is_slow(duration_ms, expected.operation_count) {
-                record.slow_proofs.0 = 0;
-            } else if !expected.is_queued {
-                record.slow_proofs = (record.slow_proofs.0 + 1, now.monotonic_ms);
+            let is_slow =
+                expected.is_missed || self.times.is_slow(duration_ms, expected.operation_count);
+            if !(is_slow && expected.is_queued) {
+                record.record_speed(now, is_slow);
             }
             self.times.add_sample(duration_ms, expected.deadline_ms, expected.operation_count);
         }
@@ -212,15 +226,11 @@ impl ProverBook {
         let last_vote_ms = self.records.iter().map(|record| record.last_vote_ms).max().unwrap_or(0);
         let is_absent =
             |record: &ProverRecord| record.last_vote_ms + self.config.timeout_ms / 2 < last_vote_ms;
-        candidates[..pool_size].sort_by_key(|validator| {
+        let get_fitness = |validator: &ValidatorIndex| {
             let record = get_record(validator);
-            (
-                count_tasks(validator),
-                is_absent(&record),
-                record.count_faults(now),
-                record.last_assignment,
-            )
-        });
+            (is_absent(&record), count_tasks(validator), record.count_faults(now))
+        };
+        candidates[..pool_size].sort_by_key(|it| (get_fitness(it), get_record(it).last_assignment));
         let first = get_record(&candidates[0]);
         // The partner of a newcomer is the best warm prover.
         let warm_index = candidates[..pool_size].iter().position(|it| get_record(it).is_warm);
@@ -228,10 +238,14 @@ impl ProverBook {
         if let Some(index @ 1..) = warm_index {
             candidates.swap(1, index);
         }
-        let is_doubtful =
-            self.needs_redundancy(now) || first.is_silent || is_newcomer || is_absent(&first);
+        let is_doubtful = self.needs_redundancy(now) || first.is_silent || is_absent(&first);
         let has_idle_partner = pool_size > 1 && count_tasks(&candidates[1]) == 0;
-        let primary_count = 1 + usize::from(is_doubtful && has_idle_partner);
+        // Waiting for a busy partner takes less time than a newcomer's first proof.
+        let primary_count = 1 + usize::from(is_newcomer || is_doubtful && has_idle_partner);
+        // The idle prover that was assigned last has just delivered, and is the last to be needed again.
+        if let Some(backups) = candidates.get_mut(primary_count..pool_size) {
+            backups.sort_by_key(|it| (get_fitness(it), Reverse(get_record(it).last_assignment)));
+        }
         candidates.truncate(primary_count + BACKUP_COUNT);
         self.assignment_count += 1;
         for primary in &candidates[..primary_count] {
@@ -251,9 +265,22 @@ impl ProverRecord {
     }
 
     fn count_faults(&self, now: Time) -> u64 {
-        let (slow_count, last_slow_ms) = self.slow_proofs;
-        let is_slow = slow_count >= SLOW_PROOF_LIMIT && now.since(last_slow_ms) < MISS_MEMORY_MS;
-        self.count_misses(now) + u64::from(is_slow)
+        self.count_misses(now) + u64::from(self.is_demoted(now))
+    }
+
+    fn is_demoted(&self, now: Time) -> bool {
+        now.since(self.demotion_ms.0) < self.demotion_ms.1
+    }
+
+    fn record_speed(&mut self, now: Time, is_slow: bool) {
+        self.slow_proofs = self.slow_proofs << 1 | u8::from(is_slow);
+        if is_slow && self.slow_proofs.count_ones() >= SLOW_PROOF_LIMIT && !self.is_demoted(now) {
+            let (start_ms, last_ms) = self.demotion_ms;
+            let is_repeat = last_ms > 0 && now.since(start_ms + last_ms) < 2 * last_ms;
+            let duration_ms = if is_repeat { 4 * last_ms } else { FIRST_DEMOTION_MS };
+            self.demotion_ms = (now.monotonic_ms, duration_ms.min(MISS_MEMORY_MS));
+            self.is_warm &= !is_repeat;
+        }
     }
 
     fn is_suspended(&self, now: Time) -> bool {

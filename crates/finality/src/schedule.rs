@@ -6,7 +6,7 @@ use silverbrook_types::{AvailablePeers, Recipients, Time, ValidatorIndex};
 use crate::state::Slot;
 use crate::{Finality, FinalityMessage, Output, ProveTask, View};
 
-/// Unnamed validators help only with this many of the lowest unproved heights. Later heights are
+/// Unnamed validators and early backups help only with this many of the lowest unproved heights. Later heights are
 /// probably late because they queue behind those.
 const OPEN_SLOT_COUNT: usize = 2;
 
@@ -52,7 +52,9 @@ impl Finality {
             let stage = self.get_stage(slot, self.index);
             let is_awaited = !slot.is_verifying && !self.inbox.has_unverified(slot.entry.block_id);
             let current_stage = get_current_stage(slot, view);
-            let is_due = stage <= current_stage && (stage < 2 || position < OPEN_SLOT_COUNT);
+            let is_open = position < OPEN_SLOT_COUNT;
+            let is_due = stage <= current_stage && (stage < 2 || is_open)
+                || is_open && is_hedge_due(slot, self.index, view.now);
             let is_certified = slot.entry.height <= self.get_certified_height();
             if is_due && !slot.is_proving && !is_certified && (is_awaited || stage == 0) {
                 self.start_proving(index);
@@ -98,6 +100,13 @@ impl Finality {
             self.outputs.push_back(Output::LeaderLate("its provers missed their deadline"));
         }
     }
+}
+
+/// Whether `validator` is a named backup whose turn has come ahead of the deadline.
+fn is_hedge_due(slot: &Slot, validator: ValidatorIndex, now: Time) -> bool {
+    let mut backups = slot.payload.provers.iter().skip(slot.payload.primary_count.into());
+    let index = backups.position(|&backup| backup == validator);
+    index.is_some_and(|it| now.since(slot.start_ms) >= slot.hedge_delay_ms * (it as u64 + 2) / 2)
 }
 
 /// Backups do not wait for primaries that are unreachable or banned.

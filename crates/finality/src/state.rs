@@ -110,6 +110,8 @@ pub(crate) struct Slot {
     pub start_ms: u64,
     /// Each stage of provers gets this long.
     pub deadline_ms: u64,
+    /// The first named backup starts after this long, and each further one half of it later.
+    pub hedge_delay_ms: u64,
     pub proof: Option<VerifiedProof>,
     /// Whether the block arrived so long after its timestamp that its proofs may have passed.
     pub is_late: bool,
@@ -259,6 +261,7 @@ impl Finality {
             operation_count,
             start_ms: now.monotonic_ms,
             deadline_ms,
+            hedge_delay_ms: self.provers.get_hedge_delay_ms(operation_count),
             proof: None,
             is_late: now.unix_ms.saturating_sub(block.timestamp_ms) > self.config.timeout_ms,
             is_verifying: false,

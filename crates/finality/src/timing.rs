@@ -9,6 +9,11 @@ const SAMPLE_COUNT: usize = 31;
 const MIN_COMPARABLE_COUNT: usize = 5;
 /// Covers the differences between links and between machines that are not idle.
 const SLACK_MS: u64 = 100;
+/// A backup starts once a proof is clearly slower than all recent ones except this many.
+const HEDGE_OUTLIER_COUNT: usize = 2;
+const HEDGE_SLACK_MS: u64 = 25;
+/// The fixed part of a proof takes about as long as this many operations.
+const FIXED_OPERATION_COUNT: usize = 1024;
 
 pub struct ProvingTimes {
     min_deadline_ms: u64,
@@ -43,6 +48,19 @@ impl ProvingTimes {
         least_ms.max(scale(2 * find_median(scaled.collect()).unwrap_or(0)))
     }
 
+    /// The time after which a backup starts, if there are enough samples. It follows the tail of the
+    /// distribution, so a noisy or overloaded pool hedges no more often than a steady one.
+    pub fn get_hedge_delay_ms(&self, operation_count: usize) -> Option<u64> {
+        let get_cost = |count: usize| (count + FIXED_OPERATION_COUNT) as u64;
+        let scaled = self.samples.iter().map(|&(duration_ms, count)| {
+            duration_ms * get_cost(operation_count.max(count)) / get_cost(count)
+        });
+        let mut durations_ms: Vec<_> = scaled.collect();
+        durations_ms.sort_unstable();
+        let tail_ms = durations_ms.iter().nth_back(HEDGE_OUTLIER_COUNT)?;
+        (durations_ms.len() > SAMPLE_COUNT / 2).then(|| tail_ms * 9 / 8 + HEDGE_SLACK_MS)
+    }
+
     pub fn is_slow(&self, duration_ms: u64, operation_count: usize) -> bool {
         self.get_usual_limit_ms(operation_count).is_some_and(|limit_ms| duration_ms > limit_ms)
     }
@@ -71,6 +89,17 @@ mod tests {
         let mut times = ProvingTimes::new(1000);
         (0..SAMPLE_COUNT).for_each(|_| times.add_sample(3_600_000, 1000, 10));
         assert_eq!(times.get_deadline_ms(10), 2000);
+    }
+
+    #[test]
+    fn hedge_delay_follows_the_tail_but_not_two_outliers() {
+        let mut times = ProvingTimes::new(1000);
+        (0..SAMPLE_COUNT).for_each(|_| times.add_sample(200, 1000, 1024));
+        (0..2).for_each(|_| times.add_sample(800, 1000, 1024));
+        assert_eq!(times.get_hedge_delay_ms(1024), Some(250));
+        assert_eq!(times.get_hedge_delay_ms(3072), Some(475));
+        times.add_sample(800, 1000, 1024);
+        assert_eq!(times.get_hedge_delay_ms(1024), Some(925));
     }
 
     #[test]
