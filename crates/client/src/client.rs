@@ -105,7 +105,8 @@ impl Client {
         &self,
         certificate: FinalityCertificate,
     ) -> Result<SharedCertificate, ProofError> {
-        self.shared.certificates.verify_certificate(certificate, self.committee()).await
+        let verified = self.shared.certificates.verify_certificate(certificate, self.committee());
+        verified.await.inspect(|it| self.shared.suspensions.observe_certificate(it))
     }
 
     fn check_validator(&self, index: ValidatorIndex) -> Result<(), ClientError> {

@@ -33,8 +33,12 @@ pub(crate) type LastError = Arc<Mutex<Option<(ValidatorIndex, CallError)>>>;
 pub(crate) struct Schedule {
     pub(crate) timeout: Duration,
     pub(crate) first_hedge_delay: Duration,
-    /// An attempt that is outstanding for this long makes the route prefer the next validator.
+    /// A call that is outstanding for this long makes the route prefer the next validator.
     pub(crate) slow_threshold: Duration,
+    /// For a submission: the route moves on only this long after `slow_threshold`, and its other
+    /// submissions then hedge at once. An earlier receipt cannot be due to the hedge, so the whole
+    /// ledger was late, and moving on would send a third of all members to a faulty validator.
+    pub(crate) skip_delay: Option<Duration>,
 }
 
 /// The attempts of one call that are in progress, oldest first.
@@ -42,7 +46,12 @@ struct Attempts<F>(Vec<(ValidatorIndex, Pin<Box<F>>)>);
 
 impl Schedule {
     pub(crate) fn new(timeout: Duration, hedge_delay: Duration) -> Self {
-        Self { timeout, first_hedge_delay: hedge_delay, slow_threshold: hedge_delay }
+        Self {
+            timeout,
+            first_hedge_delay: hedge_delay,
+            slow_threshold: hedge_delay,
+            skip_delay: None,
+        }
     }
 }
 
@@ -66,18 +75,15 @@ impl Client {
         let mut failed = BTreeSet::new();
         let mut launch_at = start;
         let mut hedge_count = 0u32;
+        let mut skip_at =
+            Some(start + schedule.slow_threshold + schedule.skip_delay.unwrap_or_default());
         let mut backoff = MIN_RETRY_DELAY;
         // The newest attempt's validator and start time, until it is found unresponsive.
         let mut watched = None;
         let mut substitute = None;
         loop {
             if Instant::now() >= launch_at {
-                if let (Some((oldest, _)), None) = (attempts.0.first(), substitute) {
-                    hedge_count += 1;
-                    if hedge_count == 1 && start.elapsed() >= schedule.slow_threshold {
-                        route.skip_validator(*oldest, suspensions);
-                    }
-                }
+                hedge_count += u32::from(!attempts.0.is_empty() && substitute.is_none());
                 if attempts.0.len() == MAX_CONCURRENT_ATTEMPTS {
                     // Hedges keep moving on, but never return to a validator before the others.
                     failed.insert(attempts.0.remove(0).0);
@@ -133,6 +139,19 @@ impl Client {
                     let (validator, started_at) = watched?;
                     Some(self.find_substitute(validator, started_at).await)
                 } => (watched, substitute, launch_at) = (None, Some(responsive), Instant::now()),
+                () = sleep_until(skip_at.unwrap_or(start)), if skip_at.is_some() => {
+                    skip_at = None;
+                    if let Some((oldest, _)) = attempts.0.first() {
+                        route.skip_validator(*oldest, suspensions);
+                    }
+                }
+                // An older call has found the validator slow, so this one need not wait as long.
+                () = route.skips.notified(), if schedule.skip_delay.is_some() && hedge_count == 0 => {
+                    let first_choice = route.select_validator(suspensions, |_| false);
+                    if first_choice.is_some_and(|validator| !attempts.contains(validator)) {
+                        launch_at = Instant::now();
+                    }
+                }
             }
         }
     }

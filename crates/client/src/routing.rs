@@ -9,7 +9,10 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use silverbrook_types::{Committee, ValidatorIndex};
+use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use crate::certificates::SharedCertificate;
 
 /// A route returns to its first validator this long after it last advanced.
 const FAILBACK_DELAY: Duration = Duration::from_secs(300);
@@ -26,7 +29,11 @@ pub(crate) enum Fault {
     Lied,
 }
 
-pub(crate) struct Suspensions(RwLock<Vec<Suspension>>);
+pub(crate) struct Suspensions {
+    entries: RwLock<Vec<Suspension>>,
+    /// The highest verified certificate. Its signers were running, and the leader listened to them.
+    certificate: Mutex<Option<SharedCertificate>>,
+}
 
 /// A fault, and the time at which it is forgotten.
 type Suspension = Option<(Fault, Instant)>;
@@ -38,6 +45,8 @@ pub(crate) struct Route {
     /// The index in `order` at which selection starts, and when it was set.
     cursor: Mutex<(usize, Instant)>,
     last_probe: Mutex<Instant>,
+    /// Wakes the outstanding calls when the cursor moves past a slow validator.
+    pub(crate) skips: Notify,
 }
 
 impl Fault {
@@ -52,18 +61,25 @@ impl Fault {
 
 impl Suspensions {
     pub(crate) fn new(validator_count: usize) -> Self {
-        Self(RwLock::new(vec![None; validator_count]))
+        Self { entries: RwLock::new(vec![None; validator_count]), certificate: Mutex::default() }
+    }
+
+    pub(crate) fn observe_certificate(&self, certificate: &SharedCertificate) {
+        let mut highest = self.certificate.lock();
+        if highest.as_ref().is_none_or(|it| it.statement.height < certificate.statement.height) {
+            *highest = Some(certificate.clone());
+        }
     }
 
     pub(crate) fn suspend_validator(&self, validator: ValidatorIndex, fault: Fault) {
         if self.get_fault(validator) <= Some(fault) {
-            self.0.write()[validator.as_usize()] =
+            self.entries.write()[validator.as_usize()] =
                 Some((fault, Instant::now() + fault.get_duration()));
         }
     }
 
     pub(crate) fn get_fault(&self, validator: ValidatorIndex) -> Option<Fault> {
-        get_active_fault(self.0.read()[validator.as_usize()], Instant::now())
+        get_active_fault(self.entries.read()[validator.as_usize()], Instant::now())
     }
 }
 
@@ -81,14 +97,20 @@ impl Route {
 
     pub(crate) fn new(order: Vec<ValidatorIndex>) -> Self {
         let now = Instant::now();
-        Self { order, cursor: Mutex::new((0, now)), last_probe: Mutex::new(now) }
+        Self {
+            order,
+            cursor: Mutex::new((0, now)),
+            last_probe: Mutex::new(now),
+            skips: Notify::new(),
+        }
     }
 
     pub(crate) fn validators(&self) -> &[ValidatorIndex] {
         &self.order
     }
 
-    /// The first validator from the cursor on that is not suspended, or else the least suspect.
+    /// The validator at the cursor, or else the next signer of the highest certificate, if it is not
+    /// suspended. Otherwise the first of the least suspect.
     pub(crate) fn select_validator(
         &self,
         suspensions: &Suspensions,
@@ -99,16 +121,23 @@ impl Route {
         let rotated = self.order[start..].iter().chain(&self.order[..start]).copied();
         let candidates = rotated.filter(|&validator| !is_excluded(validator));
         // In an outage every retry scans all validators, so the lock and the clock are read once.
-        let (entries, now) = (suspensions.0.read(), Instant::now());
+        let (entries, now) = (suspensions.entries.read(), Instant::now());
         let get_fault =
             |validator: &ValidatorIndex| get_active_fault(entries[validator.as_usize()], now);
-        let unsuspended = candidates.clone().find(|validator| get_fault(validator).is_none());
-        unsuspended.or_else(|| candidates.min_by_key(get_fault))
+        let certificate = suspensions.certificate.lock().clone();
+        let is_preferred = |validator: ValidatorIndex| {
+            validator == self.order[start]
+                || certificate.as_ref().is_none_or(|it| it.signers.contains(validator))
+        };
+        let preferred = candidates.clone().find(|it| is_preferred(*it) && get_fault(it).is_none());
+        preferred.or_else(|| candidates.min_by_key(get_fault))
     }
 
     /// Moves the cursor past `validator`, unless it is no longer the first choice.
     pub(crate) fn skip_validator(&self, validator: ValidatorIndex, suspensions: &Suspensions) {
-        self.move_cursor(validator, (validator, 1), suspensions);
+        if let Some(next) = self.select_validator(suspensions, |other| other == validator) {
+            self.substitute_validator(validator, next, suspensions);
+        }
     }
 
     /// Moves the cursor from `validator` to `substitute`, unless `validator` is no longer the first
@@ -119,19 +148,11 @@ impl Route {
         substitute: ValidatorIndex,
         suspensions: &Suspensions,
     ) {
-        self.move_cursor(validator, (substitute, 0), suspensions);
-    }
-
-    fn move_cursor(
-        &self,
-        from: ValidatorIndex,
-        (to, offset): (ValidatorIndex, usize),
-        suspensions: &Suspensions,
-    ) {
-        if self.select_validator(suspensions, |_| false) == Some(from)
-            && let Some(index) = self.order.iter().position(|&other| other == to)
+        if self.select_validator(suspensions, |_| false) == Some(validator)
+            && let Some(index) = self.order.iter().position(|&other| other == substitute)
         {
-            *self.cursor.lock() = ((index + offset) % self.order.len(), Instant::now());
+            *self.cursor.lock() = (index, Instant::now());
+            self.skips.notify_waiters();
         }
     }
 

@@ -186,8 +186,10 @@ impl Client {
     /// An occasional probe hedges early regardless, which exposes a validator that inflates the
     /// estimate by withholding receipts.
     fn plan_hedges(&self, timeout: Duration) -> Schedule {
-        let expected = self.shared.finality_delay.lock().mul_f64(1.5) + ORDERING_DELAY;
+        let finality_delay = *self.shared.finality_delay.lock();
+        let expected = finality_delay.mul_f64(1.5) + ORDERING_DELAY;
         let mut schedule = Schedule::new(timeout, expected.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY));
+        schedule.skip_delay = Some(finality_delay / 2);
         if self.route.claim_probe() {
             schedule.first_hedge_delay = MIN_HEDGE_DELAY;
         }

@@ -2,12 +2,13 @@
 //! another until a validator answers with a receipt or the request expires.
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use silverbrook_adversary::Kind;
 use silverbrook_replica::SubmitError;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Height, MemberIndex, Operation, Request, RequestId, RequestKey,
-    SignedRequest, Transfer,
+    SignedRequest, SignerSet, Transfer,
 };
 
 use crate::machine::{Input, Machine, START_UNIX_MS};
@@ -17,6 +18,8 @@ use crate::stand_ins::{ACCOUNTS_PER_MEMBER, sign_request};
 const EXPIRY_MS: u64 = 60_000;
 /// A client tries the next validator after this long without a receipt.
 const FAILOVER_MS: u64 = 1000;
+/// A member's later requests follow half a finality delay after that, as in the client library.
+const SKIP_MS: u64 = FAILOVER_MS + 220;
 /// The delay after a refused connection or request.
 const RETRY_MS: u64 = 100;
 
@@ -25,6 +28,8 @@ pub struct Clients {
     pub unresolved_count: usize,
     /// For each member, the machine that it tries first.
     preferred_machines: Vec<usize>,
+    /// For each member, the signers of the certificate in its last receipt.
+    signers: Vec<SignerSet>,
 }
 
 pub struct ClientRequest {
@@ -38,7 +43,12 @@ pub struct ClientRequest {
 impl Clients {
     pub fn new(member_count: u16) -> Self {
         let preferred_machines = (0..member_count.into()).collect();
-        Self { requests: Vec::new(), unresolved_count: 0, preferred_machines }
+        Self {
+            requests: Vec::new(),
+            unresolved_count: 0,
+            preferred_machines,
+            signers: vec![SignerSet::default(); member_count.into()],
+        }
     }
 
     /// The request that a client signed under `key`.
@@ -108,15 +118,45 @@ impl Simulation<'_> {
         {
             return self.schedule_attempt(index, FAILOVER_MS);
         }
-        let preferred =
-            &mut self.clients.preferred_machines[request.signed.request.key.member.as_usize()];
-        if request.last_machine == Some(*preferred) {
-            *preferred = self.rng.random_range(0..self.machines.len());
+        let member = request.signed.request.key.member.as_usize();
+        let mut machine = self.clients.preferred_machines[member];
+        let last_machine = request.last_machine.replace(machine);
+        if last_machine == Some(machine) {
+            let is_first_hedge = self.now_ms == request.created_ms + FAILOVER_MS;
+            // The first hedge prefers a recent signer. Later attempts may reach any machine.
+            let signers = self.clients.signers[member].decode(&self.committee).unwrap_or_default();
+            let signers = signers.iter().map(|signer| signer.as_usize());
+            let signers: Vec<_> = signers.filter(|&it| is_first_hedge && it != machine).collect();
+            let signer = signers.choose(&mut self.rng).copied();
+            let (from, to) =
+                (machine, signer.unwrap_or(self.rng.random_range(0..self.machines.len())));
+            (machine, request.last_machine) = (to, Some(to));
+            let delay_ms = if is_first_hedge { SKIP_MS - FAILOVER_MS } else { 0 };
+            self.schedule(delay_ms, Event::SkipMachine { request: index, from, to });
         }
-        let machine = *request.last_machine.insert(*preferred);
         let is_running = self.machines[machine].process.is_some();
         self.schedule_attempt(index, if is_running { FAILOVER_MS } else { RETRY_MS });
         self.push_input(machine, Input::Request(index));
+    }
+
+    /// If the request at `index` is still unresolved, its member moves on from machine `from`, and
+    /// repeats at once the later requests that wait there.
+    pub fn skip_machine(&mut self, index: usize, from: usize, to: usize) {
+        let request = &self.clients.requests[index];
+        let member = request.signed.request.key.member;
+        let preferred = &mut self.clients.preferred_machines[member.as_usize()];
+        if request.is_resolved || *preferred != from || from == to {
+            return;
+        }
+        *preferred = to;
+        for index in index + 1..self.clients.requests.len() {
+            let request = &self.clients.requests[index];
+            if (request.signed.request.key.member, request.last_machine) == (member, Some(from))
+                && request.next_attempt_ms == request.created_ms + FAILOVER_MS
+            {
+                self.schedule_attempt(index, 0);
+            }
+        }
     }
 
     pub fn submit_request(&mut self, machine: usize, index: usize) {
@@ -132,7 +172,7 @@ impl Simulation<'_> {
             Ok(()) if is_lying => self.schedule_attempt(index, RETRY_MS),
             Ok(()) => {
                 let height = process.height;
-                if !self.try_answer(index, height) {
+                if !self.try_answer(index, machine, height) {
                     self.machines[machine].process_mut().accepted.push((index, self.now_ms));
                 }
             }
@@ -148,19 +188,23 @@ impl Simulation<'_> {
         let process = self.machines[machine].process_mut();
         let (mut accepted, height) = (std::mem::take(&mut process.accepted), process.height);
         accepted.retain(|&(index, _)| {
-            !self.try_answer(index, height) && !self.clients.requests[index].is_expired(self.now_ms)
+            !self.try_answer(index, machine, height)
+                && !self.clients.requests[index].is_expired(self.now_ms)
         });
         self.machines[machine].process_mut().accepted = accepted;
     }
 
-    /// Returns whether a validator at `height` has a receipt for the request.
-    fn try_answer(&mut self, index: usize, height: Height) -> bool {
+    /// Returns whether `machine`, at `height`, has a receipt for the request.
+    fn try_answer(&mut self, index: usize, machine: usize, height: Height) -> bool {
         let request = &mut self.clients.requests[index];
         let key = request.signed.request.key;
         let is_saved = self.safety.get_request_height(key).is_some_and(|it| it <= height);
         if is_saved && !std::mem::replace(&mut request.is_resolved, true) {
             self.clients.unresolved_count -= 1;
             self.report.saved_count += 1;
+            if let Some((batch, _)) = self.machines[machine].disk.get_entry(height) {
+                self.clients.signers[key.member.as_usize()].clone_from(&batch.certificate.signers);
+            }
             if request.created_ms >= self.scenario.workload.measure_from_ms
                 && !self.scenario.is_greedy(key.member.0)
             {

@@ -78,6 +78,11 @@ pub enum Event {
     CloseSilentLinks(usize),
     CreateRequest,
     SendRequest(usize),
+    SkipMachine {
+        request: usize,
+        from: usize,
+        to: usize,
+    },
     Sample,
 }
 
@@ -179,6 +184,7 @@ impl<'a> Simulation<'a> {
             Event::CloseSilentLinks(machine) => self.close_silent_links(machine),
             Event::CreateRequest => self.create_request(),
             Event::SendRequest(request) => self.send_request(request),
+            Event::SkipMachine { request, from, to } => self.skip_machine(request, from, to),
             Event::Sample => {
                 self.is_finished = self.check_machines()?;
                 self.schedule(SAMPLE_INTERVAL_MS, Event::Sample);
