@@ -1,8 +1,10 @@
 //! Leader replacement: complaints go to the next leaders, and to everyone after repeated failure.
 
+use std::collections::BTreeMap;
+
 use silverbrook_types::{
     AnyVote, AvailablePeers, Ballot, Complaint, Recipients, Round, Signable, TermCertificate,
-    Throttle, Time, Verified, Vote, VoteCollector,
+    Throttle, Time, ValidatorIndex, Verified, Vote, VoteCollector,
 };
 
 use crate::leader::Leader;
@@ -17,6 +19,9 @@ const MAX_BACKOFF_FACTOR: u64 = 3;
 /// After this many failed terms, even an absent leader keeps its term for a quarter of a timeout.
 /// Otherwise terms pass at network speed while too many validators recover for any to succeed.
 const MAX_UNPACED_TERMS: u64 = 16;
+/// A complaint is dropped unless it is repeated within this many timeouts. Otherwise unrelated false
+/// alarms would add up over a long term.
+const COMPLAINT_TIMEOUT_COUNT: u64 = 3;
 
 pub struct TermState {
     start_ms: u64,
@@ -28,6 +33,9 @@ pub struct TermState {
     /// The round at which this validator, having complained, entered the term. Cleared when the leader asks for timeouts.
     pub awaited_round: Option<Round>,
     complaints: VoteCollector<Complaint>,
+    /// When each complaint last arrived.
+    complaint_times_ms: BTreeMap<ValidatorIndex, u64>,
+    complaint_expiry: Throttle,
     own_complaint: Option<Vote<Complaint>>,
     relay_count: usize,
     resend: Throttle,
@@ -42,6 +50,8 @@ impl TermState {
             has_leader_resigned: false,
             awaited_round: None,
             complaints: VoteCollector::default(),
+            complaint_times_ms: BTreeMap::new(),
+            complaint_expiry: Throttle::default(),
             own_complaint: None,
             relay_count: RELAY_COUNT,
             resend: Throttle::default(),
@@ -122,6 +132,16 @@ impl Consensus {
             return;
         }
         self.term.has_leader_resigned |= ballot.voter == self.get_leader(0);
+        let state = &mut self.term;
+        state.complaint_times_ms.insert(ballot.voter, now.monotonic_ms);
+        if state.complaint_expiry.try_acquire(now, self.timeout_ms) {
+            let max_age_ms = COMPLAINT_TIMEOUT_COUNT * self.timeout_ms;
+            let times_ms = &mut state.complaint_times_ms;
+            for (voter, _) in times_ms.extract_if(.., |_, time_ms| now.since(*time_ms) > max_age_ms)
+            {
+                state.complaints.remove_vote(voter);
+            }
+        }
         let collected = self.term.complaints.add_vote(&self.committee, ballot);
         if let Some(certificate) = self.take_certificate(collected, AnyVote::Complaint) {
             self.enter_term(now, certificate);

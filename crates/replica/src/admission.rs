@@ -24,6 +24,8 @@ impl Replica {
         if self.peers.is_muted(from) {
             return false;
         }
+        self.peers.record_message(now, from);
+        self.monitor.silence.record_message(now, from);
         if let Message::Vote(AnyVote::Ordering(_))
         | Message::Consensus(ConsensusMessage::Timeout { .. }) = message
         {

@@ -11,6 +11,7 @@
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
 mod admission;
+mod batch_limit;
 mod config;
 mod dispatch;
 mod dissemination;
@@ -25,6 +26,7 @@ mod pace;
 mod peers;
 mod replica;
 mod requests;
+mod silence;
 mod status;
 
 pub use config::{Config, Context};

@@ -5,11 +5,11 @@
 
 use std::collections::VecDeque;
 
-use silverbrook_types::{Batch, Recipients, Round, Term, Throttle, Time};
+use silverbrook_types::{Batch, Recipients, Round, Term, Throttle, Time, ValidatorIndex};
 
 use crate::fairness::Fairness;
 use crate::pace::Pace;
-
+use crate::silence::Silence;
 use crate::{Message, Replica};
 
 /// The leader is replaced after strikes in this many periods of one leader timeout...
@@ -22,7 +22,13 @@ const OPERATIONS_PER_RELAY: usize = 256;
 #[derive(Default)]
 pub struct Monitor {
     pub pace: Pace,
+    pub silence: Silence,
+    /// A moving average over the last batches, of any term.
+    pub mean_operation_count: usize,
     term: Term,
+    leader: Option<ValidatorIndex>,
+    /// Whether the leader had long been silent when its term started.
+    is_leader_unresponsive: bool,
     strikes: VecDeque<(u64, &'static str)>,
     new_strike: Option<&'static str>,
     strike: Throttle,
@@ -49,13 +55,10 @@ impl Monitor {
 
 impl Replica {
     pub(crate) fn monitor_leader(&mut self, now: Time) {
-        let term = self.consensus.get_term();
-        if self.monitor.term != term {
-            let pace = std::mem::take(&mut self.monitor.pace).start_term();
-            self.monitor =
-                Monitor { term, pace, escalation: self.monitor.escalation, ..Monitor::default() };
-            self.prune_broadcasts();
+        if self.monitor.term != self.consensus.get_term() {
+            self.monitor_new_term(now);
         }
+        self.monitor.leader = Some(self.consensus.get_leader(0));
         if !self.is_window_open() {
             self.monitor.excuse_delay(now);
         }
@@ -72,7 +75,12 @@ impl Replica {
             self.monitor.excuse_delay(now);
             return self.consensus.resign(now);
         }
-        let reasons = [self.check_requests(now), self.check_progress(now), self.check_strikes(now)];
+        let reasons = [
+            self.check_silence(now),
+            self.check_requests(now),
+            self.check_progress(now),
+            self.check_strikes(now),
+        ];
         if let Some(reason) = reasons.into_iter().flatten().next() {
             self.complain(now, reason);
         }
@@ -86,11 +94,32 @@ impl Replica {
     }
 
     pub(crate) fn monitor_batch(&mut self, now: Time, batch: &Batch) {
+        let mean_count = &mut self.monitor.mean_operation_count;
+        *mean_count = (7 * *mean_count + batch.count_operations()) / 8;
         let min_wait_ms = 2 * self.consensus.get_leader_timeout_ms();
         let oldest = self.mempool.get_oldest_local();
         let waiting = oldest.filter(|it| self.measure_in_term(now, it.since_ms) > min_wait_ms);
         let member = waiting.map(|it| it.signed.request.key.member);
         self.monitor.fairness.observe_batch(now, &self.context.committee, batch, member);
+    }
+
+    fn monitor_new_term(&mut self, now: Time) {
+        let Monitor { pace, mut silence, leader, escalation, mean_operation_count, .. } =
+            std::mem::take(&mut self.monitor);
+        if let Some(leader) = leader {
+            silence.start_term(now, leader);
+        }
+        let (leader, timeout_ms) = (self.consensus.get_leader(0), self.config.leader_timeout_ms);
+        self.monitor = Monitor {
+            term: self.consensus.get_term(),
+            is_leader_unresponsive: self.peers.is_unresponsive(now, leader, timeout_ms),
+            pace: pace.start_term(),
+            silence,
+            escalation,
+            mean_operation_count,
+            ..Monitor::default()
+        };
+        self.prune_broadcasts();
     }
 
     /// Time since `start_ms` that falls in the current term.
@@ -107,6 +136,25 @@ impl Replica {
         match next_batch_ms > start_ms.max(self.consensus.get_term_start_ms()) {
             true => delay_ms.saturating_sub(self.config.batch_interval_ms),
             false => delay_ms,
+        }
+    }
+
+    fn check_silence(&mut self, now: Time) -> Option<&'static str> {
+        let leader = self.consensus.get_leader(0);
+        let has_started = self.peers.has_message_since(leader, self.consensus.get_term_start_ms());
+        let is_expected = self.ordering.uncommitted_round.is_some()
+            || self.is_window_open() && self.mempool.get_oldest_local().is_some();
+        let progress = (self.consensus.get_round(), self.ordering.ordered_height);
+        self.monitor.silence.observe_progress(now, &self.config, progress, is_expected);
+        // After several failed terms, the cause is probably not the leader.
+        let is_backing_off = self.consensus.get_leader_timeout_ms() > self.config.leader_timeout_ms;
+        if leader == self.context.index || is_backing_off {
+            None
+        } else if self.monitor.is_leader_unresponsive && !has_started {
+            Some("it was silent before its term")
+        } else {
+            let is_over_limit = self.monitor.silence.is_over_limit(&self.config, has_started);
+            is_over_limit.then_some("it has stopped")
         }
     }
 

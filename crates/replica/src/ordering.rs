@@ -166,7 +166,7 @@ impl Replica {
         self.monitor_batch(now, batch);
         let operation_count = batch.count_operations();
         // A leader may cut a backlog at a size class, which holds at least half of it.
-        let max_count = self.config.max_batch_operations;
+        let max_count = self.get_batch_limit(now);
         if 2 * operation_count >= max_count
             || (8 * operation_count >= max_count
                 && self.context.proof_system.is_near_capacity(&batch.collect_operations()))
@@ -201,8 +201,7 @@ impl Replica {
 
     fn build_payload(&mut self, now: Time, slot: &ProposalSlot) -> Option<(Payload, Arc<Batch>)> {
         self.mempool.set_chain(now, &slot.chain);
-        let requests =
-            self.mempool.select_requests(slot.timestamp_ms, self.config.max_batch_operations);
+        let requests = self.mempool.select_requests(slot.timestamp_ms, self.get_batch_limit(now));
         if requests.is_empty() && self.intake.heartbeat_since_ms.is_none() {
             return None;
         }

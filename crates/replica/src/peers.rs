@@ -11,8 +11,14 @@ const TOTAL_SERVE_BYTES_PER_MS: u64 = 96_000;
 /// Bytes per millisecond that all peers together may send unasked. One share carries this
 /// validator's part of 15 proofs a second from that peer, in a committee of any size.
 const TOTAL_UNSOLICITED_BYTES_PER_MS: u64 = 64_000;
+/// A peer may save up its share of this long.
+const UNSOLICITED_BURST_MS: u64 = 2000;
+/// A first mute lasts this long, and each further one four times as long, up to `FIRST_BAN_MS`.
+const FIRST_MUTE_MS: u64 = 10_000;
 /// Bounds the responses that a peer can save up by ignoring requests.
 const MAX_OUTSTANDING_REQUESTS: u32 = 64;
+/// If messages arrive at random, a live peer is silent for this many medians in 1.6% of cases.
+const UNRESPONSIVE_FACTOR: u64 = 6;
 
 pub struct Peers {
     own_index: ValidatorIndex,
@@ -23,9 +29,12 @@ pub struct Peers {
 #[derive(Clone, Copy, Default)]
 struct PeerRecord {
     is_connected: bool,
+    last_message_ms: Option<u64>,
     /// A ban also mutes the peer.
     banned_until_ms: Option<u64>,
     muted_until_ms: Option<u64>,
+    /// The start and the duration of the last mute.
+    last_mute_ms: Option<(u64, u64)>,
     votes_banned_until_ms: Option<u64>,
     ban_count: u32,
     serve_budget: TokenBucket,
@@ -33,7 +42,7 @@ struct PeerRecord {
     outstanding_request_count: u32,
 }
 
-/// Holds `MAX_MESSAGE_BYTES`, and may be overdrawn by one charge.
+/// May be overdrawn by one charge.
 #[derive(Clone, Copy, Default)]
 struct TokenBucket {
     /// The time at which the bucket is full again, in bytes of its own rate.
@@ -71,6 +80,25 @@ impl Peers {
 
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
         self.update(peer, |record| record.is_connected = is_connected);
+    }
+
+    pub fn record_message(&mut self, now: Time, peer: ValidatorIndex) {
+        if let Some(record) = self.records.get_mut(peer.as_usize()) {
+            record.last_message_ms = Some(now.monotonic_ms);
+        }
+    }
+
+    pub fn has_message_since(&self, peer: ValidatorIndex, start_ms: u64) -> bool {
+        self.records.get(peer.as_usize()).is_some_and(|it| it.last_message_ms >= Some(start_ms))
+    }
+
+    /// Whether `peer` has sent nothing for `min_ms`, and for much longer than most peers.
+    pub fn is_unresponsive(&self, now: Time, peer: ValidatorIndex, min_ms: u64) -> bool {
+        let measure_silence = |it: &PeerRecord| now.since(it.last_message_ms.unwrap_or(0));
+        let mut silences_ms: Vec<_> = self.records.iter().map(measure_silence).collect();
+        let silence_ms = silences_ms.get(peer.as_usize()).copied();
+        let median_ms = *silences_ms.select_nth_unstable(self.records.len() / 2).1;
+        peer != self.own_index && silence_ms > Some(min_ms.max(UNRESPONSIVE_FACTOR * median_ms))
     }
 
     /// Returns the duration in milliseconds, if the ban is new.
@@ -113,11 +141,12 @@ impl Peers {
     pub fn try_charge(&mut self, now: Time, peer: ValidatorIndex, byte_count: usize) -> bool {
         let bytes_per_ms = TOTAL_SERVE_BYTES_PER_MS / self.records.len() as u64;
         let record = self.records.get_mut(peer.as_usize());
-        record.is_some_and(|it| it.serve_budget.try_charge(now, bytes_per_ms, byte_count))
+        let capacity = MAX_MESSAGE_BYTES as u64;
+        record.is_some_and(|it| it.serve_budget.try_charge(now, bytes_per_ms, capacity, byte_count))
     }
 
-    /// Charges `byte_count` that `peer` sent unasked. If its budget is empty, mutes it until that is
-    /// full again, and returns the duration in milliseconds.
+    /// Charges `byte_count` that `peer` sent unasked. If its budget is empty, mutes it and returns
+    /// the duration in milliseconds.
     pub fn charge_unsolicited(
         &mut self,
         now: Time,
@@ -125,12 +154,16 @@ impl Peers {
         byte_count: usize,
     ) -> Option<u64> {
         let bytes_per_ms = TOTAL_UNSOLICITED_BYTES_PER_MS / self.records.len() as u64;
+        let capacity = UNSOLICITED_BURST_MS * bytes_per_ms;
         self.update(peer, |record| {
-            let budget = &mut record.unsolicited_budget;
-            if !budget.try_charge(now, bytes_per_ms, byte_count) {
-                record.muted_until_ms = Some(budget.cursor / bytes_per_ms);
+            if record.unsolicited_budget.try_charge(now, bytes_per_ms, capacity, byte_count) {
+                return None;
             }
-            Some(record.muted_until_ms?.saturating_sub(now.monotonic_ms))
+            let recent = record.last_mute_ms.filter(|it| now.since(it.0 + it.1) < FIRST_BAN_MS);
+            let duration_ms = recent.map_or(FIRST_MUTE_MS, |it| (4 * it.1).min(FIRST_BAN_MS));
+            record.last_mute_ms = Some((now.monotonic_ms, duration_ms));
+            record.muted_until_ms = Some(now.monotonic_ms + duration_ms);
+            Some(duration_ms)
         })?
     }
 
@@ -175,9 +208,15 @@ impl PeerRecord {
 }
 
 impl TokenBucket {
-    fn try_charge(&mut self, now: Time, bytes_per_ms: u64, byte_count: usize) -> bool {
+    fn try_charge(
+        &mut self,
+        now: Time,
+        bytes_per_ms: u64,
+        capacity: u64,
+        byte_count: usize,
+    ) -> bool {
         let earned = now.monotonic_ms * bytes_per_ms;
-        let has_budget = self.cursor < earned + MAX_MESSAGE_BYTES as u64;
+        let has_budget = self.cursor < earned + capacity;
         if has_budget {
             self.cursor = self.cursor.max(earned) + byte_count as u64;
         }
@@ -198,7 +237,7 @@ mod tests {
     }
 
     #[test]
-    fn flooding_peer_averages_its_share_and_is_never_banned() {
+    fn flooding_peer_is_muted_ever_longer_and_is_never_banned() {
         let (mut peers, mut byte_count) = (create_peers(400), 0);
         for monotonic_ms in 0..1_000_000 {
             let now = Time { monotonic_ms, unix_ms: 0 };
@@ -211,7 +250,8 @@ mod tests {
                 assert_eq!(mute_ms.is_none(), peers.available().contains(PEER));
             }
         }
-        assert!((150_000..185_000).contains(&(byte_count / 1000)), "{byte_count} bytes in 1,000 s");
+        // Five periods, each with one accepted proof and one that exceeds the budget.
+        assert_eq!(byte_count, 10 * 330_000);
         assert!(!peers.is_banned(PEER));
     }
 

@@ -23,9 +23,7 @@ fn five_faulty_of_sixteen_cost_no_throughput_and_at_most_double_the_p99() {
     Kind::value_variants().par_iter().for_each(|&kind| {
         let report = run_attack(kind, 0);
         assert_eq!(report.expired_count, 0, "{kind}: {report}");
-        // A sleeper may turn in the measured period, and one leader timeout exceeds the bound.
-        let has_sleepers = matches!(kind, Kind::Sleeper | Kind::Mixed);
-        let latency_ms = report.get_percentile_ms(if has_sleepers { 50 } else { 99 });
+        let latency_ms = report.get_percentile_ms(99);
         assert!(latency_ms <= 2 * fault_free.get_percentile_ms(99), "{kind}: {report}");
         let is_provable = matches!(kind, Kind::JunkProofs | Kind::ForeignProofs);
         assert!(!is_provable || report.evidence_count > 0, "{kind}: {report}");

@@ -76,6 +76,10 @@ impl<T> Default for VoteCollector<T> {
 }
 
 impl<T: Clone + Eq> VoteCollector<T> {
+    pub fn remove_vote(&mut self, voter: ValidatorIndex) {
+        self.slots.remove(&voter);
+    }
+
     /// Keeps the voter's first vote. Returns whether `ballot` newly counts.
     fn insert(&mut self, ballot: Ballot<Vote<T>>) -> bool {
         let state = if ballot.is_checked { SlotState::Checked } else { SlotState::Unchecked };

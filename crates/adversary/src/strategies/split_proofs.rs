@@ -4,14 +4,18 @@
 
 use silverbrook_broadcast::{BroadcastMessage, Topic};
 use silverbrook_replica::Message;
-use silverbrook_types::{AnyVote, BatchProof, Complaint, Term, ValidatorIndex, encode};
+use silverbrook_types::{AnyVote, BatchProof, Complaint, Term, Throttle, ValidatorIndex, encode};
 
 use super::Strategy;
 use crate::attacker::Attacker;
 
+const RESEND_INTERVAL_MS: u64 = 1000;
+
 #[derive(Default)]
 pub struct SplitProofs {
     complained_term: Option<Term>,
+    /// Collectors drop a complaint that is not repeated.
+    resend: Throttle,
 }
 
 impl Strategy for SplitProofs {
@@ -32,7 +36,8 @@ impl Strategy for SplitProofs {
 
     fn handle_tick(&mut self, attacker: &mut Attacker) {
         let term = attacker.status.term;
-        if self.complained_term.replace(term) != Some(term) {
+        let is_due = self.resend.try_acquire(attacker.now, RESEND_INTERVAL_MS);
+        if self.complained_term.replace(term) != Some(term) || is_due {
             let vote = AnyVote::Complaint(attacker.sign_vote(Complaint { term }));
             attacker.send_after(
                 100,
