@@ -178,7 +178,7 @@ impl Simulation<'_> {
 
     fn set_partition(&mut self, isolated: &[usize], direction: Direction) {
         self.network.set_partition(isolated, direction);
-        self.note_partition();
+        self.record_partition();
         (0..self.machines.len()).for_each(|machine| self.schedule_reconnect(machine, 0));
     }
 
@@ -186,7 +186,7 @@ impl Simulation<'_> {
         let machine = &mut self.machines[index];
         assert!(machine.process.is_none(), "machine {index} runs while its disk is replaced");
         machine.disk = disk;
-        self.safety.note_disk_loss(machine.context.index, is_rollback);
+        self.safety.record_disk_loss(machine.context.index, is_rollback);
         (0..self.machines.len()).for_each(|other| self.update_read_floor(other, false));
     }
 

@@ -9,7 +9,7 @@ use crate::{Result, Storage};
 
 pub(crate) const AGGREGATE_NAME: &str = "aggregate";
 pub(crate) const EVIDENCE_NAME: &str = "evidence";
-/// One piece convicts; the bound keeps an offender from filling the disk.
+/// One piece proves the fault; the bound keeps an offender from filling the disk.
 const MAX_EVIDENCE_PER_OFFENDER: usize = 8;
 
 impl Storage {

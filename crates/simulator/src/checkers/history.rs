@@ -41,8 +41,8 @@ impl SafetyChecker {
         self.request_heights.get(&key).copied()
     }
 
-    pub fn note_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
-        self.votes.note_disk_loss(validator, is_rollback);
+    pub fn record_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
+        self.votes.record_disk_loss(validator, is_rollback);
     }
 
     /// Whether `validator` has a rolled-back disk and has not detected that.

@@ -88,7 +88,7 @@ impl Simulation<'_> {
     }
 
     /// A machine that changes sides has a new quorum to catch up with.
-    pub fn note_partition(&mut self) {
+    pub fn record_partition(&mut self) {
         for (index, log) in self.liveness.machines.iter_mut().enumerate() {
             let is_isolated = self.network.is_isolated(index);
             if std::mem::replace(&mut log.is_isolated, is_isolated) != is_isolated {

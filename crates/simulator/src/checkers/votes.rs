@@ -33,7 +33,7 @@ impl VoteLog {
         Self { signers, certified: BTreeMap::new(), headers: BTreeMap::new() }
     }
 
-    pub fn note_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
+    pub fn record_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
         let log = &mut self.signers[validator.as_usize()];
         (log.has_lost_disk, log.is_stale) = (true, is_rollback);
     }
