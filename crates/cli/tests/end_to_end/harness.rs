@@ -197,9 +197,14 @@ impl Devnet {
         test_kill_process(self.get_pid(index)).is_ok()
     }
 
+    /// Signals a validator that the devnet started.
+    pub fn send_signal(&self, index: usize, signal: Signal) {
+        kill_process(self.get_pid(index), signal).unwrap();
+    }
+
     /// Sends SIGKILL to validators that the devnet started, and waits until they are gone.
     pub fn kill_validators(&self, indices: &[usize]) {
-        indices.iter().for_each(|&index| kill_process(self.get_pid(index), Signal::KILL).unwrap());
+        indices.iter().for_each(|&index| self.send_signal(index, Signal::KILL));
         wait_until("the validators exit", || indices.iter().all(|&index| !self.is_running(index)));
     }
 

@@ -1,8 +1,9 @@
 //! State sync, archives and backups.
 
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Workspace, lock_machine};
+use crate::harness::{Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
 
@@ -27,6 +28,34 @@ fn wiped_validator_syncs_from_the_aggregate_when_no_peer_has_the_batch_proofs() 
     assert!(workspace.read_file("balances.csv").contains("\n1,1000000010\n"));
     let export = "history export --config net/validator-3/node.toml --output archive";
     assert_eq!(workspace.expect_json(0, export)["operation_count"], 2);
+}
+
+#[test]
+fn validator_paused_until_no_peer_has_its_batch_proofs_syncs_without_a_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    // The new processes have no link to the paused one, so no proof waits in its sockets.
+    devnet.send_signal(3, Signal::STOP);
+    devnet.kill_validators(&[0, 1, 2]);
+    let peers = [0, 1, 2].map(|index| devnet.start_validator(&workspace, index, &[]));
+    let height = workspace.expect_json(0, TRANSFER)["height"].clone();
+    let export = format!("export-proof --url {} --output bundle", devnet.get_field(0, "api_url"));
+    workspace.expect_json(0, &format!("{export} --min-height {height} --timeout 300"));
+    drop(peers);
+    for index in 0..3 {
+        std::fs::remove_dir_all(format!("{}/proofs", devnet.get_field(index, "data_dir"))).unwrap();
+        devnet.restart_validator(&workspace, index);
+    }
+
+    devnet.send_signal(3, Signal::CONT);
+    wait_until("the validator has synced", || {
+        workspace.read_file("net/validator-3/node.log").contains("state sync finished")
+    });
+    let balance = format!("balance --cluster net --account 1 --validator 3 --min-height {height}");
+    assert_eq!(
+        workspace.expect_json(0, &format!("{balance} --timeout 300"))["balance"],
+        "1000000005"
+    );
 }
 
 #[cfg(feature = "adversary")]
