@@ -57,8 +57,10 @@ pub enum Kind {
     StopReading,
     /// Changes random bytes of its messages, and signs them again.
     Mutate,
-    /// Each validator takes one of the other kinds, by its index.
+    /// Each validator takes one of the kinds above, by its index.
     Mixed,
+    /// Proposes ahead on a parent that does not exist, or holds its ordering certificates back.
+    BadPipelining,
 }
 
 impl Kind {
@@ -67,7 +69,7 @@ impl Kind {
         let kinds = Self::value_variants();
         // A step that is coprime to the count gives neighbours unrelated kinds.
         if self == Self::Mixed {
-            kinds[validator.as_usize() * 13 % (kinds.len() - 1)]
+            kinds[validator.as_usize() * 13 % Self::Mixed as usize]
         } else {
             self
         }
@@ -98,6 +100,7 @@ impl Kind {
             Self::BadTimestamps => Box::new(bad_timestamps::BadTimestamps),
             Self::StopReading => Box::new(stop_reading::StopReading),
             Self::Mutate => Box::new(mutate::Mutate),
+            Self::BadPipelining => Box::new(bad_pipelining::BadPipelining),
             Self::Mixed => self.resolve(validator).create_strategy(validator),
         }
     }

@@ -1,5 +1,6 @@
 //! One strategy per file.
 
+pub mod bad_pipelining;
 pub mod bad_timestamps;
 pub mod bad_votes;
 pub mod censor;
