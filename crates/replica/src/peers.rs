@@ -33,6 +33,8 @@ struct PeerRecord {
     /// A ban also mutes the peer.
     banned_until_ms: Option<u64>,
     muted_until_ms: Option<u64>,
+    /// After a mute, the peer gets no role until it has had the time to exceed its budget again.
+    unavailable_until_ms: Option<u64>,
     /// The start and the duration of the last mute.
     last_mute_ms: Option<(u64, u64)>,
     votes_banned_until_ms: Option<u64>,
@@ -132,6 +134,7 @@ impl Peers {
             self.update(ValidatorIndex(index as u16), |record| {
                 record.banned_until_ms.take_if(is_expired);
                 record.muted_until_ms.take_if(is_expired);
+                record.unavailable_until_ms.take_if(is_expired);
                 record.votes_banned_until_ms.take_if(is_expired);
             });
         }
@@ -163,6 +166,7 @@ impl Peers {
             let duration_ms = recent.map_or(FIRST_MUTE_MS, |it| (4 * it.1).min(FIRST_BAN_MS));
             record.last_mute_ms = Some((now.monotonic_ms, duration_ms));
             record.muted_until_ms = Some(now.monotonic_ms + duration_ms);
+            record.unavailable_until_ms = Some(now.monotonic_ms + duration_ms + FIRST_MUTE_MS);
             Some(duration_ms)
         })?
     }
@@ -190,7 +194,8 @@ impl Peers {
     ) -> Option<T> {
         let record = self.records.get_mut(peer.as_usize())?;
         let result = change(record);
-        self.available.set_available(peer, record.is_connected && !record.is_muted());
+        let is_excluded = record.is_muted() || record.unavailable_until_ms.is_some();
+        self.available.set_available(peer, record.is_connected && !is_excluded);
         Some(result)
     }
 }
@@ -246,8 +251,8 @@ mod tests {
             }
             if !peers.is_muted(PEER) {
                 byte_count += 330_000;
-                let mute_ms = peers.charge_unsolicited(now, PEER, 330_000);
-                assert_eq!(mute_ms.is_none(), peers.available().contains(PEER));
+                peers.charge_unsolicited(now, PEER, 330_000);
+                assert_eq!(peers.available().contains(PEER), monotonic_ms == 0);
             }
         }
         // Five periods, each with one accepted proof and one that exceeds the budget.
