@@ -14,12 +14,12 @@ use crate::timing::ProvingTimes;
 
 const BACKUP_COUNT: usize = 2;
 /// A prover's first proof also loads the accounts and maps its memory, so it gets this many deadlines
-/// and a partner. Otherwise each newcomer would miss, and be replaced by another newcomer.
+/// and a partner. Otherwise each new prover would miss, and be replaced by another new prover.
 const COLD_DEADLINE_COUNT: u64 = 3;
 /// A prover is demoted once this many of its last eight proofs were slow.
 const SLOW_PROOF_LIMIT: u32 = 3;
 /// A first demotion lasts this long, and each further one four times as long. It ends before the
-/// prover releases its memory, because a slow spell is usually over sooner than a newcomer is warm.
+/// prover releases its memory, because a slow spell is usually over sooner than a new prover is warm.
 const FIRST_DEMOTION_MS: u64 = 30_000;
 /// A primary's proof is still received this many deadlines after the start, even once it is not
 /// needed, because only a whole proof shows that the prover works.
@@ -232,16 +232,16 @@ impl ProverBook {
         };
         candidates[..pool_size].sort_by_key(|it| (get_fitness(it), get_record(it).last_assignment));
         let first = get_record(&candidates[0]);
-        // The partner of a newcomer is the best warm prover.
+        // The partner of a new prover is the best warm prover.
         let warm_index = candidates[..pool_size].iter().position(|it| get_record(it).is_warm);
-        let is_newcomer = warm_index > Some(0);
+        let is_first_cold = warm_index > Some(0);
         if let Some(index @ 1..) = warm_index {
             candidates.swap(1, index);
         }
         let is_doubtful = self.needs_redundancy(now) || first.is_silent || is_absent(&first);
         let has_idle_partner = pool_size > 1 && count_tasks(&candidates[1]) == 0;
-        // Waiting for a busy partner takes less time than a newcomer's first proof.
-        let primary_count = 1 + usize::from(is_newcomer || is_doubtful && has_idle_partner);
+        // Waiting for a busy partner takes less time than a new prover's first proof.
+        let primary_count = 1 + usize::from(is_first_cold || is_doubtful && has_idle_partner);
         // The idle prover that was assigned last has just delivered, and is the last to be needed again.
         if let Some(backups) = candidates.get_mut(primary_count..pool_size) {
             backups.sort_by_key(|it| (get_fitness(it), Reverse(get_record(it).last_assignment)));

@@ -367,7 +367,7 @@ fn serve_history(services: &Services, to: ValidatorIndex, height: Height) {
 }
 
 fn store_evidence(services: &Services, evidence: &Evidence) -> Result<(), NodeError> {
-    let offender = evidence.get_culprit();
+    let offender = evidence.get_offender();
     tracing::warn!(%offender, "recorded evidence of misbehaviour");
     services.metrics.evidence.inc();
     Ok(services.storage.write_evidence(offender, &encode(evidence))?)

@@ -46,8 +46,10 @@ impl Replica {
         match result.0 {
             Verdict::Requests(deliveries) => self.handle_checked_requests(now, deliveries),
             Verdict::Batch { block_id, result } => self.ordering.set_verdict(block_id, result),
-            Verdict::Votes { accepted, liars } => {
-                for peer in liars.into_iter().filter(|&liar| self.peers.ban_votes(now, liar)) {
+            Verdict::Votes { accepted, invalid_voters } => {
+                for peer in
+                    invalid_voters.into_iter().filter(|&voter| self.peers.ban_votes(now, voter))
+                {
                     tracing::warn!(%peer, "banned the votes of a validator for an invalid one");
                 }
                 accepted.into_iter().for_each(|ballot| self.handle_vote(now, ballot));
@@ -56,7 +58,7 @@ impl Replica {
                 let block_id = proof.value.block_id;
                 if let Err(error) = &result {
                     if let ProofError::Unsound(_) = error {
-                        self.convict(now, Evidence::UnsoundProof { batch, proof }, error);
+                        self.report_offender(now, Evidence::UnsoundProof { batch, proof }, error);
                     }
                     // The sender is the prover, or passed the proof on as verified.
                     self.ban(now, sender, error);

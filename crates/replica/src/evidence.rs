@@ -15,14 +15,14 @@ pub enum Evidence {
 }
 
 impl Evidence {
-    pub fn get_culprit(&self) -> ValidatorIndex {
+    pub fn get_offender(&self) -> ValidatorIndex {
         match self {
             Self::Equivocation(proposals) => proposals[0].signer,
             Self::UnsoundProof { proof, .. } => proof.signer,
         }
     }
 
-    /// Whether the evidence shows that its culprit misbehaved.
+    /// Whether the evidence shows that its offender misbehaved.
     pub fn verify(&self, committee: &Committee, system: &dyn ProofSystem) -> bool {
         match self {
             Self::Equivocation(proposals) => {

@@ -45,7 +45,7 @@ pub(crate) enum Verdict {
     },
     Votes {
         accepted: Vec<Ballot<AnyVote>>,
-        liars: Vec<ValidatorIndex>,
+        invalid_voters: Vec<ValidatorIndex>,
     },
     Proof {
         sender: ValidatorIndex,
@@ -80,8 +80,8 @@ impl Job {
                 Verdict::Batch { block_id, result: batch.check(committee, timestamp_ms) }
             }
             Task::Votes(ballots) => {
-                let (accepted, liars) = partition_ballots(committee, &ballots);
-                Verdict::Votes { accepted, liars }
+                let (accepted, invalid_voters) = partition_ballots(committee, &ballots);
+                Verdict::Votes { accepted, invalid_voters }
             }
             Task::Proof { sender, batch, proof } => {
                 let result = VerifiedProof::verify(committee, system, &batch, proof.clone());

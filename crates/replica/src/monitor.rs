@@ -12,10 +12,10 @@ use crate::pace::Pace;
 use crate::silence::Silence;
 use crate::{Message, Replica};
 
-/// The leader is replaced after strikes in this many periods of one leader timeout...
-const STRIKE_LIMIT: usize = 4;
+/// The leader is replaced after violations in this many periods of one leader timeout...
+const VIOLATION_LIMIT: usize = 4;
 /// ...among this many.
-const STRIKE_WINDOW: u64 = 15;
+const VIOLATION_WINDOW: u64 = 15;
 /// Every follower relays overdue requests to the leader, so each takes only this many operations.
 const OPERATIONS_PER_RELAY: usize = 256;
 
@@ -29,11 +29,11 @@ pub struct Monitor {
     leader: Option<ValidatorIndex>,
     /// Whether the leader had long been silent when its term started.
     is_leader_unresponsive: bool,
-    strikes: VecDeque<(u64, &'static str)>,
-    new_strike: Option<&'static str>,
-    strike: Throttle,
+    violations: VecDeque<(u64, &'static str)>,
+    new_violation: Option<&'static str>,
+    violation: Throttle,
     /// The last time at which the leader had a reason to leave requests waiting.
-    excused_ms: u64,
+    ignored_until_ms: u64,
     /// The round of the oldest uncommitted batch, and the time since which it has been that.
     uncommitted: (Option<Round>, u64),
     fairness: Fairness,
@@ -44,12 +44,12 @@ pub struct Monitor {
 
 impl Monitor {
     /// Notes a delay that is tolerable once, but not as a habit.
-    pub fn add_strike(&mut self, reason: &'static str) {
-        self.new_strike = Some(reason);
+    pub fn add_violation(&mut self, reason: &'static str) {
+        self.new_violation = Some(reason);
     }
 
-    pub fn excuse_delay(&mut self, now: Time) {
-        self.excused_ms = now.monotonic_ms;
+    pub fn ignore_delay(&mut self, now: Time) {
+        self.ignored_until_ms = now.monotonic_ms;
     }
 }
 
@@ -60,7 +60,7 @@ impl Replica {
         }
         self.monitor.leader = Some(self.consensus.get_leader(0));
         if !self.is_window_open() {
-            self.monitor.excuse_delay(now);
+            self.monitor.ignore_delay(now);
         }
         if self.monitor.uncommitted.0 != self.ordering.uncommitted_round {
             self.monitor.uncommitted = (self.ordering.uncommitted_round, now.monotonic_ms);
@@ -72,14 +72,14 @@ impl Replica {
         if self.finality.get_certified_height()
             > self.finality.tip().height + 2 * self.config.max_unproved_batches
         {
-            self.monitor.excuse_delay(now);
+            self.monitor.ignore_delay(now);
             return self.consensus.resign(now);
         }
         let reasons = [
             self.check_silence(now),
             self.check_requests(now),
             self.check_progress(now),
-            self.check_strikes(now),
+            self.check_violations(now),
         ];
         if let Some(reason) = reasons.into_iter().flatten().next() {
             self.complain(now, reason);
@@ -129,7 +129,7 @@ impl Replica {
 
     /// How long a request has waited for no good reason.
     fn measure_delay(&self, now: Time, start_ms: u64) -> u64 {
-        let delay_ms = self.measure_in_term(now, start_ms.max(self.monitor.excused_ms));
+        let delay_ms = self.measure_in_term(now, start_ms.max(self.monitor.ignored_until_ms));
         // A new leader owes no pause after its predecessor's last batch.
         let next_batch_ms =
             self.ordering.last_batch_ms.map_or(0, |it| it + self.config.batch_interval_ms);
@@ -174,7 +174,7 @@ impl Replica {
             self.outbox.send(self.consensus.get_leader(0), Message::HeartbeatRequest);
         }
         if commit_delay_ms > timeout_ms * 3 / 5 {
-            self.monitor.add_strike("it commits slowly");
+            self.monitor.add_violation("it commits slowly");
         }
         if commit_delay_ms > timeout_ms {
             Some("it does not commit")
@@ -225,7 +225,7 @@ impl Replica {
             delay_ms = delay_ms.max(urgent_delay_ms);
         }
         if delay_ms > timeout_ms * 2 / 5 {
-            self.monitor.add_strike("it orders requests slowly");
+            self.monitor.add_violation("it orders requests slowly");
         }
         (delay_ms > timeout_ms).then_some("it omits an overdue request")
     }
@@ -244,15 +244,18 @@ impl Replica {
         }
     }
 
-    fn check_strikes(&mut self, now: Time) -> Option<&'static str> {
+    fn check_violations(&mut self, now: Time) -> Option<&'static str> {
         let (monitor, timeout_ms) = (&mut self.monitor, self.config.leader_timeout_ms);
-        monitor.strikes.retain(|&(time_ms, _)| now.since(time_ms) < STRIKE_WINDOW * timeout_ms);
-        if let Some(reason) = monitor.new_strike.take()
-            && monitor.strike.try_acquire(now, timeout_ms)
+        monitor
+            .violations
+            .retain(|&(time_ms, _)| now.since(time_ms) < VIOLATION_WINDOW * timeout_ms);
+        if let Some(reason) = monitor.new_violation.take()
+            && monitor.violation.try_acquire(now, timeout_ms)
         {
-            monitor.strikes.push_back((now.monotonic_ms, reason));
+            monitor.violations.push_back((now.monotonic_ms, reason));
         }
-        let last = monitor.strikes.back().filter(|_| monitor.strikes.len() >= STRIKE_LIMIT);
+        let last =
+            monitor.violations.back().filter(|_| monitor.violations.len() >= VIOLATION_LIMIT);
         last.map(|&(_, reason)| reason)
     }
 }

@@ -171,7 +171,7 @@ impl Replica {
             || (8 * operation_count >= max_count
                 && self.context.proof_system.is_near_capacity(&batch.collect_operations()))
         {
-            self.monitor.excuse_delay(now);
+            self.monitor.ignore_delay(now);
         } else {
             self.ordering.uncommitted.push_back((block.block().round, now.monotonic_ms));
         }

@@ -128,7 +128,7 @@ impl Peers {
         is_new
     }
 
-    pub fn lift_expired_bans(&mut self, now: Time) {
+    pub fn remove_expired_bans(&mut self, now: Time) {
         let is_expired = |end_ms: &mut u64| *end_ms <= now.monotonic_ms;
         for index in 0..self.records.len() {
             self.update(ValidatorIndex(index as u16), |record| {
@@ -247,7 +247,7 @@ mod tests {
         for monotonic_ms in 0..1_000_000 {
             let now = Time { monotonic_ms, unix_ms: 0 };
             if monotonic_ms % 500 == 0 {
-                peers.lift_expired_bans(now);
+                peers.remove_expired_bans(now);
             }
             if !peers.is_muted(PEER) {
                 byte_count += 330_000;
@@ -277,7 +277,7 @@ mod tests {
         let mut peers = create_peers(4);
         assert!(peers.ban_votes(Time::default(), PEER));
         assert!(peers.are_votes_banned(PEER) && peers.available().contains(PEER));
-        peers.lift_expired_bans(Time { monotonic_ms: FIRST_BAN_MS, unix_ms: 0 });
+        peers.remove_expired_bans(Time { monotonic_ms: FIRST_BAN_MS, unix_ms: 0 });
         assert!(!peers.are_votes_banned(PEER));
     }
 }

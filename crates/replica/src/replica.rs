@@ -187,8 +187,8 @@ impl Replica {
         true
     }
 
-    pub(crate) fn convict(&mut self, now: Time, evidence: Evidence, reason: impl Display) {
-        if self.ban(now, evidence.get_culprit(), reason) {
+    pub(crate) fn report_offender(&mut self, now: Time, evidence: Evidence, reason: impl Display) {
+        if self.ban(now, evidence.get_offender(), reason) {
             self.outbox.push(Output::Evidence(evidence));
         }
     }
@@ -230,7 +230,7 @@ impl Replica {
     }
 
     fn run_housekeeping(&mut self, now: Time) {
-        self.peers.lift_expired_bans(now);
+        self.peers.remove_expired_bans(now);
         if self.is_ready() && self.finality.is_on_duty(now, self.peers.available()) {
             self.outbox.push(Output::StandBy);
         }
@@ -265,7 +265,11 @@ impl Replica {
             Propose { message, batch } => self.publish_proposal(message, batch),
             CheckVotes(ballots) => self.check_votes(&ballots),
             Equivocation(proposals) => {
-                self.convict(now, Evidence::Equivocation(proposals), "two blocks for one round");
+                self.report_offender(
+                    now,
+                    Evidence::Equivocation(proposals),
+                    "two blocks for one round",
+                );
             }
         }
     }
@@ -299,7 +303,7 @@ impl Replica {
                 self.outbox.push_after_finalized(Output::CancelProof(block_id))
             }
             Misbehaved { validator, reason } => drop(self.ban(now, validator, reason)),
-            LeaderLate(reason) => self.monitor.add_strike(reason),
+            LeaderLate(reason) => self.monitor.add_violation(reason),
             NeedStateSync => self.outbox.push(Output::NeedStateSync),
             Halt(reason) => self.outbox.push(Output::Halt(reason)),
         }

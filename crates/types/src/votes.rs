@@ -192,19 +192,19 @@ pub fn partition_ballots(
     ballots: &[Ballot<AnyVote>],
 ) -> (Vec<Ballot<AnyVote>>, Vec<ValidatorIndex>) {
     const SPLIT_COUNT: usize = 6;
-    let (mut accepted, mut liars) = (Vec::new(), Vec::new());
+    let (mut accepted, mut invalid_voters) = (Vec::new(), Vec::new());
     let mut groups = vec![ballots];
     while let Some(group) = groups.pop() {
         if group.is_empty() || is_valid_together(committee, group) {
             accepted
                 .extend(group.iter().map(|ballot| Ballot { is_checked: true, ..ballot.clone() }));
         } else if let [ballot] = group {
-            liars.push(ballot.voter);
+            invalid_voters.push(ballot.voter);
         } else {
             groups.extend(group.chunks(group.len().div_ceil(SPLIT_COUNT)));
         }
     }
-    (accepted, liars)
+    (accepted, invalid_voters)
 }
 
 fn is_valid_together(committee: &Committee, ballots: &[Ballot<AnyVote>]) -> bool {

@@ -120,7 +120,7 @@ impl Simulation<'_> {
     }
 
     fn check_evidence(&self, index: usize, evidence: &Evidence) -> Result<(), Violation> {
-        let (context, culprit) = (&self.machines[index].context, evidence.get_culprit());
+        let (context, culprit) = (&self.machines[index].context, evidence.get_offender());
         let is_valid = evidence.verify(&self.committee, &*context.proof_system);
         let describe = || format!("machine {index} accuses {culprit} with {evidence:?}");
         Property::NoFalseBlame.require(is_valid && !self.is_blameless(culprit), describe)
