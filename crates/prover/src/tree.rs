@@ -1,7 +1,7 @@
-//! Fills the tree table in two passes. The first hashes level by level and records each row's
+//! Fills the tree table in two passes. The first hashes each node and records each row's
 //! inputs. The second expands all rows at once, and does most of the work.
 
-use std::{array, mem};
+use std::array;
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use rayon::prelude::*;
@@ -19,6 +19,8 @@ use silverbrook_state::layout::{
 
 /// Rows that one task hashes: about 40 microseconds.
 const TASK_ROW_COUNT: usize = 256;
+/// The lower levels of a tree are hashed as at most this many independent subtrees.
+const MAX_SUBTREE_COUNT: usize = 64;
 
 pub(crate) struct Roots {
     /// Old and new.
@@ -83,20 +85,29 @@ struct RowWriter<'a> {
     unused_rows: &'a mut [InputColumns<Val>],
 }
 
-impl RowWriter<'_> {
+struct Subtree<'a, 'b> {
+    /// The highest level written so far.
+    nodes: Nodes,
+    /// By level, like `siblings`.
+    node_counts: Vec<usize>,
+    siblings: Vec<&'b [Digest]>,
+    writer: RowWriter<'a>,
+}
+
+impl<'a> RowWriter<'a> {
     fn write_state_tree(
         &mut self,
         operation_rows: &[OperationColumns<Val>],
         leaf_rows: &[LeafColumns<Val>],
-        siblings: &[Digest],
+        mut siblings: &[Digest],
     ) -> [Digest; 2] {
         let (indices, digests) = (leaf_rows.iter())
             .filter(|row| row.is_active.is_one())
             .map(|row| (row.index.as_canonical_u32(), row.encode_leaves()))
             .unzip();
-        let mut nodes = Nodes { indices, digests };
+        let (mut nodes, depth) = self.write_subtrees(Nodes { indices, digests }, 0, &mut siblings);
         let mut siblings = siblings.iter();
-        for level in 0..STATE_ROOT_LEVEL {
+        for level in depth..STATE_ROOT_LEVEL {
             if level == COUNT_NODE_LEVEL {
                 let last_row = &operation_rows[operation_rows.len() - 1];
                 let counts = [operation_rows[0].account_count, last_row.new_account_count];
@@ -116,8 +127,9 @@ impl RowWriter<'_> {
                 (index, [even.get_fields().encode_leaf(false), odd.get_fields().encode_leaf(true)])
             })
             .unzip();
-        let mut nodes = Nodes { indices, digests };
-        for level in 1..=OPERATION_TREE_DEPTH {
+        let leaves = Nodes { indices, digests };
+        let (mut nodes, depth) = self.write_subtrees(leaves, OPERATION_LEAF_LEVEL, &mut &[][..]);
+        for level in depth + 1..=OPERATION_TREE_DEPTH {
             let mut parents = find_parents(&nodes, || None);
             if level == OPERATION_TREE_DEPTH && parents.is_empty() {
                 parents.push(Parent::default());
@@ -127,9 +139,52 @@ impl RowWriter<'_> {
         nodes.digests[0]
     }
 
+    /// Writes the levels above `leaves` until at most [`MAX_SUBTREE_COUNT`] nodes remain, and returns
+    /// those nodes and the number of levels. Removes the siblings that it uses from `siblings`.
+    ///
+    /// Each subtree is one task, because a level is too little work to wake the threads for.
+    fn write_subtrees(
+        &mut self,
+        leaves: Nodes,
+        leaf_level: usize,
+        siblings: &mut &[Digest],
+    ) -> (Nodes, usize) {
+        let is_too_low = |&level: &usize| count_nodes(&leaves.indices, level) > MAX_SUBTREE_COUNT;
+        let depth = (0..).take_while(is_too_low).count();
+        let mut digests = leaves.digests.iter().copied();
+        let mut subtrees: Vec<_> = (leaves.indices.chunk_by(|a, b| a >> depth == b >> depth))
+            .map(|indices| {
+                let digests = digests.by_ref().take(indices.len()).collect();
+                let node_counts: Vec<_> = (0..=depth).map(|it| count_nodes(indices, it)).collect();
+                let unused_rows = self.take_rows(node_counts[1..].iter().sum());
+                let nodes = Nodes { indices: indices.to_vec(), digests };
+                Subtree { nodes, node_counts, siblings: Vec::new(), writer: Self { unused_rows } }
+            })
+            .collect();
+        for level in 0..depth {
+            for subtree in &mut subtrees {
+                let count = 2 * subtree.node_counts[level + 1] - subtree.node_counts[level];
+                subtree.siblings.push(siblings.split_off(..count).unwrap_or_default());
+            }
+        }
+        subtrees.par_iter_mut().with_max_len(1).for_each(|subtree| {
+            for (level, siblings) in (leaf_level + 1..).zip(&subtree.siblings) {
+                let mut siblings = siblings.iter();
+                let parents = find_parents(&subtree.nodes, || siblings.next());
+                subtree.nodes = subtree.writer.write_level(level, &parents);
+            }
+        });
+        let (indices, digests) =
+            subtrees.iter().map(|it| (it.nodes.indices[0], it.nodes.digests[0])).unzip();
+        (Nodes { indices, digests }, depth)
+    }
+
+    fn take_rows(&mut self, count: usize) -> &'a mut [InputColumns<Val>] {
+        self.unused_rows.split_off_mut(..count).expect("the size class holds the batch")
+    }
+
     fn write_level(&mut self, level: usize, parents: &[Parent]) -> Nodes {
-        let rows;
-        (rows, self.unused_rows) = mem::take(&mut self.unused_rows).split_at_mut(parents.len());
+        let rows = self.take_rows(parents.len());
         let mut digests = vec![[Digest::default(); 2]; parents.len()];
         let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
         tasks.zip(digests.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), digests)| {
@@ -146,6 +201,12 @@ impl RowWriter<'_> {
         });
         Nodes { indices: parents.iter().map(|parent| parent.index).collect(), digests }
     }
+}
+
+/// Returns how many ancestors the sorted `indices` have `level` levels above them.
+fn count_nodes(indices: &[u32], level: usize) -> usize {
+    let boundaries = indices.windows(2).filter(|pair| (pair[0] ^ pair[1]) >> level != 0);
+    indices.len().min(1) + boundaries.count()
 }
 
 /// Pairs up `nodes`, and takes each missing child from `next_sibling`.

@@ -145,6 +145,25 @@ fn empty_batch_verifies_and_keeps_the_root() {
     assert_eq!(verify_batch(&witness.transition, &[], &[], &prove_batch(&witness)), Ok(()));
 }
 
+/// Subtrees are hashed apart, so each must get its own rows and siblings.
+#[test]
+fn batch_over_many_subtrees_yields_the_executed_roots() {
+    let create_account = |id: u64| Account { owner: MemberIndex(0), balance: Amount(id) };
+    let state = State::new((0..100_000).map(create_account).collect(), vec![1]).unwrap();
+    let mut generator = StdRng::seed_from_u64(1);
+    // One account of each transfer is in a dense range, and the other is anywhere or unknown.
+    let mut draw_transfer = |_| {
+        create_transfer(0, generator.random_range(0..500), generator.random_range(0..120_000), 1)
+    };
+    let operations: Vec<_> = (0..301).map(&mut draw_transfer).chain([create_open(0)]).collect();
+    let witness = execute_operations(state, &operations);
+    let traces = generate_traces(&witness);
+    assert_eq!(check_constraints(&traces), Ok(()));
+    assert_eq!(traces.transition, witness.transition);
+    let digest = OperationsDigest::compute(&operations, &witness.outcomes).unwrap();
+    assert_eq!(traces.operations_digest, digest);
+}
+
 /// The operation table has no padding row, and the time gaps are the largest possible.
 #[test]
 fn largest_linked_group_verifies() {
