@@ -8,6 +8,7 @@ use silverbrook_types::{MemberIndex, Operation, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
+use crate::window::SendWindow;
 use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
 
 /// The default linger keeps all members together below this many requests per second, whose
@@ -144,16 +145,21 @@ async fn send_requests(
 ) {
     let mut groups = GroupReceiver::new(queue, config.get_linger(client.committee().size()));
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
+    let window = SendWindow::default();
     loop {
+        window.wait_for_capacity().await;
         let permit = request_permits.clone().acquire_owned().await;
         let in_flight_count = MAX_REQUESTS_IN_FLIGHT - request_permits.available_permits();
         let Some(entries) = groups.receive_group(in_flight_count).await else { return };
         let operations = entries.iter().flat_map(|entry| &entry.operations).copied().collect();
         let request = signer.sign_request(operations, config.expiry);
         let request = request.expect("each entry and the expiry were checked before");
-        let client = client.clone();
+        let operation_count = request.request.operations.len();
+        window.record_sent(operation_count);
+        let (client, window) = (client.clone(), window.clone());
         tokio::spawn(async move {
             let completion = client.submit_request(request, config.timeout).await;
+            window.record_completed(operation_count, matches!(completion, Completion::Saved(_)));
             let mut start = 0;
             for entry in entries {
                 let range = start..start + entry.operations.len();

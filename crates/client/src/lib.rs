@@ -23,6 +23,7 @@ mod routing;
 mod signer;
 mod submit;
 mod transport;
+mod window;
 
 pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
