@@ -1,8 +1,13 @@
 //! The finalized accounts. Applies proved outcomes off the voting path, and evaluates no rule.
+//!
+//! While nobody reads, batches are applied in groups, which hashes a shared tree node only once.
+//! Every state that can be read has the root of its certificate.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use itertools::Itertools;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use silverbrook_state::State;
 use silverbrook_storage::{Snapshot, Storage, is_snapshot_due};
 use silverbrook_types::{
@@ -10,7 +15,8 @@ use silverbrook_types::{
 };
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout_at};
 
 use crate::identity::{Identity, read_genesis_accounts};
 use crate::services::{FinalizedEvent, FinalizedHead, Services};
@@ -20,10 +26,28 @@ use crate::{NodeConfig, NodeError};
 /// A replay hashes the tree once for this many operations, not once for each batch.
 pub(crate) const REPLAY_CHUNK_OPERATIONS: usize = 1 << 19;
 
+/// Bounds on a group of batches. The first read after a pause waits until its group is applied.
+const MAX_DEFERRAL: Duration = Duration::from_secs(1);
+const MAX_DEFERRED_OPERATIONS: usize = 1 << 15;
+/// Below the lag that the status reports as a fault.
+const MAX_DEFERRED_BATCHES: usize = 16;
+/// No batch is deferred for this long after a read.
+const READER_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub(crate) struct ReadStore {
     /// `None` after a failed update, so that no read returns an unchecked state.
     current: RwLock<Option<CertifiedState>>,
     height: watch::Sender<Height>,
+    last_read_at: Mutex<Option<Instant>>,
+    /// Signals a read that may have found batches deferred.
+    first_read: Notify,
+}
+
+/// Consecutive batches that follow the read store's height.
+#[derive(Default)]
+struct DeferredBatches {
+    batches: Vec<Arc<FinalizedBatch>>,
+    deadline: Option<Instant>,
 }
 
 /// A state whose root is the one in `certificate`.
@@ -38,7 +62,12 @@ pub(crate) struct CertifiedState {
 
 impl ReadStore {
     pub fn new(current: CertifiedState) -> Self {
-        Self { height: watch::Sender::new(current.height()), current: RwLock::new(Some(current)) }
+        Self {
+            height: watch::Sender::new(current.height()),
+            current: RwLock::new(Some(current)),
+            last_read_at: Mutex::default(),
+            first_read: Notify::new(),
+        }
     }
 
     /// `None` while the node stops on an error. The guard delays the next update: hold it briefly.
@@ -57,8 +86,21 @@ impl ReadStore {
         }
     }
 
-    pub fn height(&self) -> &watch::Sender<Height> {
+    /// May trail the finalized height by `MAX_DEFERRAL`.
+    pub fn get_applied_height(&self) -> Height {
+        *self.height.borrow()
+    }
+
+    /// Has batches applied without delay, for a reader that will wait on the returned height.
+    pub fn request_updates(&self) -> &watch::Sender<Height> {
+        if !is_recent_read(self.last_read_at.lock().replace(Instant::now())) {
+            self.first_read.notify_one();
+        }
         &self.height
+    }
+
+    fn has_readers(&self) -> bool {
+        self.height.receiver_count() > 0 || is_recent_read(*self.last_read_at.lock())
     }
 
     fn update(
@@ -72,6 +114,10 @@ impl ReadStore {
         height.map(|height| self.height.send_replace(height));
         Ok(())
     }
+}
+
+fn is_recent_read(read_at: Option<Instant>) -> bool {
+    read_at.is_some_and(|read_at| read_at.elapsed() < READER_TIMEOUT)
 }
 
 impl CertifiedState {
@@ -177,11 +223,22 @@ pub(crate) fn run_applier(
     mut events: Receiver<FinalizedEvent>,
     runtime: &tokio::runtime::Handle,
 ) -> Result<(), NodeError> {
+    let read_store = &services.read_store;
     // A second owner of `snapshot_token` exists while a snapshot is being written.
     let snapshot_token = Arc::new(());
+    let mut deferred = DeferredBatches::default();
     loop {
-        let event = runtime.block_on(services.supervisor.run_until_stop(events.recv()));
-        let height = *services.read_store.height.borrow();
+        let receive_event = async {
+            tokio::select! {
+                event = events.recv() => Some(event),
+                () = deferred.wait_until_due(read_store) => None,
+            }
+        };
+        let Some(event) = runtime.block_on(services.supervisor.run_until_stop(receive_event))
+        else {
+            return Ok(());
+        };
+        let height = Height(read_store.get_applied_height().0 + deferred.batches.len() as u64);
         if let Some(Ok(FinalizedEvent::Batch { batch, .. })) = &event {
             let FinalityHeader { height, timestamp_ms, .. } = *batch.header();
             let keys = batch.batch.requests.iter().map(|signed| signed.request.key);
@@ -189,14 +246,21 @@ pub(crate) fn run_applier(
             services.request_filter.write().insert_batch(head, keys);
         }
         match event {
-            None | Some(Err(RecvError::Closed)) => return Ok(()),
+            Some(Err(RecvError::Closed)) => return Ok(()),
             Some(Ok(FinalizedEvent::Batch { batch, .. }))
                 if batch.header().height == height.next() =>
             {
-                services.metrics.measure_stage("apply", || apply_batch(services, &batch))?;
+                deferred.push_batch(batch);
+                if deferred.is_full() || read_store.has_readers() {
+                    deferred.apply_batches(services)?;
+                }
             }
             Some(Ok(FinalizedEvent::Batch { batch, .. })) if batch.header().height <= height => {}
-            Some(_) => catch_up(services, height)?,
+            Some(_) => {
+                deferred.apply_batches(services)?;
+                catch_up(services, height)?;
+            }
+            None => deferred.apply_batches(services)?,
         }
         if Arc::strong_count(&snapshot_token) == 1 {
             start_snapshot_if_due(services, snapshot_token.clone())?;
@@ -204,11 +268,37 @@ pub(crate) fn run_applier(
     }
 }
 
-fn apply_batch(services: &Services, finalized: &FinalizedBatch) -> Result<(), NodeError> {
-    let operations = finalized.batch.collect_operations();
-    services.read_store.update(|current| {
-        current.apply_outcomes(&operations, &finalized.outcomes, &finalized.certificate)
-    })
+impl DeferredBatches {
+    fn push_batch(&mut self, batch: Arc<FinalizedBatch>) {
+        self.deadline.get_or_insert_with(|| Instant::now() + MAX_DEFERRAL);
+        self.batches.push(batch);
+    }
+
+    fn is_full(&self) -> bool {
+        let operation_count: usize = self.batches.iter().map(|it| it.outcomes.len()).sum();
+        operation_count >= MAX_DEFERRED_OPERATIONS || self.batches.len() >= MAX_DEFERRED_BATCHES
+    }
+
+    /// Never completes while there is no batch.
+    async fn wait_until_due(&self, read_store: &ReadStore) {
+        match self.deadline {
+            Some(deadline) => _ = timeout_at(deadline, read_store.first_read.notified()).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn apply_batches(&mut self, services: &Services) -> Result<(), NodeError> {
+        let batches = std::mem::take(self).batches;
+        let Some(last) = batches.last() else { return Ok(()) };
+        services.metrics.measure_stage("apply", || {
+            let operations = batches.iter().map(|it| it.batch.collect_operations()).concat();
+            let outcomes = batches.iter().flat_map(|it| &it.outcomes).copied().collect_vec();
+            let apply = |current: CertifiedState| {
+                current.apply_outcomes(&operations, &outcomes, &last.certificate)
+            };
+            services.read_store.update(apply)
+        })
+    }
 }
 
 /// Moves from `height` to the finalized head through storage, on a copy, so that reads continue.

@@ -48,7 +48,7 @@ impl ReplicaView {
 pub(crate) fn build_status(services: &Services) -> NodeStatus {
     let ReplicaView { status, ready_height, waiting_since } = services.replica_view.read().clone();
     let committee = &services.identity.committee;
-    let applied = *services.read_store.height().borrow();
+    let applied = services.read_store.get_applied_height();
     let (missing, banned) = (status.missing_validators, status.banned_validators);
     let available_count = committee.size() - missing.iter().chain(&banned).unique().count();
     let disk = rustix::fs::statvfs(&services.config.data_dir).map(|usage| DiskUsage {

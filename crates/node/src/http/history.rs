@@ -128,7 +128,7 @@ pub(super) async fn get_feed(
     api.check_member(member)?;
     api.get_ready_height()?;
     let cursor = query.cursor.unwrap_or_default();
-    let applied = api.services.read_store.height();
+    let applied = api.services.read_store.request_updates();
     let min_height = cursor.height.max(Height(1));
     let has_news =
         api.wait_for_height(applied, min_height, compute_deadline(query.wait_ms)).await?;
@@ -191,7 +191,7 @@ pub(super) async fn get_audit_bundle(
 ) -> Result<Response, ApiError> {
     let Services { read_store, aggregation, aggregated_height, .. } = &*api.services;
     let (min_height, deadline) = (query.min_height, compute_deadline(query.wait_ms));
-    if api.wait_for_height(read_store.height(), min_height, deadline).await? {
+    if api.wait_for_height(read_store.request_updates(), min_height, deadline).await? {
         aggregation.request_height(min_height);
     }
     if !api.wait_for_height(&aggregation.has_aggregate, true, deadline).await? {
@@ -199,7 +199,8 @@ pub(super) async fn get_audit_bundle(
         return Err(ApiError::new_retryable(ErrorCode::BundleNotReady, detail));
     }
     if !api.wait_for_height(aggregated_height, min_height, deadline).await? {
-        let (aggregated, finalized) = (*aggregated_height.borrow(), *read_store.height().borrow());
+        let (aggregated, finalized) =
+            (*aggregated_height.borrow(), read_store.get_applied_height());
         let detail = format!(
             "the aggregate proof covers height {aggregated}, below {min_height}, and the finalized \
              height is {finalized}; retry later"

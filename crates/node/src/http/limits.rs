@@ -122,7 +122,7 @@ impl Api {
         if min_height == saved_height {
             deadline = deadline.max(Instant::now() + APPLY_TIMEOUT);
         }
-        let height = self.services.read_store.height();
+        let height = self.services.read_store.request_updates();
         if self.wait_for_height(height, min_height, deadline).await? {
             self.services.read_store.wait_until_unlocked().await;
             return Ok(());

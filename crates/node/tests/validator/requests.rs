@@ -32,6 +32,15 @@ fn transfer_is_saved_once_wherever_it_is_retried() {
 }
 
 #[test]
+fn first_read_sees_every_batch_that_was_saved_while_nobody_read() {
+    let cluster = Cluster::start(1);
+    for id in 1..=5 {
+        cluster.save(0, &cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]));
+    }
+    assert_eq!(cluster.get_balance(0, 0, Height(0)), Some(GENESIS_BALANCE - 25));
+}
+
+#[test]
 fn reused_id_is_a_conflict_until_its_expiry_and_then_absent() {
     let cluster = Cluster::start(1);
     let first = cluster.sign_request(0, 1, vec![create_transfer(0, 1, 5)]);
