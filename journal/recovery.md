@@ -35,6 +35,12 @@ window. A peer banned it for 10 minutes; it was then wiped, and needed that peer
 undo the muting of its socket. Instead every start skips the rounds in which the validator may have proposed. A leader that keeps its
 term through a restart needs up to four timeout rounds instead of one. The first leader of a new ledger is exempt.
 
+**A leader could hold one validator's clients to a request a second** (1 of 3,000 `byzantine` seeds at 4, with clients that wait). It dropped the
+validator's forwards and ordered each request that was reported as overdue, so only the victim complained. Counting repeated reports against the
+leader would let a faulty reporter depose honest ones. Reports of many requests would multiply the signature checks that faulty reporters can cause.
+Instead, after two timeouts the victim reports a different request to each peer, which needs no new message or budget. The directed test offers `2n`
+requests a second. The rate stays bounded by the number of peers, so in a small committee a busier member still relies on its client's failover.
+
 ## Rejoining with two or three validators
 
 The model check now covers that rule: 10,680 states for two validators and 150,997 for three, with no fork. "Never votes twice in a round" is

@@ -241,6 +241,11 @@ impl Mempool {
         collect_until_limit(entries, operation_limit)
     }
 
+    /// Oldest first.
+    pub fn iterate_local(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.queue.iterate_local(0).map(|(_, entry)| &entry.signed)
+    }
+
     pub fn get_oldest_local(&self) -> Option<WatchedRequest<'_>> {
         let (_, entry) = self.queue.iterate_local(0).next()?;
         Some(WatchedRequest { signed: &entry.signed, since_ms: entry.arrival_ms })

@@ -38,6 +38,7 @@ pub struct Monitor {
     uncommitted: (Option<Round>, u64),
     fairness: Fairness,
     escalation: Throttle,
+    spreading: Throttle,
     relaying: Throttle,
     heartbeat_relaying: Throttle,
 }
@@ -209,6 +210,10 @@ impl Replica {
                     false => self.repeat_next_forwards(),
                 }
             }
+            if delay_ms > 2 * timeout_ms && self.monitor.spreading.try_acquire(now, timeout_ms / 8)
+            {
+                self.spread_overdue_requests();
+            }
         }
         if let Some(urgent) = self.mempool.get_oldest_urgent() {
             let committee = &self.context.committee;
@@ -228,6 +233,15 @@ impl Replica {
             self.monitor.add_violation("it orders requests slowly");
         }
         (delay_ms > timeout_ms).then_some("it omits an overdue request")
+    }
+
+    /// A leader can order the one reported request and omit the rest, and a single complaint does not
+    /// replace it. A peer watches one request per reporter, so each gets a different one.
+    fn spread_overdue_requests(&mut self) {
+        let peers = self.peers.available().sample(&mut self.rng, usize::MAX);
+        for (peer, request) in peers.into_iter().zip(self.mempool.iterate_local()) {
+            self.outbox.send(peer, Message::Overdue(request.clone()));
+        }
     }
 
     /// A reporter may have told everyone but the leader, in order to have it replaced. Followers

@@ -42,7 +42,7 @@ pub struct Replica {
     pub(crate) deadline_ms: u64,
     housekeeping: Throttle,
     gossip: Throttle,
-    rng: StdRng,
+    pub(crate) rng: StdRng,
 }
 
 #[derive(Debug, thiserror::Error)]

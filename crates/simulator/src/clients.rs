@@ -134,6 +134,7 @@ impl Simulation<'_> {
             let delay_ms = if is_first_hedge { SKIP_MS - FAILOVER_MS } else { 0 };
             self.schedule(delay_ms, Event::SkipMachine { request: index, from, to });
         }
+        let machine = self.scenario.workload.only_machine.unwrap_or(machine);
         let is_running = self.machines[machine].process.is_some();
         self.schedule_attempt(index, if is_running { FAILOVER_MS } else { RETRY_MS });
         self.push_input(machine, Input::Request(index));

@@ -50,6 +50,8 @@ pub struct Workload {
     /// Whether a client fails over while an honest validator still holds its request. Such a retry
     /// hides a validator that has lost the request.
     pub retries_accepted_requests: bool,
+    /// If present, every client uses this machine and no other.
+    pub only_machine: Option<usize>,
 }
 
 /// A machine proves one batch at a time.
@@ -151,6 +153,7 @@ impl Scenario {
                 operations_per_request: 2,
                 greedy_member_count: 0,
                 retries_accepted_requests: true,
+                only_machine: None,
             },
             prover: ProverModel {
                 base_ms: 60,

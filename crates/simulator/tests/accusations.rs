@@ -80,3 +80,17 @@ fn full_batches_do_not_excuse_ordering_only_overdue_requests() {
     let report = run_with_full_batches(Kind::Starve);
     assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
 }
+
+#[test]
+fn leader_that_orders_only_overdue_requests_cannot_starve_the_clients_of_one_validator() {
+    for validator_count in [4, 7, 16] {
+        let mut scenario = Scenario::new(0, validator_count).with_adversaries(Kind::Starve, 0);
+        scenario.adversaries.truncate(1);
+        let leader = scenario.find_first_leader();
+        scenario.workload.only_machine = Some((leader + 1) % usize::from(validator_count));
+        scenario.workload.requests_per_second = 2 * u64::from(validator_count);
+        scenario.workload.end_ms = 20_000;
+        let report = run_scenario(&scenario).unwrap();
+        assert!(report.get_percentile_ms(99) < 5000, "{validator_count} validators: {report}");
+    }
+}
