@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use integer_encoding::VarInt;
+use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Batch, FinalityCertificate, FinalizedBatch, MemberIndex, Operation, Outcome,
     Request, RequestKey, SignedRequest, Transfer, encode,
@@ -53,7 +54,11 @@ pub(crate) fn decode_batch(mut input: &[u8]) -> Option<FinalizedBatch> {
         let key = RequestKey { member: MemberIndex(take_varint(input)?), id };
         let expiry_ms = certificate.statement.timestamp_ms.wrapping_add(take_varint(input)?);
         let operation_count: usize = take_varint(input)?;
-        let mut operations = Vec::with_capacity(operation_count.min(input.len()));
+        // An operation can take 1 byte here and takes 40 in memory, and `input` may be a peer's.
+        if operation_count > MAX_BATCH_OPERATIONS - outcomes.len() {
+            return None;
+        }
+        let mut operations = Vec::with_capacity(operation_count);
         let mut reference = 0;
         for _ in 0..operation_count {
             let (operation, outcome) = decode_operation(input, &mut reference)?;

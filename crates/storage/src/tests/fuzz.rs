@@ -1,11 +1,12 @@
 //! Seeded fuzzing of the history that comes from outside: single batches, and archives.
 
 use silverbrook_fuzz::{fuzz_claim, fuzz_verifier};
-use silverbrook_types::{Height, encode};
+use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
+use silverbrook_types::{Batch, Height, Operation, Outcome, encode};
 use tempfile::TempDir;
 
 use super::fixture::*;
-use crate::codec::encode_batch;
+use crate::codec::{decode_batch, encode_batch};
 use crate::disk::Directory;
 use crate::frame::{FrameWriter, compute_header_checksum};
 use crate::*;
@@ -16,6 +17,20 @@ fn fuzzed_batch_is_refused_or_unchanged() {
     fuzz_claim(&encode_batch(ledger.get_batch(1)).unwrap(), 2000, |bytes| {
         decode_certified_batch(&ledger.committee, Height(1), bytes).ok()
     });
+}
+
+#[test]
+fn batch_over_the_operation_limit_does_not_decode() {
+    let mut finalized = (**Ledger::generate(1, 1).get_batch(1)).clone();
+    let mut signed = finalized.batch.requests[0].clone();
+    for (operation_count, is_valid) in
+        [(MAX_BATCH_OPERATIONS, true), (MAX_BATCH_OPERATIONS + 1, false)]
+    {
+        signed.request.operations = vec![Operation::OpenAccount; operation_count];
+        finalized.batch = Batch { requests: vec![signed.clone()] }.into();
+        finalized.outcomes = vec![Outcome::QuotaExceeded; operation_count];
+        assert_eq!(decode_batch(&encode_batch(&finalized).unwrap()).is_some(), is_valid);
+    }
 }
 
 #[test]
