@@ -104,10 +104,7 @@ impl Journal {
             write_file(&subject_path, &subject.text)?;
         }
         let stored = String::from_utf8_lossy(&read_file(&subject_path)?).into_owned();
-        let version = stored.lines().next().and_then(|line| line.strip_prefix("version "));
-        if let Some(Ok(version)) = version.map(str::parse::<u16>) {
-            FormatVersion::try_from(version).blame_input(subject_path.display())?;
-        }
+        FormatVersion::check_first_line(&stored, "version ").blame_input(subject_path.display())?;
         ensure_input!(
             stored == subject.text,
             "the journal {} records other transfers, or another member or ledger. Some of those rows \

@@ -117,6 +117,13 @@ fn adding_the_modulus_to_a_word_is_malformed() {
 }
 
 #[test]
+fn unknown_version_is_refused_by_name() {
+    let bytes = [&77_u32.to_le_bytes(), &FIXTURE.bytes[4..]].concat();
+    let message = FIXTURE.verify_bytes(&bytes).unwrap_err().to_string();
+    assert!(message.contains("format version is 77"), "{message}");
+}
+
+#[test]
 fn truncated_or_extended_bytes_do_not_decode() {
     let (length, maximum) = (FIXTURE.bytes.len(), FIXTURE.key.max_proof_size());
     for new_length in (length - 33..length + 33).chain([0, 4, length / 2, maximum, maximum + 4]) {

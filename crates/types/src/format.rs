@@ -58,6 +58,14 @@ impl BinaryFormat {
     }
 }
 
+impl FormatVersion {
+    /// Refuses `text` if its first line is `label` and an unknown version number.
+    pub fn check_first_line(text: &str, label: &str) -> Result<(), FormatError> {
+        let version = text.lines().next().and_then(|line| line.strip_prefix(label)?.parse().ok());
+        version.map_or(Ok(()), |version: u16| Self::try_from(version).map(drop))
+    }
+}
+
 impl From<FormatVersion> for u16 {
     fn from(_: FormatVersion) -> Self {
         FORMAT_VERSION

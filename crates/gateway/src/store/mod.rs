@@ -109,10 +109,8 @@ impl Store {
             std::io::ErrorKind::NotFound => missing(),
             _ => GatewayError::Io(format!("cannot read {}", identity_path.display()), e),
         })?;
-        let version = identity.lines().next().and_then(|line| line.strip_prefix(VERSION_LABEL));
-        if let Some(Ok(version)) = version.map(str::parse::<u16>) {
-            FormatVersion::try_from(version).map_err(GatewayError::StoreFormat)?;
-        }
+        FormatVersion::check_first_line(&identity, VERSION_LABEL)
+            .map_err(GatewayError::StoreFormat)?;
         if identity != format_identity(genesis_root, member) {
             return Err(GatewayError::ForeignStore(identity_path));
         }
