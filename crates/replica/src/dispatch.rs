@@ -45,7 +45,7 @@ impl Replica {
     pub fn handle_job_result(&mut self, now: Time, result: JobResult) {
         match result.0 {
             Verdict::Requests(deliveries) => self.handle_checked_requests(now, deliveries),
-            Verdict::Batch { block_id, result } => self.ordering.set_verdict(block_id, result),
+            Verdict::Batch { block_id, result } => self.candidates.set_verdict(block_id, result),
             Verdict::Votes { accepted, invalid_voters } => {
                 for peer in
                     invalid_voters.into_iter().filter(|&voter| self.peers.ban_votes(now, voter))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, Topic};
-use silverbrook_consensus::{ConsensusMessage, ProposalMessage};
+use silverbrook_consensus::{ConsensusMessage, Fault, ProposalMessage};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_PROOF_BYTES, MAX_ROUNDS_AHEAD};
 use silverbrook_types::{
     Batch, BatchProof, Payload, Recipients, Round, Signed, SignedProof, Time, ValidatorIndex,
@@ -21,6 +21,18 @@ const ROUND_SLACK: u64 = 3 + MAX_ROUNDS_AHEAD;
 pub struct BatchPayload {
     pub message: ProposalMessage,
     pub batch: Arc<Batch>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum PayloadError {
+    #[error("malformed payload: {0}")]
+    Encoding(#[from] std::io::Error),
+    #[error(transparent)]
+    Proposal(#[from] Fault),
+    #[error("the proof does not match its topic")]
+    ProofTopic,
+    #[error("the proof exceeds {MAX_PROOF_BYTES} bytes or {MAX_BATCH_OPERATIONS} outcomes")]
+    ProofSize,
 }
 
 impl Replica {
@@ -134,27 +146,22 @@ impl Replica {
         origin: ValidatorIndex,
         topic: Topic,
         payload: &[u8],
-    ) -> Result<(), String> {
+    ) -> Result<(), PayloadError> {
         let Topic::Proof(height, block_id) = topic else {
-            let BatchPayload { message, batch } = decode(payload)?;
-            let result = self.consensus.handle_proposal(now, origin, message, Some(batch));
-            return result.map_err(|fault| fault.to_string());
+            let BatchPayload { message, batch } = borsh::from_slice(payload)?;
+            return Ok(self.consensus.handle_proposal(now, origin, message, Some(batch))?);
         };
-        let proof: SignedProof = decode(payload)?;
+        let proof: SignedProof = borsh::from_slice(payload)?;
         let claim = &proof.value;
         if (proof.signer, claim.transition.height, claim.block_id) != (origin, height, block_id) {
-            return Err("the proof does not match its topic".into());
+            return Err(PayloadError::ProofTopic);
         }
         if claim.stark.len() > MAX_PROOF_BYTES || claim.outcomes.len() > MAX_BATCH_OPERATIONS {
-            return Err("the proof exceeds the size limit".into());
+            return Err(PayloadError::ProofSize);
         }
         self.finality.handle_proof(now, Arc::new(proof));
         Ok(())
     }
-}
-
-fn decode<T: BorshDeserialize>(payload: &[u8]) -> Result<T, String> {
-    borsh::from_slice(payload).map_err(|error| format!("malformed payload: {error}"))
 }
 
 fn is_near(round: Round, current_round: Round) -> bool {

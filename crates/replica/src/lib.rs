@@ -12,6 +12,7 @@
 
 mod admission;
 mod batch_limit;
+mod candidates;
 mod config;
 mod dispatch;
 mod dissemination;
@@ -24,6 +25,7 @@ mod ordering;
 mod outbox;
 mod pace;
 mod peers;
+mod proposing;
 mod replica;
 mod requests;
 mod silence;

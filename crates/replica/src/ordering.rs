@@ -1,17 +1,10 @@
-//! Joins consensus with the mempool and finality: what to vote for, and what to propose.
+//! Makes the mempool, finality and the leader monitor follow the chain of consensus.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use silverbrook_consensus::ProposalSlot;
-use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{
-    Batch, BatchError, Block, BlockId, ChainBlock, Height, Payload, Round, Time,
-};
+use silverbrook_types::{ChainBlock, Height, Round, Time};
 
-use crate::job::Task;
-use crate::replica::get_view;
-use crate::{Output, Replica};
+use crate::Replica;
 
 #[derive(Default)]
 pub struct Ordering {
@@ -24,27 +17,11 @@ pub struct Ordering {
     last_batch_round: Round,
     /// The rounds of uncommitted batches, and the times at which the chain gained them.
     uncommitted: VecDeque<(Round, u64)>,
-    /// The checks of the candidates' requests.
-    checks: BTreeMap<BlockId, BatchCheck>,
-    /// The round of the last block that the prover was told to execute.
-    executed_round: Round,
     /// Whether the chain has changed since this tick last looked at it.
     is_stale: bool,
 }
 
-struct BatchCheck {
-    round: Round,
-    /// `None` while the signatures are being checked.
-    verdict: Option<Result<(), BatchError>>,
-}
-
 impl Ordering {
-    pub fn set_verdict(&mut self, block_id: BlockId, result: Result<(), BatchError>) {
-        if let Some(check) = self.checks.get_mut(&block_id) {
-            check.verdict = Some(result);
-        }
-    }
-
     pub fn mark_stale(&mut self) {
         self.is_stale = true;
     }
@@ -72,32 +49,6 @@ impl Replica {
         self.ordering.ordered_height < self.finality.tip().height + self.config.max_unproved_batches
     }
 
-    /// An error means that the leader proposed an invalid block.
-    fn consider_candidate(&mut self, now: Time) -> Result<(), String> {
-        // The vote waits until this validator's clock is near the timestamp, which delays the chain.
-        if self.consensus.get_candidate_timestamp_ms() > Some(now.unix_ms + MAX_CLOCK_DRIFT_MS) {
-            self.complain(now, "it postdated a block");
-        }
-        let chain = self.consensus.get_candidate_chain(now).map_err(|fault| fault.to_string())?;
-        let Some((candidate, ancestors)) = chain.as_deref().and_then(<[_]>::split_last) else {
-            return Ok(());
-        };
-        let timestamp_ms = candidate.block().timestamp_ms;
-        if let Some(batch) = candidate.batch() {
-            let Some(verdict) = self.check_batch(candidate) else { return Ok(()) };
-            verdict.map_err(|error| error.to_string())?;
-            self.mempool.set_chain(now, ancestors);
-            if self.mempool.has_duplicate(batch, timestamp_ms) {
-                return Err("the batch repeats an ordered request".into());
-            }
-        }
-        if timestamp_ms + MAX_CLOCK_DRIFT_MS + self.config.leader_timeout_ms < now.unix_ms {
-            self.complain(now, "it backdated a block");
-        }
-        self.consensus.vote(now, candidate.id);
-        Ok(())
-    }
-
     fn follow_chain(&mut self, now: Time) {
         let Some(chain) = self.consensus.get_chain() else { return };
         let committed_round = self.consensus.get_committed_round(&chain);
@@ -123,41 +74,6 @@ impl Replica {
         }
     }
 
-    /// Provers start on a batch as soon as it has a provable form: they need wait neither for its
-    /// signatures nor for its round.
-    fn follow_candidates(&mut self, now: Time, mut chain: Vec<ChainBlock>, committed_round: Round) {
-        let (round, voted_count) = (self.consensus.get_round(), chain.len());
-        self.ordering.checks.retain(|_, check| check.round >= round);
-        self.consensus.append_candidates(&mut chain);
-        let mut candidates = chain[voted_count..].iter();
-        if let Some(index) = candidates.position(|it| matches!(self.check_batch(it), Some(Err(_))))
-        {
-            chain.truncate(voted_count + index);
-        }
-        for block in chain.iter().filter(|it| it.batch().is_some()) {
-            if block.block().round > self.ordering.executed_round {
-                self.ordering.executed_round = block.block().round;
-                self.outbox.push(Output::ExecuteAhead(block.stored.clone()));
-            }
-        }
-        self.finality.set_chain(now, &chain, committed_round);
-    }
-
-    /// The verdict on the requests of `candidate`, or `None` while a job checks their signatures.
-    fn check_batch(&mut self, candidate: &ChainBlock) -> Option<Result<(), BatchError>> {
-        let Some(batch) = candidate.batch() else { return Some(Ok(())) };
-        if let Some(check) = self.ordering.checks.get(&candidate.id) {
-            return check.verdict.clone();
-        }
-        let (block_id, &Block { round, timestamp_ms, .. }) = (candidate.id, candidate.block());
-        let verdict = batch.check_form(&self.context.committee).err().map(Err);
-        if verdict.is_none() {
-            self.start_job(Task::Batch { block_id, timestamp_ms, batch: batch.clone() });
-        }
-        self.ordering.checks.insert(block_id, BatchCheck { round, verdict: verdict.clone() });
-        verdict
-    }
-
     fn observe_batch(&mut self, now: Time, block: &ChainBlock) {
         self.ordering.last_batch_round = block.block().round;
         self.ordering.last_batch_ms = Some(now.monotonic_ms);
@@ -175,48 +91,5 @@ impl Replica {
         } else {
             self.ordering.uncommitted.push_back((block.block().round, now.monotonic_ms));
         }
-    }
-
-    fn consider_proposing(&mut self, now: Time, slot: &ProposalSlot) {
-        let has_work =
-            self.mempool.count_operations() > 0 || self.intake.heartbeat_since_ms.is_some();
-        if has_work && self.is_window_open() {
-            let elapsed_ms = self.ordering.last_batch_ms.map_or(u64::MAX, |it| now.since(it));
-            let wait_ms = self.config.batch_interval_ms.saturating_sub(elapsed_ms);
-            if wait_ms > 0 {
-                self.wake_after(now, wait_ms);
-                // The next batch commits the earlier ones about as soon as an empty block would.
-                if wait_ms <= slot.last_round_duration_ms {
-                    return;
-                }
-            } else if let Some(payload) = self.build_payload(now, slot) {
-                self.consensus.propose(now, slot, Some(payload));
-                return self.ordering.mark_stale();
-            }
-        }
-        if slot.needs_commit {
-            self.consensus.propose(now, slot, None);
-        }
-    }
-
-    fn build_payload(&mut self, now: Time, slot: &ProposalSlot) -> Option<(Payload, Arc<Batch>)> {
-        self.mempool.set_chain(now, &slot.chain);
-        let requests = self.mempool.select_requests(slot.timestamp_ms, self.get_batch_limit(now));
-        if requests.is_empty() && self.intake.heartbeat_since_ms.is_none() {
-            return None;
-        }
-        let mut batch = Batch { requests };
-        let length = self.context.proof_system.choose_batch_length(&batch.collect_operations());
-        let mut operation_count = 0;
-        let fitting = batch.requests.iter().take_while(|signed| {
-            operation_count += signed.request.operations.len();
-            operation_count <= length
-        });
-        batch.requests.truncate(fitting.count().max(1));
-
-        let view = get_view(now, &self.consensus, &self.peers);
-        let (provers, primary_count) = self.finality.choose_provers(&view);
-        let payload = Payload { batch_digest: batch.compute_digest(), provers, primary_count };
-        Some((payload, Arc::new(batch)))
     }
 }

@@ -14,6 +14,7 @@ use silverbrook_types::{
     ValidatorIndex, VerificationError,
 };
 
+use crate::candidates::Candidates;
 use crate::job::Task;
 use crate::monitor::Monitor;
 use crate::ordering::Ordering;
@@ -35,6 +36,7 @@ pub struct Replica {
     pub(crate) peers: Peers,
     pub(crate) outbox: Outbox,
     pub(crate) ordering: Ordering,
+    pub(crate) candidates: Candidates,
     pub(crate) intake: Intake,
     pub(crate) monitor: Monitor,
     /// The highest certified height when a quorum had reported after this start.
@@ -106,6 +108,7 @@ impl Replica {
             outbox: Outbox::new(&committee, index, tip.height),
             broadcaster: Broadcaster::new(committee, index, signer, rng.random()),
             ordering: Ordering::default(),
+            candidates: Candidates::default(),
             intake: Intake::default(),
             monitor: Monitor::default(),
             boot_height: None,
