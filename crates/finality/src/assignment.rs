@@ -56,6 +56,8 @@ struct ProverRecord {
     is_warm: bool,
     /// One bit for each of its last proofs, set if that was slow.
     slow_proofs: u8,
+    /// Whether its last proof took longer than is typical. It then proves only if the others are busy.
+    is_reserve: bool,
     /// The start and the duration of its last demotion.
     demotion_ms: (u64, u64),
     last_assignment: u64,
@@ -157,6 +159,10 @@ impl ProverBook {
             }
             let is_slow =
                 expected.is_missed || self.times.is_slow(duration_ms, expected.operation_count);
+            if !expected.is_queued {
+                record.is_reserve =
+                    self.times.is_above_median(duration_ms, expected.operation_count);
+            }
             if !(is_slow && expected.is_queued) {
                 record.record_speed(now, is_slow);
             }
@@ -228,7 +234,12 @@ impl ProverBook {
             |record: &ProverRecord| record.last_vote_ms + self.config.timeout_ms / 2 < last_vote_ms;
         let get_fitness = |validator: &ValidatorIndex| {
             let record = get_record(validator);
-            (is_absent(&record), count_tasks(validator), record.count_faults(now))
+            (
+                is_absent(&record),
+                count_tasks(validator),
+                record.count_faults(now),
+                record.is_reserve,
+            )
         };
         candidates[..pool_size].sort_by_key(|it| (get_fitness(it), get_record(it).last_assignment));
         let first = get_record(&candidates[0]);
@@ -285,5 +296,90 @@ impl ProverRecord {
 
     fn is_suspended(&self, now: Time) -> bool {
         self.is_silent && now.since(self.last_miss_ms) < SUSPENSION_MS * self.count_misses(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONFIG: FinalityConfig =
+        FinalityConfig { timeout_ms: 1000, proof_timeout_ms: 1000, prover_pool_size: 4 };
+
+    /// A leader whose provers deliver one at a time. Validators 1 to 4 are the first pool.
+    struct Leader {
+        book: ProverBook,
+        peers: AvailablePeers,
+        now: Time,
+    }
+
+    impl Leader {
+        fn new() -> Self {
+            let create_record = |position| ProverRecord { position, ..ProverRecord::default() };
+            let book = ProverBook {
+                own_index: ValidatorIndex(0),
+                config: CONFIG,
+                records: (0..16).map(create_record).collect(),
+                expectations: Vec::new(),
+                times: ProvingTimes::new(CONFIG.proof_timeout_ms),
+                assignment_count: 0,
+            };
+            let mut peers = AvailablePeers::new(ValidatorIndex(0));
+            (1..16).for_each(|index| peers.set_available(ValidatorIndex(index), true));
+            let mut leader = Self { book, peers, now: Time::default() };
+            leader.run_batches(20, |_| 200);
+            leader
+        }
+
+        fn deliver_proof(&mut self, prover: ValidatorIndex, duration_ms: u64) {
+            let (block_id, height) = Default::default();
+            self.book.expectations.push(Expectation {
+                prover,
+                block_id,
+                height,
+                operation_count: 100,
+                start_ms: self.now.monotonic_ms,
+                deadline_ms: 1000,
+                is_queued: false,
+                is_missed: false,
+            });
+            self.now.monotonic_ms += duration_ms;
+            self.book.record_misses(self.now, Height(0));
+            self.book.record_delivery(self.now, prover, block_id);
+        }
+
+        /// Returns the primaries of each batch.
+        fn run_batches(&mut self, count: usize, get_duration_ms: fn(u16) -> u64) -> Vec<Vec<u16>> {
+            let run_batch = |_| {
+                let (provers, primary_count) = self.book.choose_provers(self.now, &self.peers);
+                let primaries = &provers[..primary_count.into()];
+                primaries.iter().for_each(|&it| self.deliver_proof(it, get_duration_ms(it.0)));
+                primaries.iter().map(|it| it.0).collect()
+            };
+            (0..count).map(run_batch).collect()
+        }
+    }
+
+    #[test]
+    fn slower_prover_is_not_chosen_again_while_others_are_idle() {
+        let batches = Leader::new().run_batches(40, |prover| if prover == 2 { 300 } else { 200 });
+        assert_eq!(batches.concat().iter().filter(|&&prover| prover == 2).count(), 1);
+    }
+
+    #[test]
+    fn one_late_proof_brings_no_cold_prover_into_the_pool() {
+        let mut leader = Leader::new();
+        leader.deliver_proof(ValidatorIndex(2), 1500);
+        assert!(leader.run_batches(40, |_| 200).concat().iter().all(|&prover| prover <= 4));
+    }
+
+    #[test]
+    fn demoted_prover_is_replaced_beside_a_warm_one_and_returns_to_the_pool() {
+        let (mut leader, prover) = (Leader::new(), ValidatorIndex(2));
+        (0..SLOW_PROOF_LIMIT).for_each(|_| leader.deliver_proof(prover, 600));
+        let batches = leader.run_batches(1, |_| 200);
+        assert!(matches!(batches[0][..], [5, 1 | 3 | 4]), "{batches:?}");
+        leader.now.monotonic_ms += FIRST_DEMOTION_MS;
+        assert!(!leader.run_batches(20, |_| 200).concat().contains(&5));
     }
 }

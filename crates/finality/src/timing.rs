@@ -65,13 +65,24 @@ impl ProvingTimes {
         self.get_usual_limit_ms(operation_count).is_some_and(|limit_ms| duration_ms > limit_ms)
     }
 
-    /// A duration well above the median for batches of about the same size, if there were enough.
+    /// A much weaker sign than `is_slow`: an idle prover with a typical time would be the better choice.
+    pub fn is_above_median(&self, duration_ms: u64, operation_count: usize) -> bool {
+        self.get_median_ms(operation_count)
+            .is_some_and(|it| duration_ms > it * 6 / 5 + HEDGE_SLACK_MS)
+    }
+
+    /// A duration well above the median.
     pub fn get_usual_limit_ms(&self, operation_count: usize) -> Option<u64> {
+        self.get_median_ms(operation_count).map(|it| it * 4 / 3 + SLACK_MS)
+    }
+
+    /// The median for batches of about the same size, if there were enough.
+    fn get_median_ms(&self, operation_count: usize) -> Option<u64> {
         let similar = (operation_count * 3 / 4)..=(operation_count * 3 / 2 + 16);
         let samples = self.samples.iter().filter(|(_, count)| similar.contains(count));
         let durations_ms: Vec<_> = samples.map(|&(duration_ms, _)| duration_ms).collect();
         let is_known = durations_ms.len() >= MIN_COMPARABLE_COUNT;
-        find_median(durations_ms).filter(|_| is_known).map(|it| it * 4 / 3 + SLACK_MS)
+        find_median(durations_ms).filter(|_| is_known)
     }
 }
 
