@@ -3,10 +3,13 @@
 
 use silverbrook_adversary::Kind;
 use silverbrook_replica::Message;
-use silverbrook_simulator::stand_ins::{create_committee, sign_request};
+use silverbrook_simulator::stand_ins::{SignerStandIn, create_committee, sign_request};
 use silverbrook_simulator::{Fault, START_UNIX_MS, Scenario, run_scenario};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest};
+use silverbrook_types::{
+    AnyVote, Complaint, MemberIndex, Operation, Request, RequestId, RequestKey, Signable,
+    SignedRequest, Term, ValidatorIndex, ValidatorSigner, Vote,
+};
 
 /// At 3 s, a faulty validator sends one message to the leader and another to the other followers.
 /// Returns the final term.
@@ -67,6 +70,27 @@ fn overdue_request_whose_id_is_taken_by_a_premature_one_does_not_replace_the_lea
     let premature = Message::Forward(vec![create_request(3000 + MAX_EXPIRY_MS + 1900)]);
     let overdue = Message::Overdue(create_request(60_000));
     assert_eq!(run_accusation(Scenario::new(0, 4), Some(premature), overdue), 0);
+}
+
+#[test]
+fn complaints_add_up_only_if_they_are_recent() {
+    for (gap_ms, expected_term) in [(1000, 1), (5000, 0)] {
+        let mut scenario = Scenario::new(0, 4);
+        let leader = scenario.find_first_leader();
+        let genesis_root = create_committee(0, 4, Default::default()).genesis_root();
+        let statement = Complaint { term: Term(0) };
+        let [to, first, second] = [1, 2, 3].map(|offset| (leader + offset) % 4);
+        let inject = |(time_ms, from): (u64, usize)| {
+            let signer =
+                SignerStandIn { index: ValidatorIndex(from as u16), meter: Default::default() };
+            let signature = signer.sign_vote(statement.get_signing_digest(genesis_root));
+            let message =
+                Box::new(Message::Vote(AnyVote::Complaint(Vote { statement, signature })));
+            (time_ms, Fault::InjectMessage { from, to, message })
+        };
+        scenario.faults = [(2000, first), (2000 + gap_ms, second)].map(inject).into();
+        assert_eq!(run_scenario(&scenario).unwrap().term, expected_term, "gap of {gap_ms} ms");
+    }
 }
 
 #[test]

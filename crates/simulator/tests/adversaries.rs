@@ -59,6 +59,28 @@ fn promises_hold_with_adversaries_crashes_and_partitions_at_once() {
 }
 
 #[test]
+fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {
+    let mut scenario = Scenario::new(0, 16).with_scaled_load();
+    scenario.prover.proof_bytes = 64;
+    scenario.faults = vec![(6000, Fault::PowerLoss(scenario.find_first_leader()))];
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (5500, 7000);
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.term == 1 && report.get_percentile_ms(90) < 1000, "{report}");
+}
+
+#[test]
+fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
+    let mut scenario =
+        Scenario::new(0, 16).with_scaled_load().with_adversaries(Kind::BadVotes, 3000);
+    // The leader stays honest.
+    scenario.adversaries.remove(0);
+    scenario.prover.proof_bytes = 64;
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (3000, 7000);
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.banned_count > 0 && report.get_percentile_ms(100) < 1000, "{report}");
+}
+
+#[test]
 fn members_that_overload_the_ledger_do_not_delay_the_others() {
     let mut scenario = Scenario::new(0, 7);
     // Two members offer 29,000 operations a second, and batches hold 20,000.
