@@ -72,8 +72,22 @@ Simulated, at 10 batches a second:
 | Crashed | 11 s | 12 s |
 | Without batch proofs | 15 s | 18 s |
 | 15 times slower | 21 s | 31 s |
-| Lying | 39 s | 89 s |
-| Silent but connected | 37 s | 107 s |
+| Lying | 38 s | 78 s |
+| Silent but connected | 37 s | 76 s |
 
 The 30 s target is missed while connected faulty coordinators are being replaced: each costs one
 timeout, and several may follow one another in the ranking. The lag returns under 30 s afterwards.
+
+Attempts to shorten it, simulated, as median and worst peak lag:
+
+| Change | Silent | Lying | Verdict |
+| --- | --- | --- | --- |
+| None | 37, 107 s | 39, 89 s | |
+| The first four periods without any progress do not raise the timeout | 37, 76 s | 38, 78 s | **Kept.** A starved cluster changes coordinator once more, at the same step ratio |
+| That, and a job deadline of 4 s instead of 8 | 34, 74 s | 35, 75 s | Dropped: a starved cluster repeats up to 7% of its steps, for 3 s |
+| That, with a flush after 6 s, a publication every 3 s and a coordinator timeout of 14 s | 27, 80 s | 29, 56 s | Dropped: 33 liars of 100 then depose a correct coordinator |
+| The same with 5 s, 4 s and 12 s | 35, 70 s | 33, 70 s | Dropped: that too, and 10% more steps at peak load |
+
+The only evidence against a connected coordinator is a missing aggregate, and a correct one needs up to 16 s for that.
+So two faulty coordinators in a row exceed 30 s at any safe timeout. Meeting the target needs several coordinators at
+once, at a multiple of the work. A coordinator that makes a little progress still raises the timeout, as before.

@@ -17,6 +17,9 @@ const DISCONNECTION_TIMEOUT_MS: u64 = 3_000;
 const VOTE_INTERVAL_MS: u64 = 10_000;
 /// The timeout grows by half of its least value per failed period, up to this many times.
 const MAX_FAILED_PERIODS: u64 = 30;
+/// This many consecutive periods without any progress do not raise the timeout. They more likely
+/// mean faulty coordinators than a slow cluster: with a third faulty, 99% of such runs are shorter.
+const MAX_STALLED_PERIODS: u64 = 4;
 /// A unit of the genesis proof takes several times as long as a step.
 const GENESIS_FAILED_PERIODS: u64 = 4;
 /// Rank `r` works alone after `r + 1` times this many timeouts without any progress.
@@ -41,6 +44,8 @@ pub(crate) struct Election {
     /// The start of the period on which the coordinator is being judged.
     period_start: Progress,
     failed_periods: u64,
+    /// Consecutive failed periods in which the aggregate did not grow.
+    stalled_periods: u64,
     /// When the coordinator was last reachable or had no work.
     contact_time_ms: u64,
     /// When the aggregate last grew or was at the head.
@@ -70,6 +75,7 @@ impl Election {
             next_repeat_time_ms: 0,
             period_start: now,
             failed_periods: if now.aggregate_end == 0 { GENESIS_FAILED_PERIODS } else { 0 },
+            stalled_periods: 0,
             contact_time_ms: now.time_ms,
             last_progress: now,
             backup_target: 0,
@@ -138,6 +144,9 @@ impl Election {
     fn has_failed_period(&mut self, now: Progress) -> bool {
         let start = self.period_start;
         let timeout_ms = self.config.coordinator_timeout_ms * (2 + self.failed_periods) / 2;
+        if now.aggregate_end > start.aggregate_end {
+            self.stalled_periods = 0;
+        }
         if now.aggregate_end >= start.head {
             // The last increase is undone only with ample margin, or a steady lag near the least
             // timeout would replace one correct coordinator after another.
@@ -155,7 +164,10 @@ impl Election {
         let growth = now.head - start.head;
         let expected_progress = growth + (growth / 4).max(self.config.step_length);
         let has_failed = now.aggregate_end - start.aggregate_end < expected_progress;
-        self.failed_periods = (self.failed_periods + u64::from(has_failed)).min(MAX_FAILED_PERIODS);
+        self.stalled_periods += u64::from(now.aggregate_end == start.aggregate_end);
+        if has_failed && !(1..=MAX_STALLED_PERIODS).contains(&self.stalled_periods) {
+            self.failed_periods = (self.failed_periods + 1).min(MAX_FAILED_PERIODS);
+        }
         has_failed
     }
 

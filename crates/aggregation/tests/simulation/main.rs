@@ -120,6 +120,8 @@ fn faulty_coordinator_and_a_faulty_third_only_delay_the_aggregate() {
         }
         lags_ms.sort();
         println!("{behavior:?}: peak lag median {} ms, worst {} ms", lags_ms[10], lags_ms[19]);
+        // The worst seeds have three faulty coordinators in a row, at 20 s each.
+        assert!(lags_ms[19] <= 80_000, "{behavior:?}: peak lag {} ms", lags_ms[19]);
     }
 }
 
