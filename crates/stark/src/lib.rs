@@ -16,6 +16,7 @@ pub mod mmcs;
 pub mod poseidon2;
 mod program;
 mod prover;
+mod public_columns;
 mod security;
 mod shape;
 mod table;

@@ -23,6 +23,7 @@ use p3_fri::{PcsProverTranscript, PcsShape};
 use p3_lookup::{LogUpGadget, LookupTerminal};
 use rayon::prelude::*;
 
+pub(crate) use self::arithmetic::divide_all;
 use self::column::Column;
 use self::domain::Domain;
 use self::lookup::LookupArgument;
@@ -244,7 +245,7 @@ impl<A: Table> ProvingKey<A> {
     }
 }
 
-fn describe_transcript(shape: &Shape) -> BatchShape {
+pub(crate) fn describe_transcript(shape: &Shape) -> BatchShape {
     let tables = || shape.tables.iter();
     BatchShape {
         trace_widths: tables().map(|table| table.width).collect(),
