@@ -10,8 +10,8 @@ mod public_values;
 mod size_class;
 pub mod tables;
 
+use silverbrook_stark::VerifyError;
 use silverbrook_stark::hash::NonCanonicalLimb;
-use silverbrook_stark::{Challenge, VerifyError};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
 use silverbrook_types::{Height, MemberOperation, Outcome, Transition};
 
@@ -28,8 +28,6 @@ pub enum BatchError {
     OutcomeCount { operation_count: usize, outcome_count: usize },
     #[error("height {height} is not below the limit of {MAX_HEIGHT}")]
     HeightTooLarge { height: Height },
-    #[error("the operation table does not hold the operations and outcomes of the batch")]
-    OtherOperations,
     #[error("proof is empty")]
     EmptyProof,
     #[error("proof has size class {index}, expected an index below {}", SizeClass::ALL.len())]
@@ -59,20 +57,11 @@ pub fn verify_batch(
     if actual != expected {
         return Err(BatchError::WrongSizeClass { expected, actual });
     }
-    let (class, stark_proof) = split_proof(proof)?;
-    let (key, table) = (class.verifying_key(), BatchTable::Operation as usize);
-    let public_values = PublicValues::new(transition, &operations_digest)?.to_table_values();
-    let proof = key.decode_proof(stark_proof)?;
-    key.verify(&proof, &public_values)?;
-    let opened = &proof.opened_values.instances[table].base_opened_values.trace_local;
-    let opened = tables::OperationColumns::from_row(opened).get_fields::<Challenge>().encode_row();
-    let rows = operations_digest::encode_rows(operations, outcomes);
-    let expected = key.evaluate_public_rows(&proof, &public_values, table, &rows);
-    (opened == expected).then_some(()).ok_or(BatchError::OtherOperations)
+    verify_transition(transition, &operations_digest, proof)
 }
 
 /// [`verify_batch`] for a caller that has only the digest of the operations and outcomes. It
-/// accepts any size class, and does not show that the proved operations are those of the digest.
+/// accepts any size class.
 pub fn verify_transition(
     transition: &Transition,
     operations_digest: &OperationsDigest,

@@ -1,21 +1,25 @@
 //! The commitment to a batch's operations and outcomes.
 //!
-//! The circuit does not hash them. The digest is in the transcript, and a verifier that has the
-//! operations compares them with the operation table at the out-of-domain point.
+//! It is the roots of two Merkle trees of fixed depth: one over the operations at even indices and
+//! one over those at odd indices. The tree table hashes both at once, as it does the old and the
+//! new state tree. A subtree without operations has the zero digest.
 
 use std::array;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use p3_field::PrimeCharacteristicRing;
 use silverbrook_stark::Val;
-use silverbrook_stark::hash::{Digest, NonCanonicalLimb, decode_state_root};
-use silverbrook_state::layout::{LIMB_COUNT, get_addresses, split_limbs};
+use silverbrook_stark::hash::{Digest, NonCanonicalLimb, decode_state_root, encode_state_root};
+use silverbrook_state::layout::{LIMB_COUNT, get_addresses, hash_pairs, split_limbs};
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{MemberOperation, Operation, Outcome, StateRoot};
 
 use crate::BatchError;
 
-/// A BLAKE3 digest, with two bytes in each of 16 limbs.
+/// Levels above the leaves in each of the two trees.
+pub const OPERATION_TREE_DEPTH: usize = MAX_BATCH_OPERATIONS.ilog2() as usize - 1;
+
+/// The two roots, each encoded like a [`StateRoot`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OperationsDigest(pub [u8; 64]);
 
@@ -46,18 +50,28 @@ impl OperationsDigest {
         if operation_count != outcome_count {
             return Err(BatchError::OutcomeCount { operation_count, outcome_count });
         }
-        let bytes = silverbrook_types::Digest::compute(
-            "operations",
-            &encode_rows(operations, outcomes)
-                .as_flattened()
-                .iter()
-                .map(|cell| cell.as_canonical_u32())
-                .collect::<Vec<_>>(),
-        )
-        .0;
-        Ok(Self(array::from_fn(
-            |index| if index % 4 < 2 { bytes[index / 4 * 2 + index % 4] } else { 0 },
-        )))
+        // Node `i` of the even tree is at index `2 * i`, and that of the odd tree follows it.
+        let encode_leaf = |index: usize| {
+            let fields = operations.get(index).map(|op| OperationFields::new(op, outcomes[index]));
+            fields.unwrap_or_default().encode_leaf(index % 2 == 1)
+        };
+        let mut nodes: Vec<Digest> =
+            (0..operation_count.next_multiple_of(2)).map(encode_leaf).collect();
+        for level in 1..=OPERATION_TREE_DEPTH {
+            let mut parents =
+                vec![Digest::default(); 2 * count_level_nodes(operation_count, level)];
+            hash_pairs(&mut parents, |index| {
+                let left = index / 2 * 4 + index % 2;
+                [left, left + 2].map(|child| nodes.get(child).copied().unwrap_or_default())
+            });
+            nodes = parents;
+        }
+        Ok(Self::from_roots([nodes[0], nodes[1]]))
+    }
+
+    pub fn from_roots(roots: [Digest; 2]) -> Self {
+        let bytes = roots.map(|root| encode_state_root(root).0);
+        Self(array::from_fn(|index| bytes.as_flattened()[index]))
     }
 
     pub(crate) fn decode_roots(&self) -> Result<[Digest; 2], NonCanonicalLimb> {
@@ -85,8 +99,10 @@ impl OperationFields<Val> {
 }
 
 impl<T: PrimeCharacteristicRing> OperationFields<T> {
-    pub fn encode_row(self) -> Digest<T> {
-        let flags = [self.is_transfer, self.is_open, self.is_linked];
+    /// `is_odd` makes the two trees differ at every leaf. The tree table can omit a subtree only
+    /// if it is equal in both, so it cannot omit an operation.
+    pub fn encode_leaf(self, is_odd: bool) -> Digest<T> {
+        let flags = [self.is_transfer, self.is_open, self.is_linked, T::from_bool(is_odd)];
         let flags = flags.into_iter().fold(T::ZERO, |sum, flag| sum.double() + flag);
         let ([from, to], [low, middle, high]) = (self.addresses, self.amount);
         [flags, self.member, self.outcome, from, to, low, middle, high]
@@ -115,7 +131,7 @@ pub const fn encode_outcome(outcome: Outcome) -> u8 {
     }
 }
 
-pub(crate) fn encode_rows(operations: &[MemberOperation], outcomes: &[Outcome]) -> Vec<Digest> {
-    let encode = |(operation, &outcome)| OperationFields::new(operation, outcome).encode_row();
-    operations.iter().zip(outcomes).map(encode).collect()
+/// Returns the number of nodes at `level` of each tree. The root exists even in an empty batch.
+pub(crate) fn count_level_nodes(operation_count: usize, level: usize) -> usize {
+    if level == OPERATION_TREE_DEPTH { 1 } else { operation_count.div_ceil(2 << level) }
 }

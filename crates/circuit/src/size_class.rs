@@ -10,6 +10,7 @@ use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{AccountId, MemberOperation, Operation, Outcome};
 
 use crate::BatchTable;
+use crate::operations_digest::{OPERATION_TREE_DEPTH, count_level_nodes};
 use crate::tables::PIECE_BITS;
 
 /// The last class holds the largest batch with every access in a different subtree.
@@ -167,6 +168,7 @@ impl BatchSize {
                 right_index = index;
             }
         }
-        row_count
+        let levels = 1..=OPERATION_TREE_DEPTH;
+        row_count + levels.map(|level| count_level_nodes(operation_count, level)).sum::<usize>()
     }
 }

@@ -35,7 +35,6 @@ pub struct MemoryTraces {
     class: SizeClass,
     operations: Trace,
     leaves: Trace,
-    operations_digest: OperationsDigest,
 }
 
 /// All tables of one batch, with the statement that their hashes yield.
@@ -54,8 +53,6 @@ impl MemoryTraces {
             class,
             operations: allocate_trace(class, BatchTable::Operation),
             leaves: allocate_trace(class, BatchTable::Leaf),
-            operations_digest: OperationsDigest::compute(&witness.operations, &witness.outcomes)
-                .expect("the executor checked the lengths"),
         };
         let (operation_rows, leaf_rows) = traces.get_rows_mut();
         memory::fill_tables(witness, operation_rows, leaf_rows);
@@ -85,12 +82,12 @@ impl MemoryTraces {
                 [&self.operations, &self.leaves, &range].map(PackedTrace::from_rows)
             },
         );
-        let [previous_root, new_root] = roots.map(encode_state_root);
+        let [previous_root, new_root] = roots.state.map(encode_state_root);
         BatchTraces {
             class: self.class,
             traces: [tree, operations, leaves, range],
             transition: Transition { previous_root, new_root, ..*transition },
-            operations_digest: self.operations_digest,
+            operations_digest: OperationsDigest::from_roots(roots.operations),
         }
     }
 

@@ -26,6 +26,7 @@ pub(crate) fn fill_tables(witness: &Witness, rows: &mut [Row], leaf_rows: &mut [
     let (mut group, mut earlier_passed) = (Val::ONE, Val::ONE);
     for (index, row) in rows.iter_mut().enumerate() {
         row.index = Val::from_usize(index);
+        row.is_even = Val::from_bool(index % 2 == 0);
         row.is_last = Val::from_bool(index == last_index);
         (row.group, row.earlier_passed, row.account_count) = (group, earlier_passed, account_count);
         if let Some(operation) = witness.operations.get(index) {

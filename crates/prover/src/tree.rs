@@ -5,7 +5,10 @@ use std::array;
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use rayon::prelude::*;
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns, TreeColumns};
+use silverbrook_circuit::operations_digest::OPERATION_TREE_DEPTH;
+use silverbrook_circuit::tables::{
+    LeafColumns, OPERATION_LEAF_LEVEL, OperationColumns, TreeColumns,
+};
 use silverbrook_stark::hash::Digest;
 use silverbrook_stark::poseidon2::trace_permutation;
 use silverbrook_stark::{PackedTrace, PackedVal, Trace, Val, impl_columns};
@@ -18,6 +21,13 @@ use silverbrook_state::layout::{
 const TASK_ROW_COUNT: usize = 256;
 /// The lower levels of a tree are hashed as at most this many independent subtrees.
 const MAX_SUBTREE_COUNT: usize = 64;
+
+pub(crate) struct Roots {
+    /// Old and new.
+    pub state: [Digest; 2],
+    /// Even and odd.
+    pub operations: [Digest; 2],
+}
 
 /// The columns of [`TreeColumns`] that determine the others. A padding row is all zeros.
 #[repr(C)]
@@ -51,11 +61,12 @@ pub(crate) fn generate_table(
     operation_rows: &[OperationColumns<Val>],
     leaf_rows: &[LeafColumns<Val>],
     siblings: &[Digest],
-) -> (PackedTrace, [Digest; 2]) {
+) -> (PackedTrace, Roots) {
     let mut inputs = Trace::new(Val::zero_vec(height * InputColumns::WIDTH), InputColumns::WIDTH);
     let mut writer = RowWriter { unused_rows: InputColumns::from_rows_mut(&mut inputs.values) };
     let state = writer.write_state_tree(operation_rows, leaf_rows, siblings);
-    (PackedTrace::derive_from(&inputs, TreeColumns::WIDTH, expand_row), state)
+    let operations = writer.write_operation_tree(operation_rows);
+    (PackedTrace::derive_from(&inputs, TreeColumns::WIDTH, expand_row), Roots { state, operations })
 }
 
 fn expand_row(input: &[PackedVal], row: &mut [PackedVal]) {
@@ -94,7 +105,7 @@ impl<'a> RowWriter<'a> {
             .filter(|row| row.is_active.is_one())
             .map(|row| (row.index.as_canonical_u32(), row.encode_leaves()))
             .unzip();
-        let (mut nodes, depth) = self.write_subtrees(Nodes { indices, digests }, &mut siblings);
+        let (mut nodes, depth) = self.write_subtrees(Nodes { indices, digests }, 0, &mut siblings);
         let mut siblings = siblings.iter();
         for level in depth..STATE_ROOT_LEVEL {
             if level == COUNT_NODE_LEVEL {
@@ -108,11 +119,36 @@ impl<'a> RowWriter<'a> {
         nodes.digests[0]
     }
 
+    fn write_operation_tree(&mut self, operation_rows: &[OperationColumns<Val>]) -> [Digest; 2] {
+        let (indices, digests) = (0_u32..)
+            .zip(operation_rows.as_chunks().0)
+            .filter(|(_, [even, _])| (even.is_transfer + even.is_open).is_one())
+            .map(|(index, [even, odd])| {
+                (index, [even.get_fields().encode_leaf(false), odd.get_fields().encode_leaf(true)])
+            })
+            .unzip();
+        let leaves = Nodes { indices, digests };
+        let (mut nodes, depth) = self.write_subtrees(leaves, OPERATION_LEAF_LEVEL, &mut &[][..]);
+        for level in depth + 1..=OPERATION_TREE_DEPTH {
+            let mut parents = find_parents(&nodes, || None);
+            if level == OPERATION_TREE_DEPTH && parents.is_empty() {
+                parents.push(Parent::default());
+            }
+            nodes = self.write_level(OPERATION_LEAF_LEVEL + level, &parents);
+        }
+        nodes.digests[0]
+    }
+
     /// Writes the levels above `leaves` until at most [`MAX_SUBTREE_COUNT`] nodes remain, and returns
     /// those nodes and the number of levels. Removes the siblings that it uses from `siblings`.
     ///
     /// Each subtree is one task, because a level is too little work to wake the threads for.
-    fn write_subtrees(&mut self, leaves: Nodes, siblings: &mut &[Digest]) -> (Nodes, usize) {
+    fn write_subtrees(
+        &mut self,
+        leaves: Nodes,
+        leaf_level: usize,
+        siblings: &mut &[Digest],
+    ) -> (Nodes, usize) {
         let is_too_low = |&level: &usize| count_nodes(&leaves.indices, level) > MAX_SUBTREE_COUNT;
         let depth = (0..).take_while(is_too_low).count();
         let mut digests = leaves.digests.iter().copied();
@@ -132,7 +168,7 @@ impl<'a> RowWriter<'a> {
             }
         }
         subtrees.par_iter_mut().with_max_len(1).for_each(|subtree| {
-            for (level, siblings) in (1..).zip(&subtree.siblings) {
+            for (level, siblings) in (leaf_level + 1..).zip(&subtree.siblings) {
                 let mut siblings = siblings.iter();
                 let parents = find_parents(&subtree.nodes, || siblings.next());
                 subtree.nodes = subtree.writer.write_level(level, &parents);

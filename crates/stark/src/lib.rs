@@ -16,7 +16,6 @@ pub mod mmcs;
 pub mod poseidon2;
 mod program;
 mod prover;
-mod public_columns;
 mod security;
 mod shape;
 mod table;

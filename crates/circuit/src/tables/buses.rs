@@ -7,6 +7,10 @@ use silverbrook_stark::hash::Digest;
 use silverbrook_stark::{TableBuilder, impl_columns};
 use silverbrook_state::layout::LIMB_COUNT;
 
+/// The level of the operation trees' leaves on the tree bus. A chain of tree rows from here to a
+/// level of the state tree would be longer than any table, so the trees share no message.
+pub const OPERATION_LEAF_LEVEL: usize = 1 << 24;
+
 /// The content of a slot between two accesses.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]

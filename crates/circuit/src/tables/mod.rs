@@ -18,7 +18,7 @@ use p3_air::{Air, BaseAir};
 use silverbrook_stark::{TableBuilder, Val};
 
 pub use access::AccessColumns;
-pub use buses::SlotColumns;
+pub use buses::{OPERATION_LEAF_LEVEL, SlotColumns};
 pub use leaf::{InitialSlotColumns, LeafColumns};
 pub use operation::OperationColumns;
 pub use range::{PIECE_BITS, Pieces, RangeColumns, join_pieces, split_pieces};

@@ -14,16 +14,17 @@ use silverbrook_state::layout::{
 use silverbrook_types::{AccountId, Outcome};
 
 use super::access::{AccessColumns, AccessContext, eval_access};
-use super::buses::push_node;
+use super::buses::{OPERATION_LEAF_LEVEL, push_node};
 use super::eval_nonzero;
 use super::range::{Pieces, check_range, join_pieces};
 use crate::PublicValues;
-use crate::operations_digest::{OperationFields, encode_outcome};
+use crate::operations_digest::{OPERATION_TREE_DEPTH, OperationFields, encode_outcome};
 
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
 pub struct OperationColumns<T> {
     pub index: T,
+    pub is_even: T,
     pub is_last: T,
 
     pub is_transfer: T,
@@ -111,9 +112,11 @@ fn get_is_active<AB: TableBuilder>(row: &Row<AB>) -> AB::Expr {
 /// Prevents reordered rows, and an operation in the padding, where the digest would not bind it.
 fn eval_sequence<AB: TableBuilder>(builder: &mut AB, row: &Row<AB>, next: &Row<AB>) {
     builder.when_first_row().assert_zero(row.index);
+    builder.when_first_row().assert_one(row.is_even);
     builder.when_last_row().assert_one(row.is_last);
     let mut transition = builder.when_transition();
     transition.assert_eq(next.index, row.index + Val::ONE);
+    transition.assert_one(next.is_even + row.is_even);
     transition.assert_zero(row.is_last);
     transition.when(get_is_active::<AB>(next)).assert_one(get_is_active::<AB>(row));
     builder.assert_bools([row.is_transfer.into(), row.is_open.into(), get_is_active::<AB>(row)]);
@@ -207,10 +210,16 @@ fn eval_outcome<AB: TableBuilder>(builder: &mut AB, row: &Row<AB>) {
     builder.assert_eq(row.outcome, transfer_outcome * row.is_transfer + open_outcome * row.is_open);
 }
 
-/// Sends the account count, and receives the public roots.
+/// Sends each pair of operations and the account count, and receives the public roots.
 fn eval_tree_messages<AB: TableBuilder>(builder: &mut AB, row: &Row<AB>, next: &Row<AB>) {
     let public = *PublicValues::from_row(builder.public_values());
     let is_last: AB::Expr = row.is_last.into();
+
+    let level = AB::Expr::from_usize(OPERATION_LEAF_LEVEL);
+    let pair =
+        [row.get_fields::<AB::Expr>().encode_leaf(false), next.get_fields().encode_leaf(true)];
+    let starts_pair = get_is_active::<AB>(row) * row.is_even;
+    push_node(builder, level, row.index * Val::ONE.halve(), pair, starts_pair);
 
     let (level, index) =
         (AB::Expr::from_usize(COUNT_NODE_LEVEL), AB::Expr::from_u32(COUNT_NODE_INDEX));
@@ -218,7 +227,10 @@ fn eval_tree_messages<AB: TableBuilder>(builder: &mut AB, row: &Row<AB>, next: &
     let count_nodes = counts.map(|count| encode_account_count::<AB::Expr>(count.into()));
     push_node(builder, level, index, count_nodes, is_last.clone());
 
-    let (level, roots) =
-        (AB::Expr::from_usize(STATE_ROOT_LEVEL), [public.previous_root, public.new_root]);
-    push_node(builder, level, AB::Expr::ZERO, roots, -is_last);
+    for (level, roots) in [
+        (STATE_ROOT_LEVEL, [public.previous_root, public.new_root]),
+        (OPERATION_LEAF_LEVEL + OPERATION_TREE_DEPTH, public.operations_digest),
+    ] {
+        push_node(builder, AB::Expr::from_usize(level), AB::Expr::ZERO, roots, -is_last.clone());
+    }
 }

@@ -3,8 +3,10 @@
 //! Where a test expects a row constraint, every bus balances, so that constraint is the only defence.
 
 use p3_field::PrimeCharacteristicRing;
+use silverbrook_circuit::SizeClass;
 use silverbrook_circuit::tables::{
-    AccessColumns, InitialSlotColumns, RangeColumns, TreeColumns, split_pieces,
+    AccessColumns, InitialSlotColumns, OPERATION_LEAF_LEVEL, RangeColumns, TreeColumns,
+    split_pieces,
 };
 use silverbrook_prover::BatchTraces;
 use silverbrook_stark::Val;
@@ -85,6 +87,14 @@ fn second_state_tree_is_rejected() {
     let start = rows.len() - STATE_ROOT_LEVEL - 1;
     rows.copy_within(..=STATE_ROOT_LEVEL, start);
     assert_rejected(&traces, Defence::Bus("tree"));
+}
+
+/// An auditor accepts any operations digest, so a prover may extend the operation trees downwards.
+#[test]
+fn operation_trees_cannot_reach_the_state_tree() {
+    for class in SizeClass::ALL {
+        assert!(OPERATION_LEAF_LEVEL - class.tree_height() > STATE_ROOT_LEVEL, "{class:?}");
+    }
 }
 
 /// Such a pair could exchange a slot's content at one time for the same content at an earlier time.

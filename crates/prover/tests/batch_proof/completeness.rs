@@ -225,7 +225,7 @@ fn chosen_batch_avoids_the_largest_class_and_fills_over_half_of_its_own() {
             let class = SizeClass::estimate(&backlog[..length], account_count);
             let capacity = class.count_fitting_operations(&backlog, account_count);
             assert!(class <= SizeClass::LARGEST_CHOSEN, "{account_count}, {backlog_length}");
-            assert!(100 * length >= 54 * capacity, "{account_count}: {length} of {capacity}");
+            assert!(100 * length >= 55 * capacity, "{account_count}: {length} of {capacity}");
             assert!(4 * length >= 3 * backlog_length || class == SizeClass::LARGEST_CHOSEN);
         }
     }

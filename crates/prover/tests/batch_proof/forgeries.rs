@@ -6,7 +6,9 @@
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use silverbrook_circuit::OperationsDigest;
-use silverbrook_circuit::tables::{AccessColumns, TreeColumns, join_pieces, split_pieces};
+use silverbrook_circuit::tables::{
+    AccessColumns, OPERATION_LEAF_LEVEL, TreeColumns, join_pieces, split_pieces,
+};
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::DIGEST_LENGTH;
 use silverbrook_state::layout::{FIRST_QUOTA_ADDRESS, LIMB_BITS};
@@ -257,18 +259,21 @@ fn transfer_from_a_quota_slot_is_rejected() {
     assert_rejected(&traces, Defence::OperationRow);
 }
 
-/// The transcript has the digest of the full batch, and every constraint holds.
+/// The two omitted operations are equal, which is the case that an untagged leaf would allow.
 #[test]
 fn omitted_operations_are_rejected() {
     let operations = [create_transfer(0, 0, 1, 1); 4];
     let mut traces = generate_traces(&claim_outcomes(&operations[..2], &[Applied; 2]));
+    let full = generate_traces(&claim_outcomes(&operations, &[Applied; 4]));
     traces.operations_digest = OperationsDigest::compute(&operations, &[Applied; 4]).unwrap();
-    assert_eq!(check_constraints(&traces), Ok(()));
-    let result = silverbrook_circuit::verify_batch(
-        &traces.transition,
-        &operations,
-        &[Applied; 4],
-        &traces.prove(),
-    );
-    assert_eq!(result, Err(silverbrook_circuit::BatchError::OtherOperations));
+    assert_rejected(&traces, Defence::Bus("tree"));
+
+    // The hashes of the full batch, with its second pair declared as not accessed.
+    let rows = TreeColumns::from_rows_mut(&mut traces.traces[0].values);
+    for (row, source) in rows.iter_mut().zip(TreeColumns::from_rows(&full.traces[0].values)) {
+        if row.level.as_canonical_u32() as usize > OPERATION_LEAF_LEVEL {
+            row.hashes = source.hashes;
+        }
+    }
+    assert_rejected(&traces, Defence::TreeRow);
 }

@@ -4,7 +4,7 @@
 use std::mem::take;
 
 use p3_field::{Field, PrimeCharacteristicRing};
-use silverbrook_circuit::SizeClass;
+use silverbrook_circuit::{OperationsDigest, SizeClass};
 use silverbrook_stark::Val;
 use silverbrook_state::layout::LIMB_COUNT;
 use silverbrook_types::AccountId;
@@ -27,6 +27,8 @@ fn transfer_after_a_padding_row_is_rejected() {
         let leaf = find_leaf(leaf_rows, rows[2].from.address);
         (leaf.final_slots, leaf.final_times) = Default::default();
     });
+    let ordered_digest = OperationsDigest::compute(&operations[..2], &[Applied; 2]).unwrap();
+    assert_eq!(traces.operations_digest, ordered_digest);
     assert_rejected(&traces, Defence::OperationRow);
 }
 

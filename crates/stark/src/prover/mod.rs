@@ -23,7 +23,6 @@ use p3_fri::{PcsProverTranscript, PcsShape};
 use p3_lookup::{LogUpGadget, LookupTerminal};
 use rayon::prelude::*;
 
-pub(crate) use self::arithmetic::divide_all;
 use self::column::Column;
 use self::domain::Domain;
 use self::lookup::LookupArgument;
@@ -245,7 +244,7 @@ impl<A: Table> ProvingKey<A> {
     }
 }
 
-pub(crate) fn describe_transcript(shape: &Shape) -> BatchShape {
+fn describe_transcript(shape: &Shape) -> BatchShape {
     let tables = || shape.tables.iter();
     BatchShape {
         trace_widths: tables().map(|table| table.width).collect(),
