@@ -16,7 +16,7 @@ use crate::tables::{CircuitTable, TABLE_COUNT};
 use crate::{AggregationError, RangeError};
 
 /// An upper bound on the length of [`crate::RangeProof::proof`].
-pub const MAX_RANGE_PROOF_BYTES: usize = 830_000;
+pub const MAX_RANGE_PROOF_BYTES: usize = 465_000;
 /// The heights of the permutation, gate, pack and Horner tables of every step.
 pub const STEP_LOG_HEIGHTS: [usize; TABLE_COUNT] = [17, 16, 16, 16];
 /// A proof names its key in one byte.

@@ -16,7 +16,7 @@ use silverbrook_stark::hash::Digest;
 use super::{Builder, RightInput, Wire};
 
 /// With 84 queries, these levels cost 63 permutations instead of 504.
-pub const TREE_TOP_DEPTH: usize = 5;
+pub const TREE_TOP_DEPTH: usize = 6;
 const BOTTOM_NODE_COUNT: usize = 1 << TREE_TOP_DEPTH;
 
 /// The digests of one level that are known so far, by index.
