@@ -30,8 +30,8 @@ pub type Proof = p3_batch_stark::BatchProof<Config>;
 
 /// Base field elements per [`Challenge`].
 pub const EXTENSION_DEGREE: usize = 5;
-pub const LOG_BLOWUP: usize = 3;
-pub const QUERY_COUNT: usize = 56;
+pub const LOG_BLOWUP: usize = 2;
+pub const QUERY_COUNT: usize = 84;
 pub const MAX_LOG_ARITY: usize = 3;
 pub const LOG_FINAL_POLYNOMIAL_LENGTH: usize = 5;
 /// Proof-of-work bits before the query indices are sampled.
