@@ -18,7 +18,7 @@ use crate::{AggregationError, RangeError};
 /// An upper bound on the length of [`crate::RangeProof::proof`].
 pub const MAX_RANGE_PROOF_BYTES: usize = 465_000;
 /// The heights of the permutation, gate, pack and Horner tables of every step.
-pub const STEP_LOG_HEIGHTS: [usize; TABLE_COUNT] = [16, 15, 15, 15];
+pub const STEP_LOG_HEIGHTS: [usize; TABLE_COUNT] = [17, 16, 16, 16];
 /// A proof names its key in one byte.
 pub const KEY_SET_DEPTH: usize = 8;
 /// A proving key holds over 150 MB and takes a sixth of a step to build.

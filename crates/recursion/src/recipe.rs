@@ -11,7 +11,7 @@ use silverbrook_circuit::SizeClass;
 
 use crate::genesis::ChunkClass;
 
-const SLOT_COUNT: usize = 4;
+const SLOT_COUNT: usize = 8;
 /// Batches of this many consecutive size classes fit one step in any proportion.
 const NEIGHBOUR_COUNT: usize = 3;
 /// One step aggregates this many batches, if they are within three neighbouring size classes
