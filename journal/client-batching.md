@@ -29,3 +29,23 @@ not measured by itself.
 
 **The load generator** keeps up with 250,000/s on four threads in every row. Its profile at 400 members is
 flat: Ed25519 signing is the largest item of the sending path, at about a tenth.
+
+## On real validators
+
+16 validators on 8-vCPU virtual machines, 30,000 transfers/s, 2 million accounts, 10 batches a second. One run of 10 or 12 s per row, and a replay
+agreed with each. Requests/s counts HTTP 200 responses, so it includes hedges. The last two rows had more prover machines and two clients.
+
+| Client | Requests/s | Transfers per request | Signature check per batch | Cores in job threads | Cores in API and admission | p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Linger 50 ms | 360 | 82 | 0.9 ms | 0.08 | 0.02 | 372 ms |
+| Linger 20 ms | 800 | 38 | 1.5 ms | 0.08 | 0.02 | 375 ms |
+| Linger 5 ms | 2,700 | 11 | 4.8 ms | 0.14 | 0.07 | 361 ms |
+| Linger 5 ms | 2,800 | 11 | 3.4 ms | 0.14 | 0.12 | 291 ms |
+| `--unbatched` | 30,000 | 1 | 22.8 ms | 0.39 | 0.31 | 377 ms |
+
+Job threads also verify proofs, which is most of the first row. The slope is about 11 µs per request at every validator, under half of my
+estimate above. The validator that receives a request pays over 100 µs more, for HTTP and a check in a small group. A longer linger cost less at the median than runs
+differ from each other, because a transfer waits for the next batch anyway. The p99s are left out: changes of prover and leader decided them.
+
+With one transfer per request, 30,000/s had a p99 of 0.76 s and took 1.2 cores per validator. At 45,000/s the ledger saved about 40,000/s, with
+refusals and a p99 of 2.2 s. The default stays.

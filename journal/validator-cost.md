@@ -65,3 +65,33 @@ home-made signature check that every validator must agree on is too much risk fo
 The second was a wrong guess: `hash_pairs` already loads 32 pairs before it hashes, so the misses overlap. Prefetch
 instructions that overlap them with the hashing were not tried. Neither were reuse of the Reed-Solomon buffers, or a
 faster hasher for maps whose keys members choose.
+
+## At 10 batches a second
+
+16 validators on 8-vCPU virtual machines, 30,000 transfers/s in 2,700 requests, 2 million accounts. A profile with call graphs is flat. In cores:
+
+| Threads | Cores | Largest parts |
+| --- | --- | --- |
+| Replica | 0.14 | BLS certificates and votes, Reed-Solomon, wake-ups |
+| Jobs | 0.14 | Proof verification 53%, request signatures 22%, rayon yielding before it sleeps 10% |
+| API and admission | 0.10 | 170 calls a second; at 400 validators each gets about 20 |
+| Peer links | 0.08 | Over half in system calls |
+| Read store | 0.056 | Poseidon2 38%, cache misses in the tree 28% |
+| Storage | 0.035 | |
+
+The shares come from a run at 6.7 batches a second.
+
+**Applying batches in groups** while nobody reads took the read store from 0.056 to 0.036 core (one run before; 0.036 and 0.037 in the two after, and 0.025 to 0.037
+in others). Up to a second of batches is hashed at once, so hot accounts and the upper levels are hashed once. It costs the first read after 10 s without one
+about 35 ms, and a backup prover as much for its copy of the state. The roots between a group's batches are no longer recomputed here; their proofs were verified,
+and every state that can be read is still compared with its certificate. Deferring only the hashing, inside `State`, was rejected because any reader could
+then have to hash under the lock.
+
+The total did not move beyond noise: 0.54 core before, and 0.38 to 0.65 after. The same work took 0.42 core on one machine and 0.58 on its neighbour. **The
+target of 0.5 core is not reliably met.** What is left is mostly per batch: about 10 ms to verify its proof, and the coding and encryption of 580 kB of proof shards.
+
+## Thirty minutes
+
+6 validators, 30,000 transfers/s without a break, 54 million transfers, three changes of leader; the replay agreed. Four validators were constant to within 4 MiB
+from the fifth minute on, at 3.3 to 5.2 GiB. One stepped from 2.4 to 2.6 GiB, and so did the last, which then left proving duty and fell to 0.4 GiB. A prover keeps its peak
+on purpose, so such a step, which an earlier run had left unexplained, is a new peak and not a leak. The disk grew by 16 bytes per transfer.
