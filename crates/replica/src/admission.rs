@@ -25,7 +25,7 @@ impl Replica {
             return false;
         }
         self.peers.record_message(now, from);
-        self.monitor.silence.record_message(now, from);
+        self.monitor.silence.record_message(from);
         if let Message::Vote(AnyVote::Ordering(_))
         | Message::Consensus(ConsensusMessage::Timeout { .. }) = message
         {

@@ -142,7 +142,8 @@ impl Replica {
 
     fn check_silence(&mut self, now: Time) -> Option<&'static str> {
         let leader = self.consensus.get_leader(0);
-        let has_started = self.peers.has_message_since(leader, self.consensus.get_term_start_ms());
+        let last_message_ms = self.peers.get_last_message_ms(leader);
+        let has_started = last_message_ms >= Some(self.consensus.get_term_start_ms());
         let is_expected = self.ordering.uncommitted_round.is_some()
             || self.is_window_open() && self.mempool.get_oldest_local().is_some();
         let progress = (self.consensus.get_round(), self.ordering.ordered_height);
@@ -154,8 +155,11 @@ impl Replica {
         } else if self.monitor.is_leader_unresponsive && !has_started {
             Some("it was silent before its term")
         } else {
-            let is_over_limit = self.monitor.silence.is_over_limit(&self.config, has_started);
-            is_over_limit.then_some("it has stopped")
+            let age_ms = now.since(last_message_ms.unwrap_or(0));
+            self.monitor
+                .silence
+                .check_limit(&self.config, age_ms, has_started)
+                .then_some("it has stopped")
         }
     }
 

@@ -90,8 +90,8 @@ impl Peers {
         }
     }
 
-    pub fn has_message_since(&self, peer: ValidatorIndex, start_ms: u64) -> bool {
-        self.records.get(peer.as_usize()).is_some_and(|it| it.last_message_ms >= Some(start_ms))
+    pub fn get_last_message_ms(&self, peer: ValidatorIndex) -> Option<u64> {
+        self.records.get(peer.as_usize())?.last_message_ms
     }
 
     /// Whether `peer` has sent nothing for `min_ms`, and for much longer than most peers.
