@@ -26,6 +26,8 @@ pub struct CatchUp {
     requests: BTreeMap<Height, Request>,
     /// Each valid answer earns its sender one more request, so silent peers soon get none.
     sources: VecDeque<ValidatorIndex>,
+    /// The sender of the last valid answer.
+    last_source: Option<ValidatorIndex>,
     /// Peers that no longer hold the next height.
     refusals: BTreeSet<ValidatorIndex>,
     state_sync: Throttle,
@@ -35,7 +37,8 @@ pub struct CatchUp {
 struct Request {
     asked: BTreeSet<ValidatorIndex>,
     retry: Throttle,
-    /// A repeated request goes to a random peer, since the usual sources may lack the height.
+    /// A repeated request goes to a random peer, since the usual sources may lack the height, and
+    /// to the last source, since the random peer may be silent too and later heights wait.
     is_repeated: bool,
     is_verifying: bool,
     verified: Option<(ValidatorIndex, VerifiedHistory)>,
@@ -50,6 +53,7 @@ impl CatchUp {
             applied_ms: None,
             requests: BTreeMap::new(),
             sources: VecDeque::new(),
+            last_source: None,
             refusals: BTreeSet::new(),
             state_sync: Throttle::default(),
         }
@@ -105,7 +109,10 @@ impl Finality {
         verified: Option<VerifiedHistory>,
     ) {
         if let Some(request) = self.catch_up.requests.get_mut(&height) {
-            self.catch_up.sources.extend(verified.as_ref().map(|_| sender));
+            if verified.is_some() {
+                self.catch_up.sources.push_back(sender);
+                self.catch_up.last_source = Some(sender);
+            }
             *request = Request { verified: verified.map(|it| (sender, it)), ..Request::default() };
         }
     }
@@ -136,9 +143,12 @@ impl Finality {
                 && let source = state.sources.pop_front_if(|_| !request.is_repeated)
                 && let Some(from) = source.or_else(|| view.peers.sample(&mut self.rng, 1).pop())
             {
-                request.asked.insert(from);
+                let second = state.last_source.filter(|&it| request.is_repeated && it != from);
+                for from in second.into_iter().chain([from]) {
+                    request.asked.insert(from);
+                    self.outputs.push_back(Output::RequestHistory { from, height });
+                }
                 request.is_repeated = true;
-                self.outputs.push_back(Output::RequestHistory { from, height });
             }
         }
         let is_pruned = state.refusals.len() > self.committee.max_faulty().min(8);
