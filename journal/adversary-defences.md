@@ -46,15 +46,56 @@ Also by reading, without a measurement before the change:
 - Every follower relayed up to 2,048 overdue operations five times a second, which is 100 MB/s into the leader of 400. Each now takes
   256 operations, from a different offset.
 
+## Bad votes: a ban that nobody else shares
+
+On real processes, 33 of 100 with invalid votes had a late p99 of 3.5 to 5.0 s against 1.4 s, while the simulator showed nothing. My first guess was the cost of the search
+for invalid votes. That was over within 2 s. The logs showed the faulty validators reporting overdue requests for the rest of the run.
+
+Only the collector sees an invalid vote, and it then dropped *all* messages of that validator, including the requests that it forwarded. A third of the members had to find
+another validator by hedging, at delays that grow with the latency, and a third of those landed on another banned one. The simulator's clients hedge after a fixed 1 s, and had settled
+before its measured period. The ban now covers only votes. On a shared machine, one run each, the late p99 went from 3,483 to 1,338 ms, the worst member's from 8.7 to 1.6 s, and
+overdue reports and complaints from 0.8 and 0.2 per batch and validator to none. The second run also had pipelined proposals.
+
+## Junk proofs as fast as the links allow
+
+The adversary used to send 8 junk proofs per block. It now offers 66 MB/s to every peer. An ineligible proof was dropped only after decryption, reassembly and decoding,
+and cost its sender nothing. The network had a function to mute a peer, which nothing called, and which still decrypted everything.
+
+| Option | Result |
+| --- | --- |
+| Ban the sender of an ineligible proof | Rejected: to a validator that is behind, every honest proof is ineligible |
+| Ban an oversized direct proof, which no honest validator sends | Rejected: the adversary would send smaller ones |
+| Close the link | Rejected: every reconnection costs a handshake. An unread socket costs nothing, and flow control stops the sender |
+| A budget of 64 MB/s over `n` with a burst of 4 MiB, muted until it refills | Failed. 3,300 links sent 13 GB at once on one machine. The chain stalled, most probably every validator then started to prove, and the machine ran out of memory. At 400 the burst would also fill a link for 4 s |
+| A burst of 2 s; muted for 10 s, then four times as long each time | At 13 of 40, a second latency spike when all mutes ended together. Flooders counted as available until they had offended again |
+| **The same, and no role for 10 s after a mute** | See below |
+
+33 of 100 real processes on a shared machine, 3,000 transfers/s for 36 s, one run each, median of the 67 honest validators:
+
+| Period after the onset | CPU, flooded | CPU, fault-free | Memory, flooded | Memory, fault-free |
+| --- | --- | --- | --- | --- |
+| First mutes, to about 9 s | 13.8 to 14.7% | 11.9 to 12.6% | 141 to 148 MiB | 115 to 123 MiB |
+| The 4 s in which they end and recur | 18.9% | 12.1% | 170 MiB | 130 MiB |
+| The next 12 s | 11.1 to 11.5% | 12.4 to 12.8% | 174 to 179 MiB | 137 to 145 MiB |
+
+Each round of mutes costs about a quarter of a core-second and leaves about 20 MiB with the allocator. The rounds come after 10, 40, 160 and then every 600 s. In between, memory grows no faster than without the flood.
+A third of all peers has the same total budget at any `n`, but I did not run 130 of 400. A peer that stays just under its budget is never muted: a third of them can deliver 21 MB/s, whose cost I did not measure.
+
+Shards that claim another origin are outside the budget. A faulty leader decides how much an honest relay has to send, so charging relays would let it have honest validators muted.
+That traffic, like any other small message, is bounded only by the link's limit of 16 MB/s per peer.
+
+## Dead relays
+
+With 133 of 400 not reading, one seed gave 1,577 ms, and its trace showed a proof that reached nobody. The probability that fewer than `k` of 64 sampled relays are honest is
+7.8e-4 for `k` = 32, 1.0e-4 for 30 and 9.6e-6 for 28. At 20 broadcasts a second, 32 fails once a minute and 28 once in 87 minutes, for 14% more shard bytes. I chose 28.
+Choosing relays among the last certificate's signers would be worse, since faulty validators can be half of those.
+
+## Catching up past silent peers
+
+A change of timing made an existing test fail: a validator that the quorum needed took over 5 s for 200 heights. Each repeated request went to one random peer, a third of which were
+silent, while later heights waited. It now also goes to the last peer that answered.
+
 ## What is not met
 
-A sleeper that leads and falls silent inside the measured 12 s costs one leader timeout and the proof of the backlog: p99 2.7 s over that
-window. Only a timeout near 300 ms would meet the bound, and honest leaders on real machines miss that. Each sleeper can do this once
-per term that it gets. A leader that gets itself banned by a few validators at a time chooses its moment in the same way (1.5 s at 100).
-
-With 133 of 400 not reading, the one seed gave 1,577 ms. The trace shows one proof that reached nobody, 18 s after the onset. The likely cause, which
-I did not confirm, is a sample of 64 relays with fewer than 32 honest ones: about 0.06% of broadcasts, or one in 80 s at 20 a second.
-Decoding from 28 of 64 would make it rare, for 14% more bandwidth. Choosing relays among the last certificate's signers would be worse, since
-faulty validators can be half of those.
-
-On 16 real processes, a `mixed` run that included a sleeper had a p99 of 2.2 s for 0.34 s, in the period from 10 s after the onset.
+A `sleeper` that fails inside the measured period still takes some seeds just over twice the fault-free p99 (leader-terms.md, client-failover.md).
+A `false-heights` leader gets itself banned by a few validators at a time, and so chooses the moment of its replacement. Those validators then have to catch up first.

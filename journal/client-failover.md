@@ -27,3 +27,21 @@ the suspension list: each retry scanned 400 entries, with a lock and a clock rea
 per scan cut user CPU for 3 s of 30,000 transfers/s with all 400 down from 8.2 and 7.5 s to 4.6 and 6.6 s
 (alternated, on a heavily shared machine). System time rose from 2.3 and 2.5 s to 3.5 and 4.2 s, so the total
 gain is within the noise.
+
+## Where a member goes next
+
+Once leaders and provers were replaced quickly, simulated p99 figures of 2.5 to 4.1 s remained with 5 of 16 validators silent. Traces by member showed why.
+Any stall that took latency just past the hedge delay moved *every* member to a random validator, a third of them to a silent one, and some of those to another.
+
+| Change (simulated, peak load, `sleeper`; each row includes those above) | Worst p99 |
+| --- | --- |
+| Once the route moves, all requests that wait at the old validator hedge at once | 2.9 s in 6 seeds, with bursts of 10,000 operations |
+| The route moves only if the receipt is still missing half a finality delay after the hedge | 1.5 s in 6 seeds; 4.1 s without a second primary |
+| The next validator is a signer of the highest certificate | 1.5 s in 8 seeds; 2.1 s without a second primary |
+
+The second row also has a change in the choice of provers. A fixed quarter of the hedge delay instead of half a finality delay was wrong: on a ledger with a finality of
+under 250 ms, a silent validator was never left, which an existing test caught. Signers are a hint and no guarantee. If the faulty validators vote but drop requests,
+up to half of the signers are faulty, against a third of all.
+
+A member whose validator falls silent still waits 1 s for its first hedge. With 16 members that is about 0.3% of a 12 s period for each such validator, and
+it is most of what is left of the `sleeper` tail. A shorter delay would move members off their own validators at every leader change.

@@ -38,3 +38,27 @@ cheaply: a liar simply makes that signature invalid too, unless the collector ve
 by the published single-signature cost). With 10-minute terms a collector pays for the search once and then bans the liars, so votes
 carry one signature. The search splits a failing group six ways, not two: 36 votes cost 13 pairing checks with one liar and 43 with
 36 liars, against 11 and 71 for bisection, and groups of 36 run on separate worker threads.
+
+## Replacing a stopped leader sooner
+
+A leader that fell silent cost a timeout of 1 s, and then one batch with the whole backlog, which took another second to prove. With `sleeper` at
+5 of 16 and the peak load, the worst simulated p99 was 3.5 s.
+
+| Change (simulated, 16 validators, `sleeper`, 8 seeds) | Without | With |
+| --- | --- | --- |
+| Complain after twice the second-longest recent wait | Gap between proposals about 1,060 ms; p99 median 1,245, worst 1,504 ms | Gap about 350 ms; p99 median 1,175, worst 1,344 ms |
+| A new leader's batches grow over 4 s, so several provers share the backlog (peak load) | Longest stall 1.9 to 2.1 s in 5 seeds; p99 median 1,266 ms | At most 1.15 s; p99 median 1,120 ms |
+| Skip a successor that had long been silent | No difference: those seeds had no such successor | It saves one limit per silent successor by construction; not measured |
+
+A shorter fixed timeout was not an option, since honest rounds took 115 to 450 ms on real machines. The adaptive one has its own dangers:
+
+- **Complaints never expired.** With a tight limit, unrelated false alarms would add up to `f + 1` over a term of 10 minutes. Collectors now drop them after 3 timeouts.
+- **With `f` validators always complaining, one honest false alarm replaces the leader.** If only the complainer backed off, each of 267 would cause its own replacements.
+  So everyone raises the limit when a replaced leader turns out to be alive.
+- **The first version was too tight, and real machines showed it.** It looked only at progress and forgave two false alarms. On shared 8-vCPU hosts at 30,000/s it
+  replaced a live leader three times in 24 s (p99 1.3 to 1.4 s). The leader must now have sent nothing at all, and one false alarm doubles the limit. I did not
+  repeat that run. The price is that a leader that stops ordering but keeps sending something gets the full timeout, as before.
+- The longest sample alone was useless after a start: one wait of 500 ms disabled the rule for the next 256.
+
+The requests of the dead leader's uncertified blocks return to the back of their queues, and took 1.2 s where later ones took 0.8 s. Ordering each
+member's queue by expiry would fix that, but would reorder a member's requests, so I left it.
