@@ -55,6 +55,8 @@ the look-up runs as before.
 
 - One client machine that sends 30,000 single-transfer requests a second collapses: once latency passes 1 s, its hedges take its
   own CPU, and it saved 8,500/s while the validators' machines were a third busy. Two client machines carry that rate. The batcher is not affected.
+- Each validator with a backlog still reports one overdue request a second to all, and they relay it. In the simulator, with 40 validators and 2 overloading members, those reports
+  are 20 MB in 4 s, against 9 MB of forwards (17 MB before). Overload by many members at 400 validators was not measured.
 - The gateway has no send window, only its limit of 2,048 unresolved requests.
 - With exactly as many dedicated machines as the prover pool, one slow proof moves proving to a cold validator on a shared machine. That
   caused most p99s over 2 s at 30,000/s, whatever the traffic.

@@ -1,0 +1,20 @@
+//! Members offer more than the batches hold.
+
+use silverbrook_simulator::{Scenario, run_scenario};
+use silverbrook_types::limits::MAX_REQUEST_BYTES;
+
+#[test]
+fn forwarded_bytes_stay_within_twice_the_offered_bytes() {
+    let mut scenario = Scenario::new(0, 40);
+    // Two members offer 50 full requests a second, and batches hold 20.
+    scenario.config.max_batch_operations = 2048;
+    scenario.workload.greedy_member_count = 2;
+    scenario.workload.requests_per_second = 1000;
+    scenario.workload.retries_accepted_requests = false;
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 6000);
+    let offered_bytes = 4 * 50 * MAX_REQUEST_BYTES as u64;
+    let report = run_scenario(&scenario).unwrap();
+    let (_, forwarded_bytes) = report.messages["forward"];
+    assert!(forwarded_bytes < 2 * offered_bytes, "{forwarded_bytes} bytes; {report}");
+    assert!(report.term == 0 && report.get_percentile_ms(99) < 1000, "{report}");
+}
