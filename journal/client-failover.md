@@ -45,3 +45,7 @@ up to half of the signers are faulty, against a third of all.
 
 A member whose validator falls silent still waits 1 s for its first hedge. With 16 members that is about 0.3% of a 12 s period for each such validator, and
 it is most of what is left of the `sleeper` tail. A shorter delay would move members off their own validators at every leader change.
+
+**A regression that the figures exposed.** Several kinds then had a p99 of exactly 1,000 ms. A validator that forwards requests but is itself behind never gives the receipt.
+The hedge got it at once, before the route would move, so the member stayed and paid the hedge delay on every request. The route now also moves if the first validator
+has not responded by then. `flood` at 16 went from 1,000 to 590 ms.

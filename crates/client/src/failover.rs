@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_types::ValidatorIndex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::routing::Fault;
 use crate::{CallError, Client, ClientError};
@@ -112,7 +112,7 @@ impl Client {
                 biased;
                 (validator, result) = attempts.wait_for_next() => match result {
                     Ok(value) => {
-                        self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay);
+                        self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay, skip_at);
                         return Ok(value);
                     }
                     Err(error @ CallError::Invalid(_)) if route.validators().len() == 1 => {
@@ -193,22 +193,26 @@ impl Client {
     }
 
     /// Lets the attempts that lost run for the grace period, and suspends each that is still silent.
+    /// The route also leaves a validator that has not responded by `skip_at`, although another has.
     fn suspend_silent_validators<F: Future + Send + 'static>(
         &self,
         mut attempts: Attempts<F>,
         not_before: Instant,
+        skip_at: Option<Instant>,
     ) {
         if attempts.0.is_empty() || Instant::now() < not_before {
             return;
         }
-        let shared = self.shared.clone();
+        let (shared, route) = (self.shared.clone(), self.route.clone());
+        let grace_end = Instant::now() + SILENCE_GRACE_PERIOD;
         tokio::spawn(async move {
-            let drain_attempts = async {
-                while !attempts.0.is_empty() {
-                    attempts.wait_for_next().await;
-                }
-            };
-            if timeout(SILENCE_GRACE_PERIOD, drain_attempts).await.is_err() {
+            if let Some(skip_at) = skip_at.filter(|&it| it < grace_end)
+                && timeout_at(skip_at, attempts.wait_for_all()).await.is_err()
+                && let Some((oldest, _)) = attempts.0.first()
+            {
+                route.skip_validator(*oldest, &shared.suspensions);
+            }
+            if timeout_at(grace_end, attempts.wait_for_all()).await.is_err() {
                 for (validator, _) in attempts.0 {
                     shared.suspensions.suspend_validator(validator, Fault::Silent);
                 }
@@ -220,6 +224,12 @@ impl Client {
 impl<F: Future> Attempts<F> {
     fn contains(&self, validator: ValidatorIndex) -> bool {
         self.0.iter().any(|(other, _)| *other == validator)
+    }
+
+    async fn wait_for_all(&mut self) {
+        while !self.0.is_empty() {
+            self.wait_for_next().await;
+        }
     }
 
     /// Removes the next attempt that finishes. Never completes if there is none.

@@ -140,13 +140,16 @@ impl Simulation<'_> {
         self.push_input(machine, Input::Request(index));
     }
 
-    /// If the request at `index` is still unresolved, its member moves on from machine `from`, and
+    /// If machine `from` still has no receipt for the request at `index`, its member moves on, and
     /// repeats at once the later requests that wait there.
     pub fn skip_machine(&mut self, index: usize, from: usize, to: usize) {
         let request = &self.clients.requests[index];
         let member = request.signed.request.key.member;
+        let saved_height = self.safety.get_request_height(request.signed.request.key);
+        let process = self.machines[from].process.as_ref();
+        let has_receipt = process.zip(saved_height).is_some_and(|(it, height)| it.height >= height);
         let preferred = &mut self.clients.preferred_machines[member.as_usize()];
-        if request.is_resolved || *preferred != from || from == to {
+        if request.is_resolved && has_receipt || *preferred != from || from == to {
             return;
         }
         *preferred = to;
