@@ -16,7 +16,6 @@ use crate::cluster::directory::{ClusterDirectory, ClusterManifest};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{get_parent, read_file, read_json};
 use crate::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
-use crate::load::get_signer;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LedgerArguments {
@@ -178,12 +177,13 @@ impl Session {
         let (KeySource::Cluster(directory), None) = (&self.keys, member) else {
             return Ok(self.load_signer(member)?);
         };
-        let accounts = directory.get_genesis_directory().read_accounts()?;
-        let mut member = get_signer(&accounts, self.client.committee().size(), from);
-        if from.0 as usize >= accounts.len() {
-            let opened = self.client.get_account(from, Height(0), timeout).await?.account();
-            member = opened.map_or(member, |account| account.owner);
-        }
+        let account_count = self.client.genesis().account_count;
+        let account = match directory.get_genesis_directory().read_account(from, account_count)? {
+            None => self.client.get_account(from, Height(0), timeout).await?.account(),
+            genesis_account => genesis_account,
+        };
+        // Any member can sign a debit of an account that does not exist.
+        let member = account.map_or(MemberIndex(0), |account| account.owner);
         Ok(self.load_signer(Some(member))?)
     }
 

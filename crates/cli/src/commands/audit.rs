@@ -23,7 +23,7 @@ const MAX_HEADER_PAGE_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The only thing that is trusted
+    /// The only trusted input
     #[arg(long, value_name = "HEX")]
     genesis_root: GenesisRoot,
     /// A file from `export-proof`

@@ -84,6 +84,7 @@ impl Arguments {
                 | GatewayError::MissingStore(_)
                 | GatewayError::ExposedStore { .. }
                 | GatewayError::ExistingStore(_)
+                | GatewayError::DamagedStore { .. }
                 | GatewayError::StoreFormat(_)
                 | GatewayError::ForeignStore(_)),
             ) => Err(InputError(error.to_string()).into()),

@@ -28,18 +28,17 @@ pub struct Arguments {
     /// The last height of the statement [default: the latest]
     #[arg(long, value_name = "H")]
     to_height: Option<Height>,
-    /// Format of the entries
-    #[arg(long, value_enum, default_value_t)]
-    format: Format,
+    /// Format of the entries [default: csv if --output ends in .csv, else json]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
     /// Write the entries to this file instead of standard output
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Format {
     /// One object per line
-    #[default]
     Json,
     Csv,
 }
@@ -52,7 +51,7 @@ impl Arguments {
         );
         let Some(path) = &self.output else {
             let summary = self.write_entries(io::stdout()).await?;
-            if self.format == Format::Csv {
+            if self.get_format() == Format::Csv {
                 tracing::info!("{summary}");
                 return Ok(());
             }
@@ -62,6 +61,12 @@ impl Arguments {
         let summary = self.write_entries(&mut file).await?;
         file.commit()?;
         print_json(&summary)
+    }
+
+    fn get_format(&self) -> Format {
+        let extension = self.output.as_ref().and_then(|path| path.extension());
+        let is_csv_file = extension.is_some_and(|text| text.eq_ignore_ascii_case("csv"));
+        self.format.unwrap_or(if is_csv_file { Format::Csv } else { Format::Json })
     }
 
     /// Fetches every page at the height of the first, and checks that the entries lead from the
@@ -82,7 +87,7 @@ impl Arguments {
         let mut page: StatementPage = source.fetch_json(&path).await?;
         let (opening_balance, closing_balance) = (page.opening_balance, page.closing_balance);
         let (mut balance, mut entry_count) = (i128::from(opening_balance.0), 0u64);
-        if self.format == Format::Csv {
+        if self.get_format() == Format::Csv {
             writeln!(output, "{CSV_HEADER}")?;
         }
         loop {
@@ -119,7 +124,7 @@ impl Arguments {
         output: &mut impl Write,
         entries: &[StatementEntry],
     ) -> anyhow::Result<()> {
-        if self.format == Format::Json {
+        if self.get_format() == Format::Json {
             return entries
                 .iter()
                 .try_for_each(|entry| Ok(writeln!(output, "{}", serde_json::to_string(entry)?)?));

@@ -32,7 +32,7 @@ pub enum HistoryArguments {
     },
     /// Check every batch of an archive against its certificate, offline
     Verify {
-        /// The only thing that is trusted
+        /// The only trusted input
         #[arg(long, value_name = "HEX")]
         genesis_root: GenesisRoot,
         /// The genesis descriptor, in JSON

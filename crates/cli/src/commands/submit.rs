@@ -1,7 +1,7 @@
 //! `submit`: a member's CSV file of transfers, each executed at most once however often it is rerun.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,9 @@ use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
-use silverbrook_types::{Height, MemberIndex, MemberOperation, Operation, Outcome, Transfer};
+use silverbrook_types::{
+    Account, AccountId, Height, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+};
 
 use super::create_progress_bar;
 use crate::arguments::parse_seconds;
@@ -26,6 +28,9 @@ use crate::table::transfers::read_payments;
 
 /// Rejected rows beyond this many are only counted in the log.
 const MAX_LOGGED_REJECTIONS: usize = 20;
+/// Up to this many requests, waiting for each in turn costs about as much as reading all balances.
+const MAX_SEQUENTIAL_REQUESTS: usize = 8;
+const UNORDERED_CONCURRENCY: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,8 +52,9 @@ pub struct Arguments {
     #[arg(long)]
     repeat: bool,
     /// Requests of up to 1,024 rows in flight. Above 1, rows may execute out of file order
-    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
-    concurrency: u16,
+    /// [default: 32 for a large file whose debits are all covered by the current balances, else 1]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
+    concurrency: Option<u16>,
     /// With --cluster, the member that signs [default: the owner of the first row's `from`]
     #[arg(long, value_name = "INDEX")]
     member: Option<MemberIndex>,
@@ -83,6 +89,7 @@ impl Arguments {
         }
 
         let receipts_file = self.receipts.as_deref().map(OutputFile::create).transpose()?;
+        let concurrency = self.select_concurrency(&client, &requests).await?;
         let journal = Journal::open(&journal_path, &subject)?;
         subject.register_journal(&session.submission_registry, &journal);
         let mut statuses = Vec::with_capacity(payments.len());
@@ -104,7 +111,7 @@ impl Arguments {
             anyhow::Ok((rows, was_saved))
         };
         let mut results =
-            stream::iter(requests.iter().enumerate()).map(settle).buffered(self.concurrency.into());
+            stream::iter(requests.iter().enumerate()).map(settle).buffered(concurrency);
         while let Some(result) = results.next().await {
             let (rows, was_saved) = result?;
             progress.inc(rows.len() as u64);
@@ -146,6 +153,25 @@ impl Arguments {
             "--receipts would overwrite {path}, which a rerun needs"
         );
         Ok(self.journal.clone().unwrap_or_else(|| target.with_added_extension("journal")))
+    }
+
+    async fn select_concurrency(
+        &self,
+        client: &Client,
+        requests: &[Vec<Operation>],
+    ) -> anyhow::Result<usize> {
+        if self.concurrency.is_some() || requests.len() <= MAX_SEQUENTIAL_REQUESTS {
+            return Ok(self.concurrency.map_or(1, usize::from));
+        }
+        let table = client.get_all_accounts(Height(0), self.timeout).await?;
+        let Some(account) = find_uncovered_account(table.accounts(), requests) else {
+            return Ok(UNORDERED_CONCURRENCY);
+        };
+        tracing::info!(
+            "the debits of account {account} exceed its balance, so the order of the rows matters; \
+             sending one request at a time"
+        );
+        Ok(1)
     }
 
     /// Fills requests in file order, without splitting a linked group.
@@ -256,6 +282,19 @@ impl Arguments {
     }
 }
 
+/// An account whose debits sum to more than its balance. Without one, no row can lack funds, so every
+/// order of the requests gives each row the same outcome.
+fn find_uncovered_account(accounts: &[Account], requests: &[Vec<Operation>]) -> Option<AccountId> {
+    let mut debits = HashMap::<AccountId, u64>::new();
+    requests.iter().flatten().find_map(|operation| {
+        let &Operation::Transfer(Transfer { from, amount, .. }) = operation else { return None };
+        let balance = accounts.get(from.0 as usize)?.balance;
+        let sum = debits.entry(from).or_default();
+        *sum = sum.saturating_add(amount.0);
+        (*sum > balance.0).then_some(from)
+    })
+}
+
 fn predict_statuses(
     mut state: State,
     member: MemberIndex,
@@ -270,4 +309,26 @@ fn predict_statuses(
         statuses.extend(outcomes.into_iter().map(Outcome::as_str));
     }
     Ok(statuses)
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_types::Amount;
+
+    use super::*;
+
+    #[test]
+    fn order_matters_once_debits_exceed_the_balance_even_if_credits_cover_them() {
+        let accounts = [10, 5].map(|n| Account { owner: MemberIndex(0), balance: Amount(n) });
+        let find_account = |rows: &[(u32, u32, u64)]| {
+            let requests = rows.iter().map(|&(from, to, amount)| {
+                let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
+                vec![Operation::Transfer(Transfer { from, to, amount, ..Transfer::default() })]
+            });
+            find_uncovered_account(&accounts, &requests.collect_vec())
+        };
+        assert_eq!(find_account(&[(0, 1, 4), (1, 0, 5), (0, 1, 6), (7, 0, 99)]), None);
+        assert_eq!(find_account(&[(0, 1, 10), (1, 0, 3), (1, 0, 3)]), Some(AccountId(1)));
+        assert_eq!(find_account(&[(0, 1, 1), (0, 1, u64::MAX)]), Some(AccountId(0)));
+    }
 }

@@ -10,7 +10,7 @@ use crate::files::{print_json, read_limited_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The only thing that is trusted
+    /// The only trusted input
     #[arg(long, value_name = "HEX")]
     genesis_root: GenesisRoot,
     /// A file from `--receipt` or `balance --proof`

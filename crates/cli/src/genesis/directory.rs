@@ -1,11 +1,14 @@
 //! The public files of a genesis: the descriptor and the accounts that it commits to.
 
+use std::fs::File;
+use std::io::{Seek, SeekFrom};
 use std::path::PathBuf;
 
+use borsh::BorshDeserialize;
 use silverbrook_audit::get_proof_parameters;
 use silverbrook_state::State;
 use silverbrook_types::{
-    Account, GenesisDescriptor, Member, decode_accounts_file, encode_accounts_file,
+    Account, AccountId, GenesisDescriptor, Member, decode_accounts_file, encode_accounts_file,
 };
 
 use crate::error::{InputContext, InputError};
@@ -13,6 +16,7 @@ use crate::files::{read_file, read_json, write_file, write_json};
 
 pub const DESCRIPTOR_FILE: &str = "genesis.json";
 pub const ACCOUNTS_FILE: &str = "accounts.bin";
+const ENCODED_ACCOUNT_BYTES: i64 = 10;
 
 pub struct GenesisDirectory(pub PathBuf);
 
@@ -54,6 +58,24 @@ impl GenesisDirectory {
 
     pub fn read_descriptor(&self) -> Result<GenesisDescriptor, InputError> {
         read_json(&self.get_descriptor_path())
+    }
+
+    /// Reads one of the `account_count` accounts, which have a fixed size and end the file.
+    pub fn read_account(
+        &self,
+        id: AccountId,
+        account_count: u32,
+    ) -> Result<Option<Account>, InputError> {
+        if id.0 >= account_count {
+            return Ok(None);
+        }
+        let path = self.get_accounts_path();
+        let read_entry = || {
+            let mut file = File::open(&path)?;
+            file.seek(SeekFrom::End(-ENCODED_ACCOUNT_BYTES * i64::from(account_count - id.0)))?;
+            Account::deserialize_reader(&mut file)
+        };
+        read_entry().map(Some).blame_input(format_args!("cannot read {}", path.display()))
     }
 
     pub fn read_accounts(&self) -> Result<Vec<Account>, InputError> {
