@@ -34,3 +34,4 @@ pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedReceipt};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};
 pub use transport::{Endpoint, parse_api_url};
+pub use window::SendWindow;

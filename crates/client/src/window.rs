@@ -16,7 +16,7 @@ const BASE_OPERATIONS: usize = 4 * MAX_BATCH_OPERATIONS;
 const SAVED_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
-pub(crate) struct SendWindow(watch::Sender<Usage>);
+pub struct SendWindow(watch::Sender<Usage>);
 
 #[derive(Default)]
 struct Usage {
@@ -26,15 +26,19 @@ struct Usage {
 }
 
 impl SendWindow {
-    pub(crate) async fn wait_for_capacity(&self) {
+    pub async fn wait_for_capacity(&self) {
         _ = self.0.subscribe().wait_for(|usage| usage.has_capacity(Instant::now())).await;
     }
 
-    pub(crate) fn record_sent(&self, operation_count: usize) {
+    pub fn has_capacity(&self) -> bool {
+        self.0.borrow().has_capacity(Instant::now())
+    }
+
+    pub fn record_sent(&self, operation_count: usize) {
         self.0.send_modify(|usage| usage.in_flight_count += operation_count);
     }
 
-    pub(crate) fn record_completed(&self, operation_count: usize, is_saved: bool) {
+    pub fn record_completed(&self, operation_count: usize, is_saved: bool) {
         self.0.send_modify(|usage| {
             let now = Instant::now();
             usage.in_flight_count -= operation_count;

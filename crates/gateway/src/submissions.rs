@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::{
     Client, Completion, DEFAULT_EXPIRY, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, RequestSigner,
-    get_unix_time_ms,
+    SendWindow, get_unix_time_ms,
 };
 use silverbrook_types::{Digest, Height, Operation, RequestId, SignedRequest};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -34,6 +34,7 @@ pub struct Submissions {
     queue: mpsc::Sender<Call>,
     /// Each sender is dropped once its request's resolution is stored.
     pending: Mutex<HashMap<RequestId, watch::Sender<Option<Arc<Resolution>>>>>,
+    window: SendWindow,
     stored_height: tokio::sync::Mutex<Height>,
     failures: mpsc::UnboundedSender<GatewayError>,
 }
@@ -73,6 +74,7 @@ impl Submissions {
             key_retention: config.key_retention,
             queue,
             pending,
+            window: SendWindow::default(),
             stored_height,
             failures,
         });
@@ -185,11 +187,13 @@ impl Submissions {
     /// A call that repeats a key of the same group is answered once the first is stored.
     fn assign_group(self: &Arc<Self>, mut calls: Vec<Call>) -> Result<(), GatewayError> {
         while !calls.is_empty() {
+            let has_capacity =
+                self.window.has_capacity() && self.pending.lock().len() < MAX_REQUESTS_IN_FLIGHT;
             let (mut new_calls, mut new_keys) = (Vec::new(), HashSet::new());
             for call in std::mem::take(&mut calls) {
                 if new_keys.contains(&call.key) {
                     calls.push(call);
-                } else if let Some(call) = self.answer_known_call(call)? {
+                } else if let Some(call) = self.answer_known_call(call, has_capacity)? {
                     new_keys.insert(call.key.clone());
                     new_calls.push(call);
                 }
@@ -202,14 +206,18 @@ impl Submissions {
     }
 
     /// Returns the call if its operations need signing.
-    fn answer_known_call(&self, call: Call) -> Result<Option<Call>, GatewayError> {
+    fn answer_known_call(
+        &self,
+        call: Call,
+        has_capacity: bool,
+    ) -> Result<Option<Call>, GatewayError> {
         let answer = match self.store.read_location(&call.key)? {
             Some(location) if location.operations_digest != call.operations_digest => {
                 let detail = "this Idempotency-Key was used with another body; use a new key";
                 Err(Problem::new(ErrorCode::RequestConflict, detail))
             }
             Some(location) if !self.is_expired(location.request_id)? => Ok(location),
-            _ if self.pending.lock().len() >= MAX_REQUESTS_IN_FLIGHT => Err(describe_overload()),
+            _ if !has_capacity => Err(describe_overload()),
             _ => match self.check_key_age(&call.key) {
                 Ok(()) => return Ok(Some(call)),
                 Err(problem) => Err(problem),
@@ -245,11 +253,15 @@ impl Submissions {
 
     fn send_request(self: &Arc<Self>, request: SignedRequest) {
         let id = request.request.key.id;
+        let operation_count = request.request.operations.len();
+        self.window.record_sent(operation_count);
         let waiters = watch::Sender::new(None);
         self.pending.lock().insert(id, waiters.clone());
         let submissions = self.clone();
         tokio::spawn(async move {
             let resolution = Arc::new(submissions.resolve_request(request).await);
+            let is_saved = matches!(*resolution, Resolution::Saved { .. });
+            submissions.window.record_completed(operation_count, is_saved);
             // A saved result needs only its height stored. A retry after an expiry reads the store.
             if let Resolution::Saved { height, .. } = *resolution {
                 if submissions.record_height(height).await.is_err() {

@@ -167,3 +167,18 @@ fn timestamped_key_is_refused_after_the_data_is_lost() {
     assert_eq!(caller.get_json(&format!("/v1/submissions/{key}"))["code"], "history_pruned");
     assert_eq!(post_key(&caller, &Uuid::now_v7().to_string()), "result_pending");
 }
+
+#[test]
+fn full_send_window_refuses_new_keys_but_not_retries() {
+    let workspace = create_workspace();
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let body = json!({ "transfers": vec![json!({ "from": 0, "to": 1, "amount": "1" }); 1024] });
+    let post_key = |index: usize| {
+        let call = caller.create_post("/v1/transfers?wait_ms=0", &index.to_string(), &body);
+        send_once(call)["code"].take()
+    };
+    (0..64).for_each(|index| assert_eq!(post_key(index), "result_pending"));
+    assert_eq!(post_key(64), "overloaded");
+    assert_eq!(post_key(63), "result_pending");
+    assert_eq!(caller.get_json("/v1/submissions/64")["code"], "unknown_request");
+}
