@@ -24,6 +24,8 @@ use crate::watermark::Watermark;
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
 /// that answer most look-ups of a new key. Memory is taken only as blocks are read.
 const CACHE_BYTES: u64 = 512 << 20;
+/// A start replays the journals, which takes seconds at fjall's default of 512 MiB.
+const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const REQUEST_COUNT_KEY: &str = "request count";
 const HEIGHT_KEY: &str = "verified height";
 const HORIZON_KEY: &str = "horizon";
@@ -129,6 +131,7 @@ impl Store {
         }
         // Recovery fsyncs the journal, so a request whose fsync a crash interrupted is safe to send.
         let builder = Database::builder(directory.join(DATABASE_DIRECTORY)).cache_size(CACHE_BYTES);
+        let builder = builder.max_journaling_size(MAX_JOURNAL_BYTES);
         let database = builder.open().map_err(|error| match error {
             fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
             error => error.into(),
