@@ -49,3 +49,23 @@ it is most of what is left of the `sleeper` tail. A shorter delay would move mem
 **A regression that the figures exposed.** Several kinds then had a p99 of exactly 1,000 ms. A validator that forwards requests but is itself behind never gives the receipt.
 The hedge got it at once, before the route would move, so the member stayed and paid the hedge delay on every request. The route now also moves if the first validator
 has not responded by then. `flood` at 16 went from 1,000 to 590 ms.
+
+## A paused site
+
+With a whole site paused, its members took up to 8.7 s to fail over. A submission is silent until finality, so the first
+hedge waits longer than finality takes, and one hedge in four then went to another paused validator, after which the
+interval doubles.
+
+| Option | Why not |
+| --- | --- |
+| Hedge earlier, or to several validators | Every slow batch multiplies the requests |
+| Shorter HTTP/2 ping timeouts | They close the connection, with all its calls, whenever either side is busy, and do not say where to go |
+| Tell the client the sites | More configuration, and failures do not always follow sites |
+
+Instead, after 400 ms without a byte from a validator, the client calls its `/health`. After 300 ms more it calls that of 8
+others too, and moves to one that answers while the first still has not. All calls share one probe, and a busy
+member, which gets receipts all the time, sends none.
+
+With 5 of 16 validators stopped by SIGSTOP under 800 transfers/s on one shared machine, the slowest transfer took 2.4, 2.5
+and 2.3 s before, and 1.0, 0.9 and 0.9 s after. The two builds ran one after the other, and the later one also had other
+changes to hedging, so this does not isolate the probe. It was not repeated at 400 validators.

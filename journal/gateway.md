@@ -61,7 +61,47 @@ at load averages of 60 to 250. They rank the options only roughly, and do not sh
 - At a fixed linger of 5 ms, a stall of 10 s reaches the limit of 2,048 pending requests. The gateway now lengthens its
   linger as the client library does. That change was not measured by itself.
 
-## Open
+## Where the added latency is
 
-Keys are never deleted, so the data directory grows with every call. Deleting one would let a late retry pay twice, so
-a retention period has to be part of the API's contract.
+On five 8-vCPU machines the gateway adds 21 to 24 ms at p50 and 20 to 28 ms at p99, at 15,250 calls/s of one transfer.
+Temporary timers, on one 32-core machine at a load average of 110, split the median as follows.
+
+| Stage | First | With one task storing heights |
+| --- | --- | --- |
+| Linger and the request's fsync (the control group lingers too) | 6.0 ms | 6.6 ms |
+| Storing the verified height | 10.2 ms | 2.6 ms |
+| From there until the handler runs | 0.6 ms | 4.2 ms |
+| Added p50, three alternating runs | 28, 25, 28 ms | 37, 30, 25 ms |
+| Added p99 | 24, 24, 19 ms | 65, 41, 30 ms |
+
+Wrong guess: that the mutex in front of the height's fsync cost 10 ms. Without it the time moved to the next stages, so
+the change was dropped. A batch releases 1,500 to 3,000 calls at once, and a call costs about 90 µs in the gateway and as
+much in the load generator, so the responses queue for the CPU wherever they are released. Giving the load generator 16
+threads (33, 21 and 36 ms at p50, against 37, 34 and 37) and turning off mimalloc's purging (26, 34, 34) were within
+the noise. The remedy that works is several transfers per call.
+
+## Deleting keys
+
+A call of one transfer stores 70 to 95 bytes: 100 GB a day at 15,000 calls/s. Deleting a key lets a late retry pay twice.
+
+| Option | Why not |
+| --- | --- |
+| Delete after a period, as payment APIs do | The late retry pays twice, silently |
+| Keep a digest of each deleted key | Still unbounded: a fifth of the size |
+| Require sequence numbers | The caller's threads would have to share a counter |
+| Require a time header | A retry that regenerates the header pays twice |
+
+A UUIDv7 carries its creation time inside the key. The gateway deletes those by age, stores the time up to which it has
+deleted, and refuses an unknown key below it. New data starts with that horizon at its creation time, so a retry is
+refused after a lost disk too. Other keys stay for ever. Only the hyphenated form from 2024 on counts, since one in 64
+hexadecimal hashes has the version bits by chance.
+
+Measured on the store alone, with 1,000 keys a request, on the shared machine:
+
+| Case | Result |
+| --- | --- |
+| 30 million UUIDv7 keys, the last 3 million retained | The directory stays between 435 and 897 MB, with journals of up to 512 MiB |
+| Look-up, write and deletion of a UUIDv7 key | 0.6, 3.5 and 3.3 µs |
+| Look-up and write of a random key, up to 5 million | 6.4 and 7 µs |
+| Start after that run of 30 million | 8 s |
+| Start, at four points up to 5 million keys: journals of 512 MiB, or of 64 MiB (chosen) | 1.9 to 2.3 s, or 0.3 to 1.0 s |

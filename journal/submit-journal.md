@@ -16,8 +16,14 @@ damaged request would be truthfully proved absent and then paid again. The journ
 the receipts file, so a rerun with another `--receipts` still finds it. It binds the parsed rows, so saving the
 file again from a spreadsheet is harmless and changing a row is refused.
 
-Requests go one at a time by default. Concurrent requests can be ordered either way, and a file that funds an
-account and then spends from it would fail at random.
+A journal that is found by file name does not protect a renamed or copied file. So `submitted/`, beside the profile,
+maps the digest of the rows to their journal, and a second journal needs `--repeat`. Keeping the journal itself under
+that digest was rejected: it would not notice a row that was edited between two runs.
+
+Concurrent requests can be ordered either way, and a file that funds an account and then spends from it would fail at
+random. One at a time, though, gave 3,400 to 4,100 rows/s, against 24,000 to 30,000 with 32 in flight (4 validators on
+one shared machine). Order matters only through `insufficient_funds`, so `submit` reads the balances, and sends 32 at a
+time if they cover every debit without any of the file's credits.
 
 **Numbers in CSV files.** Of 86 spreadsheet-style variants of an accounts file and a schedule, 51 gave the same
 result, one (a header alone) gave an empty schedule, and 34 were refused with the cause; none was misread. Exponent
