@@ -73,6 +73,8 @@ Temporary timers, on one 32-core machine at a load average of 110, split the med
 | From there until the handler runs | 0.6 ms | 4.2 ms |
 | Added p50, three alternating runs | 28, 25, 28 ms | 37, 30, 25 ms |
 | Added p99 | 24, 24, 19 ms | 65, 41, 30 ms |
+| Added p50, five more, without timers, at a load average of 55 | 33, 30, 27, 31, 14 ms | 30, 31, 25, 23, 18 ms |
+| Added p99 | 24, 45, 18, 24, 19 ms | 40, 31, 48, 34, 23 ms |
 
 Wrong guess: that the mutex in front of the height's fsync cost 10 ms. Without it the time moved to the next stages, so
 the change was dropped. A batch releases 1,500 to 3,000 calls at once, and a call costs about 90 µs in the gateway and as
