@@ -4,8 +4,8 @@
 //! of the very next round is certified; `safety` holds the voting rules and alone signs for them.
 //!
 //! **Terms** give liveness and play no part in safety. One leader proposes and collects the votes
-//! for a whole term. Complaints of `f + 1` validators start the next term, whose leader follows
-//! from its number alone, so validators with different prefixes agree on it. A new leader asks for
+//! for a whole term. Complaints of about half of the validators start the next term, whose leader
+//! follows from its number alone, so validators with different prefixes agree on it. A new leader asks for
 //! timeouts, and proposes once it holds a timeout certificate.
 //!
 //! **Pipelining.** A leader proposes up to `MAX_ROUNDS_AHEAD` blocks before their parents are

@@ -1,6 +1,6 @@
 //! Decides when the leader has to go.
 //!
-//! A complaint binds nobody and needs `f + 1` signers to take effect, so each rule here only has
+//! A complaint binds nobody and needs `1.5 f + 1` signers to take effect, so each rule here only has
 //! to be rarely wrong, and to fire at every honest validator when the leader is really at fault.
 
 use std::collections::VecDeque;

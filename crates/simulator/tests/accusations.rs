@@ -72,25 +72,33 @@ fn overdue_request_whose_id_is_taken_by_a_premature_one_does_not_replace_the_lea
     assert_eq!(run_accusation(Scenario::new(0, 4), Some(premature), overdue), 0);
 }
 
+/// The first leader's successor gets a complaint at each of `times_ms`, each from another
+/// follower. Returns the final term.
+fn run_complaints(validator_count: u16, times_ms: &[u64]) -> u64 {
+    let mut scenario = Scenario::new(0, validator_count);
+    let committee = create_committee(0, validator_count, Default::default());
+    let order = committee.shuffle_validators("leader order");
+    let statement = Complaint { term: Term(0) };
+    let inject = |(&time_ms, &index): (&u64, &ValidatorIndex)| {
+        let signer = SignerStandIn { index, meter: Default::default() };
+        let signature = signer.sign_vote(statement.get_signing_digest(committee.genesis_root()));
+        let message = Box::new(Message::Vote(AnyVote::Complaint(Vote { statement, signature })));
+        (time_ms, Fault::InjectMessage { from: index.as_usize(), to: order[1].as_usize(), message })
+    };
+    scenario.faults = times_ms.iter().zip(&order[2..]).map(inject).collect();
+    run_scenario(&scenario).unwrap().term
+}
+
 #[test]
 fn complaints_add_up_only_if_they_are_recent() {
-    for (gap_ms, expected_term) in [(1000, 1), (5000, 0)] {
-        let mut scenario = Scenario::new(0, 4);
-        let leader = scenario.find_first_leader();
-        let genesis_root = create_committee(0, 4, Default::default()).genesis_root();
-        let statement = Complaint { term: Term(0) };
-        let [to, first, second] = [1, 2, 3].map(|offset| (leader + offset) % 4);
-        let inject = |(time_ms, from): (u64, usize)| {
-            let signer =
-                SignerStandIn { index: ValidatorIndex(from as u16), meter: Default::default() };
-            let signature = signer.sign_vote(statement.get_signing_digest(genesis_root));
-            let message =
-                Box::new(Message::Vote(AnyVote::Complaint(Vote { statement, signature })));
-            (time_ms, Fault::InjectMessage { from, to, message })
-        };
-        scenario.faults = [(2000, first), (2000 + gap_ms, second)].map(inject).into();
-        assert_eq!(run_scenario(&scenario).unwrap().term, expected_term, "gap of {gap_ms} ms");
-    }
+    assert_eq!(run_complaints(4, &[2000, 3000]), 1);
+    assert_eq!(run_complaints(4, &[2000, 7000]), 0);
+}
+
+#[test]
+fn faulty_third_and_two_false_alarms_do_not_replace_the_leader_of_sixteen() {
+    assert_eq!(run_complaints(16, &[2000; 7]), 0);
+    assert_eq!(run_complaints(16, &[2000; 8]), 1);
 }
 
 #[test]

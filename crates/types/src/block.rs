@@ -70,7 +70,7 @@ pub struct Complaint {
     pub term: Term,
 }
 
-/// Complaints of enough validators that one is honest. It starts the next term.
+/// Complaints of about half of the validators. It starts the next term.
 pub type TermCertificate = Certificate<Complaint>;
 
 impl Signable for Block {
@@ -96,8 +96,10 @@ impl Certifiable for BlockStatement {
 }
 
 impl Certifiable for Complaint {
+    /// Halfway between `f + 1` and a quorum. The faulty validators may complain always or never:
+    /// neither a few honest false alarms nor a few honest abstentions then decide.
     fn get_threshold(committee: &Committee) -> usize {
-        committee.max_faulty() + 1
+        committee.max_faulty() + 1 + committee.max_faulty() / 2
     }
 }
 
