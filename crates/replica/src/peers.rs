@@ -11,7 +11,11 @@ const TOTAL_SERVE_BYTES_PER_MS: u64 = 96_000;
 /// Bytes per millisecond that all peers together may send unasked. One share carries this
 /// validator's part of 15 proofs a second from that peer, in a committee of any size.
 const TOTAL_UNSOLICITED_BYTES_PER_MS: u64 = 64_000;
-/// A peer may save up its share of this long.
+/// In a larger committee a validator relays only some proofs, so the total falls in proportion...
+const MAX_FULL_BUDGET_SIZE: u64 = 100;
+/// ...down to this, which is what the shards of 15 proofs a second amount to.
+const MIN_TOTAL_UNSOLICITED_BYTES_PER_MS: u64 = 16_000;
+/// A peer may save up its share of the full total for this long.
 const UNSOLICITED_BURST_MS: u64 = 2000;
 /// A first mute lasts this long, and each further one four times as long, up to `FIRST_BAN_MS`.
 const FIRST_MUTE_MS: u64 = 10_000;
@@ -156,8 +160,11 @@ impl Peers {
         peer: ValidatorIndex,
         byte_count: usize,
     ) -> Option<u64> {
-        let bytes_per_ms = TOTAL_UNSOLICITED_BYTES_PER_MS / self.records.len() as u64;
-        let capacity = UNSOLICITED_BURST_MS * bytes_per_ms;
+        let size = self.records.len() as u64;
+        let total_bytes_per_ms = (TOTAL_UNSOLICITED_BYTES_PER_MS * MAX_FULL_BUDGET_SIZE / size)
+            .clamp(MIN_TOTAL_UNSOLICITED_BYTES_PER_MS, TOTAL_UNSOLICITED_BYTES_PER_MS);
+        let bytes_per_ms = total_bytes_per_ms / size;
+        let capacity = UNSOLICITED_BURST_MS * (TOTAL_UNSOLICITED_BYTES_PER_MS / size);
         self.update(peer, |record| {
             if record.unsolicited_budget.try_charge(now, bytes_per_ms, capacity, byte_count) {
                 return None;
@@ -269,6 +276,18 @@ mod tests {
                 let now = Time { monotonic_ms, unix_ms: 0 };
                 assert_eq!(peers.charge_unsolicited(now, PEER, byte_count), None, "size {size}");
             }
+        }
+    }
+
+    #[test]
+    fn flood_that_is_spread_over_four_hundred_links_is_muted_but_shards_are_not() {
+        // One shard of every fourth of 11 proofs a second, against a junk proof every 5 s.
+        for (interval_ms, byte_count, is_muted) in [(360, 14_000, false), (5000, 400_000, true)] {
+            let mut peers = create_peers(400);
+            for monotonic_ms in (0..if is_muted { 15_000 } else { 600_000 }).step_by(interval_ms) {
+                peers.charge_unsolicited(Time { monotonic_ms, unix_ms: 0 }, PEER, byte_count);
+            }
+            assert_eq!(peers.is_muted(PEER), is_muted);
         }
     }
 
