@@ -27,7 +27,7 @@ depose one leader after another. An entry now also has an expiry on the monotoni
 the fix, probably because no client used the one validator that it skewed; it now skews all.
 
 This mode is also the test for the one unexplained `Pending` in [http-api.md](http-api.md), if its cause was in the replica. It found no
-other lost request. That test has no clock step, so its cause is still not known.
+other lost request. That test has no clock step, so its cause is still not known. It passed 509 further runs, three at a time on two cores.
 
 **A rollback got a leader banned, and the ban blocked its recovery** (1 of 1,500 `combined` seeds at 4). A leader was restored from a backup
 300 ms old. No certificate held a newer vote of its own, so it proposed again in a round that it had used. Proposing ahead widens that
@@ -66,3 +66,12 @@ A devnet's validators stop when a pipe from the devnet closes. `PR_SET_PDEATHSIG
 
 Reads now wait for the height that storage has finalized, which reverses a choice in [promise-check.md](promise-check.md). Storage's height
 moves before any receipt leaves, so it covers every case. The wait is for a batch that the read store is about to apply, during which reads were already blocked.
+
+`fault-test inject` on one machine found no violation in these runs, one of each:
+
+| Validators | Load | Fault | Result |
+| --- | --- | --- | --- |
+| 4 | 30,000/s, 2 million accounts | Wipe | State sync of 128 heights in 0.9 s; ready 1.4 s after its first log line of recovery |
+| 4 | The same | Pause of 35 s, `proof_margin` 2 | State sync from height 6 to 128 in 0.8 s, without a restart |
+| 4 | 5,000/s | No quorum for 35 s | First new receipt 0.8 s after the restart; no later gap of 2 s |
+| 7 | 5,000/s | All ten kinds | First new receipt 0.2 to 0.7 s after each of four outages |
