@@ -63,14 +63,12 @@ fn sponge_and_compression_match_the_library() {
     for length in 1..26 {
         let packed: Vec<PackedVal> = (0..length).map(|_| random.random()).collect();
         let values: Vec<_> = packed.iter().copied().map(get_last_lane).collect();
-        let (digest, packed_digest) =
-            (hash::hash_values(&values), hash::hash_values_packed(&packed));
+        let digest = hash::hash_values(&values);
         assert_eq!(digest, sponge.hash_slice(&values));
-        assert_eq!(packed_digest.map(get_last_lane), digest);
         let expected = compression.compress([digest, [values[0]; 8]]);
         assert_eq!(hash::compress(digest, [values[0]; 8]), expected);
         assert_eq!(
-            hash::compress_packed(packed_digest, [packed[0]; 8]).map(get_last_lane),
+            hash::compress_packed(digest.map(PackedVal::from), [packed[0]; 8]).map(get_last_lane),
             expected
         );
     }

@@ -94,12 +94,10 @@ pub fn compress_packed(left: Digest<PackedVal>, right: Digest<PackedVal>) -> Dig
 ///
 /// There is no padding: every input of one use must have the same length.
 pub fn hash_values(values: &[Val]) -> Digest {
-    absorb(values, permute)
-}
-
-/// [`hash_values`] in every lane.
-pub fn hash_values_packed(values: &[PackedVal]) -> Digest<PackedVal> {
-    absorb(values, permute_packed)
+    truncate(values.chunks(RATE).fold([Val::ZERO; WIDTH], |mut state, chunk| {
+        state[..chunk.len()].copy_from_slice(chunk);
+        permute(state)
+    }))
 }
 
 pub fn encode_state_root(digest: Digest) -> StateRoot {
@@ -143,11 +141,4 @@ fn permute_rows(rows: &mut [[Val; WIDTH]; LANE_COUNT]) {
     pack_rows(rows.as_flattened(), WIDTH, |index, vector| state[index] = vector);
     Poseidon2.permute_mut(&mut state);
     unpack_rows(&state, rows.as_flattened_mut());
-}
-
-fn absorb<T: Copy + Default>(values: &[T], permute: fn([T; WIDTH]) -> [T; WIDTH]) -> Digest<T> {
-    truncate(values.chunks(RATE).fold([T::default(); WIDTH], |mut state, chunk| {
-        state[..chunk.len()].copy_from_slice(chunk);
-        permute(state)
-    }))
 }
