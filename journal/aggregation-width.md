@@ -21,6 +21,17 @@ and 8 than that, perhaps because the smaller tables suit the cache; the runs are
 memory and the cost of a nearly empty step, which a quiet ledger pays at every flush. Four would halve those, and are the
 width to try if small machines matter more than peak load. Eight send half as many range proofs per batch as four.
 
+Four slots were later built in full, with their keys (commit d50350a), and reverted. Three alternating runs on 2 threads of an
+idle Zen 3 machine, with a cached key:
+
+| Slots | Step, s | Per batch, s | Proof, kB | Keys | Batches in a tree of 2 levels |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 1.20, 1.15, 1.32 | 0.40, 0.38, 0.44 | 397 | 77 | 16 |
+| **8** | 2.47, 2.33, 2.31 | 0.35, 0.33, 0.33 | 420 | 211 | 64 |
+
+On a quiet machine the cell count is right after all: four slots cost 15 to 20% more per batch. Sixteen were not built in full,
+because their mixes of three classes need more keys than the 256 that one byte names.
+
 ## Size classes
 
 | Option | Verdict |

@@ -63,6 +63,46 @@ verifier, so 2^10, 2^11 and 2^18 are left out. The price: 7,500 uniform transfer
 and cost 2,030 core-µs each, against 595 when the leader cuts the batch at 2^17 (6,600 transfers). A leader must fill
 classes.
 
+The leader's rule was to cut to the next smaller class if that holds 75% of the backlog. That suits an octave, but from 8,800
+uniform transfers over 20 million accounts it chose 2^19, at up to three times the cost per transfer. It now always cuts to
+2^17. Adding a 2^18 class was the alternative: its proofs would not fit eight to a step, and would take twice as long as the
+largest that a leader now chooses. A cut batch can then be a quarter of the operation limit, so the followers' test for "the
+leader is at capacity" also looks at the class.
+
+A prover was free to use a larger class, and could have made every batch a step of its own. The class depended on the account
+count, which the finality path does not have. But the outcomes name each opened id, so operations and outcomes give the exact
+row count, and validators now require the smallest class. Counting by one sort takes 0.1 ms for 3,000 transfers, where the
+B-tree took 1.0 ms.
+
+## Cutting the hashing per transfer
+
+A batch of 3,100 has 10.5 tree rows per transfer. The levers that need no other permutation:
+
+| Lever | Rows saved | Status |
+| --- | --- | --- |
+| A tree as deep as the ledger, not 28 levels | 7 a batch | Counted. Paths share the levels above the accounts |
+| Five accounts per bottom node | 5% | Simulated, above |
+| The operations are not hashed in the circuit | 0.5 a transfer | **Built: commit 5bf23dd, reverted** |
+
+In that commit the digest is BLAKE3 and only enters the transcript. The validator replays the transcript up to the
+out-of-domain point, interpolates the eight fields of its own operations there, and compares them with the opened row of the
+operation table. The two operation trees, their parity flag and their distant level all disappear. A forgery that omits
+operations under the full batch's digest satisfies every constraint, and fails that comparison.
+
+Full classes at 2 million accounts, one Zen 3 thread, three alternating runs:
+
+| Traffic, tree rows | Transfers held, before | After | Core-µs per transfer, before | After | Verify, ms, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zipf, 2^14 | 1,261 | 1,326 | 600, 547, 529 | 619, 503, 490 | 4.5, 4.1, 4.0 | 5.7, 4.1, 3.9 |
+| Zipf, 2^15 | 3,134 | 3,361 | 500, 438, 438 | 390, 387, 377 | 5.6, 4.7, 4.6 | 4.5, 4.4, 4.5 |
+| Zipf, 2^16 | 8,136 | 8,192 | 357, 310, 317 | 312, 318, 317 | 6.3, 5.7, 6.0 | 5.2, 5.4, 5.6 |
+| Uniform, 2^15 | 1,963 | 2,036 | 670, 649, 636 | 686, 617, 618 | 4.3, 4.4, 4.3 | 4.3, 4.2, 4.3 |
+
+A class holds 4 to 7% more, and nothing more from 2^16 up with skewed traffic, where the operation table is full first. The
+proof's tree table is as tall, so latency does not improve. Against that, a batch proof would bind its operations only for a
+verifier that has all of them, so the aggregate could never be extended to commit to the operations. The binding would also
+rest on a check outside the library's verifier and outside the computed security bound. That was not worth 7%.
+
 ## Measurements
 
 One thread of a shared 32-core AVX-512 machine, 7,500 transfers, Zipf 0.99, 2 million accounts. Other jobs moved single

@@ -37,13 +37,29 @@ Grinding fell from 20 bits to 18 for latency. Its cost is exponentially distribu
 at 60 ns a permutation, 20 bits take 63 core-ms on average and 290 at p99, and 18 bits a quarter of that. A batch of 200
 transfers takes about 100 core-ms in all. Three more queries add 4% to the proof.
 
-## Rate 1/2 or 1/4
+## Blowup against proof size
 
-Rate 1/2 halves the hashing and the low-degree extension, and doubles the queries. A study before this code existed, with the
-library's prover and 2^17 permutations, measured 239 ms against 363 ms on 16 cores, 567 kB against 328 kB, and 7.1 ms against
-4.7 ms to verify. Rate 1/2 was not measured again with our prover. We kept 1/4 because a proof is made once but is sent to
-and verified by every validator, and verified again inside the recursion circuit. It meets the proving target
-(`prover-speed.md`), and rate 1/2 misses the verification target.
+Rate 1/2 halves the hashing and the low-degree extension, and doubles the queries. Rates 1/2 and 1/8 were both built, with
+their recursion keys, at 100 proven bits or more, and then reverted. Each ran alternately with rate 1/4, three times, on a Zen 3
+machine with AVX2. Its host was busy, so rate 1/4 has a row for each session. The batch is 3,000 transfers.
+
+| Rate, queries | Commit | Prove on 8 threads, ms | On 1 thread, s | Proof, kB | Verify, ms | Step on 8 threads, s | Slots | Range proof, kB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1/2, 170 | 3849830 | 108, 163, 140 | 0.73, 0.95, 0.79 | 695 | 6.9, 10.9, 7.6 | 0.51, 0.69, 0.53 | 3 | 750 |
+| **1/4, 84** | c40c6b3 | 249, 271, 256 | 1.48, 1.40, 1.65 | 389 | 5.8, 6.5, 7.1 | 0.73, 1.07, 0.93 | 8 | 420 |
+| 1/8, 56 | 552b58a | 436, 321, 401 | 3.04, 2.31, 2.90 | 288 | 3.7, 3.6, 5.2 | 1.21, 1.53, 1.58 | 8 | 310 |
+| **1/4, 84** | c40c6b3 | 246, 190, 234 | 1.49, 1.22, 1.39 | 389 | 6.1, 4.4, 4.8 | 1.11, 0.75, 0.95 | 8 | 420 |
+
+Rate 1/2 proves 45% faster, which is the largest gain in latency that the proof system has left. We kept 1/4:
+
+- A proof is made once, but each of 400 validators receives, relays, verifies and stores it. They were already over their CPU
+  budget, and at 10 batches a second 306 kB more is 24 Mbit/s more for each, before erasure coding.
+- Aggregation costs twice as much per batch: a step takes 57% of the time, and retires 2 batches instead of 7. (By row count a
+  fourth slot overflows the tables by a little. It was not tried.)
+- Going down one size class buys about the same proving time for about the same traffic, shortens the wait for a batch too, and
+  is a setting instead of a format. It does cost more prover CPU and more consensus rounds.
+
+Rate 1/8 saves 26% of the bytes for 70% more proving time. Rate 1/2 is the one to choose for a small committee on a fast network.
 
 ## Merkle openings
 

@@ -102,6 +102,64 @@ This code executes more instructions than the library's, though fewer that need 
 thread its gain shrinks to about 5% (81 against 85). It has not been timed on Intel processors.
 `cargo run --release -p silverbrook-stark --example permutation` compares the two.
 
+## Wall time on 8 threads
+
+On a cluster, one proof was half of a transfer's latency, and seemed to use 5.4 of 8 vCPUs. The guess was that serial phases
+were to blame. Timers between the phases, for 3,000 transfers (2^15 rows) on an otherwise idle Zen 3 machine, say otherwise.
+These are the median of three runs after the first change below, in ms:
+
+| Phase | 1 thread | 8 threads | Speed-up |
+| --- | --- | --- | --- |
+| Operation and leaf tables | 1.0 | 1.2 | none |
+| Hashing the batch's trees | 9.5 | 6.1 | 1.6 |
+| Expanding the tree table | 19 | 3.4 | 5.7 |
+| Main extension | 153 | 24 | 6.4 |
+| Main commitment | 706 | 115 | 6.1 |
+| LogUp trace and commitment | 121 | 21 | 5.7 |
+| Quotient and commitment | 133 | 23 | 5.7 |
+| Openings | 28 | 7.5 | 3.7 |
+| FRI rounds | 29 | 7.4 | 3.9 |
+| Queries and encoding | 2.4 | 2.2 | 1.1 |
+
+The main commitment has no serial part and still gains only 6.1, presumably because vCPUs share cores. Against that ceiling
+all other phases lose about 15 ms of 210. Grinding averages 2 to 4 ms on 8 threads, so its variance does not matter either.
+**The time is work, not idleness**, and only fewer rows or a lower blowup would cut it by much.
+
+| Change | Gain by itself |
+| --- | --- |
+| The tree table is expanded straight into SIMD lanes; a Merkle block waits only for its children; threads take blocks from a queue; the class is found by sorting (72c4440, f5afe6d) | Zen 3, 8 threads: 143-155 to 118-122 ms at 2^14, 249-264 to 211-233 at 2^15, 452-475 to 400-432 at 2^16. None on one thread, where hashing each node twice costs what the transposition did |
+| Subtrees instead of levels as tasks (af74070) | Trace on 8 threads: 10-11 to 7-9 ms, in different sessions |
+| Poseidon2, below | 6% of hashing with AVX-512 IFMA |
+
+All together against 250bf7f, three alternating runs each, 8 threads, in ms:
+
+| Transfers | Zen 3, before | After | Zen 5 at a load of 60 to 90, before | After |
+| --- | --- | --- | --- | --- |
+| 1,200 | 132, 126, 118 | 113, 122, 100 | 90, 112, 94 | 86, 99, 85 |
+| 3,000 | 218, 228, 201 | 205, 220, 205 | 185, 181, 177 | 125, 151, 152 |
+| 8,000 | 398, 441, 381 | 400, 446, 380 | 288, 306, 322 | 279, 225, 250 |
+| 16,000 | 746, 903, 729 | 769, 777, 741 | | |
+
+The second Zen 3 session shows less gain than the first, and none from 2^16 up. The gain is largest on the busy machine,
+where a barrier waits for a preempted thread. On one Zen 5 thread 3,000 transfers went from 634, 712, 697 ms to 550, 652, 538.
+
+### A second attempt at Poseidon2
+
+Nanoseconds per permutation, all versions in one process, as the 10th and the 90th percentile of 4,000 short samples. Those
+are about an idle and a busy sibling thread.
+
+| Attempt | Ours, before | Outcome |
+| --- | --- | --- |
+| Round constants in the S-box's accumulator, small factors reduced once in five updates, sums in the product's accumulator: about a fifth fewer operations in the partial rounds | 47 and 95, against 45 and 100 | No gain alone |
+| That, and four S-boxes interleaved by inline assembly | 46 and 101, against 45 and 110 | Full rounds 15% faster |
+| Eight S-boxes interleaved | 51 and 106 | Too many registers |
+| Partial rounds ordered by hand, in two ways | 46 to 49 and 106 to 110, against 47 and 111 | No gain |
+| One state at a time | 63, against 45 | Bound by latency |
+| Four interleaved, and the partial rounds on a local copy of the states | 41 and 95, against 44 and 101 | **Kept** |
+
+Wrong guess: that the instruction count was the limit. Assembly loops show that register copies beside IFMA are free. The
+local copy mattered because inline assembly stops the compiler from keeping memory in registers.
+
 ## Verifier
 
 The library's verifier hashes one Merkle node at a time, which took 19 ms in an earlier study. Ours hashes one tree level
