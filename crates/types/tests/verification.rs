@@ -27,7 +27,7 @@ impl Fixture {
         Self { committee: Committee::new(&genesis).unwrap(), validators, transfer_keys }
     }
 
-    fn cast<T: Signable>(&self, voter: u16, statement: T) -> Ballot<Vote<T>> {
+    fn cast_vote<T: Signable>(&self, voter: u16, statement: T) -> Ballot<Vote<T>> {
         let message = statement.get_signing_digest(self.committee.genesis_root());
         let signature = self.validators[usize::from(voter)].sign_vote(message);
         Ballot {
@@ -37,10 +37,10 @@ impl Fixture {
         }
     }
 
-    fn certify(&self, statement: BlockStatement) -> QuorumCertificate {
+    fn create_certificate(&self, statement: BlockStatement) -> QuorumCertificate {
         let mut collector = VoteCollector::default();
         let mut results =
-            (0..).map(|it| collector.add_vote(&self.committee, self.cast(it, statement)));
+            (0..).map(|it| collector.add_vote(&self.committee, self.cast_vote(it, statement)));
         let certificate = results.find_map(|it| it.into_certificate(AnyVote::Ordering, drop));
         certificate.unwrap().into_inner()
     }
@@ -60,7 +60,7 @@ fn create_statement(round: u64) -> BlockStatement {
 #[test]
 fn certificate_covers_its_round_signers_and_ledger() {
     let fixture = Fixture::new(4);
-    let certificate = fixture.certify(create_statement(5));
+    let certificate = fixture.create_certificate(create_statement(5));
     assert_eq!(certificate.signers.count_signers(), 3);
     assert!(certificate.clone().verify(&fixture.committee).is_ok());
     assert!(certificate.clone().verify(&Fixture::new(3).committee).is_err());
@@ -78,30 +78,30 @@ fn repeated_vote_counts_once() {
     let mut collector = VoteCollector::default();
     for voter in [0, 0, 1, 1, 0] {
         let collected =
-            collector.add_vote(&fixture.committee, fixture.cast(voter, create_statement(1)));
+            collector.add_vote(&fixture.committee, fixture.cast_vote(voter, create_statement(1)));
         assert!(matches!(collected, Collected::Pending));
     }
 }
 
 #[test]
-fn collector_certifies_without_the_liars() {
+fn collector_certifies_without_the_invalid_votes() {
     let fixture = Fixture::new(10);
     let (mut collector, mut suspects) = (VoteCollector::default(), Vec::new());
     for voter in 0..10 {
-        let mut ballot = fixture.cast(voter, create_statement(1));
+        let mut ballot = fixture.cast_vote(voter, create_statement(1));
         match voter {
             0 => ballot.vote.signature = BlsSignature([0xff; 96]),
             3 | 4 => {
-                ballot.vote.signature = fixture.cast(voter, create_statement(2)).vote.signature
+                ballot.vote.signature = fixture.cast_vote(voter, create_statement(2)).vote.signature
             }
             _ => {}
         }
         let collected = collector.add_vote(&fixture.committee, ballot);
         assert!(collected.into_certificate(AnyVote::Ordering, |it| suspects = it).is_none());
     }
-    let (accepted, mut liars) = partition_ballots(&fixture.committee, &suspects);
-    liars.sort();
-    assert_eq!(liars, [0, 3, 4].map(ValidatorIndex));
+    let (accepted, mut invalid_voters) = partition_ballots(&fixture.committee, &suspects);
+    invalid_voters.sort();
+    assert_eq!(invalid_voters, [0, 3, 4].map(ValidatorIndex));
     let certificate = accepted.into_iter().find_map(|ballot| {
         let AnyVote::Ordering(vote) = ballot.vote.clone() else { return None };
         let collected = collector.add_vote(&fixture.committee, ballot.map(|_| vote));
@@ -119,7 +119,8 @@ fn timeout_certificate_cannot_understate_a_reported_round() {
     let mut collector = VoteCollector::default();
     let certificate = [(0, 3), (1, 7), (2, 3)].into_iter().find_map(|(voter, high_round)| {
         let statement = TimeoutStatement { round: Round(9), high_round: Round(high_round) };
-        let collected = collector.add_timeout(&fixture.committee, fixture.cast(voter, statement));
+        let collected =
+            collector.add_timeout(&fixture.committee, fixture.cast_vote(voter, statement));
         collected.into_certificate(AnyVote::Timeout, drop)
     });
     let mut certificate = certificate.unwrap().into_inner();
@@ -139,15 +140,16 @@ fn opposite_voting_keys_do_not_prevent_a_timeout_certificate() {
         members[1].voting_key = BlsPublicKey(PublicKey::uncompress(&bytes).unwrap().serialize());
     });
     let cast_timeout = |voter, high_round| {
-        fixture.cast(voter, TimeoutStatement { round: Round(9), high_round: Round(high_round) })
+        fixture
+            .cast_vote(voter, TimeoutStatement { round: Round(9), high_round: Round(high_round) })
     };
     let mut opposite = Ballot { voter: ValidatorIndex(1), ..cast_timeout(0, 3) };
     let mut bytes = Signature::deserialize(&opposite.vote.signature.0).unwrap().compress();
     bytes[0] ^= SIGN_FLAG;
     opposite.vote.signature = BlsSignature(Signature::uncompress(&bytes).unwrap().serialize());
-    let (_, liars) =
+    let (_, invalid_voters) =
         partition_ballots(&fixture.committee, &[opposite.clone().map(AnyVote::Timeout)]);
-    assert_eq!(liars, []);
+    assert_eq!(invalid_voters, []);
 
     let mut collector = VoteCollector::default();
     let mut ballots = [cast_timeout(0, 3), opposite]
@@ -165,7 +167,7 @@ fn opposite_voting_keys_do_not_prevent_a_timeout_certificate() {
 fn degenerate_signatures_blame_only_their_senders() {
     let fixture = Fixture::new(8);
     let mut ballots: Vec<_> =
-        (0..8).map(|voter| fixture.cast(voter, create_statement(1))).collect();
+        (0..8).map(|voter| fixture.cast_vote(voter, create_statement(1))).collect();
     let infinity = BlsSignature(Signature::from(blst::blst_p1_affine::default()).serialize());
     let mut compressed = [0; 96];
     let signature = Signature::deserialize(&ballots[3].vote.signature.0).unwrap();
@@ -182,9 +184,9 @@ fn degenerate_signatures_blame_only_their_senders() {
     ballots[3].vote.signature = BlsSignature(compressed);
     ballots[4].vote.signature = BlsSignature(outside_subgroup.serialize());
     let ballots: Vec<_> = ballots.into_iter().map(|it| it.map(AnyVote::Ordering)).collect();
-    let (accepted, mut liars) = partition_ballots(&fixture.committee, &ballots);
-    liars.sort();
-    assert_eq!((accepted.len(), liars), (4, [1, 2, 3, 4].map(ValidatorIndex).to_vec()));
+    let (accepted, mut invalid_voters) = partition_ballots(&fixture.committee, &ballots);
+    invalid_voters.sort();
+    assert_eq!((accepted.len(), invalid_voters), (4, [1, 2, 3, 4].map(ValidatorIndex).to_vec()));
 }
 
 #[test]
