@@ -72,7 +72,7 @@ impl Finality {
         }
     }
 
-    /// `verified` is `None` if the proof failed; the caller deals with the culprit.
+    /// `verified` is `None` if the proof failed; the caller deals with the offender.
     pub fn handle_proof_verdict(&mut self, block_id: BlockId, verified: Option<VerifiedProof>) {
         self.inbox.verification_count = self.inbox.verification_count.saturating_sub(1);
         let Some(index) = self.slots.iter().position(|it| it.entry.block_id == block_id) else {

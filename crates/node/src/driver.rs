@@ -225,7 +225,7 @@ impl Driver {
             Event::Frame { from, frame } => match borsh::from_slice::<Message>(&frame) {
                 Ok(message) => {
                     let metrics = &self.services.metrics;
-                    metrics.record_messages("received", message.name(), 1, frame.len());
+                    metrics.record_messages("received", message.get_name(), 1, frame.len());
                     self.replica.handle_message(now, from, message);
                 }
                 Err(error) => {
@@ -269,7 +269,7 @@ impl Driver {
                 Output::Job(job) => {
                     let (services, context) = (services.clone(), self.context.clone());
                     self.workers.jobs.spawn_fifo(move || {
-                        let (name, start) = (job.name(), Instant::now());
+                        let (name, start) = (job.get_name(), Instant::now());
                         let result = Box::new(job.run(&context));
                         services.metrics.record_job(name, start.elapsed());
                         services.driver.send(Input::JobResult { generation, result });
@@ -347,7 +347,7 @@ fn wrap_replica(replica: Replica, _: &Context) -> Participant {
 
 fn send_message(services: &Services, to: &[ValidatorIndex], message: &Message) {
     let frame = encode(message);
-    services.metrics.record_messages("sent", message.name(), to.len(), frame.len());
+    services.metrics.record_messages("sent", message.get_name(), to.len(), frame.len());
     let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Priority };
     services.network.send(to, lane, frame.into());
 }

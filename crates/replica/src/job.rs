@@ -62,7 +62,7 @@ pub(crate) enum Verdict {
 
 impl Job {
     /// The kind, for metrics.
-    pub fn name(&self) -> &'static str {
+    pub fn get_name(&self) -> &'static str {
         match self.0 {
             Task::Requests(_) => "check_requests",
             Task::Batch { .. } => "check_batch",

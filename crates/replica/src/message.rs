@@ -53,7 +53,7 @@ impl Message {
     }
 
     /// The kind, for metrics.
-    pub fn name(&self) -> &'static str {
+    pub fn get_name(&self) -> &'static str {
         match self {
             Self::Vote(AnyVote::Ordering(_)) => "ordering_vote",
             Self::Vote(AnyVote::Finality(_)) => "finality_vote",

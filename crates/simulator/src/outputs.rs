@@ -107,14 +107,15 @@ impl Simulation<'_> {
     ) -> Result<(), Violation> {
         let frame: Rc<[u8]> = encode(message).into();
         if frame.len() > MAX_MESSAGE_BYTES {
-            let detail = format!("machine {from} sent {} bytes of {}", frame.len(), message.name());
+            let detail =
+                format!("machine {from} sent {} bytes of {}", frame.len(), message.get_name());
             return Property::Bounds.require(!self.machines[from].is_honest, || detail);
         }
-        tracing::debug!(kind = message.name(), to = ?recipients.iter().map(|it| it.0).collect::<Vec<_>>());
+        tracing::debug!(kind = message.get_name(), to = ?recipients.iter().map(|it| it.0).collect::<Vec<_>>());
         if self.is_measuring() && self.machines[from].is_honest {
-            self.report.count_messages(message.name(), recipients.len(), frame.len());
+            self.report.count_messages(message.get_name(), recipients.len(), frame.len());
         }
-        self.report.sample_frames.entry(message.name()).or_insert_with(|| frame.to_vec());
+        self.report.sample_frames.entry(message.get_name()).or_insert_with(|| frame.to_vec());
         for &recipient in recipients {
             for to in self.find_machines(recipient) {
                 let Some(link_id) = self.machines[from].links[to] else { continue };

@@ -11,7 +11,7 @@ use silverbrook_replica::{BatchPayload, Message};
 use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::SignedProof;
 
-/// The number of values of `Message::name`.
+/// The number of values of `Message::get_name`.
 const MESSAGE_KIND_COUNT: usize = 23;
 const CASE_COUNT: u64 = 10_000;
 

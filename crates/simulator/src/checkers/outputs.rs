@@ -116,14 +116,14 @@ impl Simulation<'_> {
             }
             _ => true,
         };
-        self.require_durable(is_durable, || format!("machine {index}: {}", message.name()))
+        self.require_durable(is_durable, || format!("machine {index}: {}", message.get_name()))
     }
 
     fn check_evidence(&self, index: usize, evidence: &Evidence) -> Result<(), Violation> {
-        let (context, culprit) = (&self.machines[index].context, evidence.get_offender());
+        let (context, offender) = (&self.machines[index].context, evidence.get_offender());
         let is_valid = evidence.verify(&self.committee, &*context.proof_system);
-        let describe = || format!("machine {index} accuses {culprit} with {evidence:?}");
-        Property::NoFalseBlame.require(is_valid && !self.is_blameless(culprit), describe)
+        let describe = || format!("machine {index} accuses {offender} with {evidence:?}");
+        Property::NoFalseBlame.require(is_valid && !self.is_blameless(offender), describe)
     }
 
     /// With `PlantedBug::SkippedFsync` the loss itself must be detected, after a power loss.
