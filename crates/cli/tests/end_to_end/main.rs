@@ -3,6 +3,7 @@
 mod bad_input;
 mod ceremony;
 mod commands;
+mod compatibility;
 mod faults;
 mod gateway;
 mod harness;

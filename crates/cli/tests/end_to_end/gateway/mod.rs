@@ -13,20 +13,20 @@ use tokio::runtime::Runtime;
 use crate::harness::{Process, Workspace, wait_until};
 
 const COMMAND: &str = "gateway --cluster net --member 0 --data-dir data --token-file token";
-const CREATE: &str = "--create --listen 127.0.0.1:0";
-const RESTART: &str = "--listen 127.0.0.1:0";
+pub const CREATE: &str = "--create --listen 127.0.0.1:0";
+pub const RESTART: &str = "--listen 127.0.0.1:0";
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
 
 /// Calls member 0's gateway with its token.
 #[derive(Clone)]
-struct Caller {
+pub struct Caller {
     http: Client,
     url: String,
     token: String,
 }
 
-fn start_gateway(workspace: &Workspace, arguments: &str) -> (Process, Caller) {
+pub fn start_gateway(workspace: &Workspace, arguments: &str) -> (Process, Caller) {
     let process = workspace.start_command(&format!("{COMMAND} {arguments}"));
     let mut announcement = None;
     wait_until("the gateway listens", || {
@@ -89,7 +89,7 @@ impl Caller {
         send_once(self.create_get(path))
     }
 
-    fn post_json(&self, path: &str, key: &str, body: impl ToString) -> Value {
+    pub fn post_json(&self, path: &str, key: &str, body: impl ToString) -> Value {
         RUNTIME.block_on(retry_call(self.create_post(path, key, body))).unwrap()
     }
 

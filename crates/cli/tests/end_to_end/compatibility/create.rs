@@ -1,0 +1,196 @@
+//! Writes the fixtures of this release's format version.
+
+use std::fs;
+
+use itertools::Itertools;
+use serde_json::{Map, Value, json};
+use silverbrook_state::State;
+use silverbrook_storage::Options;
+use silverbrook_types::Height;
+use silverbrook_types::limits::FORMAT_VERSION;
+use walkdir::WalkDir;
+
+use super::{
+    PLACEHOLDER_NAME, SUBMIT, URL_PREFIX, copy_tree, follow_ledger, get_fixture_directory,
+    open_storage,
+};
+use crate::gateway::{CREATE, RESTART, start_gateway};
+use crate::harness::{Workspace, wait_until};
+
+const ACCOUNTS: &str = "account,member,balance\n0,0,9000000000000000000\n1,1,0\n2,2,100\n3,0,0\n";
+/// Every outcome of a transfer.
+const PAYMENTS: &str = "from,to,amount,reference,linked
+0,1,12,18446744073709551615,false
+0,0,1,2,false
+0,9,1,3,false
+2,1,1,4,false
+3,1,1,5,false
+0,1,1,6,true
+3,1,1,7,false
+0,2,10,1,false
+";
+const SETTINGS: &str = "--accounts-file accounts.csv --account-quota 10 --seed public-test-keys";
+const WARNING: &str = "# TEST ONLY: the keys of this ledger are public.\n";
+const FILE_NAMES: [&str; 16] = [
+    "accounts.csv",
+    "audit-state.json",
+    "audit.bundle",
+    "backup",
+    "balance.proof",
+    "contributions",
+    "data",
+    "expected.json",
+    "history.archive",
+    "net",
+    "payments.csv",
+    "payments.csv.journal",
+    "profile.toml",
+    "receipts.csv",
+    "token",
+    "trade.receipt",
+];
+
+#[test]
+#[ignore = "writes into the repository; run it once for each new format version"]
+fn create_fixtures() {
+    let target = get_fixture_directory(FORMAT_VERSION);
+    assert!(!target.exists(), "{} exists, and a released fixture never changes", target.display());
+    let workspace = Workspace::new();
+    let mut expected = run_ledger(&workspace);
+    let genesis_root = expected["genesis_root"].as_str().unwrap().to_owned();
+    write_snapshot_and_index(&workspace);
+    remove_unneeded_files(&workspace);
+    write_member_files(&workspace, &genesis_root);
+    workspace.expect_json(0, "backup create --config net/validator-3/node.toml --output backup");
+
+    let root = format!("--genesis-root {genesis_root}");
+    expected["offline"] = record_commands(
+        &workspace,
+        [
+            "genesis assemble --contributions contributions --accounts-file accounts.csv --output new".into(),
+            format!("verify {root} trade.receipt"),
+            format!("verify {root} balance.proof"),
+            format!("audit {root} --bundle audit.bundle"),
+            format!("history verify {root} --genesis-file net/genesis.json --archive history.archive"),
+        ],
+    );
+    workspace.write_file("expected.json", format!("{expected:#}\n"));
+
+    fs::create_dir_all(&target).unwrap();
+    FILE_NAMES.iter().for_each(|name| copy_tree(&workspace.get_path(name), &target.join(name)));
+    let local_path = workspace.get_path("").display().to_string();
+    for entry in WalkDir::new(&target).into_iter().map(Result::unwrap).collect_vec() {
+        if entry.file_type().is_file() {
+            let text = String::from_utf8_lossy(&fs::read(entry.path()).unwrap()).into_owned();
+            assert!(!text.contains(&local_path), "{} names {local_path}", entry.path().display());
+        } else if entry.path().read_dir().unwrap().next().is_none() {
+            fs::write(entry.path().join(PLACEHOLDER_NAME), "").unwrap();
+        }
+    }
+}
+
+/// Finalizes and aggregates a few batches, and returns the results to expect from them.
+fn run_ledger(workspace: &Workspace) -> Value {
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    workspace.write_file("payments.csv", PAYMENTS);
+    let devnet = workspace.start_devnet(SETTINGS);
+    let (genesis_root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 250 --link 0:2:3";
+    workspace.expect_json(0, &format!("{transfer} --reference 7001 --receipt trade.receipt"));
+    workspace.expect_json(1, &format!("{SUBMIT} --receipts receipts.csv"));
+    let opened = {
+        let (_gateway, caller) = start_gateway(workspace, CREATE);
+        caller.post_json("/v1/accounts", "open", "")
+    };
+    // A second start truncates the store's journal, which is created with 64 MiB.
+    drop(start_gateway(workspace, RESTART));
+
+    let height = &opened["height"];
+    let read = format!("--min-height {height} --timeout 300");
+    for index in 0..4 {
+        let balance = format!("balance --cluster net --account 1 --validator {index}");
+        workspace.expect_json(0, &format!("{balance} {read} --proof balance.proof"));
+    }
+    workspace.expect_json(0, &format!("export-proof --url {url} {read} --output audit.bundle"));
+    follow_ledger(workspace, genesis_root, url);
+    let export = "history export --config net/validator-0/node.toml --output history.archive";
+    workspace.expect_json(0, export);
+    let receipt =
+        workspace.expect_json(0, &format!("verify --genesis-root {genesis_root} trade.receipt"));
+    let source = "--cluster net --validator 0 --timeout 300";
+    let online = [
+        format!("request {source} --member 0 --id {}", receipt["request_id"].as_str().unwrap()),
+        format!("statement {source} --account 2 --to-height {height}"),
+    ];
+    json!({
+        "genesis_root": genesis_root,
+        "height": height,
+        "opened": opened,
+        "online": record_commands(workspace, online),
+    })
+}
+
+fn record_commands(workspace: &Workspace, commands: impl IntoIterator<Item = String>) -> Value {
+    let run_command = |command: String| (command.clone(), workspace.expect_json(0, &command));
+    commands.into_iter().map(run_command).collect::<Map<_, _>>().into()
+}
+
+/// A validator writes these only after more operations than a fixture can hold.
+fn write_snapshot_and_index(workspace: &Workspace) {
+    let (_, storage) =
+        open_storage(workspace, Options { index_buffer_entries: 1, ..Options::default() });
+    let genesis = storage.read_snapshot(Height(0)).unwrap().unwrap();
+    let mut state = State::new(genesis.accounts, genesis.quotas).unwrap();
+    let first = storage.read_batch(Height(1)).unwrap();
+    state.apply_outcomes(&first.batch.collect_operations(), &first.outcomes).unwrap();
+    storage.write_snapshot(Height(1), state.quotas(), state.accounts().iter().copied()).unwrap();
+    let index_directory = workspace.get_path("net/validator-0/data/index");
+    wait_until("an index run is written", || {
+        let mut entries = index_directory.read_dir().unwrap();
+        entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(".run."))
+    });
+}
+
+/// Removes what names this machine or its core count, and all copies of the proofs but one.
+fn remove_unneeded_files(workspace: &Workspace) {
+    fs::remove_file(workspace.get_path("net/cluster.json")).unwrap();
+    fs::remove_dir_all(workspace.get_path("net/submitted")).unwrap();
+    for index in 0..4 {
+        let name = format!("net/validator-{index}/node.toml");
+        let text = workspace.read_file(&name);
+        workspace.write_file(&name, format!("{WARNING}{}", text.split("\n[").next().unwrap()));
+        let directory = workspace.get_path(&format!("net/validator-{index}"));
+        fs::remove_file(directory.join("node.log")).unwrap();
+        if index > 0 {
+            fs::remove_dir_all(directory.join("data/proofs")).unwrap();
+            fs::remove_file(directory.join("data/aggregate")).ok();
+        }
+    }
+}
+
+/// Repeats the ceremony with the devnet's keys, which gives the same genesis root.
+fn write_member_files(workspace: &Workspace, genesis_root: &str) {
+    fs::create_dir(workspace.get_path("contributions")).unwrap();
+    for index in 0..4 {
+        let directory = format!("member-{index}");
+        fs::create_dir(workspace.get_path(&directory)).unwrap();
+        for name in ["validator.key", "transfer.key"] {
+            let source = workspace.get_path(&format!("net/validator-{index}/{name}"));
+            fs::copy(source, workspace.get_path(&directory).join(name)).unwrap();
+        }
+        let member =
+            format!("--dir {directory} --index {index} --name {directory} --account-quota 10");
+        let addresses =
+            format!("--api-url {URL_PREFIX}{index} --peer-address 127.0.0.1:3110{index}");
+        workspace.expect_json(0, &format!("genesis contribute {member} {addresses}"));
+        let contribution = workspace.read_file(&format!("{directory}/contribution.json"));
+        workspace.write_file(&format!("contributions/{index}.json"), contribution);
+    }
+    let assemble = "genesis assemble --contributions contributions --accounts-file accounts.csv";
+    workspace.expect_json(0, &format!("{assemble} --output member-0/net"));
+    let init = "init --dir member-0 --genesis member-0/net --recover";
+    workspace.expect_json(0, &format!("{init} --genesis-root {genesis_root}"));
+    let profile = workspace.read_file("member-0/profile.toml");
+    let profile = profile.replace("transfer.key", "net/validator-0/transfer.key");
+    workspace.write_file("profile.toml", format!("{WARNING}{profile}"));
+}

@@ -1,0 +1,169 @@
+//! The files that the first release wrote, in `fixtures/v1`, still open and mean the same.
+
+mod create;
+mod unknown_versions;
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use silverbrook_circuit::verify_batch;
+use silverbrook_storage::{Options, Storage};
+use silverbrook_types::{BatchProof, Committee, GenesisDescriptor, Height};
+use walkdir::WalkDir;
+
+use crate::gateway::{RESTART, start_gateway};
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+/// Keeps an empty directory in Git, and is not copied.
+const PLACEHOLDER_NAME: &str = ".gitkeep";
+const SUBMIT: &str = "submit --cluster net --transfers payments.csv --timeout 300";
+/// The validator URL in `profile.toml` and in the contributions is this prefix and an index.
+const URL_PREFIX: &str = "http://127.0.0.1:3100";
+
+/// A private copy of the fixtures.
+struct Fixtures {
+    workspace: Workspace,
+    genesis_root: String,
+    /// What the release that wrote the files reported about them.
+    expected: Value,
+}
+
+impl Fixtures {
+    fn copy() -> Self {
+        let workspace = Workspace::new();
+        copy_tree(&get_fixture_directory(1), &workspace.get_path(""));
+        let expected: Value = serde_json::from_str(&workspace.read_file("expected.json")).unwrap();
+        let genesis_root = expected["genesis_root"].as_str().unwrap().to_owned();
+        Self { workspace, genesis_root, expected }
+    }
+
+    /// Runs each command of a section of `expected.json`. A result may have gained keys.
+    fn repeat_commands(&self, section: &str) {
+        for (command, expected) in self.expected[section].as_object().unwrap() {
+            assert_contains(&self.workspace.expect_json(0, command), expected);
+        }
+    }
+}
+
+fn get_fixture_directory(version: u16) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../fixtures/v{version}"))
+}
+
+/// Makes the copies private, as key files and the gateway's data must be. Git keeps no such mode.
+fn copy_tree(source: &Path, target: &Path) {
+    for entry in WalkDir::new(source).into_iter().map(Result::unwrap) {
+        let path: PathBuf =
+            target.iter().chain(entry.path().strip_prefix(source).unwrap()).collect();
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(&path).unwrap();
+            fs::set_permissions(&path, Permissions::from_mode(0o700)).unwrap();
+        } else if entry.file_name() != PLACEHOLDER_NAME {
+            fs::copy(entry.path(), &path).unwrap();
+            fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+        }
+    }
+}
+
+fn open_storage(workspace: &Workspace, options: Options) -> (Committee, Storage) {
+    let genesis: GenesisDescriptor =
+        serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
+    let directory = workspace.get_path("net/validator-0/data");
+    let (storage, _) = Storage::open(&directory, genesis.compute_root(), options).unwrap();
+    (Committee::new(&genesis).unwrap(), storage)
+}
+
+/// Returns the first line of `audit --follow` that reports a bundle.
+fn follow_ledger(workspace: &Workspace, genesis_root: &str, url: &str) -> Value {
+    let audit = format!("audit --genesis-root {genesis_root} --url {url} --timeout 300");
+    let process = workspace.start_command(&format!("{audit} --follow --state audit-state.json"));
+    let mut result = None;
+    wait_until("the audit reports a bundle", || {
+        let log = process.read_log();
+        assert!(!log.contains("error: "), "{log}");
+        result = log.lines().find_map(|line| serde_json::from_str(line).ok());
+        result.is_some()
+    });
+    result.unwrap()
+}
+
+#[track_caller]
+fn assert_contains(actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().for_each(|(name, expected)| assert_contains(&actual[name], expected));
+        }
+        (Value::Array(actual), Value::Array(expected)) if actual.len() == expected.len() => {
+            actual.iter().zip(expected).for_each(|pair| assert_contains(pair.0, pair.1));
+        }
+        _ => assert_eq!(actual, expected),
+    }
+}
+
+#[test]
+fn genesis_receipt_balance_proof_bundle_and_archive_verify_offline() {
+    let fixtures = Fixtures::copy();
+    assert_eq!(fixtures.expected["offline"].as_object().unwrap().len(), 5);
+    fixtures.repeat_commands("offline");
+}
+
+/// A validator replaces a file that it cannot read, so its start alone would not show this.
+#[test]
+fn voting_log_snapshot_aggregate_and_batch_proofs_are_read_intact() {
+    let Fixtures { workspace, expected, .. } = Fixtures::copy();
+    let height = Height(expected["height"].as_u64().unwrap());
+    let (committee, storage) = open_storage(&workspace, Options::default());
+    let recovered = storage.recover().unwrap();
+    let safety = recovered.state.safety.unwrap();
+    assert!(!safety.is_recovering);
+    safety.high_certificate.unwrap().verify(&committee).unwrap();
+    assert_eq!(recovered.snapshot.unwrap().height, Height(1));
+    assert_eq!((storage.get_finalized_height(), storage.list_gaps()), (height, Vec::new()));
+    assert_eq!(storage.read_aggregate().unwrap().unwrap().0, height);
+    for height in (1..=height.0).map(Height) {
+        let signed = storage.read_proof(height).unwrap().unwrap();
+        signed.verify_signature(&committee).unwrap();
+        let BatchProof { transition, outcomes, stark, .. } = &signed.value;
+        let operations = storage.read_batch(height).unwrap().batch.collect_operations();
+        verify_batch(transition, &operations, outcomes, stark).unwrap();
+    }
+}
+
+#[test]
+fn ledger_resumes_with_its_history_and_repeats_no_payment() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let Fixtures { workspace, genesis_root, expected } = &fixtures;
+    fs::remove_dir_all(workspace.get_path("net/validator-3/data")).unwrap();
+    workspace.expect_json(0, "backup restore --config net/validator-3/node.toml --backup backup");
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    assert_eq!(devnet.get_genesis_root(), genesis_root);
+    fixtures.repeat_commands("online");
+
+    workspace.expect_json(1, &format!("{SUBMIT} --receipts new-receipts.csv"));
+    assert_eq!(workspace.read_file("new-receipts.csv"), workspace.read_file("receipts.csv"));
+    let (_gateway, caller) = start_gateway(workspace, RESTART);
+    assert_contains(&caller.post_json("/v1/accounts", "open", ""), &expected["opened"]);
+
+    let profile = (0..4).fold(workspace.read_file("profile.toml"), |text, index| {
+        text.replace(
+            &format!("\"{URL_PREFIX}{index}\""),
+            &format!("{:?}", devnet.get_field(index, "api_url")),
+        )
+    });
+    workspace.write_file("profile.toml", profile);
+    let transfer = "transfer --profile profile.toml --from 0 --to 4 --amount 7 --timeout 300";
+    let height = workspace.expect_json(0, transfer)["height"].clone();
+    for index in 0..4 {
+        let balances = format!("balances --cluster net --validator {index} --min-height {height}");
+        workspace.expect_json(0, &format!("{balances} --timeout 300 --output balances.csv"));
+        let rows = "account,balance\n0,8999999999999999718\n1,262\n2,113\n3,0\n4,7\n";
+        assert_eq!(workspace.read_file("balances.csv"), rows);
+    }
+
+    let url = devnet.get_field(0, "api_url");
+    let audit = format!("audit --genesis-root {genesis_root} --url {url} --min-height {height}");
+    workspace.expect_json(0, &format!("{audit} --timeout 300"));
+    let result = follow_ledger(workspace, genesis_root, url);
+    assert_contains(&result, &json!({ "valid": true, "linked": true }));
+}
