@@ -12,14 +12,14 @@ use crate::window::SendWindow;
 use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
 
 /// The default linger keeps all members together below this many requests per second, whose
-/// signatures cost each validator a fifth of a core.
-const LEDGER_REQUESTS_PER_SECOND: u32 = 8_000;
+/// signatures cost each validator about a twentieth of a core.
+const LEDGER_REQUESTS_PER_SECOND: u32 = 4_000;
 const MIN_DEFAULT_LINGER: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
     /// Least time between two requests that are not full. By default it grows with the number of
-    /// members: 5 ms up to 40 members, and 50 ms at 400.
+    /// members: 5 ms up to 20 members, and 100 ms at 400.
     pub linger: Option<Duration>,
     /// Time from signing to the request's expiry. At most 120 s, less the clock error.
     pub expiry: Duration,

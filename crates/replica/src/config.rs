@@ -13,7 +13,8 @@ use crate::{ProofSystem, RecoveryError};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// Least time between batches. The first batch after an idle period does not wait.
+    /// Least time between batches. The first batch after an idle period does not wait. With the
+    /// default, 30,000 transfers a second fit the size class of 2^15 rows.
     pub batch_interval_ms: u64,
     /// Largest batch that this validator proposes.
     pub max_batch_operations: usize,
@@ -43,9 +44,9 @@ pub struct Context {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            batch_interval_ms: 100,
+            batch_interval_ms: 90,
             max_batch_operations: MAX_BATCH_OPERATIONS,
-            max_unproved_batches: 16,
+            max_unproved_batches: 24,
             prover_pool_size: 16,
             leader_timeout_ms: 1000,
             proof_timeout_ms: 1000,

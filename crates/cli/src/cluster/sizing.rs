@@ -59,12 +59,12 @@ impl Hardware {
         config.threads.io = Some(service_threads);
 
         let batch_core_ms = BATCH_FIXED_CORE_MS + BATCH_VALIDATOR_CORE_MS * validator_count;
-        let interval_ms = (FIXED_COST_DIVISOR * batch_core_ms / total_cores).clamp(100, 1_500);
+        let interval_ms = (FIXED_COST_DIVISOR * batch_core_ms / total_cores).min(1_500);
         let replica = &mut config.replica;
-        // In one run each, two provers among four validators on a host had a lower p99 than four.
-        let max_pool_size = (host_count * validators_per_host.div_ceil(2)).max(2);
+        // On one host, two provers had a lower p99 than four, among 4 and among 16 validators.
+        let max_pool_size = (host_count * validators_per_host.div_ceil(2).min(2)).max(2);
         replica.prover_pool_size = pool_size.min(max_pool_size);
-        replica.batch_interval_ms = interval_ms as u64;
+        replica.batch_interval_ms = replica.batch_interval_ms.max(interval_ms as u64);
         replica.max_batch_operations =
             (BATCH_OPERATIONS_PER_CORE * cores_per_host).min(MAX_BATCH_OPERATIONS);
         replica.max_unproved_batches = (2 * pool_size).clamp(4, 32) as u64;

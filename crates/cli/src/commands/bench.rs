@@ -57,7 +57,7 @@ pub struct Arguments {
     /// Verified balance reads per second, beside the transfers
     #[arg(long, value_name = "RATE", value_parser = parse_non_negative)]
     read_rate: Option<f64>,
-    /// Least time between a member's requests [default: 5 ms, rising to 50 ms at 400 members]
+    /// Least time between a member's requests [default: 5 ms, rising to 100 ms at 400 members]
     #[arg(long, value_name = "MS")]
     linger_ms: Option<u16>,
     /// Sign each transfer as a request of its own
