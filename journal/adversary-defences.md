@@ -79,7 +79,10 @@ and cost its sender nothing. The network had a function to mute a peer, which no
 | The next 12 s | 11.1 to 11.5% | 12.4 to 12.8% | 174 to 179 MiB | 137 to 145 MiB |
 
 Each round of mutes costs about a quarter of a core-second and leaves about 20 MiB with the allocator. The rounds come after 10, 40, 160 and then every 600 s. In between, memory grows no faster than without the flood.
-A third of all peers has the same total budget at any `n`, but I did not run 130 of 400. A peer that stays just under its budget is never muted: a third of them can deliver 21 MB/s, whose cost I did not measure.
+
+**This result did not carry over to 400 validators on separate machines.** There each flooder's uplink spread over 399 links at about 75 kB/s, under the budget of 160 kB/s, so nobody was muted,
+and the p99 was 3 to 12 s with 19 leader changes in 35 s. Loopback had hidden the limit of the uplink. The total budget now falls with `n` beyond 100, and a leader change takes `1.5 f + 1` complaints.
+A peer that stays just under its budget is still never muted.
 
 Shards that claim another origin are outside the budget. A faulty leader decides how much an honest relay has to send, so charging relays would let it have honest validators muted.
 That traffic, like any other small message, is bounded only by the link's limit of 16 MB/s per peer.
