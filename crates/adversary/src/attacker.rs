@@ -83,6 +83,16 @@ impl Attacker {
         self.send_after(0, to, message);
     }
 
+    /// Sends `copy_count` copies of `message`, spread evenly over the peers.
+    pub fn flood_peers(&mut self, mut copy_count: usize, message: &Message) {
+        while let to = self.sample_peers(copy_count)
+            && !to.is_empty()
+        {
+            copy_count -= to.len();
+            self.send(to, message.clone());
+        }
+    }
+
     pub fn send_after(&mut self, delay_ms: u64, mut to: Vec<ValidatorIndex>, message: Message) {
         to.retain(|&it| it != self.context.index);
         self.push_output(delay_ms, Output::Send { to, message });

@@ -61,6 +61,8 @@ pub enum Kind {
     Mixed,
     /// Proposes ahead on a parent that does not exist, or holds its ordering certificates back.
     BadPipelining,
+    /// Fills its links with junk proofs that are too small to justify a ban.
+    SmallJunk,
 }
 
 impl Kind {
@@ -101,6 +103,7 @@ impl Kind {
             Self::StopReading => Box::new(stop_reading::StopReading),
             Self::Mutate => Box::new(mutate::Mutate),
             Self::BadPipelining => Box::new(bad_pipelining::BadPipelining),
+            Self::SmallJunk => Box::new(small_junk::SmallJunk),
             Self::Mixed => self.resolve(validator).create_strategy(validator),
         }
     }

@@ -61,6 +61,11 @@ struct Buffer {
 /// The reason for which the sender of a message is blamed.
 type Fault = &'static str;
 
+/// A longer payload travels as shards, except to urgent peers.
+pub fn get_max_direct_bytes(committee: &Committee) -> usize {
+    Code::for_committee(committee).map_or(usize::MAX, |_| MAX_DIRECT_BYTES / (committee.size() - 1))
+}
+
 impl Broadcaster {
     /// The outputs are a function of `seed` and the inputs.
     pub fn new(
@@ -93,7 +98,7 @@ impl Broadcaster {
         urgent_peers: &[ValidatorIndex],
     ) {
         let peers = self.list_peers_except(self.index);
-        let code = self.code.filter(|_| payload.len() * peers.len() > MAX_DIRECT_BYTES);
+        let code = self.code.filter(|_| payload.len() > get_max_direct_bytes(&self.committee));
         let mut to = peers.clone();
         to.retain(|peer| code.is_none() || urgent_peers.contains(peer));
         if !to.is_empty() {

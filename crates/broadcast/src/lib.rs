@@ -12,6 +12,6 @@ mod broadcaster;
 mod coding;
 mod message;
 
-pub use broadcaster::{BroadcastOutput, Broadcaster};
+pub use broadcaster::{BroadcastOutput, Broadcaster, get_max_direct_bytes};
 pub use coding::hash_shard;
 pub use message::{BroadcastMessage, Shard, ShardHeader, Topic};

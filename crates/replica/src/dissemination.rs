@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, Topic};
+use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, Topic, get_max_direct_bytes};
 use silverbrook_consensus::{ConsensusMessage, Fault, ProposalMessage};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_PROOF_BYTES, MAX_ROUNDS_AHEAD};
 use silverbrook_types::{
@@ -73,6 +73,12 @@ impl Replica {
         message: BroadcastMessage,
     ) {
         let (origin, topic) = (message.origin(from), message.topic());
+        // Unlike eligibility, this does not depend on how far this validator has come.
+        if let BroadcastMessage::Direct { topic: Topic::Proof(..), payload } = &message
+            && payload.len() > get_max_direct_bytes(&self.context.committee)
+        {
+            self.ban(now, from, "it sent a whole proof that should have been shards");
+        }
         if !self.is_admissible(now, origin, topic) {
             return;
         }

@@ -1,7 +1,7 @@
 //! Sends well-formed messages that ask for memory or work, and that never justify a ban.
 
 use rand::RngExt;
-use silverbrook_broadcast::{BroadcastMessage, Topic};
+use silverbrook_broadcast::{BroadcastMessage, Topic, get_max_direct_bytes};
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_finality::FinalityMessage;
 use silverbrook_replica::Message;
@@ -29,8 +29,9 @@ impl Strategy for Flood {
         let (round, height) = (block.round + 8 + offset, header.height + offset);
         let block_id = BlockId(attacker.rng.random());
         let term = attacker.status.term;
+        let length = JUNK_BYTES.min(get_max_direct_bytes(&attacker.context.committee));
         let create_junk = |topic| {
-            Message::Broadcast(BroadcastMessage::Direct { topic, payload: vec![0; JUNK_BYTES] })
+            Message::Broadcast(BroadcastMessage::Direct { topic, payload: vec![0; length] })
         };
         let votes = [
             AnyVote::Ordering(attacker.sign_vote(BlockStatement { round, block_id, ..block })),

@@ -24,13 +24,8 @@ impl Strategy for JunkProofs {
 
     fn handle_tick(&mut self, attacker: &mut Attacker) {
         self.update_junk(attacker);
-        let mut remaining_count = attacker.junk_proof_count;
-        while let Some(junk) = &self.junk
-            && let to = attacker.sample_peers(remaining_count)
-            && !to.is_empty()
-        {
-            remaining_count -= to.len();
-            attacker.send(to, junk.clone());
+        if let Some(junk) = &self.junk {
+            attacker.flood_peers(attacker.junk_proof_count, junk);
         }
     }
 }

@@ -20,6 +20,7 @@ pub mod silent_relay;
 pub mod sleeper;
 pub mod slow_leader;
 pub mod slow_prover;
+pub mod small_junk;
 pub mod split_proofs;
 pub mod starve;
 pub mod stop_reading;
