@@ -84,6 +84,9 @@ Each round of mutes costs about a quarter of a core-second and leaves about 20 M
 and the p99 was 3 to 12 s with 19 leader changes in 35 s. Loopback had hidden the limit of the uplink. The total budget now falls with `n` beyond 100, and a leader change takes `1.5 f + 1` complaints.
 A peer that stays just under its budget is still never muted.
 
+An unread socket keeps the peer's backlog, up to 8 MiB in its send queue. It arrived as one burst when the mute ended, so after a mute of 40 s an honest prover would exceed the 2 s burst again,
+and stay muted for as long as it proved. A model-made review found this by calculation; the simulator drops a muted peer's messages, and could not show it. The link now reconnects once when a mute ends. The figures above precede that change.
+
 Shards that claim another origin are outside the budget. A faulty leader decides how much an honest relay has to send, so charging relays would let it have honest validators muted.
 That traffic, like any other small message, is bounded only by the link's limit of 16 MB/s per peer.
 

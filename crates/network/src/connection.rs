@@ -83,7 +83,7 @@ impl Connection<'_> {
             self.mesh.counters.received_bytes.add(HEADER_BYTES + header.length);
 
             self.is_reader_blocked.store(true, Relaxed);
-            self.wait_until_unmuted().await;
+            self.enforce_mute().await?;
             rate_limiter.acquire(header.length + FRAME_OVERHEAD_BYTES).await;
             if header_bytes != KEEPALIVE {
                 self.handle_chunk(header, chunk).await?;
@@ -93,12 +93,17 @@ impl Connection<'_> {
         }
     }
 
-    async fn wait_until_unmuted(&self) {
+    /// Waits for the end of a mute, and then fails. Closing the connection discards the peer's
+    /// backlog, which would arrive as one burst and get an honest peer muted again.
+    async fn enforce_mute(&self) -> io::Result<()> {
         let peer = self.mesh.get_peer(self.peer);
         let get_end_time = || Some(*peer.muted_until.lock()).filter(|&it| it > Instant::now());
+        let mut result = Ok(());
         while let Some(end_time) = get_end_time() {
             timeout_at(end_time, peer.mute_changed.notified()).await.ok();
+            result = Err(io::Error::other("the peer's mute ended, and its backlog is discarded"));
         }
+        result
     }
 
     async fn handle_chunk(&self, header: ChunkHeader, chunk: Vec<u8>) -> io::Result<()> {

@@ -187,19 +187,23 @@ async fn back_pressure_loses_no_frame_and_does_not_block_another_peer() {
 }
 
 #[tokio::test]
-async fn muted_peer_is_not_read_until_the_mute_ends() {
+async fn muted_peer_is_not_read_and_its_backlog_is_discarded_when_the_mute_ends() {
     let mut nodes = start_mesh(2).await;
     nodes[0].0.mute_peer(SECOND, Duration::MAX);
-    nodes[1].0.send(&[FIRST], Lane::Priority, "first".into());
+    nodes[1].0.send(&[FIRST], Lane::Priority, "muted".into());
     let send_until_blocked = || {
         nodes[1].0.send(&[FIRST], Lane::Bulk, vec![0; 1 << 20].into());
         nodes[1].0.get_counters().dropped_outbound_frames > 0
     };
     wait_until(send_until_blocked).await;
+    wait_until(|| nodes[0].0.get_counters().received_bytes > 0).await;
     let counters = nodes[0].0.get_counters();
     assert!(counters.received_frames == 0 && counters.received_bytes < 1000, "{counters:?}");
     nodes[0].0.mute_peer(SECOND, Duration::ZERO);
-    assert_eq!(receive_frame(&mut nodes[0].1.replica).await.1, "first");
+    wait_for_link(&mut nodes[1].1.replica, FIRST, false).await;
+    wait_for_link(&mut nodes[1].1.replica, FIRST, true).await;
+    nodes[1].0.send(&[FIRST], Lane::Priority, "unmuted".into());
+    assert_eq!(receive_frame(&mut nodes[0].1.replica).await.1, "unmuted");
 }
 
 #[tokio::test]
