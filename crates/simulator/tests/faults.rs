@@ -86,9 +86,10 @@ fn promises_hold_with_a_third_of_the_validators_run_as_twins() {
 
 #[test]
 fn promises_hold_in_short_scenarios_of_every_profile() {
-    let mut runs = vec![(Profile::Combined, 0, 100), (Profile::Twins, 0, 100)];
+    let mut runs = Vec::new();
     for &profile in Profile::value_variants() {
-        runs.extend((0..15).flat_map(|seed| [(profile, seed, 4), (profile, seed, 7)]));
+        runs.push((profile, 0, 100));
+        runs.extend((0..40).flat_map(|seed| [(profile, seed, 4), (profile, seed, 7)]));
     }
     runs.into_par_iter().for_each(|(profile, seed, validator_count)| {
         if let Err(violation) =

@@ -256,7 +256,7 @@ fn largest_batch_of_opens_by_every_member_verifies() {
     assert_eq!(verify_batch(&witness.transition, &operations, &witness.outcomes, &proof), Ok(()));
 }
 
-/// The class is chosen before the outcomes are known, and a rejected open shifts the later ids.
+/// A leader estimates the class before the outcomes are known, and a rejected open shifts the later ids.
 #[test]
 fn full_class_holds_opens_whatever_their_outcomes() {
     let mut operations = create_scattered_batch(1000);
@@ -269,6 +269,7 @@ fn full_class_holds_opens_whatever_their_outcomes() {
         let state = State::new(create_state().accounts().to_vec(), quotas).unwrap();
         for class in SizeClass::ALL.into_iter().take(3) {
             let length = class.count_fitting_operations(&operations, state.account_count());
+            assert_eq!(SizeClass::estimate(&operations[..length], state.account_count()), class);
             let traces = generate_traces(&execute_operations(state.clone(), &operations[..length]));
             assert!(traces.class <= class);
             assert_eq!(check_constraints(&traces), Ok(()));
