@@ -62,6 +62,8 @@ pub struct ProverModel {
     /// Added to the first proof of each process.
     pub cold_start_ms: u64,
     pub proof_bytes: usize,
+    /// The operations in the largest proof that a leader chooses.
+    pub max_operation_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -160,6 +162,7 @@ impl Scenario {
                 per_operation_us: 75,
                 cold_start_ms: 0,
                 proof_bytes: 64,
+                max_operation_count: usize::MAX,
             },
             faults: Vec::new(),
             adversaries: Vec::new(),

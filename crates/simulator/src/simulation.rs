@@ -266,7 +266,11 @@ fn create_machine(scenario: &Scenario, machine: usize) -> Machine {
             committee: create_committee(seed, validator_count, meter.clone()),
             index,
             signer: Arc::new(SignerStandIn { index, meter: meter.clone() }),
-            proof_system: Arc::new(ProofStandIn { meter: meter.clone(), skips_check }),
+            proof_system: Arc::new(ProofStandIn {
+                meter: meter.clone(),
+                skips_check,
+                max_operation_count: scenario.prover.max_operation_count,
+            }),
         },
         meter,
         is_honest: index.0 < validator_count - twin_count && attack.is_none(),

@@ -18,3 +18,16 @@ fn forwarded_bytes_stay_within_twice_the_offered_bytes() {
     assert!(forwarded_bytes < 2 * offered_bytes, "{forwarded_bytes} bytes; {report}");
     assert!(report.term == 0 && report.get_percentile_ms(99) < 1000, "{report}");
 }
+
+#[test]
+fn leader_that_cuts_a_backlog_at_the_largest_proof_is_not_replaced() {
+    let mut scenario = Scenario::new(0, 7);
+    // A proof holds a quarter of the operations that a batch may have, and provers keep up.
+    scenario.prover.max_operation_count = scenario.config.max_batch_operations / 4;
+    scenario.prover.per_operation_us = 5;
+    scenario.workload.greedy_member_count = 2;
+    scenario.workload.requests_per_second = 350;
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 8000);
+    let report = run_scenario(&scenario).unwrap();
+    assert_eq!(report.term, 0, "{report}");
+}

@@ -17,6 +17,8 @@ pub struct ProofStandIn {
     pub meter: Arc<CpuMeter>,
     /// The planted bug that accepts every proof.
     pub skips_check: bool,
+    /// As in `ProverModel`.
+    pub max_operation_count: usize,
 }
 
 /// Executes and proves for all machines, and caches what they have in common.
@@ -39,6 +41,14 @@ impl ProofSystem for ProofStandIn {
         let tag = compute_tag(transition, operations, outcomes);
         let is_valid = self.skips_check || stark.ends_with(&tag.0);
         is_valid.then_some(()).ok_or_else(|| "the proof does not match its statement".into())
+    }
+
+    fn choose_batch_length(&self, operations: &[MemberOperation]) -> usize {
+        operations.len().min(self.max_operation_count)
+    }
+
+    fn is_near_capacity(&self, operations: &[MemberOperation]) -> bool {
+        operations.len() > self.max_operation_count / 2
     }
 }
 
