@@ -95,3 +95,28 @@ recovery took 0.4 to 1.3 s.
 
 More than 7 validators; byzantine validators on separate machines; a failed fsync on a real disk; torn 4 KiB blocks; a
 quorum whose clocks are all far ahead. No bug was planted in real validators: only doctored records show that the checks can fail.
+
+## Model-made review of 250bf7f..47dcf1a
+
+The reviewing model wrote none of these commits. It read the changed tests, checkers and scenarios, and eleven commits that affect
+safety or liveness. It ran the simulator and the network tests, but no validator processes.
+
+| Changed test | Verdict |
+| --- | --- |
+| Short scenarios of every profile | Weakened: 15 seeds instead of 40, and 100 validators in only two profiles. Restored. All pass, in 65 core-seconds |
+| `full_class_holds_opens_whatever_their_outcomes` | `==` had become `<=`, rightly, as a proof's class now follows from its outcomes. The equality is asserted again, of the estimate |
+| The simulator's client model | It follows the client library. With the earlier failover rule, every assertion of 250bf7f in the fault, adversary, accusation and overload tests holds. The later p99 bound for sleepers needs the new rule: 1,428 ms before, 1,039 ms after, limit 1,100 ms |
+| Malformed proofs, four outages, stale complaints, the split model check | As strict or stricter |
+
+One defect was fixed: a mute could renew itself from an honest peer's backlog (adversary-defences.md). Reading found no wrong answer,
+data loss or panic in the grouped read store, the request filter, the size class rule, the scan of a damaged segment, the complaint
+threshold or pipelined proposals. The request filter only skips a look-up; an absence statement always comes from storage.
+
+Remaining limits, none of them reproduced:
+
+- At 400 validators a prover's budget carries about 17 full-size proofs a second, and 12 if a third of the relays are down. Followers do not
+  enforce the batch interval, so a faulty leader that names one fast prover for every batch might get it muted.
+- A replaced leader's batches in flight count as unsolicited. Its primary provers receive them whole, and may mute it for 10 s.
+- After a gateway's data is lost, a UUIDv7 key from a clock that was ahead of the new `--create` executes again.
+- `submit` selects its concurrency from one read of the balances. If that read is stale, or something else spends from those accounts,
+  the rows that lack funds can differ from those in file order. No row executes twice.
