@@ -13,6 +13,8 @@ use crate::state::Slot;
 use crate::timing::ProvingTimes;
 
 const BACKUP_COUNT: usize = 2;
+/// The default pool size. It is a constant here, because validators must agree on each other's turns.
+const MAX_HEAD_COUNT: u64 = 16;
 /// A prover's first proof also loads the accounts and maps its memory, so it gets this many deadlines
 /// and a partner. Otherwise each new prover would miss, and be replaced by another new prover.
 const COLD_DEADLINE_COUNT: u64 = 3;
@@ -110,11 +112,15 @@ impl ProverBook {
         self.times.get_usual_limit_ms(operation_count).map_or(deadline_ms, |it| it.min(deadline_ms))
     }
 
-    /// The turn of `validator` among the unnamed backups of `height`.
+    /// The turn of `validator` among the unnamed backups of `height`. The head of the pool's order
+    /// goes first, because a validator that has never proved takes ten times as long.
     pub fn get_rank(&self, validator: ValidatorIndex, height: Height) -> u64 {
-        let position = self.records.get(validator.as_usize()).map_or(0, |record| record.position);
-        (position as u64).wrapping_add(height.0.wrapping_mul(FIRST_UNNAMED_COUNT))
-            % self.records.len() as u64
+        let position = self.records.get(validator.as_usize()).map_or(0, |it| it.position as u64);
+        let size = self.records.len() as u64;
+        let head_count = size.div_ceil(2).min(MAX_HEAD_COUNT);
+        let group = if position < head_count { 0..head_count } else { head_count..size };
+        let offset = position.wrapping_add(height.0.wrapping_mul(FIRST_UNNAMED_COUNT));
+        group.start + offset % (group.end - group.start)
     }
 
     pub fn expect_proofs(&mut self, slot: &Slot) {
@@ -381,5 +387,16 @@ mod tests {
         assert!(matches!(batches[0][..], [5, 1 | 3 | 4]), "{batches:?}");
         leader.now.monotonic_ms += FIRST_DEMOTION_MS;
         assert!(!leader.run_batches(20, |_| 200).concat().contains(&5));
+    }
+
+    #[test]
+    fn every_validator_has_its_own_turn_and_the_head_of_the_pool_order_goes_first() {
+        let book = Leader::new().book;
+        for height in (0..20).map(Height) {
+            let mut ranks: Vec<_> =
+                (0..16).map(|index| book.get_rank(ValidatorIndex(index), height)).collect();
+            ranks.chunks_mut(8).for_each(<[u64]>::sort_unstable);
+            assert_eq!(ranks, (0..16).collect::<Vec<_>>());
+        }
     }
 }

@@ -48,12 +48,16 @@ impl Finality {
         let unproved: Vec<_> =
             (0..self.slots.len()).filter(|&index| self.slots[index].proof.is_none()).collect();
         for (position, index) in unproved.into_iter().enumerate() {
+            if position < OPEN_SLOT_COUNT {
+                self.slots[index].open_ms.get_or_insert(view.now.monotonic_ms);
+            }
             let slot = &self.slots[index];
             let stage = self.get_stage(slot, self.index);
             let is_awaited = !slot.is_verifying && !self.inbox.has_unverified(slot.entry.block_id);
             let current_stage = get_current_stage(slot, view);
             let is_open = position < OPEN_SLOT_COUNT;
-            let is_due = stage <= current_stage && (stage < 2 || is_open)
+            let is_due = stage <= current_stage
+                && (stage < 2 || is_unnamed_due(slot, stage, view.now))
                 || is_open && is_hedge_due(slot, self.index, view.now);
             let is_certified = slot.entry.height <= self.get_certified_height();
             if is_due && !slot.is_proving && !is_certified && (is_awaited || stage == 0) {
@@ -100,6 +104,13 @@ impl Finality {
             self.outputs.push_back(Output::LeaderLate("its provers missed their deadline"));
         }
     }
+}
+
+/// A height that has queued behind a stalled one is old, but its named provers are probably about to
+/// deliver. So the unnamed stages pass again from the time at which it became one of the lowest.
+fn is_unnamed_due(slot: &Slot, stage: u64, now: Time) -> bool {
+    let delay_ms = slot.deadline_ms / 2 + (stage - 2) * slot.deadline_ms;
+    slot.open_ms.is_some_and(|open_ms| now.since(open_ms) >= delay_ms)
 }
 
 /// Whether `validator` is a named backup whose turn has come ahead of the deadline.

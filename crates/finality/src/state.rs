@@ -108,6 +108,8 @@ pub(crate) struct Slot {
     pub payload: Payload,
     pub operation_count: usize,
     pub start_ms: u64,
+    /// When it became one of the lowest unproved heights, with which unnamed validators help.
+    pub open_ms: Option<u64>,
     /// Each stage of provers gets this long.
     pub deadline_ms: u64,
     /// The first named backup starts after this long, and each further one half of it later.
@@ -260,6 +262,7 @@ impl Finality {
             payload: payload.clone(),
             operation_count,
             start_ms: now.monotonic_ms,
+            open_ms: None,
             deadline_ms,
             hedge_delay_ms: self.provers.get_hedge_delay_ms(operation_count),
             proof: None,
