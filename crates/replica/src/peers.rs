@@ -6,8 +6,12 @@ use silverbrook_types::{AvailablePeers, Time, ValidatorIndex};
 /// A first ban lasts this long, and each further one twice as long.
 const FIRST_BAN_MS: u64 = 600_000;
 const MAX_BAN_DOUBLINGS: u32 = 7;
-/// Bytes per millisecond that all peers together may request: a faulty third gets 256 Mbit/s.
-const TOTAL_SERVE_BYTES_PER_MS: u64 = 96_000;
+/// Bytes per millisecond that all peers together may request: a faulty third gets 64 Mbit/s. That
+/// is enough for one that catches up, which asks every peer and may also use up each one's burst.
+const TOTAL_SERVE_BYTES_PER_MS: u64 = 24_000;
+/// With few peers the bursts add up to little, so up to this many share a multiple of the total.
+const SMALL_COMMITTEE_SIZE: u64 = 8;
+const SMALL_COMMITTEE_SERVE_FACTOR: u64 = 4;
 /// Bytes per millisecond that all peers together may send unasked. One share carries this
 /// validator's part of 15 proofs a second from that peer, in a committee of any size.
 const TOTAL_UNSOLICITED_BYTES_PER_MS: u64 = 64_000;
@@ -146,7 +150,10 @@ impl Peers {
 
     /// Charges a reply of `byte_count` to the budget of `peer`, unless that is empty.
     pub fn try_charge(&mut self, now: Time, peer: ValidatorIndex, byte_count: usize) -> bool {
-        let bytes_per_ms = TOTAL_SERVE_BYTES_PER_MS / self.records.len() as u64;
+        let size = self.records.len() as u64;
+        let factor = SMALL_COMMITTEE_SERVE_FACTOR * SMALL_COMMITTEE_SIZE / size;
+        let bytes_per_ms =
+            factor.clamp(1, SMALL_COMMITTEE_SERVE_FACTOR) * TOTAL_SERVE_BYTES_PER_MS / size;
         let record = self.records.get_mut(peer.as_usize());
         let capacity = MAX_MESSAGE_BYTES as u64;
         record.is_some_and(|it| it.serve_budget.try_charge(now, bytes_per_ms, capacity, byte_count))
