@@ -210,7 +210,17 @@ impl Devnet {
 
     /// Runs the validator's `command` from `cluster.json`.
     pub fn restart_validator(&mut self, workspace: &Workspace, index: usize) {
-        self.restarted.push(self.start_validator(workspace, index, &[]));
+        self.restart_validator_with_flags(workspace, index, &[]);
+    }
+
+    pub fn restart_validator_with_flags(
+        &mut self,
+        workspace: &Workspace,
+        index: usize,
+        flags: &[&str],
+    ) {
+        let command = self.get_command(index).chain(flags.iter().copied());
+        self.restarted.push(workspace.start_process(command));
     }
 
     /// Runs the validator's `command` as the last arguments of the command `wrapper`.
@@ -220,9 +230,12 @@ impl Devnet {
         index: usize,
         wrapper: &[&str],
     ) -> Process {
+        workspace.start_process(wrapper.iter().copied().chain(self.get_command(index)))
+    }
+
+    fn get_command(&self, index: usize) -> impl Iterator<Item = &str> {
         let command = self.manifest["validators"][index]["command"].as_array().unwrap();
-        let command = command.iter().map(|part| part.as_str().unwrap());
-        workspace.start_process(wrapper.iter().copied().chain(command))
+        command.iter().map(|part| part.as_str().unwrap())
     }
 
     /// Stops the validator that was restarted last, and returns its output.

@@ -63,7 +63,8 @@ fn validator_paused_until_no_peer_has_its_batch_proofs_syncs_without_a_restart()
 fn wiped_validator_refuses_false_snapshots_bundles_and_history() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     // Among four, a wiped validator and a liar leave too few honest reports for a rejoin.
-    let mut devnet = workspace.start_devnet_of_size(7, "--accounts 8 --byzantine false-heights:2");
+    // The liars turn only at their restart: once banned, they would get no aggregate to falsify.
+    let mut devnet = workspace.start_devnet_of_size(7, "--accounts 8");
     let height = workspace.expect_json(0, TRANSFER)["height"].clone();
     for index in 1..7 {
         let url = devnet.get_field(index, "api_url");
@@ -79,7 +80,8 @@ fn wiped_validator_refuses_false_snapshots_bundles_and_history() {
     devnet.kill_validators(&[0, 1, 2, 3, 4, 5, 6]);
     for index in 1..7 {
         std::fs::remove_dir_all(format!("{}/proofs", devnet.get_field(index, "data_dir"))).unwrap();
-        devnet.restart_validator(&workspace, index);
+        let flags = if index < 5 { &[][..] } else { &["--byzantine=false-heights"] };
+        devnet.restart_validator_with_flags(&workspace, index, flags);
     }
 
     // The lies and the choice of peers are random, so the sync repeats until it has met every lie.
