@@ -37,4 +37,5 @@ pub use error::NodeError;
 pub use http::build_openapi_document;
 pub use key_file::{KeyKind, Seed};
 pub use node::{Node, init_data_dir, run_node};
-pub use silverbrook_replica::Config as ReplicaConfig;
+pub use proof_system::verify_evidence;
+pub use silverbrook_replica::{Config as ReplicaConfig, Evidence};

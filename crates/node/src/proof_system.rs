@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use silverbrook_circuit::{SizeClass, verify_batch};
 use silverbrook_recursion::get_proof_parameters;
-use silverbrook_replica::ProofSystem;
-use silverbrook_types::{GenesisDescriptor, MemberOperation, Outcome, Transition};
+use silverbrook_replica::{Evidence, ProofSystem};
+use silverbrook_types::{Committee, GenesisDescriptor, MemberOperation, Outcome, Transition};
 
 use crate::metrics::Metrics;
 use crate::{NodeError, ThreadConfig};
@@ -51,6 +51,18 @@ impl ProofSystem for StarkProofSystem {
 pub(crate) fn check_proof_parameters(genesis: &GenesisDescriptor) -> Result<(), NodeError> {
     let (expected, actual) = (genesis.proof_parameters, get_proof_parameters());
     (expected == actual).then_some(()).ok_or(NodeError::ProofParameters { expected, actual })
+}
+
+/// Whether `evidence` shows that its offender misbehaved on the ledger of `genesis`.
+pub fn verify_evidence(
+    evidence: &Evidence,
+    genesis: &GenesisDescriptor,
+    committee: &Committee,
+) -> Result<bool, NodeError> {
+    // With other parameters, every honest proof would fail.
+    check_proof_parameters(genesis)?;
+    let system = StarkProofSystem::new(Arc::new(Metrics::new()), genesis.account_count);
+    Ok(evidence.verify(committee, &system))
 }
 
 /// The proof library selects its SIMD backend at compile time, and falls back silently.

@@ -1,6 +1,8 @@
 //! Opaque values that other crates encode: the latest aggregate, and evidence of misbehaviour.
 
-use silverbrook_types::{Digest, Height, ValidatorIndex};
+use std::path::Path;
+
+use silverbrook_types::{Digest, GenesisRoot, Height, ValidatorIndex};
 
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
@@ -55,6 +57,15 @@ impl Storage {
         let read = |name: &String| tolerate_loss(read_value(&directory, name)).transpose();
         names.iter().filter_map(read).collect()
     }
+}
+
+/// Reads one file of an `evidence` directory, wherever it is: the offender and the evidence.
+pub fn read_evidence_file(
+    path: &Path,
+    genesis_root: GenesisRoot,
+) -> Result<(ValidatorIndex, Vec<u8>)> {
+    let directory = Directory::new(path.parent().unwrap_or(path), genesis_root);
+    read_value(&directory, &path.file_name().unwrap_or_default().to_string_lossy())
 }
 
 pub(crate) fn read_aggregate(root: &Directory) -> Result<Option<(Height, Vec<u8>)>> {

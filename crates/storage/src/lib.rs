@@ -33,6 +33,7 @@ mod workers;
 
 pub use archive::{ArchiveSummary, PruneSummary, export_archive, prune_history, verify_archive};
 pub use backup::{BackupSummary, create_backup, restore_backup};
+pub use blobs::read_evidence_file;
 pub use disk::check_unlocked;
 pub use error::{Result, StorageError};
 pub use history::StagedHistory;

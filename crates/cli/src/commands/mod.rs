@@ -7,6 +7,7 @@ mod bench;
 mod completions;
 mod demo;
 mod devnet;
+mod evidence;
 mod export_proof;
 mod fault_test;
 mod feed;
@@ -74,6 +75,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Check a saved receipt or balance proof offline
     Verify(verify::Arguments),
+    /// Check stored evidence of a validator's misbehaviour offline
+    Evidence(evidence::Arguments),
     /// Send open-loop load, and report latency and throughput
     Bench(bench::Arguments),
     /// Merge the receipts of a bench run, and check them by sequential replay
@@ -108,6 +111,7 @@ impl Command {
             Self::ExportProof(arguments) => block_on(arguments.run()),
             Self::Audit(arguments) => arguments.run(),
             Self::Verify(arguments) => arguments.run(),
+            Self::Evidence(arguments) => arguments.run(),
             Self::Bench(arguments) => block_on(arguments.run()),
             Self::Replay(arguments) => block_on(arguments.run()),
             Self::FaultTest(arguments) => block_on(arguments.run()),

@@ -46,3 +46,33 @@ fn promises_hold_with_a_validator_that_is_never_ready() {
     let result = run_fault_test(&workspace, "--byzantine withhold:1 --faults pause-quorum");
     assert_eq!(result["audits"], 3);
 }
+
+#[cfg(feature = "adversary")]
+#[test]
+fn evidence_of_junk_proofs_verifies_offline_and_only_for_its_own_ledger() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet =
+        workspace.start_devnet("--accounts 8 --prover-pool-size 4 --byzantine junk-proofs:1");
+    let mut paths = Vec::new();
+    crate::harness::wait_until("an honest validator stores evidence", || {
+        workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300");
+        let directories = (0..3).map(|it| format!("{}/evidence", devnet.get_field(it, "data_dir")));
+        let entries = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
+        paths = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.retain(|path| path.extension().is_some_and(|it| it == "evidence"));
+        !paths.is_empty()
+    });
+    workspace.write_file("copy", std::fs::read(&paths[0]).unwrap());
+    let result = workspace.expect_json(0, "evidence --genesis-file net/genesis.json copy");
+    assert_eq!(
+        (&result["valid"], &result["kind"], &result["validator"]),
+        (&true.into(), &"unsound_proof".into(), &3.into())
+    );
+
+    let mut genesis: Value =
+        serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
+    genesis["members"][0]["name"] = "another".into();
+    workspace.write_file("other.json", genesis.to_string());
+    workspace.expect_error(2, "evidence --genesis-file other.json copy", "genesis root");
+    workspace.expect_error(2, "evidence --genesis-file net/genesis.json other.json", "other.json");
+}

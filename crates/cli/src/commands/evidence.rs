@@ -1,0 +1,43 @@
+//! `evidence`: checks a validator's stored evidence of another's misbehaviour, offline.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use silverbrook_node::{Evidence, verify_evidence};
+use silverbrook_storage::read_evidence_file;
+use silverbrook_types::{Committee, GenesisDescriptor};
+
+use crate::error::InputContext;
+use crate::files::{print_json, read_json};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Your own copy of the genesis descriptor, in JSON
+    #[arg(long, value_name = "FILE")]
+    genesis_file: PathBuf,
+    /// A file from the `evidence` directory of any validator's data
+    file: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let genesis: GenesisDescriptor = read_json(&self.genesis_file)?;
+        let committee = Committee::new(&genesis).blame_input(self.genesis_file.display())?;
+        let (_, bytes) =
+            read_evidence_file(&self.file, committee.genesis_root()).blame_input("FILE")?;
+        let evidence: Evidence = borsh::from_slice(&bytes).blame_input(self.file.display())?;
+        let offender = evidence.get_offender();
+        let is_valid = verify_evidence(&evidence, &genesis, &committee)?;
+        print_json(&json!({
+            "valid": is_valid,
+            "kind": match evidence {
+                Evidence::Equivocation(_) => "equivocation",
+                Evidence::UnsoundProof { .. } => "unsound_proof",
+            },
+            "validator": offender,
+            "name": genesis.members.get(offender.as_usize()).map(|member| &member.name),
+        }))?;
+        anyhow::ensure!(is_valid, "the file does not show that validator {offender} misbehaved");
+        Ok(())
+    }
+}
