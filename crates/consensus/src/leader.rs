@@ -51,6 +51,8 @@ pub struct ProposalSlot {
     /// Whether an ancestor's batch needs a further round to commit, and no round is running.
     pub needs_commit: bool,
     pub last_round_duration_ms: u64,
+    /// The number of uncertified blocks before the new one.
+    pub ahead_count: u64,
     round: Round,
     parent: BlockStatement,
     parent_height: Height,
@@ -73,6 +75,7 @@ impl Consensus {
         let chain = self.tree.get_chain(parent.block_id, parent.round).ok()?;
         let (parent_height, parent_timestamp_ms) = self.get_tip_position(&chain);
         Some(ProposalSlot {
+            ahead_count,
             round: self.get_round() + ahead_count,
             parent,
             parent_height,

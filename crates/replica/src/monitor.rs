@@ -123,6 +123,24 @@ impl Replica {
         self.prune_broadcasts();
     }
 
+    /// The share of the tolerated faults that disconnected, banned and muted validators use up.
+    pub(crate) fn get_missing_percent(&self) -> u64 {
+        let committee = &self.context.committee;
+        let missing_count = committee.size() - 1 - self.peers.available().as_slice().len();
+        (100 * missing_count / committee.max_faulty().max(1)).min(100) as u64
+    }
+
+    /// Doubles a limit on slowness as the spare voters run out. Every round then waits for the
+    /// slowest voter, whoever leads, and the leader is less likely to be among the faulty.
+    fn extend_limit(&self, limit_ms: u64) -> u64 {
+        limit_ms * (100 + self.get_missing_percent()) / 100
+    }
+
+    /// Extends by half as much, because a timeout also bounds a stall.
+    fn extend_timeout(&self, timeout_ms: u64) -> u64 {
+        timeout_ms.midpoint(self.extend_limit(timeout_ms))
+    }
+
     /// Time since `start_ms` that falls in the current term.
     fn measure_in_term(&self, now: Time, start_ms: u64) -> u64 {
         now.since(start_ms.max(self.consensus.get_term_start_ms()))
@@ -169,19 +187,17 @@ impl Replica {
         let commit_delay_ms = uncommitted_round.map_or(0, |_| self.measure_in_term(now, since_ms));
         let heartbeat_delay_ms =
             self.intake.heartbeat_since_ms.map_or(0, |it| self.measure_delay(now, it));
-        let committee = &self.context.committee;
-        let missing_count = committee.size() - 1 - self.peers.available().as_slice().len();
-        let missing_percent = (100 * missing_count / committee.max_faulty().max(1)) as u64;
+        let missing_percent = self.get_missing_percent();
         // The request may have reached everyone but the leader.
         if heartbeat_delay_ms > timeout_ms / 2
             && self.monitor.heartbeat_relaying.try_acquire(now, timeout_ms / 2)
         {
             self.outbox.send(self.consensus.get_leader(0), Message::HeartbeatRequest);
         }
-        if commit_delay_ms > timeout_ms * 3 / 5 {
+        if commit_delay_ms > self.extend_limit(timeout_ms * 3 / 5) {
             self.monitor.add_violation("it commits slowly");
         }
-        if commit_delay_ms > timeout_ms {
+        if commit_delay_ms > self.extend_timeout(timeout_ms) {
             Some("it does not commit")
         } else if self.monitor.pace.check_period(
             now,
@@ -202,14 +218,14 @@ impl Replica {
         if self.monitor.fairness.is_starved(&self.context.committee) {
             return Some("it gives a member less than its share");
         }
+        let slow_ms = self.extend_limit(timeout_ms * 2 / 5);
         let mut delay_ms = 0;
         if let Some(local) = self.mempool.get_oldest_local() {
             delay_ms = self.measure_delay(now, local.since_ms);
-            let is_overdue =
-                delay_ms > timeout_ms * 2 / 5 || now.since(local.since_ms) > timeout_ms * 3 / 2;
+            let is_overdue = delay_ms > slow_ms || now.since(local.since_ms) > timeout_ms * 3 / 2;
             if is_overdue && self.monitor.escalation.try_acquire(now, timeout_ms) {
                 self.outbox.send(Recipients::Peers, Message::Overdue(local.signed.clone()));
-                match delay_ms > timeout_ms * 2 / 5 {
+                match delay_ms > slow_ms {
                     true => self.mempool.reset_forwarding(),
                     false => self.repeat_next_forwards(),
                 }
@@ -233,10 +249,10 @@ impl Replica {
             }
             delay_ms = delay_ms.max(urgent_delay_ms);
         }
-        if delay_ms > timeout_ms * 2 / 5 {
+        if delay_ms > slow_ms {
             self.monitor.add_violation("it orders requests slowly");
         }
-        (delay_ms > timeout_ms).then_some("it omits an overdue request")
+        (delay_ms > self.extend_timeout(timeout_ms)).then_some("it omits an overdue request")
     }
 
     /// A leader can order the one reported request and omit the rest, and a single complaint does not

@@ -10,6 +10,10 @@ use crate::replica::get_view;
 
 impl Replica {
     pub(crate) fn consider_proposing(&mut self, now: Time, slot: &ProposalSlot) {
+        // With few spare voters, rounds are slow, and a second block ahead would only queue.
+        if slot.ahead_count > 1 && self.get_missing_percent() > 75 {
+            return;
+        }
         let has_work =
             self.mempool.count_operations() > 0 || self.intake.heartbeat_since_ms.is_some();
         if has_work && self.is_window_open() {
