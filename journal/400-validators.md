@@ -71,3 +71,31 @@ No difference beyond noise: what a longer linger adds, shorter signature checks 
    the previous round is certified would free both. That is the change to build next.
 2. **Proving on 8 vCPUs** reaches about 5.4 effective cores. Splitting one batch over several provers needs the recursion on the finality path, so I did not try it.
 3. **Per-validator cost** is spread evenly: signatures, proof verification, shards and the read store each take 0.07 to 0.14 core.
+
+## After pipelining
+
+The first limit above is what [pipelining.md](pipelining.md) removed. Same kind of machines; one run per row; the last column is what I did next.
+
+| Build and case | p50 | p99 | Finding |
+| --- | --- | --- | --- |
+| 95c98b8, interval 90 ms, 20 provers' machines, first load | 0.62 s | 1.51 s | Proofs fall to 170 to 190 ms |
+| The same, warm | 0.61 s | 0.92 s | Voters take 0.61 core, up from 0.54: more batches |
+| The same, linger 100 ms instead of 50 | 0.57 s | 0.91 s | 0.55 core. The check of a batch fell from 13.5 to 9.2 ms, and the commit from 279 to 184 ms. It became the default |
+| The same, 100,000/s | 1.16 s | 2.26 s | One stall of 1 s. On 1bbe1a9 with a pool of 16 instead of 12: 1.33 s |
+| 95c98b8, 130 junk provers, now at link speed | 2.1 s | 10.4 s | See [adversary-defences.md](adversary-defences.md#on-separate-machines) |
+| 1bbe1a9, 133 crashed; then a second run | 1.19, 1.36 s | 2.4, 3.7 s | 14 leader changes in 55 s, most for "orders requests slowly" |
+| 67a8a20, the same | 0.64, 0.58 s | 0.86 s from 10 s after the onset; 0.83 s | 2 leader changes, both for a crashed leader |
+
+With exactly a quorum alive, each round waits for the slowest of 267, and a request stays with its follower until that follower *votes* for its block.
+Three outstanding rounds of 170 ms passed the 400 ms at which the leader counts as slow. A new leader was no faster, and each change cost a spike.
+67a8a20 doubles those limits as the missing validators approach `f`, and stays one block ahead. I changed both at once and ran the case once, and part of the gain
+may be luck: the leader that remained was in a central site.
+
+**The first load after a start** still misses 1 s. I believe that every validator is then touching 200 MB for the first time, which these virtual machines make
+slow, and that provers are cold too. I did not isolate it, and did not try prefaulting on voters.
+
+**A trap in my own harness.** Several runs showed stalls of 6 to 23 s from their first second. The load generator had started late, which counts as latency, and its log said so.
+I discarded those runs, and three that my time limit cut off without a result, and repeated the cases, except 4 validators with 20 million accounts across sites.
+
+What limits it now: the round of about 88 ms, of which only about 50 ms is the network. A voter's CPU is spread over wake-ups for 128 shards per batch (about 13%), signatures, and proof checks.
+Next I would let one round certify several batches, which frees the batch size from the round, and prefault the voters.

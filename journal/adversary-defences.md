@@ -105,3 +105,34 @@ silent, while later heights waited. It now also goes to the last peer that answe
 
 A `sleeper` that fails inside the measured period still takes some seeds just over twice the fault-free p99 (leader-terms.md, client-failover.md).
 A `false-heights` leader gets itself banned by a few validators at a time, and so chooses the moment of its replacement. Those validators then have to catch up first.
+
+## On separate machines
+
+Every kind then ran at 5 of 16 and 33 of 100 on separate machines at 30,000/s (docs/performance.md has the method and the last runs). The simulator and the runs at 1,500 to 3,000/s
+on one machine had shown none of the following. Figures are the late p99 in ms, one run each; the fault-free ones are about 480 and 750.
+
+| Kind, size | 38b4aee | 8cb2ede | 1bbe1a9 |
+| --- | --- | --- | --- |
+| `junk-proofs`, 100 | 8,672 | | 891 |
+| `junk-proofs`, 16 | 2,903 | | 585 |
+| `small-junk`, 100 | | 5,458 | 1,426 |
+| `false-heights`, 100 | 5,503 | | 814 |
+| `flood`, 100 | 3,020 | | 1,447 |
+| `flood`, 16 | 1,664 | | 462 |
+| `split-proofs`, 100 | 1,717 | | 828 |
+| `sleeper`, 100 | 1,667 | | 1,286 |
+| `silent-prover`, 16 | 1,369 | | 674 |
+
+Four causes, whose fixes I did not time apart except as the columns show:
+
+1. **`f + 1` complaints were too few** (85aa1ba, before the first column). At 400, 130 flooders lag and so always complain, and four honest false alarms replaced a leader: 19 times in 35 s.
+   The threshold is now `1.5 f + 1`. A quorum would let one honest abstention block a change. With this one, a leader that slows 199 honest validators also slows every quorum, so the rest complain too.
+   The flooders were not even muted there: one uplink spread over 399 links gave 75 kB/s each, under a budget of 160 kB/s. It is now 40 kB/s (ac6a0a1).
+2. **A mute comes too late and ends too soon.** The link and the inbox took about 11 MB from each flooder, which filled the shared machines' tunnels for seconds, and again 10 s later.
+   I had rejected a ban for an oversized whole proof, because an adversary can send smaller ones. That is true, and `small-junk` now does it. But the ban is free, and it ends the plain attack at the first message (8cb2ede).
+3. **Cold provers made a stall feed itself** (c321282). After one late proof, each later height was already several deadlines old when it became the lowest, so a dozen validators that had never proved started on
+   each. They took 1 to 4 s, and slowed the votes on their machines. Unnamed stages now count from that moment too, and start with the head of the pool order.
+4. **Requests for history drew 360 Mbit/s from each validator** (6ced371). The budget is now a quarter of that in large committees. A flat cut to a third failed two simulator tests at 7 validators, where catching up needs the bandwidth.
+
+Still over twice the fault-free p99 at 16: `sleeper`, `small-junk` and `inconsistent-shards`. For the last I did not find the cause.
+In the two `mixed` runs at 400, the only validators that muted an honest one were the `flood` adversaries themselves, whose replicas had not sent the requests.

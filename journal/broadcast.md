@@ -23,6 +23,21 @@ messages, to avoid a failure that a pull repairs anyway. So the code is 32 of 64
 every peer relays and any `n - 1 - f` shards suffice, which cannot fail. A payload whose copies sum to
 2 MiB or less goes directly, because 17 ms of sending is about the cost of the second hop.
 
+The code has since become 28 of 64 ([adversary-defences.md](adversary-defences.md#dead-relays)).
+
+## Relay count on real machines
+
+128 shards per batch are most of a validator's messages, so I tried 12 of 32 (commit @R32@).
+100 validators on 26 machines, uncapped links, 30,000/s, run alternately:
+
+| Code | p50, ms | p99, ms | Cores of a voter | Mbit/s received |
+| --- | --- | --- | --- | --- |
+| 28 of 64 | 484, 493, 501 | 914, 918, 824 | 0.51, 0.53, 0.52 | 114, 113, 116 |
+| 12 of 32 | 488, 478, 497 | 805, 764, 865 | 0.50, 0.51, 0.50 | 127, 129, 129 |
+
+Half the messages save 0.02 core, a third of my estimate, for 12% more bytes. At 400 validators a relay would also send 13 MB per proof instead of 5.7, which
+is 106 ms instead of 45 on a link of 1 Gbit/s (computed). So 64 stays.
+
 ## Designs rejected on paper
 
 - **The origin chooses the shard counts** from the number of connected peers. A faulty origin would

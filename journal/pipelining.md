@@ -31,10 +31,21 @@ No block is proposed ahead in the round after a timeout. That keeps the rule for
 
 ## Results
 
-@RESULTS@
+100 validators on 26 machines in 4 sites, 30,000/s for 13 s on a new ledger, commit 95c98b8 with only that constant changed, run alternately:
+
+| Blocks ahead | p50, ms | p99, ms | Batches/s | Mean proof, ms | Cores of a voter |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 531, 543, 565 | 938, 831, 864 | 10.2, 9.7, 9.4 | 213, 210, 215 | 0.49, 0.49, 0.48 |
+| 2 | 484, 493, 501 | 914, 918, 824 | 11.2, 11.2, 11.4 | 174, 186, 177 | 0.51, 0.53, 0.52 |
+
+So at 100 validators it gains 50 ms at the median and nothing at p99, which the cold first seconds set. Rounds there are barely longer than the interval.
+At 400 I did not run both sides on one build. Between 250bf7f and 1bbe1a9, which also changed the prover, the linger and the choice of provers, the batch rate
+went from 7.5 to 11.1 a second, the mean proof from 367 to 190 ms, the p50 from 0.75 to 0.58 s, and the p99 at 100,000/s from 7 to 1.3 s.
+In the simulator (16 validators, 100,000/s, interval 10 ms) a batch follows every 49 ms against 62, and the p99 is 397 against 515 ms.
 
 The leader also sends each batch whole to its primary provers (53ff08c), which saves them a hop of about 20 ms. I did not time that alone.
 
-**A wrong expectation.** I computed rounds of 65 to 80 ms. On shared hosts with 400 validators they take about 88 ms, and 140 ms when every one of 267 survivors is
-needed. So the interval cannot go much below 90 ms there, and the 2^14 class (42 ms at 30,000/s) is out of reach.
+**A wrong expectation.** I computed rounds of 65 to 80 ms. On shared hosts with 400 validators they take about 88 ms, and 95 to 200 ms when every one of 267 survivors is
+needed. With three blocks outstanding, such slow rounds only add queueing, so the leader stays one block ahead when few voters are spare (67a8a20).
+The interval cannot go much below 90 ms there, and the 2^14 class (42 ms at 30,000/s) is out of reach.
 The commit of a batch (two rounds) now ends at about the same time as its proof, so faster proving alone would gain little.
