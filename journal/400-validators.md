@@ -84,7 +84,7 @@ The first limit above is what [pipelining.md](pipelining.md) removed. Same kind 
 | The same, 100,000/s | 1.16 s | 2.26 s | One stall of 1 s. On 1bbe1a9 with a pool of 16 instead of 12: 1.33 s |
 | 95c98b8, 130 junk provers, now at link speed | 2.1 s | 10.4 s | See [adversary-defences.md](adversary-defences.md#on-separate-machines) |
 | 1bbe1a9, 133 crashed; then a second run | 1.19, 1.36 s | 2.4, 3.7 s | 14 leader changes in 55 s, most for "orders requests slowly" |
-| 67a8a20, the same | 0.64, 0.58 s | 0.86 s from 10 s after the onset; 0.83 s | 2 leader changes, both for a crashed leader |
+| 67a8a20, the same | 0.64, 0.58 s | 0.86 s from 10 s after the onset; 0.83 s | 2 leader changes, just after the onset |
 
 With exactly a quorum alive, each round waits for the slowest of 267, and a request stays with its follower until that follower *votes* for its block.
 Three outstanding rounds of 170 ms passed the 400 ms at which the leader counts as slow. A new leader was no faster, and each change cost a spike.
