@@ -6,10 +6,10 @@ use silverbrook_types::merkle::MerkleTree;
 use silverbrook_types::{Committee, Digest};
 
 /// Shards per payload in a large committee.
-const MAX_SHARD_COUNT: usize = 32;
+const MAX_SHARD_COUNT: usize = 64;
 /// With 133 of 400 validators silent, fewer of the sampled relays are honest in 1 of 100,000
 /// broadcasts. For 32 it is 1 of 1,300, which is once a minute.
-const SAMPLED_ORIGINAL_COUNT: usize = 12;
+const SAMPLED_ORIGINAL_COUNT: usize = 28;
 /// With at most this many peers, coding saves too little of the origin's bandwidth to pay for a hop.
 const MAX_UNCODED_PEERS: usize = 6;
 
