@@ -31,3 +31,12 @@ and neither were the resulting defaults as a whole: the confirming runs returned
 **Audit.** Bundles of 10 and 1,000 batches with 400 members, from the `create_bundle` example's real proofs, were 534,294
 and 532,950 bytes. On a Zen 5 machine with a load average of 18, 21 runs of `audit` each took a median of 30 and 34 ms, and
 at most 97 and 99 ms, process start included.
+
+## Stalls on a machine with slow page faults
+
+Seven runs of `measure-devnet` on a Zen 5 virtual machine (4 validators, 30,000/s for 60 s, commits 1bbe1a9 and 67a8a20) had a p99 of 1.1, 13.5, 10.8, 16.9, 23.3, 13.4 and 13.2 s, with stalls of 4 to 11 s.
+Between stalls, the p99 per 5 s was about 0.43 s. Other work overlapped several of them, so I first blamed that, and then the prover schedule. The last run had the machine to itself.
+There, all cores spent 35 s in the kernel while the validators prefaulted 8 GB, and the stall coincided with another 15 s of that. Sixteen Python processes that only touch fresh memory then
+got about 4 GB in 4 s and did not finish 32 GB in 25 s, with 90% of the samples in the kernel's page clearing. So the host was restoring pages slowly.
+I did not confirm that for the three stalls in mid-run. The same build had none on a machine that keeps its memory (baseline.md).
+The validator makes it worse by growing from 2 to 5 GB under load. Prefaulting all of that was not tried.
