@@ -27,7 +27,7 @@ The code has since become 28 of 64 ([adversary-defences.md](adversary-defences.m
 
 ## Relay count on real machines
 
-128 shards per batch are most of a validator's messages, so I tried 12 of 32 (commit @R32@).
+128 shards per batch are most of a validator's messages, so I tried 12 of 32 (commit b5a17eb).
 100 validators on 26 machines, uncapped links, 30,000/s, run alternately:
 
 | Code | p50, ms | p99, ms | Cores of a voter | Mbit/s received |
