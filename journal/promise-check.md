@@ -93,7 +93,7 @@ recovery took 0.4 to 1.3 s.
 
 ## Not covered
 
-More than 7 validators; byzantine validators on separate machines; a failed fsync on a real disk; torn 4 KiB blocks; a
+More than 10 validators; byzantine validators on separate machines; a failed fsync on a real disk; torn 4 KiB blocks; a
 quorum whose clocks are all far ahead. No bug was planted in real validators: only doctored records show that the checks can fail.
 
 ## Model-made review of 250bf7f..47dcf1a
@@ -120,3 +120,54 @@ Remaining limits, none of them reproduced:
 - After a gateway's data is lost, a UUIDv7 key from a clock that was ahead of the new `--create` executes again.
 - `submit` selects its concurrency from one read of the balances. If that read is stale, or something else spends from those accounts,
   the rows that lack funds can differ from those in file order. No row executes twice.
+
+## Model-made check of 67a8a20 on separate machines
+
+The checking model wrote none of the code. 10 validators and one client, each a virtual machine with 8 AMD EPYC cores. Five validators
+were in each of two sites, with a 30 ms round trip between them. 200,000 accounts, one ledger for all runs, and `fault-test observe` with seeds 101 to 103.
+Each run was made once. None had a violation, and all 10 audits passed in each. No log has a ban, a mute, a warning or a panic; that of the
+destroyed machine was searched for bans, mutes, errors and panics just before. No validator's reads regressed in height.
+
+| Run | Operations a second | Length | Saved requests | Expired | Forged | Reads | Heights |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| D | 10,000 | 185 s | 83,783 | 8,860 | 4,608 | 38,908 | 1,346 |
+| E | 20,000 | 235 s | 220,023 | 14,884 | 11,846 | 50,357 | 2,223 |
+| F, `--batch-interval-ms 400` | 30,000 | 110 s | 145,446 | 19,816 | 8,212 | 23,121 | 232 |
+
+Among 10 validators only a payload above 233 KB travels as shards, which a typical batch of D or E does not reach. F was added for that reason,
+and a follower's metrics show that it relayed shards of both batches and proofs.
+
+| Run | Outage | First new receipt after its end |
+| --- | --- | --- |
+| D | Power loss on all, twice | 2.5 and 3.4 s from the start command |
+| D | Partition of 5 from 5 for 20 s | 0.6 s |
+| D | One-way partition of 4 from 6 for 13 s | 1.0 s |
+| E | Power loss on all, and again 1.5 s into the restart | 3.6 s from the second restart, 8.6 s from the first |
+| F | Partition of 4 from 6 for 10 s | 1.8 s |
+| F | Power loss on all | 3.4 s |
+
+In each of these partitions nothing new was saved, and all 10 validators reported the delay. These faults left no gap of 2 s between receipts:
+
+| Run | Fault |
+| --- | --- |
+| D, E, F | Power loss on the leader; the leader paused for 6 to 8 s; three validators cut off for 8 to 12 s |
+| D | The leader paused for 0.7 s |
+| E | A leader that cannot send, then one that cannot receive, 8 s each |
+| E | The leader's clock 30 s ahead and another 30 s behind, for 14 s; then four followers' clocks 10 s ahead, for 10 s |
+| E | One machine destroyed and replaced. It synced 2,746 heights from the aggregate and was ready 5.4 s after its start. The quorum then needed it, with three others cut off |
+
+`stalls_ms` also lists one gap of 2.2 to 2.6 s in each run. Each begins after the load has ended.
+During a partition, a side with half of the validators or more replaces its leader every few seconds, up to 10 times in an outage. Recovery did not suffer.
+
+### Changed tests and commits
+
+These were read, not run.
+
+| Change | Verdict |
+| --- | --- |
+| 1bbe1a9, liars that turn only at their restart | As strict for what it tests: the same two liars, assertions and three refusals. Only the first transfer now runs without liars, which the simulator's `false-heights` scenarios cover |
+| be2f7ad, the mute test | As strict. It now waits for bytes to arrive before it asserts that no frame was read. The old assertion that the backlog is delivered is reversed on purpose, and the test also requires a reconnection and a later frame |
+| 8cb2ede, ban for a whole proof | Cannot ban an honest validator: sender and receiver share one limit that depends only on the committee, and proofs have no urgent peers. A release that changes `MAX_DIRECT_BYTES` or `MAX_UNCODED_PEERS` would break this during a rolling upgrade |
+| c321282, later unnamed provers | No permanent stall: ranks remain a permutation, and the lowest unproved height always gets `open_ms`. If the named provers and the first 16 of the order all fail, a height waits 4 deadlines |
+| 6ced371, smaller serving budget | It only drops requests, and refills with time. Above 16 validators, all peers together serve one validator about 46 heights of history a second, or 30 with a third down, and the ledger makes at most 11 by default. A `batch_interval_ms` under about 35 could outrun that |
+| 67a8a20, longer limits for the leader | It bans nobody. The limits at most double, and the leader still proposes in the current round and one ahead. Faulty validators can force the doubled limits by disconnecting |
