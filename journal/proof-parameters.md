@@ -41,7 +41,7 @@ transfers takes about 100 core-ms in all. Three more queries add 4% to the proof
 
 Rate 1/2 halves the hashing and the low-degree extension, and doubles the queries. Rates 1/2 and 1/8 were both built, with
 their recursion keys, at 100 proven bits or more, and then reverted. Each ran alternately with rate 1/4, three times, on a Zen 3
-machine with AVX2. Its host was busy, so rate 1/4 has a row for each session. The batch is 3,000 transfers.
+machine with AVX2. Its host was busy, so rate 1/4 has a row for each series of runs. The batch is 3,000 transfers.
 
 | Rate, queries | Commit | Prove on 8 threads, ms | On 1 thread, s | Proof, kB | Verify, ms | Step on 8 threads, s | Slots | Range proof, kB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -128,7 +128,7 @@ all other phases lose about 15 ms of 210. Grinding averages 2 to 4 ms on 8 threa
 | Change | Gain by itself |
 | --- | --- |
 | The tree table is expanded straight into SIMD lanes; a Merkle block waits only for its children; threads take blocks from a queue; the class is found by sorting (72c4440, f5afe6d) | Zen 3, 8 threads: 143-155 to 118-122 ms at 2^14, 249-264 to 211-233 at 2^15, 452-475 to 400-432 at 2^16. None on one thread, where hashing each node twice costs what the transposition did |
-| Subtrees instead of levels as tasks (af74070) | Trace on 8 threads: 10-11 to 7-9 ms, in different sessions |
+| Subtrees instead of levels as tasks (af74070) | Trace on 8 threads: 10-11 to 7-9 ms, in different series of runs |
 | Poseidon2, below | 6% of hashing with AVX-512 IFMA |
 
 All together against 250bf7f, three alternating runs each, 8 threads, in ms:
@@ -140,7 +140,7 @@ All together against 250bf7f, three alternating runs each, 8 threads, in ms:
 | 8,000 | 398, 441, 381 | 400, 446, 380 | 288, 306, 322 | 279, 225, 250 |
 | 16,000 | 746, 903, 729 | 769, 777, 741 | | |
 
-The second Zen 3 session shows less gain than the first, and none from 2^16 up. The gain is largest on the busy machine,
+The second Zen 3 series shows less gain than the first, and none from 2^16 up. The gain is largest on the busy machine,
 where a barrier waits for a preempted thread. On one Zen 5 thread 3,000 transfers went from 634, 712, 697 ms to 550, 652, 538.
 
 ### A second attempt at Poseidon2
