@@ -61,7 +61,8 @@ struct Buffer {
 /// The reason for which the sender of a message is blamed.
 type Fault = &'static str;
 
-/// A longer payload travels as shards, except to urgent peers.
+/// A longer payload travels as shards, except to urgent peers. Receivers ban the sender of a longer
+/// direct proof, so all validators of a ledger must agree on this limit.
 pub fn get_max_direct_bytes(committee: &Committee) -> usize {
     Code::for_committee(committee).map_or(usize::MAX, |_| MAX_DIRECT_BYTES / (committee.size() - 1))
 }
