@@ -253,6 +253,11 @@ impl Scheduler {
         self.election.get_coordinator()
     }
 
+    /// Whether this validator is in the coordinator's pool while no worker is suspended.
+    pub fn is_worker(&self) -> bool {
+        self.election.list_ranking().take(self.config.pool_size).any(|it| it == self.index)
+    }
+
     fn handle_job(&mut self, now_ms: u64, from: ValidatorIndex, job: Job) {
         if (from == self.election.get_coordinator() || from == self.index)
             && self.running_span.is_none()

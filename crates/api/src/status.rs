@@ -15,6 +15,8 @@ pub struct NodeStatus {
     pub phase: String,
     /// Whether the validator serves reads and accepts requests.
     pub is_ready: bool,
+    /// Whether the validator is mapping the memory for its first proof, which would be slow now.
+    pub is_warming_up: bool,
     /// What delays finality or endangers it, most important first. Empty on a healthy validator.
     pub diagnoses: Vec<String>,
     pub heights: Heights,

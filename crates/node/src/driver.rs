@@ -322,7 +322,11 @@ impl Driver {
     fn publish_status(&mut self) {
         let status = self.replica.get_status();
         self.stage_timer.handle_committed(status.committed_height, &self.services.metrics);
-        self.services.replica_view.write().update(status);
+        let is_warming_up =
+            !self.workers.prover.is_warm() && self.replica.is_on_duty(self.get_time());
+        let mut view = self.services.replica_view.write();
+        view.update(status);
+        view.is_warming_up = is_warming_up;
     }
 
     fn spawn_disk_task(

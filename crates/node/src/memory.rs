@@ -21,7 +21,9 @@ pub(crate) const PURGE_DELAY_OPTION: mi_option_t = 15;
 const IDLE_PURGE_DELAY_MS: c_long = 60_000;
 /// Finite, because memory freed while purging is disabled is never scheduled for it.
 const RETAINING_PURGE_DELAY_MS: c_long = 24 * 3600 * 1000;
-const PREFAULT_CHUNK_BYTES: usize = 8 << 20;
+/// With its header, such a block takes 1 MiB. mimalloc places no block across a 32 MiB boundary, so
+/// a size that does not divide that leaves unmapped gaps, which it then reuses like mapped memory.
+const PREFAULT_CHUNK_BYTES: usize = (1 << 20) - (64 << 10);
 
 /// When `retain_memory` was last called, while memory is retained.
 static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
@@ -53,10 +55,12 @@ pub(crate) fn release_idle_memory(idle_timeout: Duration) {
     }
 }
 
-/// Maps `byte_count` bytes on the current thread pool, and leaves them with the allocator.
-pub(crate) fn prefault_memory(byte_count: usize) {
-    let chunks = (0..byte_count / PREFAULT_CHUNK_BYTES).into_par_iter();
-    black_box(chunks.map(|_| vec![1u8; PREFAULT_CHUNK_BYTES]).collect::<Vec<_>>());
+/// Maps `byte_count` bytes on the current thread pool, or fewer once `is_cancelled` returns true,
+/// and leaves them with the allocator.
+pub(crate) fn prefault_memory(byte_count: usize, is_cancelled: impl Fn() -> bool + Sync) {
+    let indices = (0..byte_count / PREFAULT_CHUNK_BYTES).into_par_iter();
+    let chunks = indices.filter(|_| !is_cancelled()).map(|_| vec![1u8; PREFAULT_CHUNK_BYTES]);
+    black_box(chunks.collect::<Vec<_>>());
 }
 
 fn set_retention(is_retaining: bool) {

@@ -23,6 +23,8 @@ pub(crate) struct ReplicaView {
     /// While the replica is ready, the finalized height at which it became so. No read returns a
     /// lower height.
     pub ready_height: Option<Height>,
+    /// Whether the validator is on proving duty and its working memory is not yet mapped.
+    pub is_warming_up: bool,
     /// Since when work has been waiting without the finalized height advancing.
     waiting_since: Option<Instant>,
 }
@@ -41,12 +43,13 @@ impl ReplicaView {
             || status.ordered_height.max(status.certified_height) > height;
         let unchanged_since = self.waiting_since.filter(|_| height == self.status.finalized_height);
         let waiting_since = has_work.then(|| unchanged_since.unwrap_or_else(Instant::now));
-        *self = Self { status, ready_height, waiting_since };
+        *self = Self { status, ready_height, waiting_since, ..*self };
     }
 }
 
 pub(crate) fn build_status(services: &Services) -> NodeStatus {
-    let ReplicaView { status, ready_height, waiting_since } = services.replica_view.read().clone();
+    let ReplicaView { status, ready_height, is_warming_up, waiting_since } =
+        services.replica_view.read().clone();
     let committee = &services.identity.committee;
     let applied = services.read_store.get_applied_height();
     let (missing, banned) = (status.missing_validators, status.banned_validators);
@@ -66,6 +69,7 @@ pub(crate) fn build_status(services: &Services) -> NodeStatus {
         validator: services.identity.index,
         phase: phase.into(),
         is_ready: ready_height.is_some_and(|height| applied >= height),
+        is_warming_up,
         diagnoses: Vec::new(),
         heights: Heights {
             ordered: status.ordered_height,

@@ -29,8 +29,13 @@ fn working_memory_stays_resident_until_the_idle_timeout_in_each_period() {
         memory::retain_memory();
         assert!(!transparent_huge_pages_are_disabled().unwrap());
         let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
-        pool.install(|| memory::prefault_memory(WORKING_BYTES));
-        let keys: Vec<_> = pool.install(|| (0..1024).map(|_| vec![1u8; 100_000]).collect());
+        pool.install(|| memory::prefault_memory(WORKING_BYTES, || true));
+        assert!(get_resident_bytes() < WORKING_BYTES / 4, "a cancelled prefault mapped memory");
+        pool.install(|| memory::prefault_memory(WORKING_BYTES, || false));
+        let prefaulted_bytes = get_resident_bytes();
+        let keys: Vec<_> = pool.install(|| (0..2048).map(|_| vec![1u8; 100_000]).collect());
+        let growth_bytes = get_resident_bytes().saturating_sub(prefaulted_bytes);
+        assert!(growth_bytes < WORKING_BYTES / 16, "{growth_bytes} bytes were not prefaulted");
         memory::release_idle_memory(Duration::MAX);
         assert!(get_resident_bytes() >= WORKING_BYTES);
 

@@ -234,7 +234,7 @@ impl Replica {
 
     fn run_housekeeping(&mut self, now: Time) {
         self.peers.remove_expired_bans(now);
-        if self.is_ready() && self.finality.is_on_duty(now, self.peers.available()) {
+        if self.is_on_duty(now) {
             self.outbox.push(Output::StandBy);
         }
         self.mempool.remove_stale(now, self.is_near_leadership());

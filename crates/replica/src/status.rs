@@ -1,7 +1,7 @@
 //! What an operator needs to know of a replica.
 
 use serde::{Deserialize, Serialize};
-use silverbrook_types::{Height, Round, Term, ValidatorIndex};
+use silverbrook_types::{Height, Round, Term, Time, ValidatorIndex};
 
 use crate::Replica;
 
@@ -64,5 +64,10 @@ impl Replica {
     /// See [`Status::is_ready`].
     pub fn is_ready(&self) -> bool {
         self.boot_height.is_some_and(|height| self.outbox.synced_height() >= height)
+    }
+
+    /// Whether the leader is likely to name this validator as a prover.
+    pub fn is_on_duty(&self, now: Time) -> bool {
+        self.is_ready() && self.finality.is_on_duty(now, self.peers.available())
     }
 }

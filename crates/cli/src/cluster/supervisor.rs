@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{Pid, Signal, getpid, kill_process};
-use silverbrook_api::paths;
+use silverbrook_api::{NodeStatus, paths};
 use silverbrook_client::Endpoint;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
@@ -67,6 +67,7 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Also waits for the provers to warm up, so that the first load is as fast as later ones.
     /// Fails if a validator exits first. Skips byzantine validators, which may never be ready.
     pub async fn wait_until_ready(&mut self, entries: &[ValidatorEntry]) -> anyhow::Result<()> {
         let poll_validators = async {
@@ -74,9 +75,11 @@ impl Supervisor {
             for entry in entries.iter().filter(|entry| !entry.is_byzantine()) {
                 let endpoint = Endpoint::new(&entry.api_url)?;
                 let is_ready = async || {
-                    let response =
-                        timeout(READY_POLL_TIMEOUT, endpoint.get_bytes(paths::READY, 1024));
-                    matches!(response.await, Ok(Ok(_)))
+                    let response = timeout(READY_POLL_TIMEOUT, endpoint.get_json(paths::STATUS));
+                    matches!(
+                        response.await,
+                        Ok(Ok(NodeStatus { is_ready: true, is_warming_up: false, .. }))
+                    )
                 };
                 while !is_ready().await {
                     if Instant::now() >= report_at {

@@ -4,7 +4,7 @@
 mod history;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Wake, Waker};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
@@ -50,6 +50,7 @@ pub(crate) struct AggregationHandle {
     requested_height: AtomicU64,
     /// How long the oldest finalized batch outside the aggregate has waited.
     lag_ms: AtomicU64,
+    is_worker: AtomicBool,
     /// Whether an aggregate is stored, which `aggregated_height` does not tell at height 0.
     pub has_aggregate: watch::Sender<bool>,
 }
@@ -72,6 +73,11 @@ impl AggregationHandle {
     /// A client waits for an aggregate that covers `height`, which is finalized.
     pub fn request_height(&self, height: Height) {
         self.requested_height.fetch_max(height.0, Ordering::Relaxed);
+    }
+
+    /// Whether the coordinator is likely to give this validator jobs.
+    pub fn is_worker(&self) -> bool {
+        self.is_worker.load(Ordering::Relaxed)
     }
 
     pub fn get_batch_interval_ms(&self, configured_ms: u64) -> u64 {
@@ -149,6 +155,7 @@ impl Service {
             let has_aggregate = &services.aggregation.has_aggregate;
             has_aggregate.send_if_modified(|value| !std::mem::replace(value, true));
         }
+        services.aggregation.is_worker.store(scheduler.is_worker(), Ordering::Relaxed);
         let lag_ms = scheduler.get_lag_ms(now_ms);
         services.aggregation.lag_ms.store(lag_ms, Ordering::Relaxed);
         services.metrics.aggregation_lag_seconds.set((lag_ms / 1000) as i64);

@@ -4,6 +4,7 @@
 //! older proof would steal the whole of a newer one, and finality is in order.
 
 mod speculation;
+mod warm_up;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,18 +18,15 @@ use silverbrook_replica::ProveTask;
 use silverbrook_types::{BatchProof, BlockId, Digest, FinalizedBatch, Height, StoredBlock};
 
 use self::speculation::Speculation;
+use self::warm_up::WarmUp;
 use crate::NodeError;
 use crate::driver::Input;
-use crate::memory::{prefault_memory, release_idle_memory, retain_memory};
+use crate::memory::{release_idle_memory, retain_memory};
 use crate::services::Services;
 use crate::supervisor::Priority;
 
 /// After this long off duty and without a task, the state copy and the proving threads are dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The working memory of a full batch. A small machine or ledger makes smaller proofs.
-const MAX_PREFAULT_BYTES: usize = 2 << 30;
-const PREFAULT_BYTES_PER_THREAD: usize = 256 << 20;
-const PREFAULT_BYTES_PER_ACCOUNT: usize = 1 << 10;
 const COMMAND_CAPACITY: usize = 256;
 
 pub(crate) enum ProverCommand {
@@ -41,7 +39,10 @@ pub(crate) enum ProverCommand {
     Finalized(Arc<FinalizedBatch>),
 }
 
-pub(crate) struct ProverHandle(Sender<ProverCommand>);
+pub(crate) struct ProverHandle {
+    commands: Sender<ProverCommand>,
+    warm_up: WarmUp,
+}
 
 struct Scheduler {
     services: Arc<Services>,
@@ -53,6 +54,7 @@ struct Scheduler {
     /// Returns the pool of a finished proof.
     finished: Sender<Arc<ThreadPool>>,
     last_task_at: Instant,
+    warm_up: WarmUp,
 }
 
 struct QueuedProof {
@@ -65,6 +67,7 @@ impl ProverHandle {
     pub fn start(services: &Arc<Services>) -> Result<Self, NodeError> {
         let (sender, commands) = crossbeam_channel::bounded(COMMAND_CAPACITY);
         let (finished, returned_pools) = crossbeam_channel::unbounded();
+        let warm_up = WarmUp::default();
         let scheduler = Scheduler {
             services: services.clone(),
             speculation: None,
@@ -73,15 +76,21 @@ impl ProverHandle {
             running_count: 0,
             finished,
             last_task_at: Instant::now(),
+            warm_up: warm_up.clone(),
         };
         let run = move || scheduler.run(&commands, &returned_pools);
         services.supervisor.spawn_thread("executor", Priority::Serving, run)?;
-        Ok(Self(sender))
+        Ok(Self { commands: sender, warm_up })
+    }
+
+    /// Whether a proof would find its working memory mapped.
+    pub fn is_warm(&self) -> bool {
+        self.warm_up.is_finished()
     }
 
     /// Drops `command` if the service is far behind. A backup prover then takes over.
     pub fn send(&self, command: ProverCommand) {
-        if self.0.try_send(command).is_err_and(|error| error.is_full()) {
+        if self.commands.try_send(command).is_err_and(|error| error.is_full()) {
             tracing::warn!(capacity = COMMAND_CAPACITY, "the prover's queue is full");
         }
     }
@@ -111,6 +120,7 @@ impl Scheduler {
             if self.last_task_at.elapsed() >= IDLE_TIMEOUT {
                 self.speculation = None;
                 self.idle_pools.clear();
+                self.warm_up.reset();
             }
             release_idle_memory(IDLE_TIMEOUT);
         }
@@ -152,13 +162,9 @@ impl Scheduler {
             let finalized_height = self.services.finalized_head.borrow().height;
             self.speculation = self.copy_state(finalized_height)?;
         }
-        if self.idle_pools.is_empty() && self.running_count == 0 {
-            let account_count = self.services.identity.genesis.account_count as usize;
+        if self.idle_pools.is_empty() && !self.warm_up.is_finished() {
             let pool = self.take_pool()?;
-            let byte_count = MAX_PREFAULT_BYTES
-                .min(account_count * PREFAULT_BYTES_PER_ACCOUNT)
-                .min(pool.current_num_threads() * PREFAULT_BYTES_PER_THREAD);
-            pool.spawn(move || prefault_memory(byte_count));
+            self.warm_up.start(&self.services, &pool);
             self.idle_pools.push(pool);
         }
         Ok(())
@@ -175,6 +181,7 @@ impl Scheduler {
     fn execute_task(&mut self, task: &ProveTask) -> Result<(), NodeError> {
         self.last_task_at = Instant::now();
         retain_memory();
+        self.warm_up.finish();
         if self.speculation.as_ref().is_none_or(|copy| copy.base_height() < task.base_height) {
             self.speculation = None;
             self.speculation = self.copy_state(task.base_height)?;

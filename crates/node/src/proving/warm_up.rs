@@ -1,0 +1,69 @@
+//! Maps a prover's working memory before its first proof.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use procfs::{Current, Meminfo};
+use rayon::ThreadPool;
+
+use crate::memory::prefault_memory;
+use crate::services::Services;
+
+/// The working memory of a full batch, or of two batches of half that size.
+const PROVING_BYTES: usize = 1_750 << 20;
+/// One step and the cached keys. A job takes whatever memory is mapped, so without this share the
+/// next batch proof would have to fault its own in.
+const AGGREGATION_BYTES: usize = 1_750 << 20;
+/// A small machine or ledger makes smaller proofs, and prefaults in proportion.
+const FULL_SIZE_THREAD_COUNT: usize = 8;
+const FULL_SIZE_ACCOUNT_COUNT: usize = 2_000_000;
+/// The prefault leaves one part in this many of the machine's memory available.
+const RESERVE_DIVISOR: u64 = 4;
+
+/// Whether the working memory is mapped, or a proof is mapping it.
+#[derive(Clone, Default)]
+pub(super) struct WarmUp(Arc<AtomicBool>);
+
+impl WarmUp {
+    /// Prefaults on `pool`, until it is done, memory is scarce or [`Self::finish`] is called.
+    pub fn start(&self, services: &Services, pool: &ThreadPool) {
+        let byte_count = compute_byte_count(
+            services.aggregation.is_worker(),
+            pool.current_num_threads(),
+            services.identity.genesis.account_count as usize,
+        );
+        let warm_up = self.clone();
+        pool.spawn(move || {
+            prefault_memory(byte_count, || warm_up.is_finished() || is_memory_scarce());
+            warm_up.finish();
+        });
+    }
+
+    /// Call before a proof, which must not wait for the rest of the prefault.
+    pub fn finish(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Call when the working memory is released.
+    pub fn reset(&self) {
+        self.0.store(false, Ordering::Relaxed);
+    }
+}
+
+fn compute_byte_count(is_aggregating: bool, thread_count: usize, account_count: usize) -> usize {
+    let full_size = PROVING_BYTES + if is_aggregating { AGGREGATION_BYTES } else { 0 };
+    full_size
+        .min(full_size / FULL_SIZE_THREAD_COUNT * thread_count)
+        .min(full_size / FULL_SIZE_ACCOUNT_COUNT * account_count)
+}
+
+/// Several validators may share a machine that is too small for the peak of each.
+fn is_memory_scarce() -> bool {
+    Meminfo::current().is_ok_and(|info| {
+        info.mem_available.is_some_and(|byte_count| byte_count < info.mem_total / RESERVE_DIVISOR)
+    })
+}
