@@ -165,6 +165,7 @@ impl Replica {
         if claim.stark.len() > MAX_PROOF_BYTES || claim.outcomes.len() > MAX_BATCH_OPERATIONS {
             return Err(PayloadError::ProofSize);
         }
+        tracing::debug!(%height, prover = %origin, "received a proof");
         self.finality.handle_proof(now, Arc::new(proof));
         Ok(())
     }

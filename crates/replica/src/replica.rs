@@ -301,7 +301,10 @@ impl Replica {
             VerifyHistory { sender, batch, proof } => {
                 self.start_job(Task::History { sender, batch, proof })
             }
-            Prove(task) => self.outbox.push_after_finalized(Output::Prove(task)),
+            Prove(task) => {
+                tracing::debug!(height = %(task.base_height + task.chain.len() as u64), "proving");
+                self.outbox.push_after_finalized(Output::Prove(task))
+            }
             CancelProof(block_id) => {
                 self.outbox.push_after_finalized(Output::CancelProof(block_id))
             }
