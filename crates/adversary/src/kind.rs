@@ -63,6 +63,8 @@ pub enum Kind {
     BadPipelining,
     /// Fills its links with junk proofs that are too small to justify a ban.
     SmallJunk,
+    /// Fills its links with corrupt copies of a shard that it has relayed for another origin.
+    JunkShards,
 }
 
 impl Kind {
@@ -104,6 +106,7 @@ impl Kind {
             Self::Mutate => Box::new(mutate::Mutate),
             Self::BadPipelining => Box::new(bad_pipelining::BadPipelining),
             Self::SmallJunk => Box::new(small_junk::SmallJunk),
+            Self::JunkShards => Box::<junk_shards::JunkShards>::default(),
             Self::Mixed => self.resolve(validator).create_strategy(validator),
         }
     }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Signed, ValidatorIndex, ValidatorSigner};
 
@@ -18,6 +18,10 @@ const MAX_DIRECT_BYTES: usize = 2 << 20;
 const MAX_INSTANCES_PER_ORIGIN: usize = 256;
 const MAX_BUFFERED_BYTES_PER_ORIGIN: usize = 4 * MAX_MESSAGE_BYTES;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// Of the shards that are not needed, one is verified per this many bytes on average.
+const SAMPLE_INTERVAL_BYTES: usize = 256 << 10;
+/// A shorter shard counts as this long, which covers the fixed cost of receiving a message.
+const MIN_SAMPLED_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BroadcastOutput {
@@ -137,6 +141,16 @@ impl Broadcaster {
         }
     }
 
+    /// Takes a message whose (origin, topic) is not admissible. It is neither relayed nor delivered,
+    /// but its sender may be blamed.
+    pub fn discard_message(&mut self, from: ValidatorIndex, message: &BroadcastMessage) {
+        if let BroadcastMessage::Shard(shard) = message
+            && let Err(reason) = self.sample_shard(from, shard)
+        {
+            self.outputs.push_back(BroadcastOutput::Misbehaved { validator: from, reason });
+        }
+    }
+
     /// Drops the state of every (origin, topic) that is not needed. The caller must not admit it
     /// again, or it may be relayed and delivered again.
     pub fn retain(&mut self, mut is_needed: impl FnMut(ValidatorIndex, Topic) -> bool) {
@@ -191,38 +205,26 @@ impl Broadcaster {
     }
 
     fn handle_shard(&mut self, from: ValidatorIndex, shard: Shard) -> Result<(), Fault> {
-        let code = self.code.ok_or("shard in a committee that does not use coding")?;
+        let code = self.check_sender(from, &shard)?;
         let (origin, topic) = (shard.header.signer, shard.header.value.topic);
-        let shard_index = shard.path.index as usize;
-        let relay = shard.header.value.relays.get(shard_index);
-        let is_own_shard = from == origin && relay == Some(&self.index);
-        if origin == self.index || !(is_own_shard || relay == Some(&from)) {
-            return Err("shard from a validator that is not its relay");
-        }
         self.open_instance(code, &shard.header)?;
         let instance = self.origins.get_mut(&origin).and_then(|topics| topics.get_mut(&topic));
         let coded = instance.and_then(|instance| instance.coded.as_mut());
-        let Some(Coded { header, buffer_id, has_relayed }) = coded else {
-            return Ok(());
-        };
         // A second header blames no one: an honest origin that restarts may sign one, and an
         // honest relay may have seen it first.
-        if *header != shard.header {
-            return Ok(());
-        }
-        let buffer_id = *buffer_id;
-        let must_relay = is_own_shard && !*has_relayed;
+        let Some(Coded { buffer_id, has_relayed, .. }) =
+            coded.filter(|coded| coded.header == shard.header)
+        else {
+            return self.sample_shard(from, &shard);
+        };
+        let (buffer_id, shard_index) = (*buffer_id, shard.path.index as usize);
+        let must_relay = from == origin && !*has_relayed;
         let buffer = self.buffers.get(&buffer_id);
         let must_store = buffer.is_some_and(|buffer| !buffer.shards.contains_key(&shard_index));
         if !must_relay && !must_store {
-            return Ok(());
+            return self.sample_shard(from, &shard);
         }
-        if shard.data.len() != code.get_shard_length(header.value.payload_length as usize)
-            || shard.path.siblings.len() != code.shard_count.next_power_of_two().ilog2() as usize
-            || !shard.path.verify(hash_shard(&shard.data), header.value.root)
-        {
-            return Err("shard does not match its header");
-        }
+        check_data(code, &shard)?;
         if must_relay {
             *has_relayed = true;
             let message = BroadcastMessage::Shard(shard.clone());
@@ -235,23 +237,51 @@ impl Broadcaster {
         Ok(())
     }
 
-    /// Checks `header` and opens its instance, unless it has a header or the origin has too many.
-    fn open_instance(&mut self, code: Code, header: &Signed<ShardHeader>) -> Result<(), Fault> {
-        let (origin, ShardHeader { topic, payload_length, relays, .. }) =
-            (header.signer, &header.value);
-        let instance = self.origins.get(&origin).and_then(|instances| instances.get(topic));
-        if instance.is_some_and(|it| it.coded.is_some()) || !self.has_capacity(origin, *topic) {
+    /// Verifies a shard that is not needed, with a probability in proportion to its length. An
+    /// honest relay has passed the same checks, and none depends on the receiver's state.
+    fn sample_shard(&mut self, from: ValidatorIndex, shard: &Shard) -> Result<(), Fault> {
+        let code = self.check_sender(from, shard)?;
+        let byte_count = borsh::object_length(shard).unwrap_or(0).max(MIN_SAMPLED_BYTES);
+        if self.rng.random_range(0..SAMPLE_INTERVAL_BYTES) >= byte_count {
             return Ok(());
         }
+        self.check_header(code, &shard.header)?;
+        check_data(code, shard)
+    }
+
+    /// A shard goes from its origin to its relay, and from there to all but the origin.
+    fn check_sender(&self, from: ValidatorIndex, shard: &Shard) -> Result<Code, Fault> {
+        let code = self.code.ok_or("shard in a committee that does not use coding")?;
+        let origin = shard.header.signer;
+        let expected_relay = if from == origin { self.index } else { from };
+        let relay = shard.header.value.relays.get(shard.path.index as usize);
+        if origin == self.index || relay != Some(&expected_relay) {
+            return Err("shard from a validator that is not its relay");
+        }
+        Ok(code)
+    }
+
+    fn check_header(&self, code: Code, header: &Signed<ShardHeader>) -> Result<(), Fault> {
+        let ShardHeader { topic, payload_length, relays, .. } = &header.value;
         let is_peer = |relay: &ValidatorIndex| relay.as_usize() < self.committee.size();
         if *payload_length as usize > topic.get_max_payload_bytes()
             || relays.len() != code.shard_count
             || !relays.is_sorted_by(|left, right| left < right)
-            || !relays.iter().all(|relay| is_peer(relay) && *relay != origin)
+            || !relays.iter().all(|relay| is_peer(relay) && *relay != header.signer)
         {
             return Err("malformed shard header");
         }
-        header.verify_signature(&self.committee).map_err(|_| "invalid shard header signature")?;
+        header.verify_signature(&self.committee).map_err(|_| "invalid shard header signature")
+    }
+
+    /// Checks `header` and opens its instance, unless it has a header or the origin has too many.
+    fn open_instance(&mut self, code: Code, header: &Signed<ShardHeader>) -> Result<(), Fault> {
+        let (origin, topic) = (header.signer, &header.value.topic);
+        let instance = self.origins.get(&origin).and_then(|instances| instances.get(topic));
+        if instance.is_some_and(|it| it.coded.is_some()) || !self.has_capacity(origin, *topic) {
+            return Ok(());
+        }
+        self.check_header(code, header)?;
         let buffer_id = self.next_buffer_id;
         self.next_buffer_id += 1;
         let instance = self.origins.entry(origin).or_default().entry(*topic).or_default();
@@ -301,4 +331,11 @@ impl Broadcaster {
     fn list_peers_except(&self, excluded: ValidatorIndex) -> Vec<ValidatorIndex> {
         self.committee.validators().filter(|&peer| peer != self.index && peer != excluded).collect()
     }
+}
+
+fn check_data(code: Code, Shard { header, path, data }: &Shard) -> Result<(), Fault> {
+    let is_valid = data.len() == code.get_shard_length(header.value.payload_length as usize)
+        && path.siblings.len() == code.shard_count.next_power_of_two().ilog2() as usize
+        && path.verify(hash_shard(data), header.value.root);
+    if is_valid { Ok(()) } else { Err("shard does not match its header") }
 }

@@ -10,6 +10,17 @@ use silverbrook_types::*;
 
 const TOPIC: Topic = Topic::Batch(Round(1));
 const ORIGIN: ValidatorIndex = ValidatorIndex(0);
+const ALTERATIONS: [fn(&mut Shard); 9] = [
+    |shard| shard.data[0] ^= 1,
+    |shard| shard.data.clear(),
+    |shard| shard.path.index = 1,
+    |shard| shard.path.index = u32::MAX,
+    |shard| shard.path.siblings.clear(),
+    |shard| shard.header.value.root.0[0] ^= 1,
+    |shard| shard.header.value.payload_length = u32::MAX,
+    |shard| shard.header.value.relays.truncate(1),
+    |shard| shard.header.signer = ValidatorIndex(u16::MAX),
+];
 
 struct Cluster {
     committee: Committee,
@@ -153,18 +164,7 @@ fn relay_forwards_its_shard_once_even_after_delivery() {
 
 #[test]
 fn altered_shard_blames_its_sender_and_does_not_block_delivery() {
-    let alterations: [fn(&mut Shard); 9] = [
-        |shard| shard.data[0] ^= 1,
-        |shard| shard.data.clear(),
-        |shard| shard.path.index = 1,
-        |shard| shard.path.index = u32::MAX,
-        |shard| shard.path.siblings.clear(),
-        |shard| shard.header.value.root.0[0] ^= 1,
-        |shard| shard.header.value.payload_length = u32::MAX,
-        |shard| shard.header.value.relays.truncate(1),
-        |shard| shard.header.signer = ValidatorIndex(u16::MAX),
-    ];
-    for alter_shard in alterations {
+    for alter_shard in ALTERATIONS {
         let mut cluster = Cluster::new(10);
         let outputs = cluster.encode(0, TOPIC, &create_payload(300_000));
         let mut shard = get_shard(outputs[0].clone());
@@ -173,6 +173,31 @@ fn altered_shard_blames_its_sender_and_does_not_block_delivery() {
         cluster.run(relay, vec![send_shard(ValidatorIndex(5), shard)]);
         cluster.run(ORIGIN, outputs);
         assert_eq!((cluster.blamed, cluster.delivered.len()), (vec![relay], 9));
+    }
+}
+
+#[test]
+fn flood_of_unneeded_shards_blames_its_sender_only_if_they_are_altered() {
+    let alterations = ALTERATIONS.map(Some).into_iter().chain([None]);
+    for (alter_shard, is_admissible) in alterations.flat_map(|it| [(it, true), (it, false)]) {
+        let mut cluster = Cluster::new(10);
+        let outputs = cluster.encode(0, TOPIC, &create_payload(300_000));
+        let mut shard = get_shard(outputs[0].clone());
+        let relay = get_relay(&shard);
+        cluster.run(ORIGIN, outputs);
+        alter_shard.inspect(|alter_shard| alter_shard(&mut shard));
+        let (node, message) = (&mut cluster.nodes[5], BroadcastMessage::Shard(shard));
+        for _ in 0..1000 {
+            match is_admissible {
+                true => node.handle_message(relay, message.clone()),
+                false => node.discard_message(relay, &message),
+            }
+        }
+        let blamed = node.poll_output().map(|output| match output {
+            BroadcastOutput::Misbehaved { validator, .. } => validator,
+            other => panic!("expected a blame, got {other:?}"),
+        });
+        assert_eq!(blamed, alter_shard.map(|_| relay));
     }
 }
 

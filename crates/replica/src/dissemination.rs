@@ -79,10 +79,11 @@ impl Replica {
         {
             self.ban(now, from, "it sent a whole proof that should have been shards");
         }
-        if !self.is_admissible(now, origin, topic) {
-            return;
+        if self.is_admissible(now, origin, topic) {
+            self.broadcaster.handle_message(from, message);
+        } else {
+            self.broadcaster.discard_message(from, &message);
         }
-        self.broadcaster.handle_message(from, message);
         while let Some(output) = self.broadcaster.poll_output() {
             match output {
                 BroadcastOutput::Send { to, message } => {

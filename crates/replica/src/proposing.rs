@@ -52,7 +52,12 @@ impl Replica {
 
         let view = get_view(now, &self.consensus, &self.peers);
         let (provers, primary_count) = self.finality.choose_provers(&view);
-        tracing::debug!(?provers, primary_count, operations = batch.count_operations(), "proposing");
+        tracing::debug!(
+            ?provers,
+            primary_count,
+            operations = batch.count_operations(),
+            "proposing"
+        );
         let payload = Payload { batch_digest: batch.compute_digest(), provers, primary_count };
         Some((payload, Arc::new(batch)))
     }

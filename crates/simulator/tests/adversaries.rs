@@ -10,7 +10,11 @@ fn run_attack(kind: Kind, seed: u64) -> Report {
     // Erasure coding is most of the cost of a run, so only the kinds that attack it use it.
     if !matches!(
         kind,
-        Kind::InconsistentShards | Kind::SilentRelay | Kind::SilentProver | Kind::Withhold
+        Kind::InconsistentShards
+            | Kind::JunkShards
+            | Kind::SilentRelay
+            | Kind::SilentProver
+            | Kind::Withhold
     ) {
         scenario.prover.proof_bytes = 64;
     }
@@ -78,6 +82,15 @@ fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
     (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (3000, 7000);
     let report = run_scenario(&scenario).unwrap();
     assert!(report.banned_count > 0 && report.get_percentile_ms(100) < 1000, "{report}");
+}
+
+#[test]
+fn senders_of_junk_shards_are_banned() {
+    let mut scenario =
+        Scenario::new(0, 16).with_scaled_load().with_adversaries(Kind::JunkShards, 2000);
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 4000);
+    let report = run_scenario(&scenario).unwrap();
+    assert_eq!((report.banned_count, report.expired_count), (5, 0), "{report}");
 }
 
 #[test]

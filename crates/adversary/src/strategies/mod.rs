@@ -10,6 +10,7 @@ pub mod flood;
 pub mod foreign_proofs;
 pub mod inconsistent_shards;
 pub mod junk_proofs;
+pub mod junk_shards;
 pub mod lying_reads;
 pub mod mutate;
 pub mod replay;
