@@ -18,7 +18,7 @@ impl Replica {
             self.mempool.count_operations() > 0 || self.intake.heartbeat_since_ms.is_some();
         if has_work && self.is_window_open() {
             let elapsed_ms = self.ordering.last_batch_ms.map_or(u64::MAX, |it| now.since(it));
-            let wait_ms = self.config.batch_interval_ms.saturating_sub(elapsed_ms);
+            let wait_ms = self.get_batch_interval_ms(now).saturating_sub(elapsed_ms);
             if wait_ms > 0 {
                 self.wake_after(now, wait_ms);
                 // The next batch commits the earlier ones about as soon as an empty block would.
