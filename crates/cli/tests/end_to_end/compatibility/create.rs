@@ -1,13 +1,18 @@
 //! Writes the fixtures of this release's format version.
 
 use std::fs;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use serde_json::{Map, Value, json};
+use silverbrook_node::{Evidence, KeyKind};
 use silverbrook_state::State;
 use silverbrook_storage::Options;
-use silverbrook_types::Height;
 use silverbrook_types::limits::FORMAT_VERSION;
+use silverbrook_types::{
+    BatchProof, Block, BlockStatement, Height, Payload, Signed, Term, ValidatorIndex,
+    ValidatorKeys, encode,
+};
 use walkdir::WalkDir;
 
 use super::{
@@ -31,7 +36,7 @@ const PAYMENTS: &str = "from,to,amount,reference,linked
 ";
 const SETTINGS: &str = "--accounts-file accounts.csv --account-quota 10 --seed public-test-keys";
 const WARNING: &str = "# TEST ONLY: the keys of this ledger are public.\n";
-const FILE_NAMES: [&str; 16] = [
+const FILE_NAMES: [&str; 17] = [
     "accounts.csv",
     "audit-state.json",
     "audit.bundle",
@@ -39,6 +44,7 @@ const FILE_NAMES: [&str; 16] = [
     "balance.proof",
     "contributions",
     "data",
+    "evidence",
     "expected.json",
     "history.archive",
     "net",
@@ -59,6 +65,7 @@ fn create_fixtures() {
     let mut expected = run_ledger(&workspace);
     let genesis_root = expected["genesis_root"].as_str().unwrap().to_owned();
     write_snapshot_and_index(&workspace);
+    write_evidence(&workspace);
     remove_unneeded_files(&workspace);
     write_member_files(&workspace, &genesis_root);
     workspace.expect_json(0, "backup create --config net/validator-3/node.toml --output backup");
@@ -149,6 +156,42 @@ fn write_snapshot_and_index(workspace: &Workspace) {
         let mut entries = index_directory.read_dir().unwrap();
         entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(".run."))
     });
+}
+
+/// Signs one piece of each kind as validator 3, and moves the files out of the data directory.
+fn write_evidence(workspace: &Workspace) {
+    let (committee, storage) = open_storage(workspace, Options::default());
+    let (root, offender) = (committee.genesis_root(), ValidatorIndex(3));
+    let seed = KeyKind::Validator.read_file(&workspace.get_path("net/validator-3/validator.key"));
+    let keys = ValidatorKeys::from_seed(&seed.unwrap());
+    let finalized = storage.read_batch(Height(1)).unwrap();
+    let header = finalized.certificate.statement;
+    let (block_id, round, batch_digest) = (header.block_id, header.round, header.batch_digest);
+    let sign_proposal = |payload| {
+        let block = Block {
+            round: round.next(),
+            term: Term(3),
+            parent: BlockStatement { block_id, round, parent_id: block_id, parent_round: round },
+            timestamp_ms: header.timestamp_ms + 1,
+            height: Height(2),
+            payload,
+        };
+        Signed::new(block, root, offender, &keys)
+    };
+    let payload = Payload { batch_digest, provers: vec![offender], primary_count: 1 };
+    let equivocation = Evidence::Equivocation([None, Some(payload)].map(sign_proposal).into());
+    let sound = &storage.read_proof(Height(1)).unwrap().unwrap().value;
+    let truncated = BatchProof { stark: sound.stark[..65].to_vec(), ..sound.clone() };
+    let proof = Arc::new(Signed::new(truncated, root, offender, &keys));
+    let unsound_proof = Evidence::UnsoundProof { batch: finalized.batch.clone(), proof };
+
+    fs::create_dir(workspace.get_path("evidence")).unwrap();
+    for (kind, evidence) in [("equivocation", equivocation), ("unsound_proof", unsound_proof)] {
+        storage.write_evidence(offender, &encode(&evidence)).unwrap();
+        let entries = workspace.get_path("net/validator-0/data/evidence").read_dir().unwrap();
+        let source = entries.exactly_one().ok().unwrap().unwrap().path();
+        fs::rename(source, workspace.get_path(&format!("evidence/{kind}.evidence"))).unwrap();
+    }
 }
 
 /// Removes what names this machine or its core count, and all copies of the proofs but one.

@@ -18,6 +18,7 @@ use crate::harness::{Workspace, lock_machine, wait_until};
 
 /// Keeps an empty directory in Git, and is not copied.
 const PLACEHOLDER_NAME: &str = ".gitkeep";
+const EVIDENCE: &str = "evidence --genesis-file net/genesis.json";
 const SUBMIT: &str = "submit --cluster net --transfers payments.csv --timeout 300";
 /// The validator URL in `profile.toml` and in the contributions is this prefix and an index.
 const URL_PREFIX: &str = "http://127.0.0.1:3100";
@@ -106,6 +107,16 @@ fn genesis_receipt_balance_proof_bundle_and_archive_verify_offline() {
     let fixtures = Fixtures::copy();
     assert_eq!(fixtures.expected["offline"].as_object().unwrap().len(), 5);
     fixtures.repeat_commands("offline");
+}
+
+#[test]
+fn evidence_of_each_kind_verifies_offline_and_names_its_offender() {
+    let Fixtures { workspace, .. } = Fixtures::copy();
+    for kind in ["equivocation", "unsound_proof"] {
+        let result = workspace.expect_json(0, &format!("{EVIDENCE} evidence/{kind}.evidence"));
+        let expected = json!({ "valid": true, "kind": kind, "validator": 3, "name": "member-3" });
+        assert_contains(&result, &expected);
+    }
 }
 
 /// A validator replaces a file that it cannot read, so its start alone would not show this.

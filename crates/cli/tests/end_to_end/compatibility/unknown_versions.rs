@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use silverbrook_storage::Options;
 use silverbrook_types::Height;
 
-use super::{Fixtures, URL_PREFIX, open_storage};
+use super::{EVIDENCE, Fixtures, URL_PREFIX, open_storage};
 use crate::harness::Workspace;
 
 const NODE: &str = "node --config net/validator-0/node.toml";
@@ -127,6 +127,12 @@ fn data_directory_archive_and_backup_are_refused() {
     assert_refused("history.archive", VersionField::Container, verify);
     let restore = "backup restore --config net/validator-0/node.toml --backup backup";
     assert_refused("backup/backup", VersionField::Container, restore);
+}
+
+#[test]
+fn evidence_file_is_refused() {
+    let name = "evidence/equivocation.evidence";
+    assert_refused(name, VersionField::Container, &format!("{EVIDENCE} {name}"));
 }
 
 /// A start reads no proof.
