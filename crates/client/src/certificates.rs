@@ -9,7 +9,7 @@ use silverbrook_types::{Committee, FinalityCertificate, FinalityHeader, Height, 
 
 use crate::ProofError;
 
-const MAX_CACHED_HEIGHTS: usize = 1024;
+pub(crate) const MAX_CACHED_HEIGHTS: usize = 1024;
 
 pub(crate) type SharedCertificate = Arc<Verified<FinalityCertificate>>;
 

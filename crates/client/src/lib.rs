@@ -5,6 +5,35 @@
 //! operations into requests and signs them. [`RequestSigner`] serves a caller that stores each
 //! signed request before sending it, to get exactly-once execution across its own crashes.
 //!
+//! ```no_run
+//! use std::time::Duration;
+//!
+//! use silverbrook_client::{Batcher, BatcherConfig, Client, Completion, RequestSigner};
+//! use silverbrook_types::{AccountId, Amount, Operation, Transfer, TransferKey};
+//!
+//! # async fn pay(urls: Vec<String>, seed: [u8; 32]) -> Result<(), Box<dyn std::error::Error>> {
+//! // `urls` is `validator_urls` of profile.toml, and `seed` the hexadecimal line of transfer.key.
+//! let genesis = serde_json::from_slice(&std::fs::read("genesis/genesis.json")?)?;
+//! let client = Client::new(genesis, &urls)?;
+//! let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed))?;
+//! let batcher = Batcher::new(&client, signer, BatcherConfig::default())?;
+//!
+//! let (from, to) = (AccountId(0), AccountId(1));
+//! let transfer = Transfer { from, to, amount: Amount(250), reference: 7001, linked: false };
+//! match batcher.submit_operations(vec![Operation::Transfer(transfer)]).await? {
+//!     Completion::Saved(saved) => {
+//!         let read = client.get_account(to, saved.height(), Duration::from_secs(10)).await?;
+//!         println!("{:?}, and now {:?}", saved.outcomes(), read.account());
+//!     }
+//!     Completion::Expired => println!("not executed; submit the transfer again"),
+//!     Completion::Unknown { request, .. } => println!("pass {request:?} to `submit_request`"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! `examples/time_features.rs` also reads a statement and a feed, and verifies receipts offline.
+//!
 //! Invariants: operations are signed once, and every retry sends the same bytes; a refusal is never
 //! reported as final; a read returns a height of at least every height verified before it started;
 //! queues, caches and response bodies are bounded.
@@ -29,7 +58,7 @@ pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};
 pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
-pub use proof_file::{ProofFile, VerifiedClaim};
+pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedReceipt};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};

@@ -1,14 +1,16 @@
 //! Self-contained receipts and balance proofs, which verify offline against the genesis root.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_state::AccountProof;
 use silverbrook_types::{
-    AccountId, BinaryFormat, Committee, FinalityCertificate, GenesisDescriptor, GenesisRoot,
-    Receipt, Request, Signable,
+    AccountId, BinaryFormat, Committee, Digest, FinalityCertificate, GenesisDescriptor,
+    GenesisRoot, Receipt, Request, Signable,
 };
 
+use crate::certificates::{MAX_CACHED_HEIGHTS, SharedCertificate};
 use crate::{ProofError, VerifiedAccount, VerifiedReceipt};
 
 const FORMAT: BinaryFormat =
@@ -20,6 +22,15 @@ pub struct ProofFile {
     genesis: GenesisDescriptor,
     certificate: FinalityCertificate,
     claim: Claim,
+}
+
+/// Verifies many files of one ledger. A certificate's signature is most of a file's cost, and is
+/// checked once for all files that hold the same certificate, so pass files in order of height.
+pub struct ProofVerifier {
+    genesis_root: GenesisRoot,
+    /// By digest of the whole certificate. With the header alone as the key, a file with an invalid
+    /// signature would pass here and fail for whoever checks it next.
+    certificates: HashMap<Digest, SharedCertificate>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,14 +70,25 @@ impl ProofFile {
         FORMAT.decode_file(bytes).map_err(|error| ProofError::Malformed(error.to_string()))
     }
 
-    /// Trusts only `genesis_root`.
+    /// Trusts only `genesis_root`. For many files, use one [`ProofVerifier`].
     pub fn verify(self, genesis_root: GenesisRoot) -> Result<VerifiedClaim, ProofError> {
-        let actual = self.genesis.compute_root();
+        ProofVerifier::new(genesis_root).verify_file(self)
+    }
+}
+
+impl ProofVerifier {
+    /// Trusts only `genesis_root`.
+    pub fn new(genesis_root: GenesisRoot) -> Self {
+        Self { genesis_root, certificates: HashMap::new() }
+    }
+
+    pub fn verify_file(&mut self, file: ProofFile) -> Result<VerifiedClaim, ProofError> {
+        let (actual, genesis_root) = (file.genesis.compute_root(), self.genesis_root);
         if actual != genesis_root {
             return Err(ProofError::GenesisRoot { actual, expected: genesis_root });
         }
-        let certificate = Arc::new(self.certificate.verify(&Committee::new(&self.genesis)?)?);
-        Ok(match self.claim {
+        let certificate = self.verify_certificate(file.certificate, &file.genesis)?;
+        Ok(match file.claim {
             Claim::Receipt(request, receipt) => {
                 let digest = request.get_signing_digest(genesis_root);
                 VerifiedClaim::Receipt(
@@ -77,5 +99,22 @@ impl ProofFile {
                 VerifiedClaim::Account(VerifiedAccount::new(id, *proof, certificate)?.into())
             }
         })
+    }
+
+    fn verify_certificate(
+        &mut self,
+        certificate: FinalityCertificate,
+        genesis: &GenesisDescriptor,
+    ) -> Result<SharedCertificate, ProofError> {
+        let digest = Digest::compute("cached certificate", &certificate);
+        if let Some(verified) = self.certificates.get(&digest) {
+            return Ok(verified.clone());
+        }
+        let verified = Arc::new(certificate.verify(&Committee::new(genesis)?)?);
+        if self.certificates.len() == MAX_CACHED_HEIGHTS {
+            self.certificates.clear();
+        }
+        self.certificates.insert(digest, verified.clone());
+        Ok(verified)
     }
 }

@@ -213,10 +213,14 @@ async fn proof_files_verify_offline_and_no_altered_byte_changes_their_claim() {
         let bytes = file.encode();
         assert!(verify_bytes(&bytes, root).unwrap().contains(expected));
         assert!(verify_bytes(&bytes, GenesisRoot([1; 32])).is_err());
+        let mut verifier = ProofVerifier::new(root);
+        let mut verify_cached = |bytes: &[u8]| verifier.verify_file(ProofFile::decode(bytes)?);
         for index in 0..bytes.len() {
             let mut altered = bytes.clone();
             altered[index] ^= 2;
             assert!(verify_bytes(&altered, root).is_err(), "byte {index} of {}", bytes.len());
+            verify_cached(&bytes).unwrap();
+            assert!(verify_cached(&altered).is_err(), "byte {index}, with a cached certificate");
         }
         silverbrook_fuzz::fuzz_verifier(&bytes, 1000, |input| verify_bytes(input, root).is_ok());
     }
