@@ -7,6 +7,7 @@
 //! verified against the genesis root.
 
 mod bodies;
+mod connection;
 mod key;
 mod reads;
 mod server;

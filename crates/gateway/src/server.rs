@@ -1,28 +1,30 @@
 //! The listener, the bearer token and the OpenAPI document.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
-use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use hyper::body::Incoming;
 use silverbrook_api::server::add_fallbacks;
 use silverbrook_api::{ErrorCode, Problem, paths};
 use silverbrook_client::{BatcherConfig, Client, RequestSigner, get_unix_time_ms};
 use silverbrook_types::{Operation, ValidatorIndex};
-use tokio::sync::Semaphore;
+use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tower_service::Service;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::connection::serve_connections;
 use crate::store::Store;
 use crate::submissions::Submissions;
 use crate::{GatewayError, reads, writes};
@@ -30,10 +32,8 @@ use crate::{GatewayError, reads, writes};
 const MIN_TOKEN_LENGTH: usize = 32;
 const MAX_BODY_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_CALLS: usize = 65_536;
-const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
-/// Bound on the wait for a connection's first call, and for each later one over HTTP/1.1.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Every other path needs the token.
+const PUBLIC_PATHS: [&str; 2] = [paths::OPENAPI, paths::HEALTH];
 
 pub(crate) type Gateway = Arc<Submissions>;
 
@@ -64,10 +64,13 @@ pub struct TlsFiles {
 )]
 struct GatewayDocument;
 
+/// Checks calls before routing. As axum layers, the checks would be boxed and cloned for each call.
+#[derive(Clone)]
 struct Admission {
+    router: Router,
     /// Digests compare in constant time.
     token_digest: blake3::Hash,
-    permits: Semaphore,
+    permits: Arc<Semaphore>,
 }
 
 /// Serves until `shutdown` completes, on a multi-threaded Tokio runtime. Calls `on_listening` once.
@@ -101,7 +104,7 @@ pub async fn run_gateway(
     };
     let describe_error =
         |error| GatewayError::Io(format!("cannot serve on {}", config.listen), error);
-    let listener = TcpListener::bind(config.listen).map_err(describe_error)?;
+    let listener = TcpListener::bind(config.listen).await.map_err(describe_error)?;
 
     let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
     let committee = client.committee();
@@ -113,36 +116,21 @@ pub async fn run_gateway(
     };
     let linger = BatcherConfig::default().get_linger(committee.size());
     let (gateway, mut failures) = Submissions::start(client, signer, store, linger, &config)?;
-    let service = build_router(gateway, &config.token).into_make_service();
+    let admission = Admission {
+        router: build_router(gateway),
+        token_digest: blake3::hash(config.token.as_bytes()),
+        permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
+    };
+    let handle_call = move |request| admission.handle_call(request);
 
     on_listening(listener.local_addr().map_err(describe_error)?);
-    let handle = axum_server::Handle::new();
-    let server = axum_server::from_tcp(listener).map_err(describe_error)?;
-    let mut server = server.handle(handle.clone()).first_request_timeout(IDLE_TIMEOUT);
-    server.http_builder().http1().header_read_timeout(IDLE_TIMEOUT);
-    server.http_builder().http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-    tokio::spawn(async move {
-        shutdown.await;
-        handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
-    });
-    let serve = async {
-        match tls {
-            Some(tls) => {
-                server
-                    .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor))
-                    .serve(service)
-                    .await
-            }
-            None => server.acceptor(NoDelayAcceptor).serve(service).await,
-        }
-    };
     tokio::select! {
-        result = serve => result.map_err(describe_error),
+        () = serve_connections(listener, tls.map(RustlsAcceptor::new), handle_call, shutdown) => Ok(()),
         Some(error) = failures.recv() => Err(error),
     }
 }
 
-fn build_router(gateway: Gateway, token: &str) -> Router {
+fn build_router(gateway: Gateway) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(GatewayDocument::openapi())
         .routes(routes!(writes::submit_transfers))
         .routes(routes!(writes::open_account))
@@ -154,38 +142,52 @@ fn build_router(gateway: Gateway, token: &str) -> Router {
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
-    let admission = Arc::new(Admission {
-        token_digest: blake3::hash(token.as_bytes()),
-        permits: Semaphore::new(MAX_CONCURRENT_CALLS),
-    });
     let router = router
-        .route_layer(from_fn_with_state(admission, admit_call))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .route(paths::OPENAPI, get(Json(Arc::new(document))))
         .route(paths::HEALTH, get("ok\n"));
     add_fallbacks(router).with_state(gateway)
 }
 
-async fn admit_call(
-    State(admission): State<Arc<Admission>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let header = request.headers().get(AUTHORIZATION);
-    let credentials = header.and_then(|value| value.to_str().ok()?.split_once(' '));
-    if !credentials.is_some_and(|(scheme, token)| {
-        scheme.eq_ignore_ascii_case("bearer")
-            && blake3::hash(token.as_bytes()) == admission.token_digest
-    }) {
-        let problem = Problem::new(
-            ErrorCode::Unauthorized,
-            "expected `Authorization: Bearer TOKEN` with this gateway's token",
-        );
-        return ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response();
+impl Admission {
+    fn handle_call(
+        &self,
+        mut request: Request<Incoming>,
+    ) -> impl Future<Output = Response> + use<> {
+        DefaultBodyLimit::max(MAX_BODY_BYTES).apply(&mut request);
+        // A router is always ready, so it needs no `poll_ready`.
+        let admitted = (self.admit_call(&request))
+            .map(|permit| (permit, Box::pin(self.router.clone().call(request))));
+        async move {
+            match admitted {
+                Ok((_permit, response)) => response.await.into_response(),
+                Err(problem) if problem.code == ErrorCode::Unauthorized => {
+                    ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+                }
+                Err(problem) => problem.into_response(),
+            }
+        }
     }
-    let Ok(_permit) = admission.permits.try_acquire() else {
-        let detail = format!("the limit of {MAX_CONCURRENT_CALLS} concurrent calls is reached");
-        return Problem::new(ErrorCode::Overloaded, detail).with_retry_after(100).into_response();
-    };
-    next.run(request).await
+
+    /// A call to one of `PUBLIC_PATHS` takes no permit.
+    fn admit_call(
+        &self,
+        request: &Request<Incoming>,
+    ) -> Result<Option<OwnedSemaphorePermit>, Problem> {
+        if PUBLIC_PATHS.contains(&request.uri().path()) {
+            return Ok(None);
+        }
+        let header = request.headers().get(AUTHORIZATION);
+        let credentials = header.and_then(|value| value.to_str().ok()?.split_once(' '));
+        if !credentials.is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("bearer")
+                && blake3::hash(token.as_bytes()) == self.token_digest
+        }) {
+            let detail = "expected `Authorization: Bearer TOKEN` with this gateway's token";
+            return Err(Problem::new(ErrorCode::Unauthorized, detail));
+        }
+        self.permits.clone().try_acquire_owned().map(Some).map_err(|_| {
+            let detail = format!("the limit of {MAX_CONCURRENT_CALLS} concurrent calls is reached");
+            Problem::new(ErrorCode::Overloaded, detail).with_retry_after(100)
+        })
+    }
 }

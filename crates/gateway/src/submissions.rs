@@ -35,7 +35,9 @@ pub struct Submissions {
     /// Each sender is dropped once its request's resolution is stored.
     pending: Mutex<HashMap<RequestId, watch::Sender<Option<Arc<Resolution>>>>>,
     window: SendWindow,
-    stored_height: tokio::sync::Mutex<Height>,
+    /// The highest height that a response waits for.
+    required_height: watch::Sender<Height>,
+    stored_height: watch::Receiver<Height>,
     failures: mpsc::UnboundedSender<GatewayError>,
 }
 
@@ -65,7 +67,7 @@ impl Submissions {
         let (failures, failure_receiver) = mpsc::unbounded_channel();
         let height = store.read_verified_height()?;
         client.raise_verified_height(height);
-        let (pending, stored_height) = (Mutex::default(), height.into());
+        let (stored_height_sender, stored_height) = watch::channel(height);
         let submissions = Arc::new(Self {
             client,
             signer,
@@ -73,8 +75,9 @@ impl Submissions {
             expiry: config.expiry,
             key_retention: config.key_retention,
             queue,
-            pending,
+            pending: Mutex::default(),
             window: SendWindow::default(),
+            required_height: watch::Sender::new(height),
             stored_height,
             failures,
         });
@@ -86,6 +89,11 @@ impl Submissions {
             if let Err(error) = writer.assign_calls(GroupReceiver::new(calls, linger)).await {
                 writer.report_failure(error);
             }
+        });
+        let height_writer = submissions.clone();
+        tokio::spawn(async move {
+            let Err(error) = height_writer.store_heights(stored_height_sender).await;
+            height_writer.report_failure(error);
         });
         let pruner = submissions.clone();
         tokio::spawn(async move {
@@ -123,7 +131,7 @@ impl Submissions {
         let (reply, location) = oneshot::channel();
         (self.queue.try_send(Call { key, operations, operations_digest, reply }))
             .map_err(|_| describe_overload())?;
-        location.await.map_err(|_| Problem::new(ErrorCode::NotReady, "the gateway is stopping"))?
+        location.await.map_err(|_| describe_stop())?
     }
 
     /// `None` if the request is still pending after `timeout`.
@@ -143,14 +151,17 @@ impl Submissions {
 
     /// Makes reads after a restart start from at least `height`. One fsync per height.
     pub async fn record_height(&self, height: Height) -> Result<(), Problem> {
-        let mut stored_height = self.stored_height.lock().await;
-        if height > *stored_height {
-            let height = self.client.get_verified_height().max(height);
-            block_in_place(|| self.store.write_verified_height(height))
-                .map_err(|error| self.report_failure(error))?;
-            *stored_height = height;
-        }
-        Ok(())
+        self.required_height.send_if_modified(|required| {
+            let is_higher = height > *required;
+            *required = height.max(*required);
+            is_higher
+        });
+        let mut stored_height = self.stored_height.clone();
+        stored_height
+            .wait_for(|&stored| stored >= height)
+            .await
+            .map(drop)
+            .map_err(|_| describe_stop())
     }
 
     pub fn report_failure(&self, error: GatewayError) -> Problem {
@@ -162,6 +173,21 @@ impl Submissions {
 
     fn get_retention_cutoff_ms(&self) -> u64 {
         get_unix_time_ms().saturating_sub(self.key_retention.as_millis() as u64)
+    }
+
+    async fn store_heights(
+        &self,
+        stored_height: watch::Sender<Height>,
+    ) -> Result<Infallible, GatewayError> {
+        let mut required_height = self.required_height.subscribe();
+        loop {
+            let stored = *stored_height.borrow();
+            let required = required_height.wait_for(|&required| required > stored).await;
+            let required = required.map(|it| *it).expect("`self` holds the sender");
+            let height = self.client.get_verified_height().max(required);
+            block_in_place(|| self.store.write_verified_height(height))?;
+            stored_height.send_replace(height);
+        }
     }
 
     async fn prune_keys(&self) -> Result<Infallible, GatewayError> {
@@ -297,6 +323,10 @@ impl Submissions {
             }
         }
     }
+}
+
+fn describe_stop() -> Problem {
+    Problem::new(ErrorCode::NotReady, "the gateway is stopping")
 }
 
 fn describe_overload() -> Problem {

@@ -5,11 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 
 use reqwest::{Certificate, Client, Version};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::task::JoinHandle;
 use uuid::Uuid;
 
-use super::{COMMAND, CREATE, Caller, RESTART, RUNTIME, create_body, send_once, start_gateway};
-use crate::harness::{Workspace, find_free_ports};
+use super::{
+    COMMAND, CREATE, Caller, RESTART, RUNTIME, create_body, send_call, send_once, start_gateway,
+};
+use crate::harness::{Workspace, find_free_ports, wait_until};
 
 fn create_workspace() -> Workspace {
     let (workspace, port) = (Workspace::new(), find_free_ports(8).unwrap());
@@ -39,6 +42,10 @@ fn every_documented_operation_requires_the_token() {
     }
     assert_eq!(caller.get_json("/v1/submissions/key")["code"], "unknown_request");
     assert_eq!(caller.get_json("/v2/feed")["code"], "not_found");
+    for path in ["/v2/feed", "/health/", "/openapi.json/v1/feed"] {
+        let call = caller.http.get(format!("{}{path}", caller.url));
+        assert_eq!(send_once(call)["code"], "unauthorized", "{path}");
+    }
     assert!(!process.read_log().contains(&caller.token));
 }
 
@@ -181,4 +188,41 @@ fn full_send_window_refuses_new_keys_but_not_retries() {
     assert_eq!(post_key(64), "overloaded");
     assert_eq!(post_key(63), "result_pending");
     assert_eq!(caller.get_json("/v1/submissions/64")["code"], "unknown_request");
+}
+
+/// Starts `count` calls on one HTTP/2 connection, and returns once the gateway has stored them all.
+fn start_waiting_calls(caller: Caller, count: usize, wait_ms: u64) -> Vec<JoinHandle<Value>> {
+    let builder = Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge();
+    let caller = Caller { http: builder.build().unwrap(), ..caller };
+    assert_eq!(caller.get_json("/v1/submissions/0")["code"], "unknown_request");
+    let path = format!("/v1/transfers?wait_ms={wait_ms}");
+    let start_call = |index: usize| {
+        let call = caller.create_post(&path, &index.to_string(), create_body(0, 1, 1));
+        RUNTIME.spawn(async { send_call(call).await.unwrap() })
+    };
+    let calls = (0..count).map(start_call).collect();
+    for index in 0..count {
+        let path = format!("/v1/submissions/{index}?wait_ms=0");
+        wait_until("the key is stored", || caller.get_json(&path)["code"] == "result_pending");
+    }
+    calls
+}
+
+#[test]
+fn waiting_calls_do_not_delay_others_on_their_connection() {
+    let workspace = create_workspace();
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let calls = start_waiting_calls(caller, 500, 60_000);
+    assert!(calls.iter().all(|call| !call.is_finished()));
+    calls.iter().for_each(JoinHandle::abort);
+}
+
+#[test]
+fn termination_lets_an_open_call_finish() {
+    let workspace = create_workspace();
+    let (mut process, caller) = start_gateway(&workspace, CREATE);
+    let call = start_waiting_calls(caller, 1, 2_000).remove(0);
+    process.send_signal(Signal::TERM);
+    assert_eq!(RUNTIME.block_on(call).unwrap()["code"], "result_pending");
+    assert_eq!(process.wait_for_exit(), Some(0));
 }
