@@ -12,6 +12,7 @@ use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{AccountId, Height, MemberIndex};
 
 use super::create_progress_bar;
+use super::gateway::disable_huge_pages;
 use crate::arguments::{parse_index_range, parse_seconds};
 use crate::cluster::directory::ClusterDirectory;
 use crate::error::ensure_input;
@@ -94,6 +95,9 @@ struct Output {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
+        if self.gateway.is_some() {
+            disable_huge_pages();
+        }
         let directory = ClusterDirectory(self.cluster.clone());
         let session = Session::open_cluster(&directory)?;
         let create_output =
@@ -130,16 +134,15 @@ impl Arguments {
         let read_clients =
             senders.keys().map(|&member| session.get_member_client(member)).try_collect()?;
         let read_accounts = rows.iter().take(1 << 20).map(|row| row.transfer.to).collect();
-        let (gateway, _gateway_guard) = match self.gateway {
+        let gateway = match self.gateway {
             Some(member) => {
                 let member = session.resolve_member(Some(member))?;
                 Some(
                     GatewayTarget::start(&self.cluster, member, self.gateway_call_length.into())
                         .await?,
                 )
-                .unzip()
             }
-            None => (None, None),
+            None => None,
         };
         tracing::info!("sending {} transfers over {duration:.1?}", rows.len());
         let start = self.get_start_time();

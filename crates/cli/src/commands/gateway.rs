@@ -57,6 +57,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
+        disable_huge_pages();
         let session = self.ledger.open_session()?;
         let signer = session.load_signer(self.member)?;
         if self.create && !self.token_file.exists() {
@@ -90,5 +91,13 @@ impl Arguments {
             ) => Err(InputError(error.to_string()).into()),
             result => Ok(result?),
         }
+    }
+}
+
+/// The first access to a huge page zeroes 2 MiB, and on a virtual machine may wait for the host too.
+/// That stalls every call of a connection, and the backlog takes more pages (journal/gateway.md).
+pub(super) fn disable_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
     }
 }

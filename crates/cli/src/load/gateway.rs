@@ -1,21 +1,28 @@
 //! Load through a gateway process. A control group of the same member's transfers uses the client
 //! library during the same run, so that the ledger's own latency cancels out of the comparison.
+//!
+//! The time that this process spends on responses counts as the gateway's, so it uses h2 directly,
+//! with one task for each connection and all its calls.
 
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use h2::client::SendRequest;
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
+use http::{HeaderValue, Request, StatusCode, Uri};
 use itertools::{Either, Itertools};
-use reqwest::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use silverbrook_api::Problem;
-use silverbrook_types::{Height, MemberIndex};
+use silverbrook_types::{AccountId, Amount, Height, MemberIndex};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
+use tokio::sync::mpsc;
 
 use super::report::{Report, Sample};
 use super::runner::LoadRow;
@@ -25,20 +32,28 @@ use crate::table::receipts::{RowStatus, parse_transfer_outcome};
 const CONTROL_INTERVAL: usize = 8;
 /// Coprime to `CONTROL_INTERVAL`, so that each connection carries an equal share.
 const CONNECTION_COUNT: usize = 7;
+/// HTTP/2's default of 64 kB would hold back the responses of one batch.
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
-/// Kills the gateway and deletes its data when dropped. It is separate from [`GatewayTarget`],
-/// which unfinished calls keep alive until the process exits.
-pub struct GatewayGuard {
+/// Kills the gateway and deletes its data when dropped.
+pub struct GatewayTarget {
+    pub max_call_length: usize,
+    member: MemberIndex,
+    connections: Vec<mpsc::UnboundedSender<Call>>,
     _process: Child,
     _directory: TempDir,
 }
 
-pub struct GatewayTarget {
-    pub max_call_length: usize,
-    member: MemberIndex,
-    connections: Vec<reqwest::Client>,
-    url: reqwest::Url,
-    token: String,
+struct Call {
+    rows: Vec<LoadRow>,
+    scheduled_at: Instant,
+    on_result: Box<dyn FnOnce(anyhow::Result<Vec<RowStatus>>) + Send>,
+}
+
+#[derive(Clone)]
+struct TransfersRoute {
+    uri: Uri,
+    authorization: HeaderValue,
 }
 
 #[derive(Debug, Serialize)]
@@ -54,6 +69,19 @@ pub struct GatewayReport {
 #[derive(Deserialize)]
 struct Announcement {
     url: String,
+}
+
+#[derive(Serialize)]
+struct TransferList {
+    transfers: Vec<TransferBody>,
+}
+
+#[derive(Serialize)]
+struct TransferBody {
+    from: AccountId,
+    to: AccountId,
+    amount: Amount,
+    reference: Amount,
 }
 
 #[derive(Deserialize)]
@@ -73,7 +101,7 @@ impl GatewayTarget {
         cluster: &Path,
         member: MemberIndex,
         max_call_length: usize,
-    ) -> anyhow::Result<(Arc<Self>, GatewayGuard)> {
+    ) -> anyhow::Result<Self> {
         // Not the system's temporary directory, where an fsync may cost nothing.
         let directory = TempDir::with_prefix_in("gateway-", cluster)?;
         let token_path = directory.path().join("token");
@@ -87,17 +115,21 @@ impl GatewayTarget {
         let line = BufReader::new(stdout).lines().next_line().await?;
         let Announcement { url } =
             serde_json::from_str(&line.context("the gateway did not start")?)?;
-        let create_connection = |_| {
-            reqwest::Client::builder().http2_prior_knowledge().tls_certs_only([]).no_proxy().build()
+        let token = std::fs::read_to_string(token_path)?;
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))?;
+        authorization.set_sensitive(true);
+        let route = TransfersRoute { uri: format!("{url}/v1/transfers").parse()?, authorization };
+        let spawn_connection = |_| {
+            let ((sender, calls), route) = (mpsc::unbounded_channel(), route.clone());
+            tokio::spawn(async move {
+                if let Err(error) = route.send_calls(calls).await {
+                    tracing::warn!("a connection to the gateway failed: {error:#}");
+                }
+            });
+            sender
         };
-        let target = Self {
-            max_call_length,
-            member,
-            connections: (0..CONNECTION_COUNT).map(create_connection).try_collect()?,
-            url: format!("{url}/v1/transfers").parse()?,
-            token: std::fs::read_to_string(token_path)?.trim().to_owned(),
-        };
-        Ok((Arc::new(target), GatewayGuard { _process: process, _directory: directory }))
+        let connections = (0..CONNECTION_COUNT).map(spawn_connection).collect();
+        Ok(Self { max_call_length, member, connections, _process: process, _directory: directory })
     }
 
     pub fn carries_row(&self, row: &LoadRow) -> bool {
@@ -121,32 +153,62 @@ impl GatewayTarget {
         }
     }
 
-    /// Repeats one call until it is saved or fails for good, and returns the status of each row.
-    pub async fn post_transfers(
+    /// Passes the status of each of `rows` to `on_result`, or drops it if the connection fails.
+    pub fn start_call(
         &self,
+        rows: Vec<LoadRow>,
+        scheduled_at: Instant,
+        on_result: impl FnOnce(anyhow::Result<Vec<RowStatus>>) + Send + 'static,
+    ) {
+        let connection = &self.connections[rows[0].row_index % CONNECTION_COUNT];
+        _ = connection.send(Call { rows, scheduled_at, on_result: Box::new(on_result) });
+    }
+}
+
+impl TransfersRoute {
+    /// Connects at the first call, because the gateway closes a connection that sends none.
+    async fn send_calls(&self, mut calls: mpsc::UnboundedReceiver<Call>) -> anyhow::Result<()> {
+        let Some(first_call) = calls.recv().await else { return Ok(()) };
+        let address = self.uri.authority().context("the gateway's URL has no address")?;
+        let socket = TcpStream::connect(address.as_str()).await?;
+        socket.set_nodelay(true)?;
+        let mut builder = h2::client::Builder::new();
+        builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let (sender, connection) = builder.handshake(socket).await?;
+        let calls = stream::iter([first_call]).chain(stream::poll_fn(|it| calls.poll_recv(it)));
+        let sender = &sender;
+        let send_call = |Call { rows, scheduled_at, on_result }| async move {
+            on_result(self.post_transfers(sender, &rows, scheduled_at).await)
+        };
+        tokio::select! {
+            biased;
+            () = calls.for_each_concurrent(None, send_call) => Ok(()),
+            result = connection => Ok(result?),
+        }
+    }
+
+    /// Repeats one call until it is saved or fails for good, and returns the status of each row.
+    async fn post_transfers(
+        &self,
+        sender: &SendRequest<Bytes>,
         rows: &[LoadRow],
         scheduled_at: Instant,
     ) -> anyhow::Result<Vec<RowStatus>> {
-        let transfers = rows.iter().map(|LoadRow { row_index, transfer, .. }| {
-            json!({
-                "from": transfer.from,
-                "to": transfer.to,
-                "amount": transfer.amount,
-                "reference": row_index.to_string(),
-            })
+        let transfers = rows.iter().map(|LoadRow { row_index, transfer, .. }| TransferBody {
+            from: transfer.from,
+            to: transfer.to,
+            amount: transfer.amount,
+            reference: Amount(*row_index as u64),
         });
-        let body = json!({ "transfers": transfers.collect::<Value>() }).to_string();
-        let key = uuid::Uuid::now_v7().to_string();
-        let connection = &self.connections[rows[0].row_index % CONNECTION_COUNT];
+        let body =
+            Bytes::from(serde_json::to_vec(&TransferList { transfers: transfers.collect() })?);
+        let key = HeaderValue::try_from(uuid::Uuid::now_v7().to_string())?;
         let SavedSubmission { height, results } = loop {
-            let call = connection.post(self.url.clone()).bearer_auth(&self.token);
-            let call =
-                call.header("idempotency-key", &key).header(CONTENT_TYPE, "application/json");
-            let response = call.body(body.clone()).send().await?;
-            if response.status().is_success() {
-                break serde_json::from_slice(&response.bytes().await?)?;
+            let (status, response) = self.post_body(sender, &key, &body).await?;
+            if status.is_success() {
+                break serde_json::from_slice(&response)?;
             }
-            let problem: Problem = serde_json::from_slice(&response.bytes().await?)?;
+            let problem: Problem = serde_json::from_slice(&response)?;
             tokio::time::sleep(Duration::from_millis(problem.retry_after_ms.ok_or(problem)?)).await;
         };
         let latency_us = scheduled_at.elapsed().as_micros() as u64;
@@ -155,5 +217,29 @@ impl GatewayTarget {
             Ok(RowStatus::Saved { outcome, height, index, latency_us })
         };
         results.into_iter().map(convert_result).collect()
+    }
+
+    async fn post_body(
+        &self,
+        sender: &SendRequest<Bytes>,
+        key: &HeaderValue,
+        body: &Bytes,
+    ) -> anyhow::Result<(StatusCode, Vec<u8>)> {
+        let mut sender = sender.clone().ready().await?;
+        let request = Request::post(self.uri.clone())
+            .header(AUTHORIZATION, &self.authorization)
+            .header("idempotency-key", key)
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .header(CONTENT_LENGTH, body.len());
+        let (response, mut request_body) = sender.send_request(request.body(())?, false)?;
+        request_body.send_data(body.clone(), true)?;
+        drop((sender, request_body));
+        let (head, mut chunks) = response.await?.into_parts();
+        let mut response_body = Vec::new();
+        while let Some(chunk) = chunks.data().await.transpose()? {
+            chunks.flow_control().release_capacity(chunk.len())?;
+            response_body.extend_from_slice(&chunk);
+        }
+        Ok((head.status, response_body))
     }
 }

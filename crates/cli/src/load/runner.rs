@@ -43,7 +43,7 @@ pub struct ReadReport {
 /// Returns the status of each of `rows`, at the latest `drain_timeout` after the last send.
 pub async fn send_transfers(
     senders: &HashMap<MemberIndex, MemberSender>,
-    gateway: Option<&Arc<GatewayTarget>>,
+    gateway: Option<&GatewayTarget>,
     rows: &[LoadRow],
     start: Instant,
     drain_timeout: Duration,
@@ -64,11 +64,9 @@ pub async fn send_transfers(
             let carried = indices.extract_if(.., |&mut index| gateway.carries_row(&rows[index]));
             for group in carried.collect_vec().chunks(gateway.max_call_length) {
                 let call_rows = group.iter().map(|&index| rows[index]).collect_vec();
-                let (gateway, group, statuses) =
-                    (gateway.clone(), group.to_vec(), statuses.clone());
+                let (group, statuses) = (group.to_vec(), statuses.clone());
                 let (running, progress) = (running.clone(), progress.clone());
-                tokio::spawn(async move {
-                    let result = gateway.post_transfers(&call_rows, scheduled_at).await;
+                gateway.start_call(call_rows, scheduled_at, move |result| {
                     progress.inc(group.len() as u64);
                     let mut statuses = statuses.lock();
                     match result {
