@@ -49,3 +49,14 @@ differ from each other, because a transfer waits for the next batch anyway. The 
 
 With one transfer per request, 30,000/s had a p99 of 0.76 s and took 1.2 cores per validator. At 45,000/s the ledger saved about 40,000/s, with
 refusals and a p99 of 2.2 s. The default stays.
+
+## Timing the library directly
+
+`examples/time_features.rs` times each feature at two sizes, ten times apart, on a devnet of 4 validators and 2 million
+accounts. In three runs on a shared machine, no feature's cost grew faster than its job. The outlier was offline verification:
+1.0 to 1.7 ms a receipt, against 30 to 60 µs to fetch and verify it online, because each file repeated the pairing check of a
+certificate that it shared with its whole height. `ProofVerifier` keeps verified certificates, and takes 6 to 10 µs a receipt
+when thousands share a few heights. Receipts of different heights gain nothing.
+
+The client's own cache was not reused: it matches on the header alone, so it would accept a file with an invalid signature
+that the next holder of the file rejects.

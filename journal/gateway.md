@@ -29,7 +29,7 @@ Read in the source of fjall 3.1.14 and axum-server 0.9.2.
 | Two gateways cannot share a directory | Yes, by a file lock. Its error now names the directory |
 | A new database survives a power failure | Not quite: fjall syncs its directory but not the parent, and uses the umask. The gateway now creates it with mode 700 and syncs the parent |
 | Writes to different keyspaces are independent | No: one journal lock is held across the fsync. See the first change below |
-| The server closes idle connections | No: axum-server disables hyper's header timeout. The gateway sets it, and a first-request timeout |
+| The server closes idle connections | No: axum-server disables hyper's header timeout. The gateway has its own accept loop, which sets it and a first-request timeout |
 
 A client generator found one more fault: the receipt response had no schema, and so no typed body.
 
@@ -81,6 +81,58 @@ the change was dropped. A batch releases 1,500 to 3,000 calls at once, and a cal
 much in the load generator, so the responses queue for the CPU wherever they are released. Giving the load generator 16
 threads (33, 21 and 36 ms at p50, against 37, 34 and 37) and turning off mimalloc's purging (26, 34, 34) were within
 the noise. The remedy that works is several transfers per call.
+
+## Cutting the cost of a call
+
+**Roofline.** At 15,250 calls/s and a batch every 130 ms, 2,000 calls complete at once. A call must wait for two fsyncs
+that the control group does not: 2 to 4 ms here. Its response is about 170 bytes of JSON and two HTTP/2 frames, which we
+estimate at 5 µs on each side with warm caches. So 2,000 responses need 10 ms of CPU on each side, or 2.5 ms on 4 threads,
+and the floor is about 5 ms added.
+
+**Setup.** A real ledger on the shared machine stalled for seconds, so the options ran against a mock that certifies a batch
+every 130 ms and responds 400 ms later. The gateway and `bench --rate 17430 --dominant-share 1 --gateway 0` shared 8 pinned
+cores of 32, at load averages of 10 to 475. CPU time is that of each whole process over 4 s, per call.
+
+**Profile.** No store read and no work that could be done once per request remained after the receipt. With huge pages quiet,
+the gateway spent 33% in the kernel (mostly waking threads), 16% in h2, 13% in the allocator, 10% in Tokio, 9% in axum, 2% in
+the store and 2% in JSON. On 2 cores a call cost 58 µs instead of about 100, so much of the cost was moving calls between threads.
+In runs with a backlog, 22 to 34% of both processes went to zeroing huge pages, and the added p99 was 0.1 to 2 s.
+
+Each row adds to the one above, on tmpfs. Rows 3 to 6 alternated with each other, and so did rows 7 and 8.
+
+| Change | Gateway, µs | `bench`, µs | Added p50, ms | Added p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 98, 114 | 116, 122 | 29, 41 | 232, 272 |
+| No huge pages. The gateway's memory fell from 140-200 to 95 MB | 95, 100 | 100, 109 | 10, 9 | 13, 15 |
+| `bench` on h2 instead of reqwest, with typed bodies and a task per connection | 97, 89, 94 | 59, 57, 56 | 12, 24, 15 | 16, 31, 18 |
+| Token and limits checked before routing, no axum-server wrappers, one task storing heights | 81, 83, 83 | 52, 59, 50 | 11, 24, 10 | 14, 33, 12 |
+| The gateway runs a connection's calls on the connection's task | 76, 70, 72 | 56, 53, 51 | 12, 15, 8 | 16, 20, 8 |
+| Dropped: `spawn_blocking` instead of `block_in_place` for a request's fsync | 73, 74, 74 | 61, 55, 52 | 14, 12, 8 | 15, 14, 9 |
+| The row above again | 61, 65, 75 | 42, 45, 52 | 6.5, 7.2, 7.2 | 7.2, 7.6, 7.8 |
+| Write after every 64 responses (without `spawn_blocking`) | 81, 74, 62 | 58, 53, 42 | 5.9, 5.8, 5.4 | 6.6, 6.5, 5.9 |
+
+One task per connection gives up parallelism within a connection, so the same load also ran over one connection instead of 7.
+
+| One connection | Gateway, µs | Added p50, ms | Added p99, ms |
+| --- | --- | --- | --- |
+| A task per call | 103, 101, 91 | 28, 25, 25 | 38, 30, 34 |
+| One task, which builds every ready response before it writes | 52, 48, 51 | 30, 28, 29 | 33, 31, 31 |
+| One task, which writes after every 64, so the caller reads meanwhile (later runs) | 47, 55, 50 | 8, 11, 17 | 13, 24, 82 |
+
+All changes together, alternating with the old binary, with the data on disk:
+
+| Ledger | Binary | Gateway, µs | `bench`, µs | Added p50, ms | Added p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Mock | Old | 80, 94, 99 | 71, 96, 110 | 18, 16, 15 | 394, 329, 14 |
+| Mock | New | 62, 71, 71 | 41, 47, 52 | 16, 9, 10 | 58, 10, 11 |
+| 4 validators on the other cores | Old | | | 29, 506, none; 30, 53, 54 | 51, 203, none; 21, 654, 201 |
+| The same | New | | | 17, none, 20; 37, 15, 15 | 19, none, 27; 364, 32, 16 |
+
+"None" is a run that left transfers unsaved 5 s after its end, at a load average of 130. In the run with 364 ms the ledger stalled for 4.7 s.
+
+Part of the gain is the load generator's, and a caller with a slow HTTP client will not see that part. The gateway is still
+several times above the roofline: what remains is spread over h2, axum and cache misses on calls that were idle for half a
+second. Going further means serving this route on h2 directly, which was not built.
 
 ## Deleting keys
 
