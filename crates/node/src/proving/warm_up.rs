@@ -16,7 +16,7 @@ const PROVING_BYTES: usize = 1_750 << 20;
 const AGGREGATION_BYTES: usize = 1_750 << 20;
 /// A small machine or ledger makes smaller proofs, and prefaults in proportion.
 const FULL_SIZE_THREAD_COUNT: usize = 8;
-const FULL_SIZE_ACCOUNT_COUNT: usize = 2_000_000;
+const FULL_SIZE_ACCOUNT_COUNT: usize = 500_000;
 /// The prefault leaves one part in this many of the machine's memory available.
 const RESERVE_DIVISOR: u64 = 4;
 
