@@ -73,6 +73,16 @@ fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {
 }
 
 #[test]
+fn backlog_of_a_stopped_leader_is_spread_over_the_idle_provers() {
+    let mut scenario = Scenario::new(0, 16).with_peak_load();
+    scenario.prover.proof_bytes = 64;
+    scenario.faults = vec![(6000, Fault::PowerLoss(scenario.find_first_leader()))];
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (6000, 7000);
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.term == 1 && report.get_percentile_ms(50) < 600, "{report}");
+}
+
+#[test]
 fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
     let mut scenario =
         Scenario::new(0, 16).with_scaled_load().with_adversaries(Kind::BadVotes, 3000);
