@@ -245,7 +245,12 @@ impl Replica {
                 return Some("it keeps omitting an overdue request");
             }
             if age_ms > timeout_ms / 10 && self.monitor.relaying.try_acquire(now, timeout_ms / 5) {
-                self.relay_overdue_requests();
+                let has_had_room = self.monitor.ignored_until_ms <= urgent.since_ms;
+                // Requests are overdue at every leader change, through no fault of the new leader.
+                let is_leader_new = self.measure_in_term(now, 0) < 2 * timeout_ms;
+                self.relay_overdue_requests(
+                    is_leader_new || !has_had_room || urgent_delay_ms > slow_ms,
+                );
             }
             delay_ms = delay_ms.max(urgent_delay_ms);
         }
@@ -266,11 +271,14 @@ impl Replica {
 
     /// A reporter may have told everyone but the leader, in order to have it replaced. Followers
     /// start at different requests, so that together they cover all.
-    fn relay_overdue_requests(&mut self) {
+    ///
+    /// Without `needs_priority` they go as ordinary requests. A leader that orders only the ones
+    /// marked as overdue is then too slow for every follower, and not only for the reporter.
+    fn relay_overdue_requests(&mut self, needs_priority: bool) {
         let leader = self.consensus.get_leader(0);
         let offset = self.context.index.as_usize() + self.consensus.get_round().0 as usize;
         let mut requests = self.mempool.collect_urgent(offset, OPERATIONS_PER_RELAY);
-        if let Some(request) = requests.pop() {
+        if let Some(request) = requests.pop_if(|_| needs_priority) {
             self.outbox.send(leader, Message::Overdue(request));
         }
         if !requests.is_empty() {

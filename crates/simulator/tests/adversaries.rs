@@ -83,6 +83,16 @@ fn backlog_of_a_stopped_leader_is_spread_over_the_idle_provers() {
 }
 
 #[test]
+fn leader_that_orders_only_overdue_requests_is_replaced_if_one_validator_has_a_backlog() {
+    let mut scenario = Scenario::new(0, 4).with_adversaries(Kind::Starve, 1000);
+    scenario.workload.only_machine = Some((scenario.find_first_leader() + 1) % 4);
+    scenario.workload.retries_accepted_requests = false;
+    (scenario.workload.requests_per_second, scenario.workload.end_ms) = (40, 10_000);
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.term > 0 && report.expired_count == 0, "{report}");
+}
+
+#[test]
 fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
     let mut scenario =
         Scenario::new(0, 16).with_scaled_load().with_adversaries(Kind::BadVotes, 3000);
