@@ -88,7 +88,7 @@ An unread socket keeps the peer's backlog, up to 8 MiB in its send queue. It arr
 and stay muted for as long as it proved. A model-made review found this by calculation; the simulator drops a muted peer's messages, and could not show it. The link now reconnects once when a mute ends. The figures above precede that change.
 
 Shards that claim another origin are outside the budget. A faulty leader decides how much an honest relay has to send, so charging relays would let it have honest validators muted.
-That traffic, like any other small message, is bounded only by the link's limit of 16 MB/s per peer.
+That traffic, like any other small message, is bounded only by the link's limit of 16 MB/s per peer. (Invalid ones now get their sender banned: see the last section.)
 
 ## Dead relays
 
@@ -136,3 +136,44 @@ Four causes, whose fixes I did not time apart except as the columns show:
 
 Still over twice the fault-free p99 at 16: `sleeper`, `small-junk` and `inconsistent-shards`. For the last I did not find the cause.
 In the two `mixed` runs at 400, the only validators that muted an honest one were the `flood` adversaries themselves, whose replicas had not sent the requests.
+
+## The three misses, with a machine per validator
+
+16 validators on 16 machines of 8 vCPUs in 4 sites, 30,000/s for 24 s. The late p99 now covers the 11 s from 10 s after the onset. Old (2be88dc with debug logs) and new ran alternately.
+New adds the changes of dd4403c and fcd74ba, and the reduced burst described below, which only `small-junk` reaches. Debug logs of every proposal and proof were on. Figures are in ms.
+
+| Kind | Old | New | Whole run's p99, old | New |
+| --- | --- | --- | --- | --- |
+| None | 455, 455, 438 | 477, 425, 415 | 519 to 563 | 523 to 604 |
+| `inconsistent-shards` | 512, 707, 504 | 530, 488, 488 | 1,167 to 1,472 | 806 to 1,005 |
+| `small-junk` | 559, 572, 513 | 529, 572, 663 | 1,458 to 2,081 | 1,191 to 1,689 |
+| `sleeper` | 1,237, 1,538, 1,332, 1,195, 974, 1,590 | 949, 960, 896, 918, 1,052, 707 | 1,090 to 1,374 | 701 to 993 |
+
+**Two of the misses came from the layout.** The old build meets the bound with a machine per validator. With the last 8 of the prover order on 2 machines, as before, it missed again (one run each):
+
+- `inconsistent-shards`, 1,027. The bans moved the pool onto the shared machines, where a proof took 350 to 580 ms instead of about 200, and most seconds had a p99 near 800. Two in three of these adversaries
+  show nothing until they originate a broadcast. One of them first proved 12 s after the onset and was banned then, so its members failed over inside the window. That can also happen on separate machines, where it costs what a `sleeper` does.
+- `small-junk`, 1,052, and 1,733 with the new build. Flooders shared their processors with honest provers, and were too slow to exceed the budget on every link at once, so their mutes were spread over 7 s.
+  In the second run the chain had fallen behind before any mute ended.
+
+Tried and dropped: a quarter of the burst for a peer that was muted in the last 10 minutes. The second flood costs so little on separate machines that I measured no gain, and it would make an honest peer easier to mute twice.
+Without it (a746f69), three runs gave 620, 591 and 566. I rejected a longer first mute, which only moves the second flood out of the window, and an empty budget after a mute, which an adversary evades by waiting 2 s.
+
+**`sleeper` was a real defect** (leader-terms.md, "Draining the backlog"). It is better, and still at or just over twice the fault-free figure. What remains is mostly the members of a validator that falls silent,
+who wait 1 s for their first hedge, and the requests of the abandoned blocks, which return to the back of their queues.
+
+## Junk shards under another origin's name
+
+An invalid shard was a reason for a ban only if the receiver needed it. One that was inadmissible, late, or under a second header was dropped unverified, so it was free. An honest relay verifies the header and the
+Merkle path before it relays, and neither check depends on the receiver's state, so a failure is proof at any time. Verifying them all would add a signature check to most messages at 400 validators, where a validator's CPU is at its target.
+A sample of one per 256 KiB is about 30 checks a second there (calculated). In the simulator, each of five `junk-shards` adversaries is banned by an honest validator in a run of 4 s, and the test fails without the sample. One real run had a late p99 of 515 ms.
+
+Still open: copies of a *valid* shard, or shards that an accomplice signs. An honest relay's volume is the leader's choice, so I did not put them under a budget.
+
+## A leader that starves one validator
+
+Seed 200740 (short, `byzantine`, 4 validators) held a request for over 15 s, and so did 1 of 8,000 further seeds, before and after the changes above. A `starve` leader ordered only the requests that reached it marked as overdue,
+about ten a second, and only one validator had a backlog. Its complaint was one of the two needed. The others saw each request that they relayed ordered promptly, because the relay carried the mark.
+While batches have room they now relay it unmarked, and mark it only once it has been slow. That counts as a violation at each of them, and four replace the leader. An honest leader with room orders both forms equally soon.
+The first version did so from the start of a term, and failed the simulated `sleeper` test (1,184 ms). It now starts after 2 `T`, and so leaves leader changes as they were. That test is sensitive to any change of timing:
+at the scaled load, seeds 0 to 7 ranged from 553 to 1,344 ms before these changes, on both sides of its bound. This change came after the runs on separate machines.

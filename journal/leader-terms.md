@@ -62,3 +62,16 @@ A shorter fixed timeout was not an option, since honest rounds took 115 to 450 m
 
 The requests of the dead leader's uncertified blocks return to the back of their queues, and took 1.2 s where later ones took 0.8 s. Ordering each
 member's queue by expiry would fix that, but would reorder a member's requests, so I left it.
+
+## Draining the backlog
+
+On separate machines, logs of a `sleeper` leader's replacement showed a gap of only 350 ms between proposals, and yet latencies of 1.4 s. The limit grew by 4 operations per millisecond from the start of the term, so the
+backlog went into batches of 3,900 to 5,800. Those took 360 to 600 ms to arrive as proofs, against about 220 ms for the usual 2,700, and every later height waited. The provers had capacity for twice as many usual batches.
+
+For half a leader timeout, a new leader now keeps the limit at 1.25 times the mean, and divides the batch interval by three while a full batch is waiting. The time bound keeps a long backlog from becoming a deep queue of small
+proofs, and keeps the change from defeating the longer interval that lagging aggregation sets. I did not time the two parts apart.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `sleeper`, late p99, median of six runs on 16 machines (adversary-defences.md has each) | 1,285 ms | 934 ms |
+| Simulated, peak load, the second after a leader's power loss: p50 and p99 | 703 and 935 ms | 490 and 768 ms |

@@ -69,3 +69,8 @@ now sends a valid offer half of the time, claims the newest possible snapshot, a
 liars of 7 and 150,000 accounts, a wiped validator synced five times in 120 to 335 ms, refused 5 false snapshots and 5 false bundles, and had
 the right balances each time. With 1 liar of 4 it synced too, but stayed in recovery and served no reads: it had banned the liar, which left
 two peers to report.
+
+## A seed that seemed to hang
+
+Short `byzantine` seeds 103824 to 103831 at 400 validators twice ran for minutes without output. Run one by one at commit 2be88dc, all 56 seeds up to 103879 passed, with a median of 13 s on a busy machine. Seed 103825 took 105 s.
+It sends proofs as shards and reaches height 158, which makes 2.8 million shard messages; a third of its profile was Reed-Solomon decoding. The runner prints nothing until a seed fails or all have ended. I changed no code.
