@@ -92,10 +92,18 @@ Three outstanding rounds of 170 ms passed the 400 ms at which the leader counts 
 may be luck: the leader that remained was in a central site.
 
 **The first load after a start** still misses 1 s. I believe that every validator is then touching 200 MB for the first time, which these virtual machines make
-slow, and that provers are cold too. I did not isolate it, and did not try prefaulting on voters.
+slow, and that provers are cold too. I did not isolate it. With 100 validators on 26 machines, the first 10 s of load after a start, run alternately, had these p99s:
+
+| Build | p99, ms |
+| --- | --- |
+| 2be88dc | 839, 855, 872 |
+| With the provers' [full prefault](single-machine-measurements.md#stalls-on-a-machine-with-slow-page-faults) (69b54a1) | 883, 789, 749 |
+| That, and 128 MiB prefaulted on every voter | 919, 917, 781 |
+
+So the guess about voters was wrong at that size, and they do not prefault.
 
 **A trap in my own harness.** Several runs showed stalls of 6 to 23 s from their first second. The load generator had started late, which counts as latency, and its log said so.
 I discarded those runs, and three that my time limit cut off without a result, and repeated the cases, except 4 validators with 20 million accounts across sites.
 
 What limits it now: the round of about 88 ms, of which only about 50 ms is the network. A voter's CPU is spread over wake-ups for 128 shards per batch (about 13%), signatures, and proof checks.
-Next I would let one round certify several batches, which frees the batch size from the round, and prefault the voters.
+Next I would let one round certify several batches, which frees the batch size from the round.

@@ -159,3 +159,12 @@ Measured on the store alone, with 1,000 keys a request, on the shared machine:
 | Look-up and write of a random key, up to 5 million | 6.4 and 7 µs |
 | Start after that run of 30 million | 8 s |
 | Start, at four points up to 5 million keys: journals of 512 MiB, or of 64 MiB (chosen) | 1.9 to 2.3 s, or 0.3 to 1.0 s |
+
+## On separate machines
+
+4 validators and the load generator on five 8-vCPU machines, 15,300 single-transfer calls/s for 30 s, run alternately. The newer load generator is also cheaper, which is part of the gain.
+
+| Commit | Added p50, ms | Added p99, ms |
+| --- | --- | --- |
+| 2be88dc | 24, 33, 21 | 27, 110, 26 |
+| 69b54a1 | 16, 14, 17 | 15, 20, 22 |

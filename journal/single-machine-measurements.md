@@ -39,4 +39,29 @@ Between stalls, the p99 per 5 s was about 0.43 s. Other work overlapped several 
 There, all cores spent 35 s in the kernel while the validators prefaulted 8 GB, and the stall coincided with another 15 s of that. Sixteen Python processes that only touch fresh memory then
 got about 4 GB in 4 s and did not finish 32 GB in 25 s, with 90% of the samples in the kernel's page clearing. So the host was restoring pages slowly.
 I did not confirm that for the three stalls in mid-run. The same build had none on a machine that keeps its memory (baseline.md).
-The validator makes it worse by growing from 2 to 5 GB under load. Prefaulting all of that was not tried.
+The validator made it worse by growing from 2 to 5 GB under load.
+
+Sampling resident memory and kernel time every 2 s then showed that the stalls were periods of growth. A test program got about 80 MB/s of fresh memory
+per thread from that host, and 350 to 500 MB/s from 16 threads. A thread that waits for the host keeps its virtual core, so a low priority does not help.
+
+| Build, 4 validators at 30,000/s, one run each | Growth of a validator under load | p99 |
+| --- | --- | --- |
+| 2 GiB prefaulted, and `ready` printed meanwhile | 2.9 to 4.5 GB | 37 s |
+| 3.5 GiB on a prover that also aggregates, and `ready` only afterwards | 0.65 to 0.85 GB | 12.9 s |
+| The same in blocks of 1 MiB instead of 8 | Under 30 MB | 1.14 s |
+
+I had expected the second row to be the fix. mimalloc adds a header to an 8 MiB block and places no block across a 32 MiB boundary, so three fit and a quarter of each region stays
+untouched. It later hands out those gaps as readily as mapped memory. The earlier prefault had the same flaw, which a test now catches.
+
+Run alternately on that machine, beside other work, 40 s each:
+
+| Commit | p99, ms | Longest stall, ms | From start to the load, s |
+| --- | --- | --- | --- |
+| 2be88dc | 21,530, 23,763, 1,617 | 10,946, 9,043, 923 | 22, 4, 3 |
+| 9af64ea | 2,079, 454, 1,118 | 869, 479, 565 | 16, 11, 26 |
+
+**Cost.** Such a validator holds 4 GB while idle, where it held 2.4, and `ready` took up to 52 s on that host. On other virtual machines it took under 2 s. The prefault stops
+when less than a quarter of the machine's memory is available, and when a proof is due.
+
+**Not solved.** 16 validators at 30,000/s on that host still collapsed after 15 s, in both runs. Aggregation workers that are not provers start cold, their faults take the cores,
+proofs become overdue, and then every validator starts to prove, cold. The second of those runs gave aggregation jobs and the prefault 4 threads each. It was no better, so I dropped that change.
