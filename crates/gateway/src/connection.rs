@@ -33,9 +33,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Queues each HTTP/2 stream for the task of its connection.
+/// Queues each HTTP/2 stream for the task of its connection. The queue is bounded, because a stream
+/// that the caller has reset no longer counts against `MAX_STREAMS_PER_CONNECTION`.
 #[derive(Clone)]
-struct StreamExecutor(mpsc::UnboundedSender<BoxFuture<'static, ()>>);
+struct StreamExecutor(mpsc::Sender<BoxFuture<'static, ()>>);
 
 /// Returns once `shutdown` has completed and open calls have finished, or after `SHUTDOWN_TIMEOUT`.
 pub async fn serve_connections<F: Future<Output = Response> + Send + 'static>(
@@ -88,13 +89,15 @@ async fn serve_connection<F: Future<Output = Response> + Send + 'static>(
         has_call.store(true, Ordering::Relaxed);
         handle_call(request).map(Ok::<_, Infallible>)
     });
-    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let max_stream_count = MAX_STREAMS_PER_CONNECTION as usize;
+    let (sender, mut receiver) = mpsc::channel(max_stream_count);
     let mut builder = Builder::new(StreamExecutor(sender));
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
     let streams = stream::poll_fn(|context| receiver.poll_recv(context));
-    let mut finished = streams.buffer_unordered(usize::MAX).ready_chunks(MAX_RESPONSES_PER_WRITE);
+    let mut finished =
+        streams.buffer_unordered(max_stream_count).ready_chunks(MAX_RESPONSES_PER_WRITE);
     let mut first_call_timeout = pin!(sleep(IDLE_TIMEOUT).fuse());
     let mut stop = pin!(stop.changed().fuse());
     loop {
@@ -114,7 +117,63 @@ async fn serve_connection<F: Future<Output = Response> + Send + 'static>(
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, stream: F) {
-        // Sending fails only after the connection has closed.
-        _ = self.0.send(stream.boxed());
+        // If the queue is full, dropping `stream` resets it before its handler has run.
+        _ = self.0.try_send(stream.boxed());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    const PREFACE_AND_SETTINGS: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+    /// A HEADERS frame with a complete `GET /`.
+    fn encode_call(stream_id: u32) -> Vec<u8> {
+        [&[0, 0, 3, 1, 5][..], &stream_id.to_be_bytes(), &[0x82, 0x86, 0x84]].concat()
+    }
+
+    /// An RST_STREAM frame with the code CANCEL.
+    fn encode_reset(stream_id: u32) -> Vec<u8> {
+        [&[0, 0, 4, 3, 0][..], &stream_id.to_be_bytes(), &[0, 0, 0, 8]].concat()
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn calls_that_are_reset_do_not_accumulate() {
+        let (mut caller, socket) = tokio::io::duplex(1 << 20);
+        let (call_count_sender, mut call_count) = watch::channel(0);
+        // Each unfinished call holds a reference.
+        let peak_count = Arc::new(AtomicUsize::new(0));
+        let weak_peak_count = Arc::downgrade(&peak_count);
+        let handle_call = move |_| {
+            let peak_count = weak_peak_count.upgrade().unwrap();
+            peak_count.fetch_max(Arc::strong_count(&peak_count) - 2, Ordering::Relaxed);
+            call_count_sender.send_modify(|count| *count += 1);
+            std::future::pending().map(move |()| peak_count).map(|_| Response::default())
+        };
+        let (_stop_sender, stop) = watch::channel(());
+        let socket = tokio::io::join(socket, tokio::io::sink());
+        tokio::spawn(serve_connection(socket, handle_call, stop));
+
+        caller.write_all(PREFACE_AND_SETTINGS).await.unwrap();
+        let burst_length = MAX_STREAMS_PER_CONNECTION;
+        let encode_burst = |burst: u32| {
+            let list_ids =
+                |burst| (0..burst_length).map(move |it| 2 * (burst * burst_length + it) + 1);
+            let resets = burst.checked_sub(1).into_iter().flat_map(list_ids).flat_map(encode_reset);
+            resets.chain(list_ids(burst).flat_map(encode_call)).collect()
+        };
+        let bursts: Vec<Vec<u8>> = (0..12).map(encode_burst).collect();
+        for (burst_count, frames) in (1..).zip(bursts) {
+            caller.write_all(&frames).await.unwrap();
+            call_count.wait_for(|&count| count == burst_count * burst_length).await.unwrap();
+        }
+        let peak_count = peak_count.load(Ordering::Relaxed);
+        assert!(peak_count <= 2 * burst_length as usize, "{peak_count} calls were held at once");
     }
 }
