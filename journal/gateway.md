@@ -134,6 +134,9 @@ Part of the gain is the load generator's, and a caller with a slow HTTP client w
 several times above the roofline: what remains is spread over h2, axum and cache misses on calls that were idle for half a
 second. Going further means serving this route on h2 directly, which was not built.
 
+The first version queued a connection's streams without a bound, and relied on HTTP/2's limit of 16,384. A model-made review found that a reset stream leaves that
+limit before its future is dropped: in a test that sent and reset 12 full bursts, 196,000 calls were held at once. A connection now holds at most twice the limit.
+
 ## Deleting keys
 
 A call of one transfer stores 70 to 95 bytes: 100 GB a day at 15,000 calls/s. Deleting a key lets a late retry pay twice.
