@@ -177,3 +177,12 @@ about ten a second, and only one validator had a backlog. Its complaint was one 
 While batches have room they now relay it unmarked, and mark it only once it has been slow. That counts as a violation at each of them, and four replace the leader. An honest leader with room orders both forms equally soon.
 The first version did so from the start of a term, and failed the simulated `sleeper` test (1,184 ms). It now starts after 2 `T`, and so leaves leader changes as they were. That test is sensitive to any change of timing:
 at the scaled load, seeds 0 to 7 ranged from 553 to 1,344 ms before these changes, on both sides of its bound. This change came after the runs on separate machines.
+
+## Premature requests in the leader's queue
+
+A model-made review asked whether an honest leader with room really orders both forms equally soon. It did not if its queue was full, because only a marked request bypasses the capacity.
+A forwarded request may be up to 2 s too early to order, which allows for clock drift. A member could fill the queue with those, and replace each by a request of one operation with the same key
+before it could fill a batch. The leader then refused that member's valid requests while its batches had room. In the simulator, with the capacity scaled down to 4,096 operations, that replaced
+an honest leader, also with every relay marked. A premature request is now admitted only within the member's share of 1,024 operations.
+
+Not tried: filling the queue with requests that expire before the next batch. They are dropped every `T`/2, so it would take 2 million operations a second (calculated).

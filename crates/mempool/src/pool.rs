@@ -107,8 +107,11 @@ impl Mempool {
         self.urgent.get(&reporter).is_some_and(|(key, _)| self.queue.get(*key).is_some())
     }
 
-    /// Whether the member of `key` may add a request.
-    fn has_capacity(&self, now: Time, key: RequestKey, source: Source) -> bool {
+    /// Whether the member of `new_entry` may add it. One that cannot be ordered yet gets no more than
+    /// the member's share: such entries would fill the queue while batches have room, and followers
+    /// would blame the leader for the requests that it then refuses.
+    fn has_capacity(&self, now: Time, new_entry: &Entry, source: Source) -> bool {
+        let key = new_entry.signed.request.key;
         let Some(member) = self.queue.members().get(&key.member) else { return true };
         let oldest_ms = member.entries.values().next().map_or(0, |entry| entry.arrival_ms);
         // A forwarded request was admitted elsewhere, and refusing it only has it sent again.
@@ -117,6 +120,7 @@ impl Mempool {
                 < BURST_OPERATIONS + self.service_rates.count_recent_operations(now, key.member);
         member.operation_count < self.member_share
             || is_draining
+                && new_entry.is_valid_at(now)
                 && self.count_operations() < self.capacity
                 && now.since(oldest_ms) < self.max_delay_ms
     }
@@ -148,7 +152,7 @@ impl Mempool {
                 return Err(Overloaded);
             }
             self.urgent.insert(reporter, (key, now.monotonic_ms));
-        } else if self.queue.get(key).is_none() && !self.has_capacity(now, key, source) {
+        } else if self.queue.get(key).is_none() && !self.has_capacity(now, &entry, source) {
             return Err(Overloaded);
         }
         // A member may sign two requests with one key. One that cannot be ordered must not block the other.

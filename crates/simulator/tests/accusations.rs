@@ -5,7 +5,7 @@ use silverbrook_adversary::Kind;
 use silverbrook_replica::Message;
 use silverbrook_simulator::stand_ins::{SignerStandIn, create_committee, sign_request};
 use silverbrook_simulator::{Fault, START_UNIX_MS, Scenario, run_scenario};
-use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::limits::{MAX_EXPIRY_MS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
     AnyVote, Complaint, MemberIndex, Operation, Request, RequestId, RequestKey, Signable,
     SignedRequest, Term, ValidatorIndex, ValidatorSigner, Vote,
@@ -30,11 +30,15 @@ fn run_accusation(
 }
 
 fn create_request(expiry_ms: u64) -> SignedRequest {
-    let key = RequestKey { member: MemberIndex(0), id: RequestId([u8::MAX; 16]) };
+    create_sized_request(u8::MAX, expiry_ms, 1)
+}
+
+fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> SignedRequest {
+    let key = RequestKey { member: MemberIndex(0), id: RequestId([id; 16]) };
     let request = Request {
         key,
         expiry_ms: START_UNIX_MS + expiry_ms,
-        operations: vec![Operation::OpenAccount],
+        operations: vec![Operation::OpenAccount; operation_count],
     };
     sign_request(request, create_committee(0, 4, Default::default()).genesis_root())
 }
@@ -70,6 +74,36 @@ fn overdue_request_whose_id_is_taken_by_a_premature_one_does_not_replace_the_lea
     let premature = Message::Forward(vec![create_request(3000 + MAX_EXPIRY_MS + 1900)]);
     let overdue = Message::Overdue(create_request(60_000));
     assert_eq!(run_accusation(Scenario::new(0, 4), Some(premature), overdue), 0);
+}
+
+/// Each second, a faulty validator fills the leader's queue with requests that cannot be ordered
+/// yet, reports another to the followers only, and replaces the first ones before they fill a batch.
+#[test]
+fn premature_requests_that_fill_the_queue_do_not_replace_the_leader() {
+    let mut scenario = Scenario::new(0, 4);
+    scenario.config.max_pending_operations = 4 * MAX_REQUEST_OPERATIONS;
+    let leader = scenario.find_first_leader();
+    for second in 3..11 {
+        let (start_ms, first_id) = (1000 * u64::from(second), 100 + 5 * second);
+        let create_forward = |expiry_ms, operation_count| {
+            let create = |id| create_sized_request(id, expiry_ms, operation_count);
+            Message::Forward((first_id..first_id + 4).map(create).collect())
+        };
+        let premature = create_forward(start_ms + MAX_EXPIRY_MS + 1900, MAX_REQUEST_OPERATIONS);
+        let overdue = Message::Overdue(create_sized_request(first_id + 4, 60_000, 1));
+        let messages = [
+            (0, 0, premature),
+            (50, 2, overdue.clone()),
+            (50, 3, overdue),
+            (900, 0, create_forward(60_000, 1)),
+        ];
+        scenario.faults.extend(messages.map(|(delay_ms, offset, message)| {
+            let (from, to) = ((leader + 1) % 4, (leader + offset) % 4);
+            (start_ms + delay_ms, Fault::InjectMessage { from, to, message: Box::new(message) })
+        }));
+    }
+    scenario.faults.push((12_000, Fault::Heal));
+    assert_eq!(run_scenario(&scenario).unwrap().term, 0);
 }
 
 /// The first leader's successor gets a complaint at each of `times_ms`, each from another
