@@ -13,8 +13,9 @@ use crate::{ProofSystem, RecoveryError};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// Least time between batches. The first batch after an idle period does not wait. With the
-    /// default, 30,000 transfers a second fit the size class of 2^15 rows.
+    /// Least time between batches. The first batch after an idle period does not wait, and a new
+    /// leader with a backlog briefly waits a third as long. With the default, 30,000 transfers a
+    /// second fit the size class of 2^15 rows.
     pub batch_interval_ms: u64,
     /// Largest batch that this validator proposes.
     pub max_batch_operations: usize,
