@@ -61,7 +61,7 @@ Run alternately on that machine, beside other work, 40 s each:
 | 9af64ea | 2,079, 454, 1,118 | 869, 479, 565 | 16, 11, 26 |
 
 **Cost.** Such a validator holds 4 GB while idle, where it held 2.4, and `ready` took up to 52 s on that host. On other virtual machines it took under 2 s. The prefault stops
-when less than a quarter of the machine's memory is available, and when a proof is due.
+when less than a quarter of the machine's or the container's memory is available, and when a proof is due. In a cgroup of 6 GiB, that devnet peaked at 4.9 GiB and served a transfer.
 
 **Not solved.** 16 validators at 30,000/s on that host still collapsed after 15 s, in both runs. Aggregation workers that are not provers start cold, their faults take the cores,
 proofs become overdue, and then every validator starts to prove, cold. The second of those runs gave aggregation jobs and the prefault 4 threads each. It was no better, so I dropped that change.

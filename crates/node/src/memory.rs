@@ -24,6 +24,8 @@ const RETAINING_PURGE_DELAY_MS: c_long = 24 * 3600 * 1000;
 /// With its header, such a block takes 1 MiB. mimalloc places no block across a 32 MiB boundary, so
 /// a size that does not divide that leaves unmapped gaps, which it then reuses like mapped memory.
 const PREFAULT_CHUNK_BYTES: usize = (1 << 20) - (64 << 10);
+/// Chunks that a thread maps between two checks for cancellation.
+const CHUNKS_PER_GROUP: usize = 8;
 
 /// When `retain_memory` was last called, while memory is retained.
 static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
@@ -58,9 +60,9 @@ pub(crate) fn release_idle_memory(idle_timeout: Duration) {
 /// Maps `byte_count` bytes on the current thread pool, or fewer once `is_cancelled` returns true,
 /// and leaves them with the allocator.
 pub(crate) fn prefault_memory(byte_count: usize, is_cancelled: impl Fn() -> bool + Sync) {
-    let indices = (0..byte_count / PREFAULT_CHUNK_BYTES).into_par_iter();
-    let chunks = indices.filter(|_| !is_cancelled()).map(|_| vec![1u8; PREFAULT_CHUNK_BYTES]);
-    black_box(chunks.collect::<Vec<_>>());
+    let map_group = |_| [(); CHUNKS_PER_GROUP].map(|()| vec![1u8; PREFAULT_CHUNK_BYTES]);
+    let groups = (0..byte_count.div_ceil(PREFAULT_CHUNK_BYTES * CHUNKS_PER_GROUP)).into_par_iter();
+    black_box(groups.filter(|_| !is_cancelled()).map(map_group).collect::<Vec<_>>());
 }
 
 fn set_retention(is_retaining: bool) {

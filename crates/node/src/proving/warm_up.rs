@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use procfs::{Current, Meminfo};
 use rayon::ThreadPool;
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::memory::prefault_memory;
 use crate::services::Services;
@@ -17,7 +17,7 @@ const AGGREGATION_BYTES: usize = 1_750 << 20;
 /// A small machine or ledger makes smaller proofs, and prefaults in proportion.
 const FULL_SIZE_THREAD_COUNT: usize = 8;
 const FULL_SIZE_ACCOUNT_COUNT: usize = 500_000;
-/// The prefault leaves one part in this many of the machine's memory available.
+/// The prefault leaves one part in this many of the memory available.
 const RESERVE_DIVISOR: u64 = 4;
 
 /// Whether the working memory is mapped, or a proof is mapping it.
@@ -61,9 +61,16 @@ fn compute_byte_count(is_aggregating: bool, thread_count: usize, account_count: 
         .min(full_size / FULL_SIZE_ACCOUNT_COUNT * account_count)
 }
 
-/// Several validators may share a machine that is too small for the peak of each.
+/// Several validators may share a machine or a container that is too small for the peak of each.
 fn is_memory_scarce() -> bool {
-    Meminfo::current().is_ok_and(|info| {
-        info.mem_available.is_some_and(|byte_count| byte_count < info.mem_total / RESERVE_DIVISOR)
-    })
+    let Ok(mut system) = System::new() else { return false };
+    let pid = Pid::from_u32(std::process::id());
+    system.refresh_memory();
+    let only_existence = ProcessRefreshKind::nothing().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, only_existence);
+    // A cgroup's `free_memory` excludes its page cache, which the kernel would reclaim.
+    let cgroup = system.process(pid).and_then(Process::cgroup_limits);
+    let cgroup = cgroup.map(|it| (it.total_memory.saturating_sub(it.rss), it.total_memory));
+    let mut limits = cgroup.into_iter().chain([(system.available_memory(), system.total_memory())]);
+    limits.any(|(available_bytes, total_bytes)| available_bytes < total_bytes / RESERVE_DIVISOR)
 }
