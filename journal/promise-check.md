@@ -171,3 +171,70 @@ These were read, not run.
 | c321282, later unnamed provers | No permanent stall: ranks remain a permutation, and the lowest unproved height always gets `open_ms`. If the named provers and the first 16 of the order all fail, a height waits 4 deadlines |
 | 6ced371, smaller serving budget | It only drops requests, and refills with time. Above 16 validators, all peers together serve one validator about 46 heights of history a second, or 30 with a third down, and the ledger makes at most 11 by default. A `batch_interval_ms` under about 35 could outrun that |
 | 67a8a20, longer limits for the leader | It bans nobody. The limits at most double, and the leader still proposes in the current round and one ahead. Faulty validators can force the doubled limits by disconnecting |
+
+## Model-made check of c621316, with byzantine validators and a gateway
+
+The checking model wrote none of the code. 13 validators (`f` is 4) and one client, each a virtual machine with 8 AMD EPYC cores, in two sites
+with a 30 ms round trip. The gateway had its own machine of 2 cores, with its disk capped at 1,000 operations a second. Each run had a
+new ledger of 2 million accounts, and was made once, with `fault-test observe` seeds 201 to 203. No run had a violation.
+
+### A second checker
+
+`fault-test` cannot check a run with a gateway, because it must be the only writer. In H and I it reports one violation, "or another client wrote", as it should.
+So the check used a separate Python program, which is not in the repository and imports none of the product's code. It reads the `observe` record,
+a record of every gateway call, and one honest validator's archive. It authenticates the archive itself: BLS certificates with arkworks instead of blst,
+request signatures, batch digests and parent links. It then replays from genesis, and compares each height's receipt root.
+
+| Promise | Check |
+| --- | --- |
+| P1 | Each certificate has valid signatures of a quorum. Each receipt has a valid path, and equals the replay's. No honest validator ends below a receipt |
+| P2 | Every certificate that a client saw, and every honest validator's headers, lie on the archive's chain |
+| P3 | Each honest validator's balances and quotas equal the replay's, which sum to the supply. Its audit covers the last receipt and lies on the chain |
+| P4 | Each read equals the replay at its height and respects `min_height`. No read of the client library, or of one validator, is below its earlier results |
+| P5 | Nothing created in an outage is saved before its end. In each partition without a quorum, every honest validator reports the delay |
+| P6 | The replay's outcomes hash to each certified receipt root |
+| P7 | Every executed operation was sent by a client, under a valid signature and before its expiry. No id executes twice. Nothing forged, absent or expired executes |
+| Gateway | No key executes twice, and each 200 equals the replay. A key that was reported as stored never gets 404. A key abandoned after `request_expired` never executes. Other transfers under a used key are refused. A balance equals the replay, and is never older than an earlier result |
+
+The gateway's callers used TLS, HTTP/2 and HTTP/1.1, and both kinds of key. They offered 800 new calls a second of 10 transfers on average, and fewer while calls piled up.
+They sent a tenth of the keys twice at once, stopped waiting for some calls, and repeated every saved call at the end.
+
+**It can fail.** Run I's record was doctored in 20 ways, one at a time, and each gave the expected violation. There was at least one for each promise, and seven for the gateway.
+
+### Runs
+
+| Run | Byzantine | Offered operations a second | Length | Saved requests | Expired | Forged | Reads | Heights | Gateway keys: saved, abandoned |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| G | `starve`, `junk-shards`, `lying-reads` | 30,000 | 150 s | 205,762 | 19,224 | 11,193 | 30,344 | 1,359 | No gateway |
+| H | `equivocate`, `false-heights`, `lying-reads` | 12,000, and 8,000 by gateway | 190 s | 105,514 | 8,240 | 5,855 | 38,824 | 1,850 | 129,812, 1,043 |
+| I | `starve`, `replay`, two `mixed` (`equivocate` and `starve`) | 22,000, and 8,000 by gateway | 150 s | 152,676 | 12,341 | 8,313 | 28,992 | 1,495 | 93,836, 849 |
+
+Both checkers pass G, with the same counts. Honest validators banned only `junk-shards`, `equivocate` and `replay`, and muted nobody. No log has an error or a panic, but
+that of the machine destroyed in H was lost with it.
+
+| Run | Outage | First new receipt after its end |
+| --- | --- | --- |
+| G | Partition of 6 from 7 for 12 s | 0.9 s |
+| G, I | One-way partition of 5 from 8 for 8 and 9 s, one in each direction | 0.9 s in both |
+| H | Partition of 5 from 8 for 14 s, with power loss on the gateway | 0.9 s |
+| G | Power loss on all | 3.4 s from the start command |
+| H | Power loss on all and the gateway, and again 3 s into the restart | 2.9 s from the second restart, 7.3 s from the first |
+| I | Power loss on all and the gateway | 3.2 s |
+
+These faults left no gap of 2 s between the receipts of `observe`:
+
+| Run | Fault |
+| --- | --- |
+| G | The leader paused for 6 s; power loss on one validator; one that cannot send, then the leader and another that cannot receive, 8 s each |
+| H | One machine destroyed and replaced. It synced 784 heights, rejected the false history of `false-heights`, and was ready 4.8 s after its start. It lost power 4 s later. Its archive is the one that the checker read |
+| H, I | Three honest validators cut off for 9 s; one cut off for 17 s; one validator paused for 6 s |
+
+The gateway lost power nine times, once while it could send requests but receive no receipts, and was paused once. In H its own validator was `lying-reads`.
+In I it restarted after a power loss with only its own validator reachable, which was 7 s stale. It answered none of the reads from that state: 524 waited until the network returned.
+
+### Not covered
+
+- `starve` led for only 1 to 2 s at a time, three times, always just after an outage, before it was replaced. The only long byzantine term was that of `false-heights`.
+- The second checker does not verify STARKs or Poseidon2 roots. The recorder verifies audits and account proofs with the product's code, and only in G did `fault-test` compare state roots with a replay.
+- Statements, feeds, key pruning and a lost or damaged gateway directory.
+- 45df76f, which changes the prefault, came after the build.
