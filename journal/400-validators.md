@@ -107,3 +107,26 @@ I discarded those runs, and three that my time limit cut off without a result, a
 
 What limits it now: the round of about 88 ms, of which only about 50 ms is the network. A voter's CPU is spread over wake-ups for 128 shards per batch (about 13%), signatures, and proof checks.
 Next I would let one round certify several batches, which frees the batch size from the round.
+
+## The release build
+
+45df76f ran on three ledgers, in the same layout. The faults cost more than they had at 67a8a20:
+
+| Case | 67a8a20 | 45df76f |
+| --- | --- | --- |
+| 30,000/s, warm | 0.82 s | 0.87 s |
+| First load after a start | 1.02 s | 2.49, 0.93, 1.35 s |
+| 133 crashed, from 10 s after the onset | 0.86 s, then 0.83 s | 1.89 s, at 6.4 batches/s |
+| 130 junk provers, late | No second over 1.42 s, then 1.52 and 0.97 s | 1.97 s, at 4.1 batches/s; up to 3.4 s before |
+| 133 mixed, late | 1.0 to 1.1 s | 1.19 s |
+| 100,000/s | 1.33 s (1bbe1a9) | 1.58 s |
+
+Each cell is one ledger on other machines with another leader, and I did not alternate the builds, so I cannot rule out a regression.
+What the records show: the leader after the crash was in the most distant site, where before it had been in a central one. In the junk run the last
+process had started 16 s after the median one, so some adversaries turned late, about when the 3.4 s occurred.
+
+That run also ended with the aggregate 31 s behind, probably because its coordinator was one of the banned. From 18 s on, the leader lengthens its batch interval by up to 300 ms, which helps
+when aggregation lacks CPU and only adds latency when it lacks a coordinator. Telling the two apart is the next thing to try. The crash run's p99 also rose from 1.1 to 2.0 s
+in its last 10 s, but I did not sample the lag there.
+
+The provers' full prefault did not fix the first load at this size. The slowest of the three was the first on new machines, and its leader was replaced for omitting an overdue request.

@@ -65,3 +65,6 @@ when less than a quarter of the machine's or the container's memory is available
 
 **Not solved.** 16 validators at 30,000/s on that host still collapsed after 15 s, in both runs. Aggregation workers that are not provers start cold, their faults take the cores,
 proofs become overdue, and then every validator starts to prove, cold. The second of those runs gave aggregation jobs and the prefault 4 threads each. It was no better, so I dropped that change.
+
+On a dedicated 32-core machine with AVX2 only, which keeps its memory, the change made no difference beyond noise. From a cold start and alternately, 2be88dc had a p99 of 8,626, 1,529 and 1,885 ms,
+and 243ffc4 of 6,449, 2,849 and 1,466 ms. Both used 22 to 24 cores, and the vCPUs waited for the host for about 4 more. The two slowest runs were the machine's first, and made a quarter more proofs than batches.
