@@ -122,8 +122,8 @@ Next I would let one round certify several batches, which frees the batch size f
 | 100,000/s | 1.33 s (1bbe1a9) | 1.58 s |
 
 Each cell is one ledger on other machines with another leader, and I did not alternate the builds, so I cannot rule out a regression.
-What the records show: the leader after the crash was in the most distant site, where before it had been in a central one. In the junk run the last
-process had started 16 s after the median one, so some adversaries turned late, about when the 3.4 s occurred.
+What the records show: the leader after the crash was in the most distant site, where before it had been in a central one. In the junk run the 3.4 s came 10 s into the load,
+in a stall of 1.4 s, and the leader changed twice in that run. I first blamed adversaries that had started late, but the late processes were honest ones. The cause is not known.
 
 That run also ended with the aggregate 31 s behind, probably because its coordinator was one of the banned. From 18 s on, the leader lengthens its batch interval by up to 300 ms, which helps
 when aggregation lacks CPU and only adds latency when it lacks a coordinator. Telling the two apart is the next thing to try. The crash run's p99 also rose from 1.1 to 2.0 s
