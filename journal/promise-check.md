@@ -238,3 +238,59 @@ In I it restarted after a power loss with only its own validator reachable, whic
 - The second checker does not verify STARKs or Poseidon2 roots. The recorder verifies audits and account proofs with the product's code, and only in G did `fault-test` compare state roots with a replay.
 - Statements, feeds, key pruning and a lost or damaged gateway directory.
 - 45df76f, which changes the prefault, came after the build.
+
+## Model-made check of 45df76f, with `starve` as the sitting leader
+
+The checking model wrote none of the code. Run J had the machines, ledger size and second checker of run I, and was made once, with seed 204.
+For 160 s, `observe` offered 20,000 operations a second and the gateway's callers 10,000. Of those, 2,000 came in calls of 1,024 transfers, the size that `starve` prefers.
+The first three validators of the leader order were `starve`, and turned 27, 44 and 61 s after their start. The fifth was `equivocate`.
+
+**The second checker found no violation**, and gave the expected violation for each of the 20 doctored copies of this record.
+
+| Saved requests | Expired | Forged | Reads | Heights | Audits | Gateway keys: saved, abandoned |
+| --- | --- | --- | --- | --- | --- | --- |
+| 145,276 | 14,687 | 8,043 | 36,829 | 1,469 | 9 of 9 | 95,310, 1,689 |
+
+`fault-test`, which must be the only writer, reports one P7 and four P6 violations. All five are at height 5, the first with a gateway request, which its replay lacks.
+The second checker's replay includes the gateway's requests, and equals those receipts. Only `equivocate` was banned, nobody was muted, and no validator's log has an error or a panic.
+
+### A leader that turns
+
+The first `starve` lost its term at the start, before the load. The other two were leading under full load when they turned. Latency is that of the
+`observe` requests created from 1 s before the turn to 3 s after it.
+
+| Leader | Led under load for | Replaced after | Members served | Saved requests | p99 | Slowest | Gateway keys saved, slowest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Second `starve` | 37 s | 0.5 s | 13 of 13 | 3,778 | 1,061 ms | 1,379 ms | All 3,213, 984 ms |
+| Third `starve` | 16 s | 1.1 s | 13 of 13 | 3,689 | 1,681 ms | 4,260 ms | All 3,205, 1,864 ms |
+| 25 s before the first of these | | | 13 of 13 | 23,655 | 412 ms | 1,371 ms | All 20,050, 521 ms |
+
+Every request of those intervals was saved, unless it reused an id or had under 2 s to its expiry. The third `starve` did attack: its last five batches held
+three requests of 1,024 operations and nine others. So the terms of 1 to 2 s in G and I were about the time that detection takes.
+
+Only one member waited over 1.7 s, and only after the leader had been replaced. Its requests were ordered 2 and 4 s after their creation, which matches the client's hedges.
+The validator after its own was a `starve`, which accepts requests and drops them. That is the likely cause, but the record does not show which validator the client library called.
+
+### Other faults
+
+| Outage | First new receipt after its end |
+| --- | --- |
+| Partition of 5 from 8 for 11 s | 1.2 s |
+| One-way partition of 5 from 8 for 8 s | 1.7 s |
+| Power loss on all and the gateway | 3.8 s from the start command |
+
+These left no gap of 2 s between receipts: the leader paused for 6 s, three honest validators unable to receive for 7 s, and the gateway's validator paused for 5 s.
+
+**The first receipt understates the recovery from the first partition.** The leader order had wrapped around, so the three `starve` validators led in turn, for 1.2, 2.3 and 1.7 s.
+They ordered little but the gateway's largest requests. An honest leader took over 6 s after the network returned, and the next partition began 2 s later.
+Requests created in those three terms took 15 s at the median and 32 s at most, across the later outages. The gateway returned no new result for 14 s.
+Five requests of one member, created at the end of the first partition, expired after their full 30 s, and were correctly reported so. That member's backlog was still
+arriving in small groups 7 s after the second partition, while batches had room. I did not establish why. No promise bounds this delay.
+
+### Not covered
+
+- A `starve` leader whose batches are full, which takes about 180,000 operations a second at this batch interval. Only the simulator covers that.
+- A cgroup memory limit, the case that 45df76f adds. The prefault ran without one: three validators held 4 GB when they became ready.
+- Two rehearsals of 4 validators at 30,000 operations a second, on a shared machine with slow page faults, had no violation either, but receipts stopped for up to 17 s.
+  In the second, the cores spent about 80% of that time in the kernel (single-machine-measurements.md).
+- As before: STARKs and state roots in the second checker, statements, feeds, key pruning and a lost gateway directory.
