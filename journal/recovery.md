@@ -57,6 +57,14 @@ behind it. It now continues at the next frame whose salted header checksum is va
 An `EIO` on a read still stops the validator instead of counting as damage. A transient error of shared storage would otherwise void
 many safety records at once.
 
+## The only holder has pruned
+
+One simulated seed of 16,000 deadlocked. The collector alone had finalized 23 heights when everyone lost power, and kept only 16 proofs. Two of the seven were recovering, so the
+other four could not certify those heights again. They would have synced from the collector, but that took `f + 1` refusals, and a peer that lacks a height does not refuse it.
+Now one refusal is enough after two leader timeouts without progress. A faulty peer can thereby start a verified sync on a validator that is already stuck, and nothing more.
+The default `proof_margin` of 256 exceeds the 64 unfinalized heights, so pruning alone causes this only with a smaller margin.
+Asking the refusing peer for its certificates was the alternative, but after a restart it holds only the last one in memory.
+
 ## Real processes
 
 A file size limit, set on the running validator, stands in for a full disk. It needs no privileges, and it tears the write that crosses

@@ -14,6 +14,8 @@ const REQUEST_WINDOW: u64 = 12;
 const STATE_SYNC_LAG: u64 = 2000;
 /// The request repeats, because an attempt fails while the peers are unreachable.
 const STATE_SYNC_INTERVAL_MS: u64 = 2000;
+/// After this many timeouts without a new height, one refusal is enough to start a state sync.
+const STUCK_TIMEOUT_COUNT: u64 = 2;
 
 pub struct CatchUp {
     /// The highest verified certificate.
@@ -151,7 +153,11 @@ impl Finality {
                 request.is_repeated = true;
             }
         }
-        let is_pruned = state.refusals.len() > self.committee.max_faulty().min(8);
+        // A peer that lacks the height does not refuse it, and its only holder may have pruned it.
+        let is_stuck =
+            view.now.since(state.progress.1) >= STUCK_TIMEOUT_COUNT * self.config.timeout_ms;
+        let tolerated_refusals = if is_stuck { 0 } else { self.committee.max_faulty().min(8) };
+        let is_pruned = state.refusals.len() > tolerated_refusals;
         if (is_pruned || lag > STATE_SYNC_LAG)
             && state.state_sync.try_acquire(view.now, STATE_SYNC_INTERVAL_MS)
         {

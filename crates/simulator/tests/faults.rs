@@ -65,6 +65,13 @@ fn promises_hold_through_wiped_and_rolled_back_disks() {
 }
 
 #[test]
+fn quorum_syncs_from_the_only_validator_that_finalized_and_then_pruned_its_proofs() {
+    // In this seed one validator is 23 heights ahead and keeps 16 proofs, and two are recovering.
+    let report = run_scenario(&Profile::Damage.generate_short_scenario(300_108, 7)).unwrap();
+    assert!(report.state_sync_count > 0, "{report}");
+}
+
+#[test]
 fn promises_hold_through_lost_history_and_safety_records() {
     assert!(run_profile(Profile::Damage, 15).iter().any(|report| report.recovery_count > 0));
 }
