@@ -294,3 +294,29 @@ arriving in small groups 7 s after the second partition, while batches had room.
 - Two rehearsals of 4 validators at 30,000 operations a second, on a shared machine with slow page faults, had no violation either, but receipts stopped for up to 17 s.
   In the second, the cores spent about 80% of that time in the kernel (single-machine-measurements.md).
 - As before: STARKs and state roots in the second checker, statements, feeds, key pruning and a lost gateway directory.
+
+## Model-made check of c11c501, with state sync from one peer
+
+The checking model wrote none of the code. Run K had the validators and ledger size of run J, no gateway, and `proof_margin` 2. It was made once, with seed 205,
+at 30,000 operations a second for 110 s. `starve`, `false-heights` and `lying-reads` were byzantine. An error in the start script made those three start about 50 s after the others, before the load.
+
+**Neither `fault-test` nor the second checker found a violation.** No validator was banned, and no log has an error or a panic.
+
+| Saved requests | Expired | Forged | Reads | Heights | Audits |
+| --- | --- | --- | --- | --- | --- |
+| 152,191 | 12,774 | 8,326 | 25,893 | 1,064 | 10 of 10 |
+
+| Fault | Result |
+| --- | --- |
+| One validator cut off for 43 s | It synced twice, from height 31 to 504, rejected the history and the offer of `false-heights`, and was ready 3.4 s after the network returned |
+| Another cut off for the same 43 s, then connected to one honest peer for 16 s | It synced from that peer three times, to heights 504, 560 and 616. It was ready 1.8 s after the other peers returned. The second checker read its archive |
+| Partition of 5 from 8 for 10 s | First new receipt 0.7 s after its end |
+| Power loss on all validators | First new receipt 2.4 s after the start command |
+
+One peer can give only one refusal, so the second row needs the rule that c11c501 adds. The other 11 validators never synced.
+Between its syncs, that validator advanced 14 heights and then fell behind its peer's proofs again. I did not establish why.
+
+From reading the change: a sync only adds verified history, and installs nothing unless an aggregate is above the validator's own height. A peer that has itself synced
+refuses the heights that it skipped, so a validator that is stuck for 2 s may now sync where catching up would have worked.
+
+Not covered: the deadlock itself, in which only one validator holds the last heights. Only the simulator covers that. The doctored records were not repeated.
