@@ -67,7 +67,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Also waits for the provers to warm up, so that the first load is as fast as later ones.
+    /// Also waits until the provers have mapped their working memory.
     /// Fails if a validator exits first. Skips byzantine validators, which may never be ready.
     pub async fn wait_until_ready(&mut self, entries: &[ValidatorEntry]) -> anyhow::Result<()> {
         let poll_validators = async {
