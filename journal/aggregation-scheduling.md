@@ -7,7 +7,7 @@ row cost 20 s or more, and their order could be ground. With 130 junk provers of
 75 s, and its lag cut ordering from 11 batches a second to 2.6. The throttle added at most 300 ms, so on two cores the lag
 reached 288 s and kept growing. Release 2 also orders 25 to 32 batches a second, which is 4 to 5 steps.
 
-`docs/aggregation.md` has the rules and the present figures. "Simulated" means `crates/aggregation/tests/simulation`.
+`docs/aggregation.md` has the rules and the present figures. "Simulated" means `crates/protocol/aggregation/tests/simulation`.
 Unless stated, that is 400 validators, 16 honest fast ones with steps of 0.8 s, and 25 batches a second.
 
 ## Options

@@ -85,7 +85,7 @@ about 1,260). A leader should cut when class 3 is full. Classes between powers o
 
 ## The recursive verifier
 
-The verifier is generic over a `Channel`. `crates/recursion/src/tests/circuit2/` implements one on a step's wires, and proves the result.
+The verifier is generic over a `Channel`. `crates/proof/v1/recursion/src/tests/circuit2/` implements one on a step's wires, and proves the result.
 
 | Rows of one slot | Permutation | Gate | Pack | Horner |
 | --- | --- | --- | --- | --- |

@@ -73,7 +73,7 @@ overflow of a credit. The last two cannot fail in a valid state.
 
 ## Attempts that failed
 
-Tests are in `crates/prover/tests/batch_proof/` and `crates/recursion/src/tests/`.
+Tests are in `crates/proof/v1/prover/tests/batch_proof/` and `crates/proof/v1/recursion/src/tests/`.
 
 | Attempt | Why it fails | Test file |
 | --- | --- | --- |
@@ -99,7 +99,7 @@ By reading only:
 
 ## Bug classes
 
-`stark/` is `crates/stark/tests/`.
+`stark/` is `crates/proof/stark/tests/`.
 
 | Class | Tests |
 | --- | --- |
@@ -111,7 +111,7 @@ By reading only:
 | Transcript malleability | `stark/verifier.rs` |
 | FRI shape checks | `stark/verifier.rs` |
 | Recursive verifier weaker than the native one | `verifier.rs`, `false_children.rs` |
-| Key or completeness not bound | `step.rs`, `crates/audit/tests/audit.rs` |
+| Key or completeness not bound | `step.rs`, `crates/member/audit/tests/audit.rs` |
 | Hash misuse | `inversion.rs` |
 | Wrong hash parameters | `stark/hash.rs` |
 | Prover-chosen circuit | `statement.rs`, `step.rs`, `stark/verifier.rs` |

@@ -8,7 +8,7 @@ has no LogUp term unless asked, and takes the largest error of any round instead
 
 ## The bound
 
-`crates/stark/src/security.rs` uses the library's formulas for the list-decoding regime and adds all of these errors, at the
+`crates/proof/stark/src/security.rs` uses the library's formulas for the list-decoding regime and adds all of these errors, at the
 best Guruswami-Sudan multiplicity `m`:
 
 | Term | Counted |

@@ -45,7 +45,7 @@ of a `BTreeMap` of them gained nothing measurable.
 
 ## A former prover
 
-`crates/node/tests/memory.rs` prefaults 256 MiB, holds 100 MB of keys, drops both and releases: 21 MB stay resident, in
+`crates/validator/node/tests/memory.rs` prefaults 256 MiB, holds 100 MB of keys, drops both and releases: 21 MB stay resident, in
 a second period too. The suspicion was that memory of threads that have exited, or memory scheduled under the 24-hour
 delay, would stay. It does not. The test covers the allocator calls, not the timers that make them.
 

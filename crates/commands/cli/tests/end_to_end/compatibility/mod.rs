@@ -54,7 +54,7 @@ impl Fixtures {
 }
 
 fn get_fixture_directory(version: impl Display) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../fixtures/v{version}"))
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../../fixtures/v{version}"))
 }
 
 /// Makes the copies private, as key files and the gateway's data must be. Git keeps no such mode.

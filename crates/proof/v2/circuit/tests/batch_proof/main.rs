@@ -5,7 +5,7 @@
 
 mod completeness;
 #[allow(dead_code, reason = "some fixtures are traces of circuit 1")]
-#[path = "../../../prover/tests/batch_proof/fixtures.rs"]
+#[path = "../../../../v1/prover/tests/batch_proof/fixtures.rs"]
 mod fixtures;
 mod forgeries;
 mod history;
