@@ -5,9 +5,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::time::Duration;
 
 use serde_json::Value;
-use silverbrook_client::{
-    Client, DEFAULT_KEY_RETENTION_DAYS, KeyCache, RequestSigner, Submitter, SubmitterConfig,
-    SubmitterError, describe_clock_error,
+use silverbrook_client::{Client, RequestSigner, describe_clock_error};
+use silverbrook_submitter::{
+    DEFAULT_KEY_RETENTION_DAYS, KeyCache, Submitter, SubmitterConfig, SubmitterError,
 };
 use silverbrook_types::{Height, Lane};
 use tempfile::TempDir;

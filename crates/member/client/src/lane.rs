@@ -13,14 +13,14 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A validator that ends a page early with fewer calls is not asked first again.
 const MIN_CALLS_PER_PAGE: usize = 1_000;
 
-pub(crate) struct LaneReader {
+pub struct LaneReader {
     client: Client,
     member: MemberIndex,
     lane: Lane,
 }
 
 /// Every link from the requested start through the height of `header`.
-pub(crate) struct VerifiedKeyPage {
+pub struct VerifiedKeyPage {
     pub page: KeyPage,
     pub header: FinalityHeader,
 }

@@ -2,8 +2,8 @@
 //! receipt and read against the genesis root.
 //!
 //! [`Client`] reads, and submits requests that are already signed. [`Batcher`] packs one member's
-//! operations into requests and signs them. [`Submitter`] does that for calls with idempotency
-//! keys, each of which executes at most once across crashes, processes and lost files.
+//! operations into requests and signs them. `silverbrook-submitter` does that for calls with
+//! idempotency keys, each of which executes at most once across crashes, processes and lost files.
 //!
 //! ```no_run
 //! use std::time::Duration;
@@ -56,21 +56,18 @@ mod receipt;
 mod routing;
 mod signer;
 mod submit;
-mod submitter;
 mod transport;
 mod window;
 
 pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};
+pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 pub use history::{Day, HistoryReader, LedgerPoint, Period, PeriodError};
+pub use lane::{LaneReader, VerifiedKeyPage};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedCall, VerifiedReceipt};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, describe_clock_error, get_unix_time_ms};
-pub use submitter::{
-    Annotation, Budget, CallHandle, CallRecord, DEFAULT_KEY_RETENTION_DAYS, IdempotencyKey,
-    KeyCache, KeyError, Resolution, Run, Submission, Submitter, SubmitterConfig, SubmitterError,
-    SubmitterStatus,
-};
 pub use transport::{Endpoint, parse_api_url};
+pub use window::SendWindow;

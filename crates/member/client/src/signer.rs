@@ -68,7 +68,7 @@ impl RequestSigner {
     }
 
     /// The keys of `calls` must be payable given the history of `lane` through `checked_height`.
-    pub(crate) fn sign_calls(
+    pub fn sign_calls(
         &self,
         calls: impl IntoIterator<Item = Call>,
         lane: Lane,

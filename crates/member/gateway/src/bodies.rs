@@ -1,7 +1,7 @@
 //! JSON bodies. Every 64-bit value that a caller chooses is a decimal string.
 
 use serde::{Deserialize, Serialize};
-use silverbrook_client::CallRecord;
+use silverbrook_submitter::CallRecord;
 use silverbrook_types::{AccountId, Amount, Call, Height, Outcome, Reference, RequestId, Transfer};
 use utoipa::ToSchema;
 

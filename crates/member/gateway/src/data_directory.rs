@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
-use silverbrook_client::{KeyCache, SubmitterError, get_unix_time_ms};
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_submitter::{KeyCache, SubmitterError};
 use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{FormatVersion, GenesisDescriptor, MemberIndex};
 

@@ -21,7 +21,7 @@ use std::path::PathBuf;
 
 pub use server::{GatewayConfig, TlsFiles, run_gateway};
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_client::SubmitterError;
+use silverbrook_submitter::SubmitterError;
 pub use tokens::{Permissions, TokenFile, compute_token_digest};
 
 const RETRY_AFTER_MS: u64 = 500;

@@ -11,7 +11,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures_util::future::try_join_all;
-use silverbrook_client::{CallRecord, Client, ClientError, IdempotencyKey, Resolution};
+use silverbrook_client::{Client, ClientError};
+use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution};
 use silverbrook_types::{
     ContentDigest, Digest, Height, Operation, Outcome, RequestId, SignedRequest, encode,
 };

@@ -9,11 +9,12 @@ use axum::routing::get;
 use axum::{Json, Router};
 use silverbrook_api::server::add_fallbacks;
 use silverbrook_api::{ErrorCode, Problem, paths};
-use silverbrook_client::{Client, RequestSigner, SubmitterConfig};
+use silverbrook_client::{Client, RequestSigner};
 use silverbrook_http_server::{
     Application, CallClass, Encryption, Peer, Server, ServerLimits, TlsIdentity,
     fit_connection_limit, get_bearer_token,
 };
+use silverbrook_submitter::SubmitterConfig;
 use silverbrook_types::ValidatorIndex;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};

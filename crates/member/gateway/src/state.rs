@@ -4,9 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_client::{
-    Client, HistoryReader, IdempotencyKey, RequestSigner, Resolution, Submission, Submitter,
-};
+use silverbrook_client::{Client, HistoryReader, RequestSigner};
+use silverbrook_submitter::{IdempotencyKey, Resolution, Submission, Submitter};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
 use tokio::task::block_in_place;
 use tokio::time::sleep;

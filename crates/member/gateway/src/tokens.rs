@@ -8,7 +8,7 @@ use axum::http::Method;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_client::Submission;
+use silverbrook_submitter::Submission;
 use silverbrook_types::{AccountId, Amount, Digest, FormatVersion, Operation};
 
 use crate::GatewayError;

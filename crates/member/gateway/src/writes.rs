@@ -9,7 +9,8 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use silverbrook_api::server::{Path, ProblemResponse, Query};
 use silverbrook_api::{Cursor, ErrorCode, Problem, WaitQuery, convert_wait};
-use silverbrook_client::{IdempotencyKey, ProofFile, Resolution, Submission, describe_clock_error};
+use silverbrook_client::{ProofFile, describe_clock_error};
+use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{Call, Operation};
 use utoipa::{IntoParams, ToSchema};
 

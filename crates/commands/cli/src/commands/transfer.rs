@@ -6,10 +6,8 @@ use std::time::Duration;
 use anyhow::{anyhow, bail};
 use serde_json::{Value, json};
 use silverbrook_api::Cursor;
-use silverbrook_client::{
-    CallRecord, Client, Completion, DEFAULT_EXPIRY, IdempotencyKey, ProofFile, RequestSigner,
-    Resolution, Submission,
-};
+use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, ProofFile, RequestSigner};
+use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{
     AccountId, Amount, Call, Lane, MemberIndex, MemberRegistry, Operation, Outcome, Reference,
     Request, RequestId, SignedRequest, Transfer, encode,

@@ -1,22 +1,14 @@
 //! The client against mock validators, honest and faulty.
 
-mod mock;
-mod submitter;
-
 use std::time::Duration;
 
-use mock::Behaviour::{self, *};
-use mock::{INITIAL_BALANCE, RETRY_DELAY, start_ledger};
 use silverbrook_client::*;
+use silverbrook_mock_ledger::Behaviour::{self, *};
+use silverbrook_mock_ledger::{INITIAL_BALANCE, RETRY_DELAY, create_transfer, start_ledger};
 use silverbrook_types::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const SHORT_EXPIRY: Duration = Duration::from_millis(300);
-
-fn create_transfer(amount: u64, linked: bool) -> Operation {
-    let (from, to) = (AccountId(0), AccountId(1));
-    Operation::Transfer(Transfer { from, to, amount: Amount(amount), reference: amount, linked })
-}
 
 fn expect_saved(completion: Completion) -> SavedOperations {
     match completion {

@@ -14,9 +14,8 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use futures_util::{StreamExt, stream};
 use itertools::Itertools;
-use silverbrook_client::{
-    Client, DEFAULT_EXPIRY, IdempotencyKey, Resolution, Run, Submission, Submitter,
-};
+use silverbrook_client::{Client, DEFAULT_EXPIRY};
+use silverbrook_submitter::{IdempotencyKey, Resolution, Run, Submission, Submitter};
 use silverbrook_types::{Height, Lane, MemberIndex, Outcome};
 
 use self::payment::{

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use itertools::Itertools;
-use silverbrook_client::Run;
+use silverbrook_submitter::Run;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Call, KeyDigest, Reference};
 

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use silverbrook_client::{Annotation, CallRecord, KeyCache, Run, SubmitterError};
+use silverbrook_submitter::{Annotation, CallRecord, KeyCache, Run, SubmitterError};
 use silverbrook_types::{Height, KeyDigest};
 
 use super::payment::{Payment, describe_first_run, get_prefix};

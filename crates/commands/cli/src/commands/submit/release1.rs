@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use silverbrook_client::{Annotation, CallRecord, Client, Run, get_unix_time_ms};
+use silverbrook_client::{Client, get_unix_time_ms};
+use silverbrook_submitter::{Annotation, CallRecord, Run};
 use silverbrook_types::{
     Digest, FormatVersion, Height, MemberIndex, Operation, Outcome, Reference, RequestId,
     SignedRequest, encode,

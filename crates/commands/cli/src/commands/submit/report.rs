@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use serde_json::json;
-use silverbrook_client::CallRecord;
+use silverbrook_submitter::CallRecord;
 use silverbrook_types::{Height, Outcome};
 
 use super::payment::Payment;

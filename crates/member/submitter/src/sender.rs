@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use silverbrook_client::{Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations};
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_REQUEST_CALLS};
 use silverbrook_types::{Amount, Call, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::cache::{Counter, LaneCursor};
-use super::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State};
-use crate::grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
-use crate::{Completion, SavedOperations};
+use crate::cache::{Counter, LaneCursor};
+use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
@@ -44,7 +43,7 @@ impl Drop for GroupRelease<'_> {
 }
 
 /// The send window bounds `calls` and the queues that it feeds.
-pub(super) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()> {
+pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()> {
     let mut queues = HashMap::new();
     let mut tasks = JoinSet::new();
     while let Some(call) = calls.recv().await {
@@ -62,7 +61,7 @@ pub(super) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
 }
 
 /// Returns once every call is resolved. Appends the id of each request to `request_ids`.
-pub(super) async fn send_group(
+pub(crate) async fn send_group(
     state: &State,
     calls: Vec<PendingCall>,
     request_ids: &mut Vec<RequestId>,

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use silverbrook_types::Height;
 use tokio::sync::{Notify, watch};
 
-use super::{PendingCall, Result, State};
+use crate::{PendingCall, Result, State};
 
-pub(super) struct Checkpoints {
+pub(crate) struct Checkpoints {
     /// The sequence number of the next checkpoint, and the calls that wait for it.
     next: Mutex<(u64, Vec<PendingCall>)>,
     requested: Notify,
@@ -42,7 +42,7 @@ impl Checkpoints {
     }
 }
 
-pub(super) async fn write_checkpoints(state: Arc<State>) -> Result<()> {
+pub(crate) async fn write_checkpoints(state: Arc<State>) -> Result<()> {
     let checkpoints = &state.checkpoints;
     loop {
         checkpoints.requested.notified().await;

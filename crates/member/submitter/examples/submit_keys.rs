@@ -1,8 +1,9 @@
 //! Pays one credit from account 0 to account 1 under each of the keys `trade-0` to `trade-(COUNT-1)`.
 //! A second run pays nothing, although it starts with an empty cache.
 //!
-//! `cargo run --release -p silverbrook-client --example submit_keys -- DEVNET_DIRECTORY COUNT`
+//! `cargo run --release -p silverbrook-submitter --example submit_keys -- DEVNET_DIRECTORY COUNT`
 
+#[path = "../../client/examples/devnet/mod.rs"]
 mod devnet;
 
 use std::path::Path;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use devnet::{Result, create_client, load_signer};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use silverbrook_client::{KeyCache, Resolution, Submission, Submitter, SubmitterConfig};
+use silverbrook_submitter::{KeyCache, Resolution, Submission, Submitter, SubmitterConfig};
 use silverbrook_types::{AccountId, Amount, Call, Reference, Transfer};
 
 /// Below the submitter's window, so that no call is refused.

@@ -4,12 +4,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use silverbrook_client::*;
+use silverbrook_mock_ledger::Behaviour::*;
+use silverbrook_mock_ledger::{MockLedger, create_transfer, start_ledger};
+use silverbrook_submitter::*;
 use silverbrook_types::*;
 use tempfile::tempdir;
 
-use crate::mock::Behaviour::*;
-use crate::mock::{MockLedger, start_ledger};
-use crate::{TIMEOUT, create_transfer};
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn start_submitter(ledger: &MockLedger, directory: &Path, ignores_pruned_keys: bool) -> Submitter {
     let client = ledger.create_client();

@@ -3,26 +3,26 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::{
     Amount, Call, ContentDigest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
 };
 
-use super::IdempotencyKey;
-use crate::get_unix_time_ms;
+use crate::IdempotencyKey;
 
 const DAY_MS: u64 = 86_400_000;
 
 /// Operations that execute at most once for their key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Submission {
-    pub(super) key: KeyDigest,
-    pub(super) call: Call,
-    pub(super) content_digest: ContentDigest,
+    pub(crate) key: KeyDigest,
+    pub(crate) call: Call,
+    pub(crate) content_digest: ContentDigest,
     /// The creation time that the key itself shows.
-    pub(super) key_time_ms: Option<u64>,
+    pub(crate) key_time_ms: Option<u64>,
     /// A use of the key below this height does not count.
-    pub(super) first_height: Height,
-    pub(super) limit: Option<(Budget, Amount)>,
+    pub(crate) first_height: Height,
+    pub(crate) limit: Option<(Budget, Amount)>,
 }
 
 /// The ledger's record of the latest use of a key.
@@ -127,7 +127,7 @@ impl Submission {
 
 impl Resolution {
     /// The answer for a call with `content_digest`, given this one for its key.
-    pub(super) fn check_contents(self, content_digest: ContentDigest) -> Self {
+    pub(crate) fn check_contents(self, content_digest: ContentDigest) -> Self {
         match self {
             Self::Saved(record) if record.content_digest != content_digest => Self::Conflict,
             resolution => resolution,
@@ -137,7 +137,7 @@ impl Resolution {
 
 impl Annotation {
     /// `None` also for the annotation of another program.
-    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() { None } else { borsh::from_slice(bytes).ok() }
     }
 }
@@ -145,7 +145,7 @@ impl Annotation {
 impl Budget {
     /// Every request that spends from the budget carries this key, so the ledger orders one only if
     /// its writer has seen all earlier ones.
-    pub(super) fn compute_guard_key(&self) -> KeyDigest {
+    pub(crate) fn compute_guard_key(&self) -> KeyDigest {
         let KeyDigest(mut bytes) = KeyDigest::compute("budget guard", self);
         bytes[0] = u8::MAX;
         KeyDigest(bytes)

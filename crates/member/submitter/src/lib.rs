@@ -23,6 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use silverbrook_client::{
+    Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow, get_unix_time_ms,
+};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{Height, KeyDigest, Lane, Operation, RequestId};
 use tokio::sync::{SetOnce, mpsc, watch};
@@ -35,8 +38,6 @@ pub use self::key::{IdempotencyKey, KeyError};
 pub use self::pending::CallHandle;
 use self::pending::PendingCall;
 pub use self::record::{Annotation, Budget, CallRecord, Resolution, Run, Submission};
-use crate::window::SendWindow;
-use crate::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, get_unix_time_ms};
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use silverbrook_types::{ContentDigest, Operation};
 use tokio::sync::SetOnce;
 
-use super::cache::AcceptedCall;
-use super::{Resolution, Submission};
+use crate::cache::AcceptedCall;
+use crate::{Resolution, Submission};
 
 /// The present or future answer to a submission or a look-up.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ enum HandleState {
 
 /// Resolves to the ledger's record of its key, whatever contents that has.
 #[derive(Clone)]
-pub(super) struct PendingCall(Arc<(AcceptedCall, SetOnce<Resolution>)>);
+pub(crate) struct PendingCall(Arc<(AcceptedCall, SetOnce<Resolution>)>);
 
 impl From<Resolution> for CallHandle {
     fn from(resolution: Resolution) -> Self {
@@ -45,11 +45,11 @@ impl CallHandle {
         }
     }
 
-    pub(super) fn get_pending_call(&self) -> Option<&PendingCall> {
+    pub(crate) fn get_pending_call(&self) -> Option<&PendingCall> {
         if let HandleState::Pending(call, _) = &self.0 { Some(call) } else { None }
     }
 
-    pub(super) async fn wait_for_resolution(&self) {
+    pub(crate) async fn wait_for_resolution(&self) {
         if let Some(PendingCall(call)) = self.get_pending_call() {
             call.1.wait().await;
         }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_api::Problem;
+use silverbrook_client::{ClientError, LaneReader, VerifiedKeyPage, get_unix_time_ms};
 use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart};
 use tokio::time::{Instant, sleep};
 
-use super::cache::{Gap, LaneCursor};
-use super::{Annotation, CallRecord, LaneView, Resolution, Result, State};
-use crate::lane::{LaneReader, VerifiedKeyPage};
-use crate::{ClientError, get_unix_time_ms};
+use crate::cache::{Gap, LaneCursor};
+use crate::{Annotation, CallRecord, LaneView, Resolution, Result, State};
 
 /// How long a validator holds a poll on an idle ledger.
 const POLL_WAIT: Duration = Duration::from_secs(1);
@@ -33,7 +32,7 @@ struct Follower {
     records: Records,
 }
 
-pub(super) async fn follow_lane(state: Arc<State>) -> Result<()> {
+pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
     let (member, lane) = (state.signer.member(), state.config.lane);
     let reader = LaneReader::new(&state.client, member, lane);
     let cursor = state.view.borrow().cursor;
@@ -56,7 +55,7 @@ pub(super) async fn follow_lane(state: Arc<State>) -> Result<()> {
     }
 }
 
-pub(super) async fn prune_keys(state: Arc<State>) -> Result<()> {
+pub(crate) async fn prune_keys(state: Arc<State>) -> Result<()> {
     loop {
         // A wrong local clock must not raise the horizon above keys that are still to come.
         let cutoff_ms = compute_cutoff_ms(&state, state.view.borrow().cursor.timestamp_ms);

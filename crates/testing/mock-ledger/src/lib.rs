@@ -101,6 +101,11 @@ pub async fn start_ledger(behaviours: [Behaviour; 4]) -> (Arc<MockLedger>, Clien
     (ledger, client, signer)
 }
 
+pub fn create_transfer(amount: u64, linked: bool) -> Operation {
+    let (from, to) = (AccountId(0), AccountId(1));
+    Operation::Transfer(Transfer { from, to, amount: Amount(amount), reference: amount, linked })
+}
+
 fn derive_keys(index: usize) -> ValidatorKeys {
     ValidatorKeys::from_seed(&[index as u8; 32])
 }

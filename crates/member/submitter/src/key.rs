@@ -68,12 +68,12 @@ impl IdempotencyKey {
 }
 
 /// The Unix time in the first 48 bits of `bytes`.
-pub(super) fn decode_time_prefix(bytes: &[u8]) -> u64 {
+pub(crate) fn decode_time_prefix(bytes: &[u8]) -> u64 {
     bytes.iter().take(TIME_BYTES).fold(0, |time_ms, &byte| time_ms << 8 | u64::from(byte))
 }
 
 /// The inverse of [`decode_time_prefix`].
-pub(super) fn encode_time_prefix(time_ms: u64) -> Vec<u8> {
+pub(crate) fn encode_time_prefix(time_ms: u64) -> Vec<u8> {
     time_ms.to_be_bytes()[size_of::<u64>() - TIME_BYTES..].to_vec()
 }
 
