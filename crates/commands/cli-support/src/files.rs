@@ -24,12 +24,16 @@ pub struct OutputFile {
 }
 
 impl OutputFile {
-    /// For every path that the user names as an output. It refuses to replace a key, a genesis,
-    /// configuration or data file, or another argument of the command.
-    pub fn create(path: &Path) -> Result<Self, InputError> {
+    /// For every path that the user names as an output. It replaces a file only if that is empty, or
+    /// `is_earlier_output` accepts its first MiB, and never another argument of the command.
+    pub fn create(
+        path: &Path,
+        is_earlier_output: impl Fn(&[u8]) -> bool,
+    ) -> Result<Self, InputError> {
         match open_stream(path).blame_input(format_args!("cannot write {}", path.display()))? {
             Some(file) => Ok(Self { file, temporary_path: None, path: path.to_owned() }),
-            None => check_replaceable(path).and_then(|()| Self::create_replacement(path)),
+            None => check_replaceable(path, is_earlier_output)
+                .and_then(|()| Self::create_replacement(path)),
         }
     }
 
@@ -164,7 +168,7 @@ mod tests {
     use super::*;
 
     fn write_output(path: impl AsRef<Path>, text: &str) {
-        OutputFile::create(path.as_ref()).unwrap().commit_bytes(text.as_bytes()).unwrap();
+        OutputFile::create(path.as_ref(), |_| true).unwrap().commit_bytes(text.as_bytes()).unwrap();
     }
 
     #[test]
@@ -202,6 +206,6 @@ mod tests {
         write_output(format!("/dev/fd/{}", writer.as_raw_fd()), "rows");
         drop(writer);
         assert_eq!(io::read_to_string(reader).unwrap(), "rows");
-        assert!(OutputFile::create(tempfile::tempdir().unwrap().path()).is_err());
+        assert!(OutputFile::create(tempfile::tempdir().unwrap().path(), |_| true).is_err());
     }
 }

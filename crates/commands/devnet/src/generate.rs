@@ -245,6 +245,7 @@ impl ClusterSettings {
             limits: Default::default(),
             storage: Default::default(),
         };
+        config.access.trust_loopback = true;
         self.assign_addresses(&mut config, index, count)?;
         let hardware = Hardware {
             cores_per_host: std::thread::available_parallelism()
@@ -276,6 +277,7 @@ impl ClusterSettings {
         };
         let interface =
             if self.hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        config.access.trust_loopback &= interface.is_loopback();
         config.api_listen = (interface, base_port + 2 * index).into();
         config.peer_listen = (interface, base_port + 2 * index + 1).into();
         config.peers =

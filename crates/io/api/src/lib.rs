@@ -11,10 +11,12 @@ pub mod paths;
 mod problem;
 #[cfg(feature = "server")]
 pub mod server;
+mod statement_csv;
 mod status;
 
 pub use bodies::*;
 pub use health::*;
 pub use history::*;
 pub use problem::*;
+pub use statement_csv::*;
 pub use status::*;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_state::AccountProof;
 use silverbrook_types::{
     AccountId, BinaryFormat, CallReceipt, Committee, Digest, FinalityCertificate, FinalizedBatch,
-    GenesisDescriptor, GenesisRoot, Receipt, ReceiptTree, Request, Signable,
+    GenesisDescriptor, GenesisRoot, KeyDigest, Receipt, ReceiptTree, Request, Signable, encode,
 };
 
 use crate::certificates::{MAX_CACHED_HEIGHTS, SharedCertificate};
@@ -99,6 +99,22 @@ impl ProofFile {
             return Err(ProofError::TooLarge(Self::MAX_BYTES));
         }
         FORMAT.decode_file(bytes).map_err(|error| ProofError::Malformed(error.to_string()))
+    }
+
+    /// Whether `bytes` are a receipt of a call with the idempotency key `key`.
+    pub fn holds_call(bytes: &[u8], key: KeyDigest) -> bool {
+        let claim = Self::decode(bytes).map(|file| file.claim);
+        matches!(claim, Ok(Claim::Call(receipt)) if receipt.leaf.call.key == Some(key))
+    }
+
+    /// Whether `bytes` are a balance proof of `account`.
+    pub fn holds_balance(bytes: &[u8], account: AccountId) -> bool {
+        matches!(Self::decode(bytes), Ok(Self { claim: Claim::Account(id, _), .. }) if id == account)
+    }
+
+    /// Whether `bytes` prove the same as this file, perhaps with other signers.
+    pub fn has_same_claim(&self, bytes: &[u8]) -> bool {
+        Self::decode(bytes).is_ok_and(|other| encode(&other.claim) == encode(&self.claim))
     }
 
     /// Trusts only `genesis_root`. For many files, use one [`ProofVerifier`].

@@ -189,7 +189,7 @@ impl LoadArguments {
         run_faults: impl AsyncFnOnce(&Recorder) -> anyhow::Result<()>,
     ) -> anyhow::Result<Record> {
         let session = Session::open_cluster(directory)?;
-        let output = OutputFile::create(&directory.0.join(RECORD_FILE))?;
+        let output = OutputFile::create(&directory.0.join(RECORD_FILE), |_| true)?;
         let ClusterManifest { validators, .. } = read_json(&directory.get_manifest_path())?;
         let key_paths =
             validators.iter().map(|v| directory.get_member_path(v.index.0, TRANSFER_KEY_FILE));

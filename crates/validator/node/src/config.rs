@@ -46,9 +46,9 @@ pub struct AccessConfig {
     /// Host names and IP addresses for the API's certificate, beyond those of loopback, `api_listen`
     /// and this validator's entry in `peers`.
     pub tls_names: Vec<String>,
-    /// Whether a caller on loopback needs no token. Default: only if `api_listen` and `peer_listen`
-    /// are both loopback addresses.
-    pub trust_loopback: Option<bool>,
+    /// Whether a caller on loopback needs no token. For a devnet only, because the callers of a
+    /// proxy or tunnel on this host are on loopback too.
+    pub trust_loopback: bool,
     /// The public keys of admitted readers, by names that the operator chooses.
     pub readers: BTreeMap<String, Ed25519PublicKey>,
 }

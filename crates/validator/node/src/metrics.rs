@@ -96,7 +96,7 @@ impl Metrics {
     }
 
     pub fn record_job(&self, job: &'static str, duration: Duration) {
-        self.job_seconds.get_or_create(&[("job", job)]).observe(duration.as_secs_f64());
+        self.job_seconds.get_or_create(&[("kind", job)]).observe(duration.as_secs_f64());
     }
 
     /// Counts `count` copies of a message of `length` bytes. `direction` is `sent` or `received`.

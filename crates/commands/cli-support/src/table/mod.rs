@@ -15,7 +15,7 @@ pub fn write_rows(
     header: &[&str],
     rows: impl IntoIterator<Item = impl Serialize>,
 ) -> csv::Result<()> {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
+    let mut writer = silverbrook_api::create_csv_writer().from_writer(output);
     writer.write_record(header)?;
     rows.into_iter().try_for_each(|row| writer.serialize(row))?;
     Ok(writer.flush()?)

@@ -8,6 +8,7 @@ use serde_json::json;
 use silverbrook_access::{AccessKey, AccessToken, KeyDirectory};
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_cli_support::genesis_directory::DESCRIPTOR_FILE;
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_cli_support::profile::{PROFILE_FILE, Profile, ValidatorUrls};
 use silverbrook_client::{Endpoint, get_unix_time_ms};
 use silverbrook_types::{FormatVersion, GenesisDescriptor, GenesisRoot, ValidatorIndex};
@@ -100,7 +101,7 @@ impl TokenArguments {
 impl CertificateArguments {
     async fn save_certificate(self) -> anyhow::Result<()> {
         let (_, endpoint) = self.ledger.open_session()?.select_endpoint(self.validator)?;
-        let output = OutputFile::create(&self.output)?;
+        let output = OutputFile::create(&self.output, has_header("-----BEGIN CERTIFICATE-----"))?;
         let fetch =
             async || endpoint.get_bytes(paths::TLS_CERTIFICATE, MAX_CERTIFICATE_BYTES).await;
         output.commit_bytes(&retry_call(self.timeout, fetch).await?)?;

@@ -47,7 +47,8 @@ impl Arguments {
             };
         if let Some(path) = &self.proof {
             let proof = ProofFile::from_account(client.genesis(), &verified);
-            OutputFile::create(path)?.commit_bytes(&proof.encode())?;
+            OutputFile::create(path, |bytes| ProofFile::holds_balance(bytes, self.account))?
+                .commit_bytes(&proof.encode())?;
         }
         let AccountRecord { account, owner, balance, height } =
             reader.rewind_account(&verified, point).await?;

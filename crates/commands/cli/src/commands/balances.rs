@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_client::LedgerPoint;
 use silverbrook_types::{Account, Amount, FinalityHeader, MemberIndex, ValidatorIndex};
 
@@ -37,7 +38,10 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let member = self.member.map(|member| session.resolve_member(member)).transpose()?;
-        let (point, output) = (self.point.get_point(), OutputFile::create(&self.output)?);
+        let (point, output) = (
+            self.point.get_point(),
+            OutputFile::create(&self.output, has_header("account,balance\n"))?,
+        );
         if let Some(path) = &self.source.archive {
             let ledger = replay_archives(&session, path, point, |_, _| Ok(()))?;
             let height = ledger.header.height;

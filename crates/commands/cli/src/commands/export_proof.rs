@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use silverbrook_api::paths;
 use silverbrook_audit::{Bundle, MAX_BUNDLE_BYTES};
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_client::Endpoint;
 
 use crate::arguments::ReadArguments;
@@ -28,7 +29,7 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let endpoint = Endpoint::new(&self.url).blame_input("--url")?;
-        let output = OutputFile::create(&self.output)?;
+        let output = OutputFile::create(&self.output, has_header("SBKAUDIT"))?;
         let bytes = fetch_bundle(&endpoint, self.read).await?;
         // A damaged bundle must not replace a good file. Which ledger it shows is for `audit` to check.
         let report = Bundle::decode(&bytes)

@@ -53,7 +53,6 @@ enum Proof {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let source = self.history.open_source()?;
-        let receipt_file = self.receipt.as_deref().map(OutputFile::create).transpose()?;
         let proof = match (&self.resubmit, self.position) {
             (Some(signed), _) => {
                 Proof::Request(self.resubmit_request(&source, signed.clone()).await?)
@@ -69,14 +68,17 @@ impl Arguments {
             }
             Proof::Calls(calls) => {
                 ensure_input!(
-                    calls.len() == 1 || receipt_file.is_none(),
+                    calls.len() == 1 || self.receipt.is_none(),
                     "the request has {} calls, each with a receipt of its own; give --position",
                     calls.len()
                 );
                 (describe_calls(calls), ProofFile::from_call(genesis, &calls[0]))
             }
         };
-        receipt_file.into_iter().try_for_each(|it| it.commit_bytes(&file.encode()))?;
+        if let Some(path) = &self.receipt {
+            OutputFile::create(path, |bytes| file.has_same_claim(bytes))?
+                .commit_bytes(&file.encode())?;
+        }
         output["status"] = "saved".into();
         print_json(&output)
     }

@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
 use silverbrook_api::{FeedEntry, StatementEntry, StatementQuery, TransferFields};
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_client::{Day, HistoryReader, Period};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{AccountId, Amount, FinalityHeader, Height, format_cell};
@@ -106,7 +107,8 @@ impl Arguments {
             }
             return print_json(&summary);
         };
-        let mut file = OutputFile::create(path)?;
+        let mut file =
+            OutputFile::create(path, has_header("height,index,timestamp_ms,request_id,"))?;
         let summary = self.write_entries(&mut file).await?;
         file.commit()?;
         print_json(&summary)

@@ -111,7 +111,14 @@ impl SubmissionArguments {
         signer: &RequestSigner,
         call: Call,
     ) -> anyhow::Result<()> {
-        let receipt_file = self.receipt.as_deref().map(OutputFile::create).transpose()?;
+        let is_own_receipt = |bytes: &[u8]| {
+            self.key.iter().any(|key| ProofFile::holds_call(bytes, key.compute_digest()))
+        };
+        let receipt_file = self
+            .receipt
+            .as_deref()
+            .map(|path| OutputFile::create(path, is_own_receipt))
+            .transpose()?;
         let operations =
             signer.check_operations(call.operations.clone()).blame_input("cannot sign")?;
         let (member, client) = (signer.member(), session.get_member_client(signer.member())?);

@@ -6,8 +6,10 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use serde::Serialize;
+use silverbrook_api::create_csv_writer;
 use silverbrook_audit::HistoryVerifier;
 use silverbrook_cli_support::genesis_directory::ACCOUNTS_FILE;
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_state::State;
 use silverbrook_storage::{self as storage, TransferRecord};
 use silverbrook_types::{
@@ -77,8 +79,11 @@ impl Arguments {
             committee.genesis_root(),
             self.genesis_root
         );
-        let output = self.transfers.as_deref().map(OutputFile::create).transpose()?;
-        let mut writer = output.map(csv::Writer::from_writer);
+        let create_output =
+            |path| OutputFile::create(path, has_header("height,index,timestamp_ms,member,"));
+        let output = self.transfers.as_deref().map(create_output).transpose()?;
+        let mut writer =
+            output.map(|output| create_csv_writer().has_headers(true).from_writer(output));
         let (mut verifier, progress) = (None, ProgressBar::new_spinner());
         let mut verify_batch = |batch: &FinalizedBatch| -> anyhow::Result<()> {
             let height = batch.header().height;

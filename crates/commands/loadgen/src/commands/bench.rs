@@ -12,6 +12,7 @@ use silverbrook_cli_support::arguments::{parse_index_range, parse_seconds};
 use silverbrook_cli_support::cluster_directory::ClusterDirectory;
 use silverbrook_cli_support::error::ensure_input;
 use silverbrook_cli_support::files::{OutputFile, print_json};
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_cli_support::process::disable_huge_pages;
 use silverbrook_cli_support::progress::create_progress_bar;
 use silverbrook_cli_support::session::Session;
@@ -109,14 +110,15 @@ impl Arguments {
         }
         let directory = ClusterDirectory(self.cluster.clone());
         let session = Session::open_cluster(&directory)?;
-        let create_output =
-            |path: &Option<PathBuf>| path.as_deref().map(OutputFile::create).transpose();
-        let (receipts_file, timeline_file) =
-            (create_output(&self.receipts)?, create_output(&self.timeline)?);
-        let packed_file = create_output(&self.packed_receipts)?;
+        let create_output = |path: &Option<PathBuf>, header| {
+            path.as_deref().map(|path| OutputFile::create(path, has_header(header))).transpose()
+        };
+        let receipts_file = create_output(&self.receipts, "row,status,")?;
+        let timeline_file = create_output(&self.timeline, "second,submitted,")?;
+        let packed_file = create_output(&self.packed_receipts, "member,row_count,")?;
         let mut accounts = directory.get_genesis_directory().read_accounts()?;
         let schedule = self.workload.load_schedule(&accounts)?;
-        if let Some(mut file) = create_output(&self.schedule)? {
+        if let Some(mut file) = create_output(&self.schedule, "offset_ms,from,to,amount\n")? {
             write_schedule(&mut file, &schedule)?;
             file.commit()?;
         }

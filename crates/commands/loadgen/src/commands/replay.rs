@@ -8,6 +8,7 @@ use itertools::Itertools;
 use silverbrook_cli_support::arguments::parse_seconds;
 use silverbrook_cli_support::cluster_directory::ClusterDirectory;
 use silverbrook_cli_support::files::{OutputFile, print_json};
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_cli_support::session::Session;
 use silverbrook_cli_support::table::accounts::read_balances;
 use silverbrook_cli_support::table::receipts::{RowStatus, read_receipts};
@@ -78,7 +79,7 @@ impl Arguments {
             samples.iter_mut().zip(statuses).for_each(|(sample, status)| sample.status = status);
         }
         if let Some(path) = &self.timeline {
-            let mut file = OutputFile::create(path)?;
+            let mut file = OutputFile::create(path, has_header("second,submitted,"))?;
             write_timeline(&mut file, &samples)?;
             file.commit()?;
         }
@@ -109,7 +110,7 @@ impl Arguments {
         };
         if let Some(path) = &self.expected_balances {
             print_json(&output)?;
-            let mut file = OutputFile::create(path)?;
+            let mut file = OutputFile::create(path, has_header("account,balance\n"))?;
             let balances = replay_rows(initial_balances, &schedule, &statuses, self.allow_gaps)?;
             write_rows(&mut file, &["account", "balance"], balances.iter().enumerate())?;
             return file.commit();

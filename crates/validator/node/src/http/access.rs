@@ -86,13 +86,10 @@ impl AccessControl {
         let names = names.chain(config.access.tls_names.iter().cloned());
         let names = names.map(|name| remove_brackets(&name).to_owned()).sorted().dedup().collect();
         let certificate = ApiCertificate::new(&identity.keys, names);
-        // An API on loopback whose peers are elsewhere is behind a proxy, whose callers seem local.
-        let is_local =
-            [config.api_listen, config.peer_listen].iter().all(|it| it.ip().is_loopback());
         Ok(Self {
             directory: KeyDirectory::from_genesis(&identity.genesis),
             readers: RwLock::new(config.access.readers.clone()),
-            is_loopback_trusted: config.access.trust_loopback.unwrap_or(is_local),
+            is_loopback_trusted: config.access.trust_loopback,
             verified_tokens: Cache::new(MAX_VERIFIED_TOKENS),
             certificate: certificate.map_err(|error| NodeError::Config(error.to_string()))?,
         })

@@ -73,7 +73,10 @@ impl Cluster {
                 peers: peers.iter().map(SocketAddr::to_string).collect(),
                 threads: ThreadConfig { prover, job, io, ..Default::default() },
                 replica: Default::default(),
-                access: Default::default(),
+                access: silverbrook_node::AccessConfig {
+                    trust_loopback: true,
+                    ..Default::default()
+                },
                 limits: Default::default(),
                 storage: Default::default(),
             };

@@ -24,7 +24,7 @@ fn calls_past_the_rate_limit_are_refused() {
 fn connection_past_the_limit_is_refused() {
     let mut cluster = Cluster::create(1);
     cluster.configs[0].limits.max_connections_per_address = 2.try_into().unwrap();
-    cluster.configs[0].access.trust_loopback = Some(false);
+    cluster.configs[0].access.trust_loopback = false;
     cluster.start_node(0);
     let connect = || TcpStream::connect(cluster.get_address(0)).unwrap();
     let admitted = [connect(), connect()];

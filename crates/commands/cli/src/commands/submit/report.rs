@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use serde_json::json;
+use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_submitter::CallRecord;
 use silverbrook_types::{Height, Outcome};
 
@@ -70,13 +71,19 @@ struct RowResult {
 
 impl OutputArguments {
     pub fn create_files(&self) -> Result<OutputFiles, InputError> {
-        let outputs: [(_, Writer); 3] = [
-            (&self.receipts, Report::write_receipts),
-            (&self.report, Report::write_report),
-            (&self.rejected, Report::write_rejected_rows),
+        let outputs: [(_, _, Writer); 3] = [
+            (&self.receipts, "row,status,", Report::write_receipts),
+            (&self.report, "line,from,to,amount,reference,linked,status,", Report::write_report),
+            (
+                &self.rejected,
+                "from,to,amount,reference,linked,source_line,",
+                Report::write_rejected_rows,
+            ),
         ];
-        let files = outputs.into_iter().filter_map(|(path, writer)| {
-            Some(OutputFile::create(path.as_deref()?).map(|file| (file, writer)))
+        let files = outputs.into_iter().filter_map(|(path, header, writer)| {
+            Some(
+                OutputFile::create(path.as_deref()?, has_header(header)).map(|file| (file, writer)),
+            )
         });
         files.try_collect().map(OutputFiles)
     }

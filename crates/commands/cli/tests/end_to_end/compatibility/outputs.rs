@@ -14,12 +14,23 @@ fn format_command(genesis_root: &str, output: &str) -> String {
 }
 
 #[test]
-fn output_replaces_no_key_genesis_configuration_or_data_file() {
+fn output_replaces_only_an_earlier_output_of_its_kind() {
     let Fixtures { workspace, genesis_root, .. } = Fixtures::copy();
     fs::copy(workspace.get_path("net/validator-0/transfer.key"), workspace.get_path("copy"))
         .unwrap();
     std::os::unix::fs::symlink("net/validator-0/node.toml", workspace.get_path("link")).unwrap();
-    let files = ["copy", "link", "token", "profile.toml", "accounts.csv", "audit-state.json"];
+    let files = [
+        "copy",
+        "link",
+        "token",
+        "profile.toml",
+        "accounts.csv",
+        "audit-state.json",
+        "payments.csv",
+        "receipts.csv",
+        "trade.receipt",
+        "audit.bundle",
+    ];
     let directories =
         ["net", "backup", "data", "contributions", "evidence", "payments.csv.journal"];
     let roots = files.iter().chain(&directories).map(|name| workspace.get_path(name));
@@ -32,8 +43,8 @@ fn output_replaces_no_key_genesis_configuration_or_data_file() {
         }
     }
     workspace.expect_error(2, &format_command(&genesis_root, "backup/history/new"), "is inside");
-    for earlier_output in ["receipts.csv", "trade.receipt", "audit.bundle"] {
-        workspace.expect_json(0, &format_command(&genesis_root, earlier_output));
+    for _ in 0..2 {
+        workspace.expect_json(0, &format_command(&genesis_root, "transfers.csv"));
     }
 }
 
@@ -63,7 +74,7 @@ fn output_to_redirected_standard_output_keeps_earlier_and_later_lines() {
 fn call_log_is_neither_appended_to_a_key_nor_replaced() {
     let Fixtures { workspace, genesis_root, .. } = Fixtures::copy();
     let gateway = format!("{COMMAND} {RESTART} --call-log net/validator-0/transfer.key");
-    workspace.expect_error(2, &gateway, "is a key");
+    workspace.expect_error(2, &gateway, "not an earlier version");
     workspace.write_file("calls", r#"{"time_ms":1,"token":"a","key":"b","event":"open_account"}"#);
-    workspace.expect_error(2, &format_command(&genesis_root, "calls"), "call log");
+    workspace.expect_error(2, &format_command(&genesis_root, "calls"), "not an earlier version");
 }
