@@ -19,7 +19,7 @@ pub enum AnyVote {
 }
 
 /// A vote with its signer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ballot<V> {
     pub voter: ValidatorIndex,
     pub vote: V,

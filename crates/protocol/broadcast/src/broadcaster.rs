@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use silverbrook_memo::memoize;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Height, Signed, SignerSet, ValidatorIndex, ValidatorSigner};
 
@@ -24,7 +25,7 @@ const MIN_SAMPLED_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BroadcastOutput {
     Send { to: Vec<ValidatorIndex>, message: BroadcastMessage },
-    Deliver { origin: ValidatorIndex, topic: Topic, payload: Vec<u8> },
+    Deliver { origin: ValidatorIndex, topic: Topic, payload: Arc<Vec<u8>> },
     Misbehaved { validator: ValidatorIndex, error: BroadcastError },
 }
 
@@ -77,7 +78,7 @@ struct Coded {
 struct Buffer {
     topic: Topic,
     original_count: usize,
-    shards: BTreeMap<usize, Vec<u8>>,
+    shards: BTreeMap<usize, Arc<Vec<u8>>>,
     byte_count: usize,
 }
 
@@ -122,7 +123,7 @@ impl Broadcaster {
         let payload_length = payload.len() as u32;
         let header = ShardHeader { topic, payload_length, root: tree.root(), relays };
         let header = Signed::new(header, self.committee.genesis_root(), self.index, &*self.signer);
-        for (index, data) in shards.into_iter().enumerate() {
+        for (index, data) in shards.into_iter().map(Arc::new).enumerate() {
             let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
             self.outputs.push_back(BroadcastOutput::Send {
                 to: vec![header.value.relays[index]],
@@ -138,9 +139,8 @@ impl Broadcaster {
         let is_first = !senders.contains(from);
         senders.insert(from);
         let result = match message {
-            BroadcastMessage::Direct { topic, payload } => {
-                check_length(topic, payload.len()).map(|()| self.deliver_once(from, topic, payload))
-            }
+            BroadcastMessage::Direct { topic, payload } => check_length(topic, payload.len())
+                .map(|()| self.deliver_once(from, topic, payload.into())),
             BroadcastMessage::Shard(shard) => self.handle_shard(from, shard),
         };
         self.report_error(from, result);
@@ -206,7 +206,7 @@ impl Broadcaster {
             .extend(result.err().map(|error| BroadcastOutput::Misbehaved { validator, error }));
     }
 
-    fn deliver_once(&mut self, origin: ValidatorIndex, topic: Topic, payload: Vec<u8>) {
+    fn deliver_once(&mut self, origin: ValidatorIndex, topic: Topic, payload: Arc<Vec<u8>>) {
         let instance = self.instances.entry(topic).or_default();
         if let Some(coded) = &instance.coded {
             self.buffers.remove(&coded.buffer_id);
@@ -323,9 +323,11 @@ impl Broadcaster {
             }
             return;
         }
-        let (origin, ShardHeader { topic, payload_length, .. }) =
+        let (origin, ShardHeader { topic, payload_length, root, .. }) =
             (shard.header.signer, shard.header.value);
-        match code.decode_payload(buffer.shards, payload_length as usize) {
+        // Shards of no one payload may decode to any result, so also to that of another validator.
+        let decode = || code.decode_payload(buffer.shards, payload_length as usize).map(Arc::new);
+        match memoize(topic.height.0, &(topic, payload_length, root), decode) {
             Some(payload) => self.deliver_once(origin, topic, payload),
             None => self.report_error(origin, Err(BroadcastError::Encoding)),
         }
@@ -346,9 +348,11 @@ fn check_length(topic: Topic, actual: usize) -> Result<(), BroadcastError> {
     (actual <= limit).then_some(()).ok_or(BroadcastError::PayloadLength { actual, limit })
 }
 
-fn check_data(code: Code, Shard { header, path, data }: &Shard) -> Result<(), BroadcastError> {
+fn check_data(code: Code, shard: &Shard) -> Result<(), BroadcastError> {
+    let Shard { header, path, data } = shard;
+    let bucket = header.value.topic.height.0 << u32::BITS | u64::from(path.index);
     let is_valid = data.len() == code.get_shard_length(header.value.payload_length as usize)
         && path.siblings.len() == code.shard_count.next_power_of_two().ilog2() as usize
-        && path.verify(hash_shard(data), header.value.root);
+        && memoize(bucket, shard, || path.verify(hash_shard(data), header.value.root));
     is_valid.then_some(()).ok_or(BroadcastError::ShardData(path.index))
 }

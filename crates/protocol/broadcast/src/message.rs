@@ -1,5 +1,7 @@
 //! Wire formats.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::limits::{MAX_MESSAGE_BYTES, MAX_PROOF_BYTES};
 use silverbrook_types::merkle::MerklePath;
@@ -53,7 +55,7 @@ pub struct Shard {
     pub header: Signed<ShardHeader>,
     /// `path.index` is the index of the shard, and of its relay in the header.
     pub path: MerklePath,
-    pub data: Vec<u8>,
+    pub data: Arc<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -16,8 +16,8 @@ const TOPIC: Topic = Topic {
 };
 const ORIGIN: ValidatorIndex = ValidatorIndex(0);
 const ALTERATIONS: [fn(&mut Shard); 9] = [
-    |shard| shard.data[0] ^= 1,
-    |shard| shard.data.clear(),
+    |shard| Arc::make_mut(&mut shard.data)[0] ^= 1,
+    |shard| shard.data = Arc::default(),
     |shard| shard.path.index = 1,
     |shard| shard.path.index = u32::MAX,
     |shard| shard.path.siblings.clear(),
@@ -77,7 +77,7 @@ impl Cluster {
                     }
                 }
                 BroadcastOutput::Deliver { payload, .. } => {
-                    assert!(self.delivered.insert(from.as_usize(), payload).is_none());
+                    assert!(self.delivered.insert(from.as_usize(), payload.to_vec()).is_none());
                 }
                 BroadcastOutput::Misbehaved { validator, .. } => self.blamed.push(validator),
             }
@@ -218,7 +218,7 @@ fn flood_of_unneeded_shards_blames_its_sender_only_if_they_are_altered() {
 fn inconsistent_encoding_gets_no_relay_blamed() {
     let mut cluster = Cluster::new(10);
     let mut shards = cluster.encode_shards(0, TOPIC, &create_payload(300_000));
-    shards[8].data[0] ^= 1;
+    Arc::make_mut(&mut shards[8].data)[0] ^= 1;
     let leaves = shards.iter().map(|shard| Digest::compute("shard", &shard.data));
     let tree = MerkleTree::new(leaves.collect());
     let header = ShardHeader { root: tree.root(), ..shards[0].header.value.clone() };

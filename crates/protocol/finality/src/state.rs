@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use silverbrook_memo::memoize;
 use silverbrook_types::limits::{MAX_UNPROVED_WORK_MS, RETRY_INTERVAL_MS};
 use silverbrook_types::{
     AccountOwners, Batch, BatchId, BatchRef, ChainBatch, FinalityCertificate, FinalityHeader,
@@ -286,7 +287,10 @@ impl Finality {
                     state_root: proof.transition().new_root,
                     receipt_root: proof.receipt_root(),
                 };
-                *result = Some(Arc::new(parent.derive_next(version, proved, &mut self.owners)?));
+                self.owners.record_opened(proved.batch, proved.outcomes);
+                let input = (parent.header, proof.signed().clone());
+                let derive = || parent.derive_next(version, proved, &mut self.owners).map(Arc::new);
+                *result = Some(memoize(batch.height.0, &input, derive)?);
             }
             parent = result.clone().unwrap_or(parent);
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, PayloadKind, Topic};
 use silverbrook_finality::ProofSource;
+use silverbrook_memo::memoize;
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{
     MAX_CLOCK_DRIFT_MS, MAX_PROOF_BYTES, MAX_UNFINALIZED_BATCHES, RETRY_INTERVAL_MS,
@@ -34,7 +35,7 @@ pub struct Dissemination {
 #[derive(Debug, thiserror::Error)]
 pub enum PayloadError {
     #[error("malformed payload: {0}")]
-    Encoding(#[from] std::io::Error),
+    Encoding(#[from] Arc<std::io::Error>),
     #[error(transparent)]
     Batch(#[from] BatchError),
     #[error("a payload of height {actual} under a topic of height {expected}")]
@@ -232,17 +233,17 @@ impl Replica {
         now: Time,
         leader: ValidatorIndex,
         Topic { term, height: expected, kind, .. }: Topic,
-        payload: &[u8],
+        payload: &Arc<Vec<u8>>,
     ) -> Result<(), PayloadError> {
         let check_height = |actual| {
             (actual == expected).then_some(()).ok_or(PayloadError::Height { actual, expected })
         };
         if kind == PayloadKind::Proof {
-            let proof: Arc<SignedProof> = borsh::from_slice(payload)?;
+            let proof: Arc<SignedProof> = decode_payload(expected, payload)?;
             check_height(proof.value.transition.height)?;
             return self.accept_proof(ProofSource::Expected, leader, proof);
         }
-        let batch: Arc<ChainBatch> = borsh::from_slice(payload)?;
+        let batch: Arc<ChainBatch> = decode_payload(expected, payload)?;
         check_height(batch.height)?;
         batch.batch.check_form(&self.context.members)?;
         let max_age_ms = MAX_CLOCK_DRIFT_MS + self.monitor.get_timeout_ms(now);
@@ -252,6 +253,13 @@ impl Replica {
         self.batches.insert_batch(batch, Some(term));
         Ok(())
     }
+}
+
+fn decode_payload<T: borsh::BorshDeserialize + 'static>(
+    height: Height,
+    payload: &Arc<Vec<u8>>,
+) -> Result<Arc<T>, Arc<std::io::Error>> {
+    memoize(height.0, payload, || borsh::from_slice(payload).map(Arc::new).map_err(Arc::new))
 }
 
 /// The range of heights is twice as wide as that of `relay_shard`, so that a relay whose certified

@@ -1,6 +1,8 @@
 //! As an origin, signs a Merkle root over shards that are not one codeword, so that different
 //! subsets decode differently. As a relay, corrupts the shard of an honest origin.
 
+use std::sync::Arc;
+
 use silverbrook_broadcast::{BroadcastMessage, Shard, ShardHeader, hash_shard};
 use silverbrook_replica::Message;
 use silverbrook_types::ValidatorIndex;
@@ -29,7 +31,7 @@ impl Strategy for InconsistentShards {
             }
             // A corrupt relay is banned at once, so the others wait until they are origins.
             Message::Broadcast(BroadcastMessage::Shard(shard)) => {
-                shard.data[0] ^= attacker.select_variant(&[0, 1, 0]);
+                Arc::make_mut(&mut shard.data)[0] ^= attacker.select_variant(&[0, 1, 0]);
             }
             Message::Broadcast(BroadcastMessage::Direct { payload, .. }) => drop(payload.pop()),
             _ => {}
@@ -41,7 +43,7 @@ impl Strategy for InconsistentShards {
 impl InconsistentShards {
     fn collect_shard(&mut self, attacker: &mut Attacker, shard: &Shard) {
         self.shards.truncate(shard.path.index as usize);
-        self.shards.push(shard.data.clone());
+        self.shards.push(shard.data.to_vec());
         let header = &shard.header.value;
         if self.shards.len() < header.relays.len() {
             return;
@@ -49,7 +51,7 @@ impl InconsistentShards {
         self.shards[0][0] ^= 1;
         let tree = MerkleTree::new(self.shards.iter().map(|data| hash_shard(data)).collect());
         let header = attacker.sign_value(ShardHeader { root: tree.root(), ..header.clone() });
-        for (index, data) in self.shards.drain(..).enumerate() {
+        for (index, data) in self.shards.drain(..).map(Arc::new).enumerate() {
             let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
             attacker.send(
                 vec![header.value.relays[index]],

@@ -1,5 +1,7 @@
 //! Relays correctly, and then floods with corrupt copies of the shard, which no receiver needs.
 
+use std::sync::Arc;
+
 use silverbrook_broadcast::{BroadcastMessage, Shard};
 use silverbrook_replica::Message;
 use silverbrook_types::{Height, ValidatorIndex};
@@ -28,7 +30,7 @@ impl Strategy for JunkShards {
     fn handle_tick(&mut self, attacker: &mut Attacker) {
         let Some(mut shard) = self.last_relayed.clone() else { return };
         if attacker.select_variant(&[true, false]) {
-            shard.data[0] ^= 1;
+            Arc::make_mut(&mut shard.data)[0] ^= 1;
         } else {
             shard.header.value.topic.height = Height(u64::MAX);
         }
