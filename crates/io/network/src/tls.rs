@@ -20,7 +20,6 @@ use rustls::{
     Error, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use silverbrook_types::ValidatorIndex;
-use silverbrook_types::limits::EPOCH;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
@@ -42,7 +41,7 @@ pub(crate) struct Authenticator {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     keys: Arc<PinnedKeys>,
-    /// `silverbrook/VERSION/EPOCH/GENESIS_ROOT`.
+    /// `silverbrook/VERSION/GENESIS_ROOT`.
     protocol: String,
 }
 
@@ -76,7 +75,7 @@ impl Authenticator {
             .filter(|key| keys.validators.get(key) == Some(&config.index))
             .ok_or(NetworkError::IdentityKey(config.index))?;
         let identity = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
-        let protocol = format!("silverbrook/{version}/{EPOCH}/{}", config.genesis_root);
+        let protocol = format!("silverbrook/{version}/{}", config.genesis_root);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -120,7 +119,7 @@ impl Authenticator {
                 Error::NoApplicationProtocol
                 | Error::AlertReceived(AlertDescription::NoApplicationProtocol),
             ) => io::Error::other(format!(
-                "the format version, epoch or genesis root differs: this validator uses the \
+                "the format version or genesis root differs: this validator uses the \
                  protocol {}, and the peer uses {peer_protocol}",
                 self.protocol
             )),
@@ -243,8 +242,8 @@ mod tests {
         let (inbound, _) = listener.accept().await.unwrap();
         let (accepted, connected) = tokio::join!(server.accept(inbound), client.connect(outbound));
         let message = accepted.unwrap_err().to_string();
-        assert!(message.contains("the peer uses silverbrook/77/0/0101"), "{message}");
+        assert!(message.contains("the peer uses silverbrook/77/0101"), "{message}");
         let message = connected.unwrap_err().to_string();
-        assert!(message.contains("uses the protocol silverbrook/77/0/0101"), "{message}");
+        assert!(message.contains("uses the protocol silverbrook/77/0101"), "{message}");
     }
 }

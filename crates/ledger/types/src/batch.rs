@@ -1,6 +1,8 @@
 //! An ordered list of requests: the unit that is ordered, proved and finalized.
 
 use std::collections::HashSet;
+use std::io::{self, Read};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -8,14 +10,18 @@ use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use crate::request::verify_requests;
 use crate::{
     Digest, Height, LaneKey, MemberOperation, MemberRegistry, Outcome, Request, RequestError,
-    RequestKey, SignedRequest,
+    RequestKey, Seal, SealError, SignedRequest, deserialize_requests, read_vector,
 };
 
-/// A batch without requests only advances the ledger's timestamp.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Stands before the request count of a batch with a seal, and is followed by the seal.
+pub(crate) const SEAL_MARKER: u32 = u32::MAX;
+
+/// A batch with neither requests nor a seal only advances the ledger's timestamp.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
-    #[borsh(deserialize_with = "crate::deserialize_requests")]
     pub requests: Vec<SignedRequest>,
+    /// Makes the batch its epoch's last. Such a batch has no requests.
+    pub seal: Option<Arc<Seal>>,
 }
 
 /// A request of a batch, with its outcomes.
@@ -45,9 +51,38 @@ pub enum BatchError {
     Duplicate(RequestKey),
     #[error(transparent)]
     Request(#[from] RequestError),
+    #[error(transparent)]
+    Seal(#[from] SealError),
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.seal.iter().try_for_each(|seal| (SEAL_MARKER, seal).serialize(writer))?;
+        self.requests.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        if u32::from_le_bytes(prefix) != SEAL_MARKER {
+            return deserialize_requests(&mut prefix.as_slice().chain(reader)).map(Self::new);
+        }
+        let seal = Seal::deserialize_reader(reader)?;
+        read_vector::<SignedRequest>(reader, "request count of a seal", 0)?;
+        Ok(Self::from_seal(seal))
+    }
 }
 
 impl Batch {
+    pub fn new(requests: Vec<SignedRequest>) -> Self {
+        Self { requests, seal: None }
+    }
+
+    pub fn from_seal(seal: Seal) -> Self {
+        Self { requests: Vec::new(), seal: Some(Arc::new(seal)) }
+    }
+
     pub fn compute_digest(&self) -> Digest {
         Digest::compute("batch", self)
     }
@@ -76,6 +111,10 @@ impl Batch {
 
     /// Checks the size and each request's form. A batch that passes is provable.
     pub fn check_form(&self, members: &MemberRegistry) -> Result<(), BatchError> {
+        if let Some(seal) = &self.seal {
+            self.requests.is_empty().then_some(()).ok_or(SealError::Form)?;
+            seal.check_form(members.epoch(), members.member_count())?;
+        }
         if self.count_operations() > MAX_BATCH_OPERATIONS {
             return Err(BatchError::OperationCount(self.count_operations()));
         }
@@ -89,6 +128,7 @@ impl Batch {
     /// Checks all that depends only on the batch and its timestamp.
     pub fn check(&self, members: &MemberRegistry, timestamp_ms: u64) -> Result<(), BatchError> {
         self.check_form(members)?;
+        self.seal.iter().try_for_each(|seal| members.check_seal(seal, timestamp_ms))?;
         let mut keys = HashSet::new();
         for SignedRequest { request, .. } in &self.requests {
             request.check_expiry(timestamp_ms)?;

@@ -11,9 +11,14 @@ pub trait Certifiable: Signable + Clone + Eq {
         committee.quorum()
     }
 
-    /// Whether the statement holds by definition, so that its certificate has no signers.
-    fn is_genesis(&self, _committee: &Committee) -> bool {
-        false
+    /// The certificate from which the epoch of `committee` starts. It holds by definition.
+    fn get_start_certificate(_committee: &Committee) -> Option<Verified<Certificate<Self>>> {
+        None
+    }
+
+    /// Whether `committee` is the one that may certify the statement.
+    fn is_in_epoch(&self, _committee: &Committee) -> bool {
+        true
     }
 }
 
@@ -37,17 +42,21 @@ pub struct SignerSet(Vec<u8>);
 
 impl<T: Certifiable> Certificate<T> {
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, VerificationError> {
-        if self.statement.is_genesis(committee)
-            && self == *Self::without_signers(self.statement.clone())
+        // Validators may hold different certificates of the seal that started their epoch.
+        if let Some(start) = T::get_start_certificate(committee)
+            && start.statement == self.statement
+            && (*start == self || start.signers.count_signers() > 0)
         {
-            return Ok(Verified(self));
+            return Ok(start);
+        } else if !self.statement.is_in_epoch(committee) {
+            return Err(VerificationError::OutsideEpoch(committee.epoch()));
         }
         let signers = self.signers.decode(committee)?;
         let expected = T::get_threshold(committee);
         if signers.len() < expected {
             return Err(VerificationError::TooFewSigners { actual: signers.len(), expected });
         }
-        let message = self.statement.get_signing_digest(committee.genesis_root());
+        let message = self.statement.get_signing_digest(committee.domain());
         if !committee.scheme().verify_votes(&[(message, signers)], &self.signature) {
             return Err(VerificationError::Signature(T::NAMESPACE));
         }

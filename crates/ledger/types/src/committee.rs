@@ -1,21 +1,26 @@
-//! The validator set: thresholds, and verification of what its members sign.
+//! The validator set of one epoch: thresholds, and verification of what its members sign.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::keys::ValidatorPublicKeys;
 use crate::{
-    Digest, Ed25519Signature, GenesisDescriptor, GenesisError, GenesisRoot, LedgerId, Signable,
-    SignatureScheme, ValidatorIndex, ValidatorSigner,
+    Certificate, Digest, Ed25519Signature, Epoch, EpochState, FinalityCertificate, FinalityHeader,
+    GenesisDescriptor, GenesisError, GenesisRoot, LedgerId, Signable, SignatureScheme,
+    SigningDomain, ValidatorIndex, ValidatorSigner,
 };
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Committee {
     ledger: LedgerId,
-    size: u16,
+    epoch: Epoch,
+    /// In increasing order.
+    validators: Arc<[ValidatorIndex]>,
+    /// Of the last height before the epoch.
+    pub(crate) start_certificate: Arc<Verified<FinalityCertificate>>,
     scheme: Arc<dyn SignatureScheme>,
 }
 
@@ -41,18 +46,36 @@ pub enum VerificationError {
     Signature(&'static str),
     #[error("malformed {0}")]
     Malformed(&'static str),
+    #[error("epoch {0} is unknown: the seals that lead to it are missing")]
+    UnknownEpoch(Epoch),
+    #[error("the certified height is not one of epoch {0}")]
+    OutsideEpoch(Epoch),
 }
 
 impl Committee {
+    /// The committee of epoch 0. [`crate::EpochHistory`] has those of all epochs.
     pub fn new(genesis: &GenesisDescriptor) -> Result<Self, GenesisError> {
-        genesis.validate()?;
-        let keys = ValidatorPublicKeys::parse(&genesis.members).map_err(GenesisError::VotingKey)?;
-        let size = genesis.members.len() as u16;
-        Ok(Self::with_scheme(LedgerId::new(genesis), size, Arc::new(keys)))
+        Ok(EpochState::from_genesis(genesis)?.committee)
     }
 
+    /// A committee of epoch 0.
     pub fn with_scheme(ledger: LedgerId, size: u16, scheme: Arc<dyn SignatureScheme>) -> Self {
-        Self { ledger, size, scheme }
+        let start_certificate =
+            Arc::new(Certificate::without_signers(FinalityHeader::genesis(ledger)));
+        let validators = (0..size).map(ValidatorIndex).collect();
+        Self { ledger, epoch: Epoch(0), validators, start_certificate, scheme }
+    }
+
+    /// The committee of the next epoch, which follows the height of `last_certificate`.
+    pub fn create_successor(
+        &self,
+        last_certificate: Verified<FinalityCertificate>,
+        validators: impl IntoIterator<Item = ValidatorIndex>,
+        scheme: Arc<dyn SignatureScheme>,
+    ) -> Self {
+        let validators = BTreeSet::from_iter(validators).into_iter().collect();
+        let (epoch, start_certificate) = (self.epoch.next(), Arc::new(last_certificate));
+        Self { ledger: self.ledger, epoch, validators, start_certificate, scheme }
     }
 
     pub fn genesis_root(&self) -> GenesisRoot {
@@ -67,13 +90,44 @@ impl Committee {
         &*self.scheme
     }
 
-    pub fn size(&self) -> usize {
-        self.size.into()
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
-    /// More than two thirds of the validators.
+    pub fn domain(&self) -> SigningDomain {
+        SigningDomain { genesis_root: self.genesis_root(), epoch: self.epoch }
+    }
+
+    /// The header that the epoch's first height extends: that of genesis, or the previous epoch's last.
+    pub fn start_header(&self) -> &FinalityHeader {
+        &self.start_certificate.statement
+    }
+
+    /// The number of validators.
+    pub fn size(&self) -> usize {
+        self.validators.len()
+    }
+
+    /// The length of a table that is indexed by validator. It exceeds the size after a removal.
+    pub fn index_count(&self) -> usize {
+        self.validators.last().map_or(0, |last| last.as_usize() + 1)
+    }
+
+    pub fn contains(&self, validator: ValidatorIndex) -> bool {
+        self.get_position(validator).is_some()
+    }
+
+    /// The number of validators with a lower index.
+    pub fn get_position(&self, validator: ValidatorIndex) -> Option<usize> {
+        self.validators.binary_search(&validator).ok()
+    }
+
+    pub fn get_validator(&self, position: usize) -> Option<ValidatorIndex> {
+        self.validators.get(position).copied()
+    }
+
     pub fn quorum(&self) -> usize {
-        2 * self.size() / 3 + 1
+        compute_quorum(self.size())
     }
 
     /// The number of faulty validators that the ledger tolerates.
@@ -82,12 +136,16 @@ impl Committee {
     }
 
     pub fn validators(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        (0..self.size).map(ValidatorIndex)
+        let validators = self.validators.clone();
+        (0..validators.len()).map(move |position| validators[position])
     }
 
-    /// The leaders of the terms from 0 on. The order then repeats.
+    /// The leaders of the terms from 0 on. The order then repeats. Each epoch starts it one
+    /// position later, so that a leader cannot keep its term by sealing.
     pub fn compute_leader_order(&self) -> Vec<ValidatorIndex> {
-        self.shuffle_validators("leader order")
+        let mut order = self.shuffle_validators("leader order");
+        order.rotate_left(self.epoch.as_usize() % self.size().max(1));
+        order
     }
 
     /// All validators in a pseudorandom order that depends only on genesis and `domain`.
@@ -97,6 +155,11 @@ impl Committee {
             .sort_by_cached_key(|index| Digest::compute(domain, &(self.genesis_root(), index)));
         validators
     }
+}
+
+/// More than two thirds of `validator_count`.
+pub fn compute_quorum(validator_count: usize) -> usize {
+    2 * validator_count / 3 + 1
 }
 
 impl<T> Verified<T> {
@@ -116,16 +179,16 @@ impl<T> Deref for Verified<T> {
 impl<T: Signable> Signed<T> {
     pub fn new(
         value: T,
-        genesis_root: GenesisRoot,
+        domain: SigningDomain,
         signer: ValidatorIndex,
         keys: &dyn ValidatorSigner,
     ) -> Self {
-        let signature = keys.sign_identity(value.get_signing_digest(genesis_root));
+        let signature = keys.sign_identity(value.get_signing_digest(domain));
         Self { value, signer, signature }
     }
 
     pub fn verify_signature(&self, committee: &Committee) -> Result<(), VerificationError> {
-        let message = self.value.get_signing_digest(committee.genesis_root());
+        let message = self.value.get_signing_digest(committee.domain());
         let is_valid = committee.scheme.verify_identity(self.signer, message, &self.signature);
         is_valid.then_some(()).ok_or(VerificationError::Signature(T::NAMESPACE))
     }

@@ -6,6 +6,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use integer_encoding::VarInt;
 
+use crate::batch::SEAL_MARKER;
 use crate::limits::MAX_BATCH_OPERATIONS;
 use crate::{
     AccountId, Amount, Batch, EXTENSION_MARKER, MemberIndex, Operation, Outcome, Request,
@@ -19,6 +20,10 @@ const OPEN_ACCOUNT: u8 = 16;
 /// Appends `batch` to `output`. An operation beyond the end of `outcomes` gets `Outcome::Applied`.
 pub fn encode_batch(output: &mut Vec<u8>, batch: &Batch, timestamp_ms: u64, outcomes: &[Outcome]) {
     let mut outcomes = outcomes.iter().copied();
+    if let Some(seal) = &batch.seal {
+        put_varint(output, SEAL_MARKER);
+        append_encoding(output, seal);
+    }
     put_varint(output, batch.requests.len());
     for SignedRequest { request, signature } in &batch.requests {
         append_encoding(output, &(request.key.id, signature));
@@ -41,7 +46,9 @@ pub fn encode_batch(output: &mut Vec<u8>, batch: &Batch, timestamp_ms: u64, outc
 
 /// Takes a batch and its outcomes from the start of `input`.
 pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<Outcome>)> {
-    let request_count: usize = take_varint(input)?;
+    let prefix: u32 = take_varint(input)?;
+    let seal = take_optional(input, prefix == SEAL_MARKER).ok()?;
+    let request_count = if seal.is_some() { take_varint(input)? } else { prefix };
     let (mut requests, mut outcomes) = (Vec::new(), Vec::new());
     for _ in 0..request_count {
         let (id, signature) = BorshDeserialize::deserialize(input).ok()?;
@@ -64,7 +71,7 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
         let request = Request { key, expiry_ms, operations, extension };
         requests.push(SignedRequest { request, signature });
     }
-    Some((Batch { requests }, outcomes))
+    Some((Batch { requests, seal }, outcomes))
 }
 
 /// Appends `value` in LEB128, after zigzag encoding if it is signed.

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, BatchId, Certifiable, Certificate, Committee, Digest, Height, LaneCommitment, LaneState,
-    LedgerId, MemberIndex, Outcome, Round, Signable, Signed, StateRoot, Transition, Verified,
+    Batch, BatchId, Certifiable, Certificate, Committee, Digest, Epoch, Height, LaneCommitment,
+    LaneState, LedgerId, MemberIndex, Outcome, Round, Signable, Signed, StateRoot, Transition,
+    Verified,
 };
 
 /// Set in the encoded height of a version 2 header.
 const VERSION_2_MARKER: u64 = 1 << 63;
+/// Set in the encoded height if `epoch` and `is_seal` follow, which is unless both are zero.
+const EPOCH_MARKER: u64 = 1 << 61;
 
 /// A prover's whole statement about one batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +44,10 @@ pub struct FinalityHeader {
     pub receipt_root: Digest,
     /// `None` in a version 1 header: that of genesis, or of a batch that release 1 ordered.
     pub lanes: Option<LaneCommitment>,
+    /// The epoch whose committee certifies this height.
+    pub epoch: Epoch,
+    /// Whether the batch is a seal, so that this height is the epoch's last.
+    pub is_seal: bool,
 }
 
 pub type FinalityCertificate = Certificate<FinalityHeader>;
@@ -60,18 +67,22 @@ pub struct FinalizedBatch {
 impl BorshSerialize for FinalityHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let marker = if self.lanes.is_some() { VERSION_2_MARKER } else { 0 };
+        let epoch_part =
+            Some((self.epoch, self.is_seal)).filter(|part| *part != Default::default());
+        let marker = marker | epoch_part.map_or(0, |_| EPOCH_MARKER);
         (self.height.0 | marker, self.parent, self.batch_id, self.round).serialize(writer)?;
         (self.batch_digest, self.timestamp_ms).serialize(writer)?;
         (self.state_root, self.receipt_root).serialize(writer)?;
-        self.lanes.iter().try_for_each(|lanes| lanes.serialize(writer))
+        self.lanes.iter().try_for_each(|lanes| lanes.serialize(writer))?;
+        epoch_part.iter().try_for_each(|part| part.serialize(writer))
     }
 }
 
 impl BorshDeserialize for FinalityHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let height = u64::deserialize_reader(reader)?;
-        Ok(Self {
-            height: Height(height & !VERSION_2_MARKER),
+        let mut header = Self {
+            height: Height(height & !(VERSION_2_MARKER | EPOCH_MARKER)),
             parent: Digest::deserialize_reader(reader)?,
             batch_id: BatchId::deserialize_reader(reader)?,
             round: Round::deserialize_reader(reader)?,
@@ -83,7 +94,16 @@ impl BorshDeserialize for FinalityHeader {
                 0 => None,
                 _ => Some(LaneCommitment::deserialize_reader(reader)?),
             },
-        })
+            epoch: Epoch(0),
+            is_seal: false,
+        };
+        if height & EPOCH_MARKER != 0 {
+            (header.epoch, header.is_seal) = BorshDeserialize::deserialize_reader(reader)?;
+            if (header.epoch, header.is_seal) == Default::default() {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "a header marks epoch 0"));
+            }
+        }
+        Ok(header)
     }
 }
 
@@ -96,8 +116,12 @@ impl Signable for FinalityHeader {
 }
 
 impl Certifiable for FinalityHeader {
-    fn is_genesis(&self, committee: &Committee) -> bool {
-        *self == Self::genesis(committee.ledger())
+    fn get_start_certificate(committee: &Committee) -> Option<Verified<FinalityCertificate>> {
+        Some(FinalityCertificate::genesis(committee))
+    }
+
+    fn is_in_epoch(&self, committee: &Committee) -> bool {
+        self.epoch == committee.epoch() && self.height > committee.start_header().height
     }
 }
 
@@ -113,6 +137,8 @@ impl FinalityHeader {
             state_root: ledger.genesis_state_root,
             receipt_root: Digest::default(),
             lanes: None,
+            epoch: Epoch(0),
+            is_seal: false,
         }
     }
 
@@ -122,9 +148,9 @@ impl FinalityHeader {
 }
 
 impl FinalityCertificate {
-    /// The certificate of height 0, which follows from genesis and has no signers.
+    /// The certificate from which the epoch of `committee` starts. That of height 0 has no signers.
     pub fn genesis(committee: &Committee) -> Verified<Self> {
-        Self::without_signers(FinalityHeader::genesis(committee.ledger()))
+        (*committee.start_certificate).clone()
     }
 }
 

@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY, RULES_VERSION};
 use crate::{
     Amount, BlsPublicKey, Digest, Ed25519PublicKey, FormatVersion, GenesisRoot, StateRoot,
-    TransferKey, ValidatorKeys,
+    TransferKey, ValidatorKeys, read_vector,
 };
 
 /// Set in the encoded rules version if a launch nonce follows the members.
 const LAUNCH_NONCE_FLAG: u16 = 1 << 15;
+/// Set in the encoded rules version if the admin keys come last.
+const ADMIN_KEYS_FLAG: u16 = 1 << 14;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +33,9 @@ pub struct GenesisDescriptor {
     /// Distinguishes launches that have the same members and accounts. Absent in release 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub launch_nonce: Option<Digest>,
+    /// The offline key of each member, by index. A member without one can register it later.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub admin_keys: Vec<Option<Ed25519PublicKey>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -105,6 +110,7 @@ impl GenesisDescriptor {
             total_supply: Amount(0),
             members,
             launch_nonce: None,
+            admin_keys: Vec::new(),
         }
     }
 
@@ -146,12 +152,17 @@ impl BorshSerialize for GenesisDescriptor {
             total_supply,
             members,
             launch_nonce,
+            admin_keys,
         } = self;
-        let flagged_version = rules_version | launch_nonce.map_or(0, |_| LAUNCH_NONCE_FLAG);
+        let admin_keys = Some(admin_keys).filter(|keys| !keys.is_empty());
+        let flagged_version = rules_version
+            | launch_nonce.map_or(0, |_| LAUNCH_NONCE_FLAG)
+            | admin_keys.map_or(0, |_| ADMIN_KEYS_FLAG);
         BorshSerialize::serialize(&(format_version, flagged_version, proof_parameters), writer)?;
         let ledger = (account_root, state_root, account_count, total_supply, members);
         BorshSerialize::serialize(&ledger, writer)?;
-        launch_nonce.map_or(Ok(()), |nonce| BorshSerialize::serialize(&nonce, writer))
+        launch_nonce.map_or(Ok(()), |nonce| BorshSerialize::serialize(&nonce, writer))?;
+        admin_keys.map_or(Ok(()), |keys| BorshSerialize::serialize(keys, writer))
     }
 }
 
@@ -163,9 +174,13 @@ impl BorshDeserialize for GenesisDescriptor {
             BorshDeserialize::deserialize_reader(reader)?;
         let has_nonce = flagged_version & LAUNCH_NONCE_FLAG != 0;
         let launch_nonce = has_nonce.then(|| Digest::deserialize_reader(reader)).transpose()?;
+        let admin_keys = match flagged_version & ADMIN_KEYS_FLAG {
+            0 => Vec::new(),
+            _ => read_vector(reader, "admin key count", MAX_MEMBERS)?,
+        };
         Ok(Self {
             format_version,
-            rules_version: flagged_version & !LAUNCH_NONCE_FLAG,
+            rules_version: flagged_version & !(LAUNCH_NONCE_FLAG | ADMIN_KEYS_FLAG),
             proof_parameters,
             account_root,
             state_root,
@@ -173,6 +188,7 @@ impl BorshDeserialize for GenesisDescriptor {
             total_supply,
             members,
             launch_nonce,
+            admin_keys,
         })
     }
 }

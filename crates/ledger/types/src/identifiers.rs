@@ -54,15 +54,19 @@ define_counter!(
     Term
 );
 define_number!(
+    /// A run of heights with one set of members, keys and rules. Genesis starts epoch 0.
+    Epoch(u32)
+);
+define_number!(
     /// Dense account identifier.
     AccountId(u32)
 );
 define_number!(
-    /// Index of a member in genesis. Member `i` runs validator `i`.
+    /// Permanent index of a member. Member `i` runs validator `i`, unless it was removed.
     MemberIndex(u16)
 );
 define_number!(
-    /// Index of a validator in genesis.
+    /// Permanent index of a validator. The indexes of one committee may have gaps.
     ValidatorIndex(u16)
 );
 define_number!(
@@ -70,6 +74,30 @@ define_number!(
     #[serde(into = "String", try_from = "String")]
     Amount(u64)
 );
+
+impl Epoch {
+    /// The successor. Saturates, because the value may come from a peer.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    pub fn as_usize(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl From<MemberIndex> for ValidatorIndex {
+    fn from(member: MemberIndex) -> Self {
+        Self(member.0)
+    }
+}
+
+impl From<ValidatorIndex> for MemberIndex {
+    fn from(validator: ValidatorIndex) -> Self {
+        Self(validator.0)
+    }
+}
 
 impl ValidatorIndex {
     pub fn as_usize(self) -> usize {

@@ -1,12 +1,15 @@
 //! Secret keys, and the production signature scheme: BLS12-381 votes and Ed25519 (ZIP-215).
 
+use std::sync::Arc;
+
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rayon::prelude::*;
 
 use crate::{
-    BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, Member, MemberIndex,
-    RequestScheme, SignatureScheme, ValidatorIndex, ValidatorSigner,
+    ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
+    Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
+    SignatureScheme, ValidatorIndex, ValidatorSigner,
 };
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -23,6 +26,9 @@ pub struct ValidatorKeys {
 /// The key with which a member signs requests.
 #[derive(Clone)]
 pub struct TransferKey(SigningKey);
+
+/// The offline key with which a member approves changes.
+pub type AdminKey = TransferKey;
 
 impl ValidatorKeys {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
@@ -49,8 +55,13 @@ impl ValidatorKeys {
 
     /// Shows that the holder knows the voting secret, which prevents rogue-key aggregates.
     pub fn prove_possession(&self) -> BlsSignature {
+        self.prove_possession_for(&[])
+    }
+
+    /// A proof of possession that is valid only with `context`.
+    pub(crate) fn prove_possession_for(&self, context: &[u8]) -> BlsSignature {
         let public_key = self.get_voting_key();
-        BlsSignature(self.voting_key.sign(&public_key.0, POSSESSION_DOMAIN, &[]).serialize())
+        BlsSignature(self.voting_key.sign(&public_key.0, POSSESSION_DOMAIN, context).serialize())
     }
 }
 
@@ -88,43 +99,65 @@ impl Ed25519PublicKey {
 impl BlsPublicKey {
     /// Checks that the key is a non-zero subgroup element and that `proof` shows possession.
     pub fn verify_possession(&self, proof: &BlsSignature) -> bool {
+        self.verify_possession_for(&[], proof)
+    }
+
+    pub(crate) fn verify_possession_for(&self, context: &[u8], proof: &BlsSignature) -> bool {
         let (Ok(key), Some(proof)) = (min_sig::PublicKey::deserialize(&self.0), parse_vote(proof))
         else {
             return false;
         };
-        proof.verify(true, &self.0, POSSESSION_DOMAIN, &[], &key, true) == BLST_ERROR::BLST_SUCCESS
+        proof.verify(true, &self.0, POSSESSION_DOMAIN, context, &key, true)
+            == BLST_ERROR::BLST_SUCCESS
     }
 }
 
-/// The validators' public keys. Their proofs of possession are checked when genesis is assembled.
-pub(crate) struct ValidatorPublicKeys {
-    voting_keys: Vec<min_sig::PublicKey>,
-    identity_keys: Vec<Ed25519PublicKey>,
+/// The public keys of one epoch. Their proofs of possession are checked when genesis is assembled,
+/// or with the change that sets them.
+pub(crate) struct EpochKeys {
+    genesis_root: GenesisRoot,
+    descriptor: Arc<EpochDescriptor>,
+    /// By member. `None` without a validator, or if the key is not a curve point.
+    voting_keys: Vec<Option<Arc<min_sig::PublicKey>>>,
 }
 
-/// The members' public keys.
-pub(crate) struct MemberPublicKeys(Vec<VerificationKeyBytes>);
-
-impl ValidatorPublicKeys {
-    /// Fails with the index of the first member whose voting key is not a curve point.
-    pub(crate) fn parse(members: &[Member]) -> Result<Self, usize> {
-        let voting_keys = members.iter().enumerate().map(|(index, member)| {
-            min_sig::PublicKey::deserialize(&member.voting_key.0).map_err(|_| index)
+impl EpochKeys {
+    /// Shares the parsed keys of unchanged members with `previous`.
+    pub(crate) fn new(
+        genesis_root: GenesisRoot,
+        descriptor: Arc<EpochDescriptor>,
+        previous: Option<&Self>,
+    ) -> Self {
+        let voting_keys = descriptor.members.iter().enumerate().map(|(index, record)| {
+            if let Some(previous) = previous
+                && previous
+                    .descriptor
+                    .members
+                    .get(index)
+                    .is_some_and(|old| Arc::ptr_eq(old, record))
+            {
+                return previous.voting_keys[index].clone();
+            }
+            min_sig::PublicKey::deserialize(&record.validator_key?.voting_key.0).ok().map(Arc::new)
         });
-        Ok(Self {
-            voting_keys: voting_keys.collect::<Result<_, _>>()?,
-            identity_keys: members.iter().map(|member| member.identity_key).collect(),
-        })
+        Self { genesis_root, voting_keys: voting_keys.collect(), descriptor }
+    }
+
+    pub(crate) fn find_invalid_voting_key(&self) -> Option<ValidatorIndex> {
+        let mut validators = self.descriptor.iterate_validators().map(|(validator, _)| validator);
+        validators.find(|validator| self.voting_keys[validator.as_usize()].is_none())
     }
 
     fn sum_voting_keys(&self, validators: &[ValidatorIndex]) -> Option<min_sig::PublicKey> {
-        let keys = validators.iter().map(|index| self.voting_keys.get(index.as_usize()).copied());
+        let keys = validators
+            .iter()
+            .map(|index| self.voting_keys.get(index.as_usize())?.as_deref().copied());
         let keys: Vec<_> = keys.collect::<Option<_>>()?;
         (!keys.is_empty()).then(|| keys.add().to_public_key())
     }
 }
 
-impl SignatureScheme for ValidatorPublicKeys {
+impl SignatureScheme for EpochKeys {
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
         let points: Vec<_> = signatures.iter().map(parse_vote).collect::<Option<_>>()?;
         (!points.is_empty()).then(|| BlsSignature(points.add().to_signature().serialize()))
@@ -154,24 +187,22 @@ impl SignatureScheme for ValidatorPublicKeys {
         message: Digest,
         signature: &Ed25519Signature,
     ) -> bool {
-        let key = self.identity_keys.get(validator.as_usize());
+        let key = self
+            .descriptor
+            .get_member(validator.into())
+            .ok()
+            .and_then(MemberRecord::get_identity_key);
         key.is_some_and(|key| key.verify_signature(message, signature))
     }
 }
 
-impl MemberPublicKeys {
-    pub(crate) fn new(members: &[Member]) -> Self {
-        Self(members.iter().map(|member| member.transfer_key.0.into()).collect())
-    }
-}
-
-impl RequestScheme for MemberPublicKeys {
+impl RequestScheme for EpochKeys {
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
         let verify_chunk = |chunk: &[&(MemberIndex, Digest, Ed25519Signature)]| {
             let mut verifier = batch::Verifier::new();
             for (member, message, signature) in chunk {
-                let Some(key) = self.0.get(member.as_usize()) else { return false };
-                verifier.queue((*key, signature.0.into(), &message.0));
+                let Some(key) = self.get_request_key(*member) else { return false };
+                verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &message.0));
             }
             verifier.verify(rand::rng()).is_ok()
         };
@@ -183,6 +214,28 @@ impl RequestScheme for MemberPublicKeys {
         items.sort_unstable_by_key(|(member, _, _)| *member);
         let chunk_length = items.len().div_ceil(rayon::current_num_threads());
         items.par_chunks(chunk_length.max(MIN_SIGNATURES_PER_THREAD)).all(verify_chunk)
+    }
+
+    fn get_request_key(&self, member: MemberIndex) -> Option<Ed25519PublicKey> {
+        self.descriptor.get_member(member).ok()?.get_request_key()
+    }
+
+    fn check_changes(
+        &self,
+        changes: &[ApprovedChange],
+        now_ms: u64,
+    ) -> Vec<Result<(), ChangeError>> {
+        let mut descriptor = (*self.descriptor).clone();
+        let check_change = |change: &ApprovedChange| {
+            if change.find_restart().is_some() {
+                return Err(ChangeError::Restart);
+            }
+            let next = descriptor.apply_proposal(&change.proposal, now_ms)?;
+            self.descriptor.verify_change(change, self.genesis_root)?;
+            descriptor = next;
+            Ok(())
+        };
+        changes.iter().map(check_change).collect()
     }
 }
 

@@ -4,10 +4,21 @@
 pub const FORMAT_VERSION: u16 = 1;
 /// Version of the ledger rules.
 pub const RULES_VERSION: u16 = 1;
-/// Membership epoch. Membership is fixed at genesis, so there is one.
-pub const EPOCH: u32 = 0;
+/// The `proof_parameters` of circuit 1.
+pub const CIRCUIT_1_PARAMETERS: crate::Digest = crate::Digest([
+    0xa0, 0xf0, 0x88, 0x75, 0x54, 0xe3, 0x52, 0xec, 0xbd, 0xf9, 0x75, 0x6f, 0x32, 0x3b, 0x6a, 0xec,
+    0x81, 0xeb, 0x42, 0xff, 0x86, 0x4f, 0x86, 0x59, 0x53, 0xc8, 0x16, 0x68, 0x76, 0xa1, 0xdb, 0xf6,
+]);
 
+/// Bound on all members that a ledger ever has, removed ones included.
 pub const MAX_MEMBERS: usize = 1024;
+/// Bound on the name of a member that joins after genesis.
+pub const MAX_NAME_BYTES: usize = 200;
+pub const MAX_CHANGE_ACTIONS: usize = 128;
+/// A seal is at least this long after the previous one, so that ordering goes on between them.
+pub const MIN_EPOCH_MS: u64 = 1000;
+/// Bound on a page of the epoch chain that has more than one seal.
+pub const MAX_SEAL_PAGE_BYTES: usize = 1 << 20;
 /// Bound on the genesis account count plus the sum of all quotas.
 pub const MAX_ACCOUNTS: u32 = 1 << 28;
 pub const MAX_SUPPLY: u64 = (1 << 63) - 1;

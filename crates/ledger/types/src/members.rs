@@ -1,22 +1,31 @@
-//! The members, which sign requests. Nothing here depends on who validates.
+//! The members of one epoch, which sign requests and approve changes.
 
 use std::sync::Arc;
 
-use crate::keys::MemberPublicKeys;
-use crate::{GenesisDescriptor, GenesisRoot, LedgerId, RequestScheme};
+use crate::keys::EpochKeys;
+use crate::limits::MIN_EPOCH_MS;
+use crate::{
+    ApprovedChange, ChangeError, Epoch, EpochDescriptor, FinalityHeader, GenesisDescriptor,
+    GenesisRoot, LedgerId, MemberIndex, RequestScheme, Seal, SealError,
+};
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct MemberRegistry {
     ledger: LedgerId,
+    epoch: Epoch,
+    /// The timestamp of the previous epoch's last height.
+    start_ms: u64,
     member_count: usize,
     scheme: Arc<dyn RequestScheme>,
 }
 
 impl MemberRegistry {
+    /// The members of epoch 0.
     pub fn new(genesis: &GenesisDescriptor) -> Self {
-        let keys = Arc::new(MemberPublicKeys::new(&genesis.members));
-        Self::with_scheme(LedgerId::new(genesis), genesis.members.len(), keys)
+        let (ledger, descriptor) = (LedgerId::new(genesis), EpochDescriptor::from_genesis(genesis));
+        let keys = EpochKeys::new(ledger.genesis_root, Arc::new(descriptor), None);
+        Self::with_scheme(ledger, genesis.members.len(), Arc::new(keys))
     }
 
     pub fn with_scheme(
@@ -24,7 +33,18 @@ impl MemberRegistry {
         member_count: usize,
         scheme: Arc<dyn RequestScheme>,
     ) -> Self {
-        Self { ledger, member_count, scheme }
+        Self { ledger, epoch: Epoch(0), start_ms: 0, member_count, scheme }
+    }
+
+    /// The members of the next epoch, which follows `last_header`.
+    pub fn create_successor(
+        &self,
+        last_header: &FinalityHeader,
+        member_count: usize,
+        scheme: Arc<dyn RequestScheme>,
+    ) -> Self {
+        let (epoch, start_ms) = (self.epoch.next(), last_header.timestamp_ms);
+        Self { ledger: self.ledger, epoch, start_ms, member_count, scheme }
     }
 
     pub fn genesis_root(&self) -> GenesisRoot {
@@ -35,8 +55,50 @@ impl MemberRegistry {
         self.ledger
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     pub fn member_count(&self) -> usize {
         self.member_count
+    }
+
+    /// Whether a request of `member` that verifies in `other` also verifies here.
+    pub fn has_same_key(&self, other: &Self, member: MemberIndex) -> bool {
+        self.scheme.get_request_key(member) == other.scheme.get_request_key(member)
+    }
+
+    /// The least timestamp of this epoch's seal.
+    pub fn get_earliest_seal_ms(&self) -> u64 {
+        self.start_ms.saturating_add(MIN_EPOCH_MS)
+    }
+
+    /// Checks that a seal with the timestamp `now_ms` could consist of `change`.
+    pub fn check_change(&self, change: &ApprovedChange, now_ms: u64) -> Result<(), ChangeError> {
+        self.scheme.check_changes(std::slice::from_ref(change), now_ms).into_iter().collect()
+    }
+
+    /// The seal of those `changes` that are valid together at `timestamp_ms`. Returns `None` if
+    /// there is none, or if it is too early for a seal.
+    pub fn build_seal(&self, changes: &[ApprovedChange], timestamp_ms: u64) -> Option<Seal> {
+        if timestamp_ms < self.get_earliest_seal_ms() {
+            return None;
+        }
+        let mut changes = changes.to_vec();
+        changes.sort_by_key(|change| change.proposal.authority);
+        changes.dedup_by_key(|change| change.proposal.authority);
+        let mut results = self.scheme.check_changes(&changes, timestamp_ms).into_iter();
+        changes.retain(|_| results.next() == Some(Ok(())));
+        (!changes.is_empty()).then_some(Seal { epoch: self.epoch, changes })
+    }
+
+    /// `seal` has a valid form.
+    pub(crate) fn check_seal(&self, seal: &Seal, timestamp_ms: u64) -> Result<(), SealError> {
+        if timestamp_ms < self.get_earliest_seal_ms() {
+            return Err(SealError::TooEarly(timestamp_ms.saturating_sub(self.start_ms)));
+        }
+        let results = self.scheme.check_changes(&seal.changes, timestamp_ms);
+        Ok(results.into_iter().collect::<Result<(), _>>()?)
     }
 
     pub(crate) fn scheme(&self) -> &dyn RequestScheme {

@@ -10,7 +10,8 @@ use crate::limits::{
 };
 use crate::{
     Digest, Ed25519Signature, GenesisRoot, KeyDigest, MemberIndex, MemberOperation, MemberRegistry,
-    Operation, RequestExtension, Signable, Transfer, TransferKey, Verified, deserialize_operations,
+    Operation, RequestExtension, SigningDomain, Transfer, TransferKey, Verified,
+    deserialize_operations,
 };
 
 /// Set in the encoded member index if an extension follows the operations.
@@ -67,7 +68,7 @@ pub enum RequestError {
          with the numeric reference 0"
     )]
     TextReference(usize),
-    #[error("member {0} is not in genesis")]
+    #[error("member {0} does not exist")]
     UnknownMember(MemberIndex),
     #[error("the signature does not match the transfer key of member {0} and this genesis root")]
     Signature(MemberIndex),
@@ -75,10 +76,6 @@ pub enum RequestError {
     Expired { expiry_ms: u64, now_ms: u64 },
     #[error("expiry {expiry_ms} is more than {MAX_EXPIRY_MS} ms after the time {now_ms}")]
     ExpiryTooLate { expiry_ms: u64, now_ms: u64 },
-}
-
-impl Signable for Request {
-    const NAMESPACE: &'static str = "request";
 }
 
 impl BorshSerialize for Request {
@@ -109,6 +106,11 @@ impl Request {
     pub fn iterate_operations(&self) -> impl Iterator<Item = MemberOperation> {
         let member = self.key.member;
         self.operations.iter().map(move |&operation| MemberOperation { member, operation })
+    }
+
+    /// The digest that the member signs. It is the same in every epoch.
+    pub fn get_signing_digest(&self, genesis_root: GenesisRoot) -> Digest {
+        SigningDomain::from_genesis(genesis_root).compute_digest("request", self)
     }
 
     pub fn sign(self, genesis_root: GenesisRoot, key: &TransferKey) -> SignedRequest {

@@ -3,8 +3,8 @@
 use borsh::BorshSerialize;
 
 use crate::digest::define_bytes;
-use crate::limits::{EPOCH, FORMAT_VERSION};
-use crate::{Digest, GenesisRoot, MemberIndex, ValidatorIndex};
+use crate::limits::FORMAT_VERSION;
+use crate::{ApprovedChange, ChangeError, Digest, Epoch, GenesisRoot, MemberIndex, ValidatorIndex};
 
 define_bytes!(Ed25519PublicKey[32]);
 define_bytes!(Ed25519Signature[64]);
@@ -18,13 +18,31 @@ define_bytes!(
     BlsSignature[96]
 );
 
-/// A value that can be signed. No two types share a `NAMESPACE`.
+/// The ledger and the epoch in which a signature is valid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SigningDomain {
+    pub genesis_root: GenesisRoot,
+    pub epoch: Epoch,
+}
+
+/// A value that a validator can sign. No two types share a `NAMESPACE`.
 pub trait Signable: BorshSerialize + Sized {
     const NAMESPACE: &'static str;
 
-    /// The digest that a signature of `self` on the ledger `genesis_root` covers.
-    fn get_signing_digest(&self, genesis_root: GenesisRoot) -> Digest {
-        Digest::compute(Self::NAMESPACE, &(FORMAT_VERSION, EPOCH, genesis_root, self))
+    /// The digest that a signature of `self` covers.
+    fn get_signing_digest(&self, domain: SigningDomain) -> Digest {
+        domain.compute_digest(Self::NAMESPACE, self)
+    }
+}
+
+impl SigningDomain {
+    /// Epoch 0. Members sign in it for ever, so that a retry sends the same bytes in every epoch.
+    pub fn from_genesis(genesis_root: GenesisRoot) -> Self {
+        Self { genesis_root, epoch: Epoch(0) }
+    }
+
+    pub(crate) fn compute_digest(self, namespace: &str, value: &impl BorshSerialize) -> Digest {
+        Digest::compute(namespace, &(FORMAT_VERSION, self.epoch, self.genesis_root, value))
     }
 }
 
@@ -54,8 +72,16 @@ pub trait SignatureScheme: Send + Sync {
     ) -> bool;
 }
 
-/// The members' transfer keys. An index outside the registry never verifies.
+/// The members' transfer and admin keys. An index outside the registry never verifies.
 pub trait RequestScheme: Send + Sync {
     /// True only if all signatures are valid.
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool;
+    /// Returns `None` if no request of `member` is valid.
+    fn get_request_key(&self, member: MemberIndex) -> Option<Ed25519PublicKey>;
+    /// Checks each of `changes` as if the valid ones before it had been applied at `now_ms`.
+    fn check_changes(
+        &self,
+        changes: &[ApprovedChange],
+        now_ms: u64,
+    ) -> Vec<Result<(), ChangeError>>;
 }

@@ -173,12 +173,12 @@ impl VoteCollector<TimeoutStatement> {
 
 impl AnyVote {
     fn get_signed_message(&self, committee: &Committee) -> (Digest, BlsSignature) {
-        let root = committee.genesis_root();
+        let domain = committee.domain();
         match self {
-            Self::Ordering(vote) => (vote.statement.get_signing_digest(root), vote.signature),
-            Self::Timeout(vote) => (vote.statement.get_signing_digest(root), vote.signature),
-            Self::Complaint(vote) => (vote.statement.get_signing_digest(root), vote.signature),
-            Self::Finality(vote) => (vote.statement.get_signing_digest(root), vote.signature),
+            Self::Ordering(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
+            Self::Timeout(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
+            Self::Complaint(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
+            Self::Finality(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
         }
     }
 }

@@ -27,7 +27,7 @@ impl Chain {
     /// Every transfer is applied, and an open yields account 4.
     fn append_batch(&mut self, version: HeaderVersion, timestamp_ms: u64, requests: Vec<Request>) {
         let sign = |request| SignedRequest { request, signature: Default::default() };
-        let batch = Batch { requests: requests.into_iter().map(sign).collect() };
+        let batch = Batch::new(requests.into_iter().map(sign).collect());
         let execute = |operation: MemberOperation| match operation.operation {
             Operation::Transfer(_) => Outcome::Applied,
             Operation::OpenAccount => Outcome::Opened(AccountId(4)),
@@ -35,6 +35,7 @@ impl Chain {
         let outcomes: Vec<_> = batch.collect_operations().into_iter().map(execute).collect();
         let receipts = ReceiptTree::new(GenesisRoot::default(), &batch, &outcomes).unwrap();
         let proved = ProvedBatch {
+            epoch: Default::default(),
             batch_id: BatchId::default(),
             round: Round(0),
             timestamp_ms,
@@ -128,8 +129,7 @@ fn largest_request_fits_the_byte_limit_and_keeps_its_calls() {
     let decoded: SignedRequest = borsh::from_slice(&encode(&signed)).unwrap();
     assert_eq!(decoded, signed);
     assert!(decoded.request.iterate_calls().map(|(_, call)| call).eq(calls));
-    let error =
-        Batch { requests: vec![signed; 4] }.check_form(&MemberRegistry::new(&create_genesis()));
+    let error = Batch::new(vec![signed; 4]).check_form(&MemberRegistry::new(&create_genesis()));
     assert!(matches!(error, Err(BatchError::ExtensionBytes(_))));
 }
 

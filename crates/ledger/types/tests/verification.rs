@@ -30,7 +30,7 @@ impl Fixture {
     }
 
     fn cast_vote<T: Signable>(&self, voter: u16, statement: T) -> Ballot<Vote<T>> {
-        let message = statement.get_signing_digest(self.committee.genesis_root());
+        let message = statement.get_signing_digest(self.committee.domain());
         let signature = self.validators[usize::from(voter)].sign_vote(message);
         Ballot {
             voter: ValidatorIndex(voter),
@@ -218,7 +218,7 @@ fn batch_check_names_each_defect() {
     let linked = Operation::Transfer(Transfer { linked: true, ..Transfer::default() });
     let valid = fixture.sign_request(0, 0, vec![linked, transfer]);
     let check = |other: SignedRequest, timestamp_ms| {
-        Batch { requests: vec![valid.clone(), other] }.check(&fixture.members, timestamp_ms)
+        Batch::new(vec![valid.clone(), other]).check(&fixture.members, timestamp_ms)
     };
     let other = fixture.sign_request(2, 0, vec![transfer]);
     assert_eq!(check(other.clone(), 200_000), Ok(()));
@@ -253,7 +253,7 @@ fn batch_check_names_each_defect() {
 fn receipt_verifies_only_with_its_own_outcome_and_position() {
     let fixture = Fixture::new(1);
     let requests = (0..5).map(|id| fixture.sign_request(0, id, vec![Operation::OpenAccount; 2]));
-    let batch = Batch { requests: requests.collect() };
+    let batch = Batch::new(requests.collect());
     let outcomes: Vec<_> = (0..10).map(|id| Outcome::Opened(AccountId(id))).collect();
     let genesis_root = fixture.committee.genesis_root();
     assert!(ReceiptTree::new(genesis_root, &batch, &outcomes[1..]).is_none());
@@ -283,7 +283,7 @@ fn decoder_accepts_a_full_batch_and_refuses_one_more_operation() {
     let fixture = Fixture::new(1);
     let decode_batch = |lengths: &[usize]| {
         let sign = |&length| fixture.sign_request(0, 0, vec![Operation::OpenAccount; length]);
-        let batch = Batch { requests: lengths.iter().map(sign).collect() };
+        let batch = Batch::new(lengths.iter().map(sign).collect());
         let decoded = borsh::from_slice::<Batch>(&encode(&batch));
         decoded.map(|decoded| assert_eq!(decoded, batch)).map_err(|error| error.to_string())
     };

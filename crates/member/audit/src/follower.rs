@@ -150,6 +150,8 @@ mod tests {
                 state_root: StateRoot::default(),
                 receipt_root: Digest::default(),
                 lanes: None,
+                epoch: Default::default(),
+                is_seal: false,
             };
             parent = header.compute_digest();
             header

@@ -150,6 +150,7 @@ impl Replay {
         let header = finalized.header();
         let version = if header.lanes.is_some() { HeaderVersion::V2 } else { HeaderVersion::V1 };
         let proved = ProvedBatch {
+            epoch: header.epoch,
             batch_id: header.batch_id,
             round: header.round,
             timestamp_ms: header.timestamp_ms,

@@ -63,12 +63,13 @@ impl History {
     }
 
     fn append_batch(&mut self, timestamp_ms: u64, requests: Vec<SignedRequest>) {
-        let batch = Arc::new(Batch { requests });
+        let batch = Arc::new(Batch::new(requests));
         let operations = batch.collect_operations();
         let outcomes = compute_outcomes(&self.state, &operations).unwrap();
         self.state.apply_outcomes(&operations, &outcomes).unwrap();
         let genesis = FinalityCertificate::genesis(&self.committee).into_inner();
         let proved = ProvedBatch {
+            epoch: Default::default(),
             batch_id: genesis.statement.batch_id,
             round: genesis.statement.round,
             timestamp_ms,

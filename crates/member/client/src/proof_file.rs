@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_state::AccountProof;
 use silverbrook_types::{
     AccountId, BinaryFormat, CallReceipt, Committee, Digest, FinalityCertificate, FinalizedBatch,
-    GenesisDescriptor, GenesisRoot, KeyDigest, Receipt, ReceiptTree, Request, Signable, encode,
+    GenesisDescriptor, GenesisRoot, KeyDigest, Receipt, ReceiptTree, Request, encode,
 };
 
 use crate::certificates::{MAX_CACHED_HEIGHTS, SharedCertificate};

@@ -10,8 +10,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use silverbrook_api::{Certified, Cursor, ErrorCode, RequestStatus, paths};
 use silverbrook_types::{
-    CallLeaf, CallReceipt, Digest, FinalityHeader, MemberIndex, Receipt, Request, Signable,
-    SignedRequest, ValidatorIndex, encode,
+    CallLeaf, CallReceipt, Digest, FinalityHeader, MemberIndex, Receipt, Request, SignedRequest,
+    ValidatorIndex, encode,
 };
 use tokio::time::{Instant, sleep};
 

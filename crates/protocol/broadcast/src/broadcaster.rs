@@ -122,7 +122,7 @@ impl Broadcaster {
         let (shards, tree) = code.encode_payload(payload);
         let payload_length = payload.len() as u32;
         let header = ShardHeader { topic, payload_length, root: tree.root(), relays };
-        let header = Signed::new(header, self.committee.genesis_root(), self.index, &*self.signer);
+        let header = Signed::new(header, self.committee.domain(), self.index, &*self.signer);
         for (index, data) in shards.into_iter().map(Arc::new).enumerate() {
             let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
             self.outputs.push_back(BroadcastOutput::Send {

@@ -222,7 +222,7 @@ fn inconsistent_encoding_gets_no_relay_blamed() {
     let leaves = shards.iter().map(|shard| Digest::compute("shard", &shard.data));
     let tree = MerkleTree::new(leaves.collect());
     let header = ShardHeader { root: tree.root(), ..shards[0].header.value.clone() };
-    let header = Signed::new(header, cluster.committee.genesis_root(), ORIGIN, &*cluster.keys[0]);
+    let header = Signed::new(header, cluster.committee.domain(), ORIGIN, &*cluster.keys[0]);
     let outputs = shards.into_iter().enumerate().map(|(index, shard)| {
         let shard = Shard { header: header.clone(), path: tree.get_path(index), ..shard };
         send_shard(get_relay(&shard), shard)

@@ -23,6 +23,8 @@ fn create_header(batch: BatchRef, timestamp_ms: u64) -> FinalityHeader {
         state_root,
         receipt_root,
         lanes,
+        epoch: Default::default(),
+        is_seal: false,
     }
 }
 

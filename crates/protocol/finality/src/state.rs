@@ -6,9 +6,9 @@ use std::sync::Arc;
 use silverbrook_memo::memoize;
 use silverbrook_types::limits::{MAX_UNPROVED_WORK_MS, RETRY_INTERVAL_MS};
 use silverbrook_types::{
-    AccountOwners, Batch, BatchId, BatchRef, ChainBatch, FinalityCertificate, FinalityHeader,
-    FinalizedBatch, HeaderVersion, Height, LaneError, LaneState, ProvedBatch, Record, Round,
-    SignedProof, Throttle, Time, ValidatorIndex, Verified,
+    AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Epoch, FinalityCertificate,
+    FinalityHeader, FinalizedBatch, HeaderVersion, Height, LaneError, LaneState, ProvedBatch,
+    Record, Round, SignedProof, Throttle, Time, ValidatorIndex, Verified,
 };
 
 use crate::proof_inbox::{ProofInbox, ProofSource};
@@ -17,6 +17,7 @@ use crate::{CertificateStore, ProveTask, VerifiedHistory, VerifiedProof};
 const MAX_CONCURRENT_VERIFICATIONS: usize = 3;
 
 pub struct Finality {
+    epoch: Epoch,
     /// The last finalized header, with its lane table.
     tip: Arc<LaneState>,
     owners: AccountOwners,
@@ -66,8 +67,9 @@ struct PendingHeight {
 
 impl Finality {
     /// `owners` are those of all accounts that exist at `tip`.
-    pub fn new(tip: LaneState, owners: AccountOwners) -> Self {
+    pub fn new(epoch: Epoch, tip: LaneState, owners: AccountOwners) -> Self {
         Self {
+            epoch,
             committed_height: tip.header.height,
             tip: Arc::new(tip),
             owners,
@@ -278,6 +280,7 @@ impl Finality {
                     None => (HeaderVersion::V2, Round(0)),
                 };
                 let proved = ProvedBatch {
+                    epoch: self.epoch,
                     batch_id: batch.id,
                     round,
                     timestamp_ms: batch.timestamp_ms,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use silverbrook_mempool::{Mempool, Overloaded, Source, WatchLimits, WatchList, Watcher};
 use silverbrook_types::*;
+use silverbrook_types::{ApprovedChange, ChangeError, Ed25519PublicKey};
 
 const NOW: Time = Time { monotonic_ms: 0, unix_ms: 1000 };
 
@@ -11,6 +12,14 @@ const NOW: Time = Time { monotonic_ms: 0, unix_ms: 1000 };
 struct AcceptingScheme;
 
 impl RequestScheme for AcceptingScheme {
+    fn get_request_key(&self, _: MemberIndex) -> Option<Ed25519PublicKey> {
+        Some(Ed25519PublicKey::default())
+    }
+
+    fn check_changes(&self, changes: &[ApprovedChange], _: u64) -> Vec<Result<(), ChangeError>> {
+        vec![Ok(()); changes.len()]
+    }
+
     fn verify_requests(&self, _: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
         true
     }
@@ -88,7 +97,7 @@ fn create_request(member: u16, id: u8, cost: usize) -> SignedRequest {
 
 fn create_batch(height: u64, timestamp_ms: u64, requests: &[SignedRequest]) -> Arc<ChainBatch> {
     let parent = BatchRef { height: Height(height - 1), id: BatchId::default() };
-    Arc::new(ChainBatch::new(parent, timestamp_ms, Arc::new(Batch { requests: requests.to_vec() })))
+    Arc::new(ChainBatch::new(parent, timestamp_ms, Arc::new(Batch::new(requests.to_vec()))))
 }
 
 #[test]

@@ -72,13 +72,13 @@ impl Attacker {
     }
 
     pub fn sign_vote<T: Signable>(&self, statement: T) -> Vote<T> {
-        let message = statement.get_signing_digest(self.context.committee.genesis_root());
+        let message = statement.get_signing_digest(self.context.committee.domain());
         Vote { signature: self.context.signer.sign_vote(message), statement }
     }
 
     pub fn sign_value<T: Signable>(&self, value: T) -> Signed<T> {
         let Context { committee, index, signer, .. } = &self.context;
-        Signed::new(value, committee.genesis_root(), *index, &**signer)
+        Signed::new(value, committee.domain(), *index, &**signer)
     }
 
     pub fn send(&mut self, to: Vec<ValidatorIndex>, message: Message) {

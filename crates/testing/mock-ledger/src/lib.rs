@@ -18,6 +18,7 @@ use silverbrook_api::{
 use silverbrook_client::{Client, RequestSigner, get_unix_time_ms};
 use silverbrook_executor::execute_batch;
 use silverbrook_state::State;
+use silverbrook_types::SigningDomain;
 use silverbrook_types::*;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -160,7 +161,7 @@ impl MockLedger {
         if let Some(receipt) = records.receipts.get(&signed.request.key) {
             return receipt.clone();
         }
-        let batch = Batch { requests: vec![signed.clone()] };
+        let batch = Batch::new(vec![signed.clone()]);
         batch.check(&MemberRegistry::new(&self.genesis), get_unix_time_ms()).unwrap();
         let (root, height) =
             (self.committee.genesis_root(), records.certificate.statement.height.next());
@@ -187,6 +188,7 @@ impl MockLedger {
         let root = self.committee.genesis_root();
         let tree = ReceiptTree::new(root, batch, outcomes).unwrap();
         let proved = ProvedBatch {
+            epoch: Default::default(),
             batch_id: BatchId::default(),
             round: Round(0),
             timestamp_ms: get_unix_time_ms(),
@@ -200,7 +202,7 @@ impl MockLedger {
         let (parent, _) = records.lanes.last().unwrap();
         let lanes = parent.derive_next(HeaderVersion::V2, proved, &mut owners).unwrap();
         let statement = FinalityHeader { height, ..lanes.header };
-        let digest = statement.get_signing_digest(root);
+        let digest = statement.get_signing_digest(SigningDomain::from_genesis(root));
         let votes: Vec<_> = (0..signer_count).map(|i| derive_keys(i).sign_vote(digest)).collect();
         let signature = self.committee.scheme().aggregate_votes(&votes).unwrap();
         let signers = (0..3).map(ValidatorIndex).collect();
@@ -218,7 +220,7 @@ impl MockLedger {
         };
         RequestStatus::Absent(Signed::new(
             statement,
-            root,
+            SigningDomain::from_genesis(root),
             ValidatorIndex(signer as u16),
             &derive_keys(signer),
         ))
@@ -293,7 +295,7 @@ async fn handle_submission(
         }
         Behaviour::ForgesCertificate => {
             let outcomes = vec![Outcome::NotOwner; signed.request.operations.len()];
-            let batch = Batch { requests: vec![signed] };
+            let batch = Batch::new(vec![signed]);
             ledger.certify_batch(&ledger.records.lock(), &batch, Height(1 << 30), &outcomes, 2).0
         }
         Behaviour::Replays => {

@@ -202,6 +202,7 @@ impl Simulation<'_> {
         let mut state = disk.recover_state(Ledger::list_owners(self.committee.size() as u16));
         let lanes = LaneState::recover(parent, state.lane_batches.make_contiguous(), &state.owners);
         let proved = ProvedBatch {
+            epoch: self.committee.epoch(),
             batch_id: parent.batch_id,
             round: parent.round,
             timestamp_ms: parent.timestamp_ms + 1,
@@ -223,7 +224,8 @@ impl Simulation<'_> {
             new_root: header.state_root,
         };
         let claim = BatchProof { transition, ..proof.value.clone() };
-        let proof = Signed::new(claim, genesis_root, proof.signer, &get_signer(proof.signer));
+        let proof =
+            Signed::new(claim, self.committee.domain(), proof.signer, &get_signer(proof.signer));
         let batch = FinalizedBatch { certificate: certificate.clone(), ..(**last).clone() };
         let entry = Some((Arc::new(batch), Arc::new(proof)));
         let history = Message::History(HistoryResponse { height: header.height, entry });

@@ -118,7 +118,7 @@ fn run_complaints(validator_count: u16, times_ms: &[u64]) -> u64 {
     let statement = Complaint { term: Term(0) };
     let inject = |(&time_ms, &index): (&u64, &ValidatorIndex)| {
         let signer = SignerStandIn { index, meter: Default::default() };
-        let signature = signer.sign_vote(statement.get_signing_digest(committee.genesis_root()));
+        let signature = signer.sign_vote(statement.get_signing_digest(committee.domain()));
         let (vote, term_certificate) = (Vote { statement, signature }, None);
         let message =
             Box::new(Message::Consensus(ConsensusMessage::Complaint { vote, term_certificate }));

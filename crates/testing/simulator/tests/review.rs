@@ -160,7 +160,7 @@ fn create_repeated_key(seed: u64, copy_count: u64) -> Scenario {
     let (faulty, successor) = (leaders[0], leaders[1]);
     let create_request = |sequence| create_keyed_request(&committee, faulty, sequence, Height(0));
     let first = ChainBatch::new(get_genesis_ref(&committee), START_UNIX_MS + 2000, Arc::default());
-    let batch = Batch { requests: (1..=copy_count).map(create_request).collect() };
+    let batch = Batch::new((1..=copy_count).map(create_request).collect());
     let second = ChainBatch::new(first.get_ref(), first.timestamp_ms + 1, Arc::new(batch));
     for &follower in &leaders[2..] {
         for batch in [&first, &second] {
@@ -203,7 +203,7 @@ fn create_full_proof_inbox(seed: u64, sender_count: usize) -> Scenario {
     let task = ProveTask { base_height: Height(0), base_root, chain: vec![batch] };
     let proof = ProofOracle::new(genesis_root, scenario.validator_count, 64).prove_task(&task);
     let signer = create_signer(leaders[0]);
-    let proof = Arc::new(Signed::new(proof.unwrap(), genesis_root, signer.index, &signer));
+    let proof = Arc::new(Signed::new(proof.unwrap(), committee.domain(), signer.index, &signer));
     for &sender in faulty.iter().skip(1).take(sender_count) {
         inject_message(&mut scenario, ANSWER_MS, sender, victim, Message::Proof(proof.clone()));
     }
@@ -265,7 +265,7 @@ fn h6_shards_of_a_term_that_only_the_relay_knows_do_not_get_it_muted() {
             voters.push(machine);
         }
         let statement = Complaint { term: Term(0) };
-        let digest = statement.get_signing_digest(committee.genesis_root());
+        let digest = statement.get_signing_digest(committee.domain());
         let votes: Vec<_> = voters.iter().map(|&it| create_signer(it).sign_vote(digest)).collect();
         let signature = committee.scheme().aggregate_votes(&votes).unwrap();
         let signers = voters.iter().map(|&it| ValidatorIndex(it as u16)).collect();

@@ -10,7 +10,7 @@ use silverbrook_replica::SubmitError;
 use silverbrook_storage::{RequestLookup, Storage};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    AbsenceStatement, MemberRegistry, Request, RequestError, Signable, SignedRequest, Verified,
+    AbsenceStatement, MemberRegistry, Request, RequestError, SignedRequest, Verified,
 };
 use tokio::sync::watch;
 

@@ -120,7 +120,7 @@ fn create_records(height: u64, request_length: u64) -> (Record, Record) {
         let request = Request::new(key, expiry_ms, operations.collect());
         SignedRequest { request, signature: Default::default() }
     });
-    let batch = Arc::new(Batch { requests: requests.collect() });
+    let batch = Arc::new(Batch::new(requests.collect()));
     let outcomes = vec![Outcome::Applied; batch.count_operations()];
     let (height, batch_id, digest, root) =
         (Height(height), BatchId::default(), Digest::default(), StateRoot::default());
@@ -136,6 +136,8 @@ fn create_records(height: u64, request_length: u64) -> (Record, Record) {
         state_root: root,
         receipt_root: digest,
         lanes: None,
+        epoch: Default::default(),
+        is_seal: false,
     });
     let proof = Arc::new(sign(BatchProof {
         batch_id,

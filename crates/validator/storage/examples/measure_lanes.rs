@@ -111,6 +111,7 @@ fn fill_storage(storage: &Storage, mut owners: AccountOwners, last_height: Heigh
         let (batch, timestamp_ms) = (create_batch(height), height.0 * BATCH_INTERVAL_MS);
         let outcomes = vec![Outcome::Applied; batch.count_operations()];
         let proved = ProvedBatch {
+            epoch: Default::default(),
             batch_id,
             round: Round(height.0),
             timestamp_ms,
@@ -168,7 +169,7 @@ fn create_batch(height: Height) -> Batch {
         request.extension.take_if(|_| member != MemberIndex(0));
         SignedRequest { request, signature: Default::default() }
     });
-    Batch { requests: requests.collect() }
+    Batch::new(requests.collect())
 }
 
 /// The shares of members 0 to 398 follow Zipf's law. Member 399 has 1 in 20,000.

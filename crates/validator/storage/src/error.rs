@@ -4,7 +4,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use silverbrook_types::limits::EPOCH;
 use silverbrook_types::{GenesisRoot, Height, LaneError};
 
 use crate::{ArchiveDefect, BackupDefect};
@@ -27,7 +26,7 @@ pub enum StorageError {
     AlreadyInitialized { path: PathBuf },
     #[error(
         "{path} has format version {version} and epoch {epoch}, but this release reads versions \
-         1 to {FILE_VERSION} and epoch {EPOCH}; run the release that wrote it"
+         1 to {FILE_VERSION} and epoch 0; run the release that wrote it"
     )]
     UnknownVersion { path: PathBuf, version: u16, epoch: u32 },
     #[error("{path} belongs to the ledger with genesis root {actual}, expected {expected}")]

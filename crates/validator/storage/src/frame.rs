@@ -7,7 +7,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_types::limits::EPOCH;
 use silverbrook_types::{GenesisRoot, encode};
 use tempfile::TempPath;
 
@@ -63,7 +62,7 @@ impl FrameReader {
         let FileHeader { magic, version, epoch, genesis_root, salt } = header;
         if magic != MAGIC || checksum != crc32fast::hash(&encode(&header)) {
             Err(reader.report_damage(0))
-        } else if !(1..=FILE_VERSION).contains(&version) || epoch != EPOCH {
+        } else if !(1..=FILE_VERSION).contains(&version) || epoch != 0 {
             Err(StorageError::UnknownVersion { path: reader.path, version, epoch })
         } else if genesis_root != directory.genesis_root {
             let expected = directory.genesis_root;
@@ -158,7 +157,7 @@ impl FrameWriter {
         let (file, temporary) = directory.create_temporary()?.into_parts();
         let (genesis_root, salt) = (directory.genesis_root, rand::random());
         let header =
-            FileHeader { magic: MAGIC, version: FILE_VERSION, epoch: EPOCH, genesis_root, salt };
+            FileHeader { magic: MAGIC, version: FILE_VERSION, epoch: 0, genesis_root, salt };
         let mut writer = Self {
             directory: directory.clone(),
             path: temporary.to_path_buf(),

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::MAX_EXPIRY_MS;
 use crate::{
-    AccountOwners, Batch, BatchId, Digest, FinalityCertificate, FinalityHeader, FinalizedBatch,
-    Height, LaneError, LaneTable, Outcome, Round, StateRoot,
+    AccountOwners, Batch, BatchId, Digest, Epoch, FinalityCertificate, FinalityHeader,
+    FinalizedBatch, Height, LaneError, LaneTable, Outcome, Round, StateRoot,
 };
 
 /// The first batch in each period of this length is a checkpoint.
@@ -52,6 +52,7 @@ pub enum HeaderVersion {
 /// An ordered batch with its proved result.
 #[derive(Clone, Copy, Debug)]
 pub struct ProvedBatch<'a> {
+    pub epoch: Epoch,
     pub batch_id: BatchId,
     pub round: Round,
     pub timestamp_ms: u64,
@@ -102,6 +103,8 @@ impl LaneState {
             state_root: proved.state_root,
             receipt_root: proved.receipt_root,
             lanes: None,
+            epoch: proved.epoch,
+            is_seal: proved.batch.seal.is_some(),
         };
         owners.record_opened(proved.batch, proved.outcomes);
         if version == HeaderVersion::V2

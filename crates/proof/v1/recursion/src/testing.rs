@@ -57,7 +57,7 @@ impl TestLedger {
         let genesis_header = FinalityCertificate::genesis(&committee).statement;
         let statement =
             FinalityHeader { height, state_root, timestamp_ms: 100 * height.0, ..genesis_header };
-        let message = statement.get_signing_digest(committee.genesis_root());
+        let message = statement.get_signing_digest(committee.domain());
         let votes: Vec<_> =
             (0..signer_count).map(|index| create_keys(index).sign_vote(message)).collect();
         FinalityCertificate {

@@ -17,7 +17,7 @@ fn create_certificate(height: u64) -> FinalityCertificate {
 }
 
 fn create_ballot(voter: u16, statement: FinalityHeader) -> Ballot<Vote<FinalityHeader>> {
-    let message = statement.get_signing_digest(create_committee().genesis_root());
+    let message = statement.get_signing_digest(create_committee().domain());
     let vote = Vote { statement, signature: create_signer(voter).sign_vote(message) };
     Ballot { voter: ValidatorIndex(voter), vote, is_checked: false }
 }
@@ -84,7 +84,7 @@ fn f4_beyond_the_window_votes_are_dropped_and_certificates_only_raise_the_target
 fn f3_window_moves_with_the_finalized_height() {
     let (mut store, height) = (create_store(), 2 * MAX_UNFINALIZED_BATCHES);
     let genesis = LaneState { header: create_header(0), table: Default::default() };
-    let mut finality = Finality::new(genesis, Default::default());
+    let mut finality = Finality::new(Default::default(), genesis, Default::default());
     for _ in 0..height {
         let (_, history) = create_response(*finality.tip());
         finality.apply_history(&mut store, ValidatorIndex(1), history).unwrap();

@@ -10,6 +10,7 @@ use silverbrook_simulator::Scenario;
 use silverbrook_simulator::stand_ins::{
     self, ProofOracle, ProofStandIn, SignerStandIn, certify_by_all,
 };
+use silverbrook_types::SigningDomain;
 use silverbrook_types::*;
 
 fn create_committee() -> Committee {
@@ -38,7 +39,12 @@ fn create_response(previous: FinalityHeader) -> (HistoryResponse, VerifiedHistor
     header.receipt_root = ReceiptTree::new(genesis_root, &batch, &[]).unwrap().root();
     let certificate = certify_by_all(&committee, header);
     let finalized = FinalizedBatch { certificate, batch, outcomes: Vec::new(), checkpoint: None };
-    let proof = Arc::new(Signed::new(proof, genesis_root, ValidatorIndex(0), &create_signer(0)));
+    let proof = Arc::new(Signed::new(
+        proof,
+        SigningDomain::from_genesis(genesis_root),
+        ValidatorIndex(0),
+        &create_signer(0),
+    ));
     let system = ProofStandIn {
         meter: Arc::default(),
         skips_check: false,

@@ -73,8 +73,8 @@ impl Dissemination {
 impl Replica {
     /// Signs a proof from the local prover, and sends it to the leader.
     pub fn handle_proof(&mut self, _now: Time, proof: BatchProof) {
-        let (index, genesis_root) = (self.context.index, self.context.committee.genesis_root());
-        let proof = Arc::new(Signed::new(proof, genesis_root, index, &*self.context.signer));
+        let (index, domain) = (self.context.index, self.context.committee.domain());
+        let proof = Arc::new(Signed::new(proof, domain, index, &*self.context.signer));
         let message = match self.assignments.insert_proof(proof.clone()) {
             true => Message::Proof(proof),
             false => Message::Completion(proof.value.batch_id),

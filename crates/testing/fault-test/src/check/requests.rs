@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Committee, Receipt, Signable};
+use silverbrook_types::{Committee, Receipt};
 
 use super::{Violations, require};
 use crate::record::{Record, Response, SentRequest, Submission};

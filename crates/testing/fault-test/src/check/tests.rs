@@ -83,7 +83,7 @@ impl Ledger {
     }
 
     fn certify_header(&self, statement: FinalityHeader, signer_count: u16) -> FinalityCertificate {
-        let message = statement.get_signing_digest(self.committee.genesis_root());
+        let message = statement.get_signing_digest(self.committee.domain());
         let votes: Vec<_> =
             (0..signer_count).map(|i| derive_keys(i).0.sign_vote(message)).collect();
         let signature = self.committee.scheme().aggregate_votes(&votes).unwrap();
@@ -102,7 +102,7 @@ impl Ledger {
 
     /// A quorum certifies `outcomes` and the model's state, right or wrong.
     fn finalize_outcomes(&mut self, request_index: usize, outcomes: &[Outcome]) {
-        let batch = Batch { requests: vec![self.record.requests[request_index].signed.clone()] };
+        let batch = Batch::new(vec![self.record.requests[request_index].signed.clone()]);
         let tree = ReceiptTree::new(self.committee.genesis_root(), &batch, outcomes).unwrap();
         let (parent, table) = (self.get_head(), self.model.build_table());
         let header = FinalityHeader {

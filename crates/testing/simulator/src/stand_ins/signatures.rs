@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    BlsSignature, Certificate, Committee, Digest, Ed25519Signature, GenesisRoot, LedgerId,
-    MemberIndex, MemberRegistry, Request, RequestScheme, Signable, SignatureScheme, SignedRequest,
-    ValidatorIndex, ValidatorSigner,
+    ApprovedChange, BlsSignature, Certificate, ChangeError, Committee, Digest, Ed25519PublicKey,
+    Ed25519Signature, GenesisRoot, LedgerId, MemberIndex, MemberRegistry, Request, RequestScheme,
+    Signable, SignatureScheme, SignedRequest, ValidatorIndex, ValidatorSigner,
 };
 
 use super::{CpuMeter, Ledger};
@@ -54,7 +54,7 @@ pub fn create_members(committee: &Committee, meter: Arc<CpuMeter>) -> MemberRegi
 
 /// A certificate with the votes of all validators.
 pub fn certify_by_all<T: Signable>(committee: &Committee, statement: T) -> Certificate<T> {
-    let message = statement.get_signing_digest(committee.genesis_root());
+    let message = statement.get_signing_digest(committee.domain());
     let sign = |index| SignerStandIn { index, meter: Arc::default() }.sign_vote(message);
     let votes: Vec<_> = committee.validators().map(sign).collect();
     let signature = committee.scheme().aggregate_votes(&votes).expect("there is a vote");
@@ -125,6 +125,14 @@ impl SignatureScheme for SignatureStandIn {
 }
 
 impl RequestScheme for SignatureStandIn {
+    fn get_request_key(&self, _: MemberIndex) -> Option<Ed25519PublicKey> {
+        Some(Ed25519PublicKey::default())
+    }
+
+    fn check_changes(&self, changes: &[ApprovedChange], _: u64) -> Vec<Result<(), ChangeError>> {
+        vec![Ok(()); changes.len()]
+    }
+
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
         self.meter.charge(REQUEST_CHECK_US * items.len() as u64);
         items.iter().all(|(member, message, signature)| {

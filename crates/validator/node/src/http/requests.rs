@@ -13,7 +13,7 @@ use silverbrook_api::{
 use silverbrook_replica::{KeyError, SubmitError};
 use silverbrook_storage::RequestLookup;
 use silverbrook_types::{
-    FinalizedBatch, MemberIndex, Receipt, RequestError, RequestId, RequestKey, Signable, Signed,
+    FinalizedBatch, MemberIndex, Receipt, RequestError, RequestId, RequestKey, Signed,
     SignedRequest,
 };
 use tokio::sync::oneshot;
@@ -198,10 +198,10 @@ impl Api {
                 Ok(RequestStatus::Saved(Box::new(self.build_receipt(batch, request_index).await?)))
             }
             Admission::Absent(statement) => {
-                let root = identity.committee.genesis_root();
+                let domain = identity.committee.domain();
                 Ok(RequestStatus::Absent(Signed::new(
                     statement,
-                    root,
+                    domain,
                     identity.index,
                     &*identity.keys,
                 )))

@@ -175,7 +175,7 @@ mod tests {
             [] => BatchRef { height: Height(0), id: BatchId::default() },
             ancestors => create_entry(ancestors).get_ref(),
         };
-        Arc::new(ChainBatch::new(parent, 0, Arc::new(Batch { requests })))
+        Arc::new(ChainBatch::new(parent, 0, Arc::new(Batch::new(requests))))
     }
 
     fn create_genesis_state() -> State {
@@ -205,6 +205,8 @@ mod tests {
             state_root,
             receipt_root: Digest::default(),
             lanes: None,
+            epoch: Default::default(),
+            is_seal: false,
         }
     }
 

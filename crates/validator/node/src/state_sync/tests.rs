@@ -13,6 +13,7 @@ use silverbrook_executor::execute_batch;
 use silverbrook_state::State;
 use silverbrook_storage::{Options, SNAPSHOT_CHUNK_ACCOUNTS, Storage, StorageError};
 use silverbrook_types as types;
+use silverbrook_types::SigningDomain;
 use silverbrook_types::*;
 use tempfile::TempDir;
 
@@ -82,7 +83,9 @@ impl Source {
             let certificate = Certificate {
                 statement: header,
                 signers: [ValidatorIndex(0)].into_iter().collect(),
-                signature: keys.sign_vote(header.get_signing_digest(genesis_root)),
+                signature: keys.sign_vote(
+                    header.get_signing_digest(SigningDomain::from_genesis(genesis_root)),
+                ),
             };
             let FinalityHeader { batch_id, batch_digest, .. } = header;
             let proof = BatchProof {
@@ -94,7 +97,12 @@ impl Source {
             };
             records.push(Record::Finalized {
                 batch: Arc::new(FinalizedBatch { certificate, batch, outcomes, checkpoint: None }),
-                proof: Arc::new(Signed::new(proof, genesis_root, ValidatorIndex(0), &keys)),
+                proof: Arc::new(Signed::new(
+                    proof,
+                    SigningDomain::from_genesis(genesis_root),
+                    ValidatorIndex(0),
+                    &keys,
+                )),
             });
             if height.0 == snapshot_height {
                 storage
@@ -194,7 +202,7 @@ fn create_batch(Height(height): Height, expiry_ms: u64) -> Batch {
         RequestKey { member: MemberIndex(0), id: RequestId(u128::from(height).to_le_bytes()) };
     let operations = vec![Operation::Transfer(transfer), Operation::OpenAccount];
     let request = types::Request::new(key, expiry_ms, operations);
-    Batch { requests: vec![SignedRequest { request, signature: Default::default() }] }
+    Batch::new(vec![SignedRequest { request, signature: Default::default() }])
 }
 
 fn open_storage(committee: &Committee) -> (TempDir, Storage) {

@@ -13,8 +13,8 @@ use silverbrook_node::{KeyKind, Node, NodeConfig, ThreadConfig, init_data_dir};
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::{
     Account, AccountId, Amount, Committee, FormatVersion, GenesisDescriptor, Height, Member,
-    MemberIndex, Operation, Receipt, Request, RequestId, RequestKey, Signable, SignedRequest,
-    Transfer, TransferKey, ValidatorKeys, encode, encode_accounts_file,
+    MemberIndex, Operation, Receipt, Request, RequestId, RequestKey, SignedRequest, Transfer,
+    TransferKey, ValidatorKeys, encode, encode_accounts_file,
 };
 use tempfile::TempDir;
 use tokio::net::TcpSocket;

@@ -3,9 +3,7 @@
 use silverbrook_api::{AccountTable, Certified, ErrorCode, RequestStatus, paths};
 use silverbrook_state::State;
 use silverbrook_types::limits::MAX_REQUEST_BYTES;
-use silverbrook_types::{
-    AccountId, Height, MemberIndex, Operation, Outcome, Receipt, Signable, encode,
-};
+use silverbrook_types::{AccountId, Height, MemberIndex, Operation, Outcome, Receipt, encode};
 
 use crate::cluster::*;
 

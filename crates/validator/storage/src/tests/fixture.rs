@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_state::State;
+use silverbrook_types::SigningDomain;
 use silverbrook_types::*;
 use tempfile::TempDir;
 
@@ -71,6 +72,7 @@ impl Ledger {
             }
             let genesis_root = ledger.committee.genesis_root();
             let proved = ProvedBatch {
+                epoch: Default::default(),
                 batch_id: header.batch_id,
                 round: Round(height),
                 timestamp_ms,
@@ -84,7 +86,9 @@ impl Ledger {
             let certificate = Certificate {
                 statement: state.header,
                 signers: [ValidatorIndex(0)].into_iter().collect(),
-                signature: keys.sign_vote(state.header.get_signing_digest(genesis_root)),
+                signature: keys.sign_vote(
+                    state.header.get_signing_digest(SigningDomain::from_genesis(genesis_root)),
+                ),
             };
             let finalized = FinalizedBatch::new(certificate, Arc::new(batch), outcomes, &parent);
             parent = Arc::new(state);

@@ -27,7 +27,7 @@ fn batch_over_the_operation_limit_does_not_decode() {
         [(MAX_BATCH_OPERATIONS, true), (MAX_BATCH_OPERATIONS + 1, false)]
     {
         signed.request.operations = vec![Operation::OpenAccount; operation_count];
-        finalized.batch = Batch { requests: vec![signed.clone()] }.into();
+        finalized.batch = Batch::new(vec![signed.clone()]).into();
         finalized.outcomes = vec![Outcome::QuotaExceeded; operation_count];
         assert_eq!(decode_batch(&encode_batch(&finalized).unwrap()).is_some(), is_valid);
     }

@@ -99,7 +99,7 @@ fn compact_encoding_keeps_every_outcome_and_extreme_value() {
     let certificate = Ledger::generate(1, 1).get_batch(1).certificate.clone();
     let finalized = FinalizedBatch {
         certificate,
-        batch: Arc::new(Batch { requests }),
+        batch: Arc::new(Batch::new(requests)),
         outcomes,
         checkpoint: None,
     };

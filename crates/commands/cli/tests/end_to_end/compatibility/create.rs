@@ -11,8 +11,8 @@ use silverbrook_state::State;
 use silverbrook_storage::Options;
 use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
-    BatchProof, Block, Height, QuorumCertificate, Round, Signed, Term, ValidatorIndex,
-    ValidatorKeys, encode,
+    BatchProof, Block, Height, QuorumCertificate, Round, Signed, SigningDomain, Term,
+    ValidatorIndex, ValidatorKeys, encode,
 };
 use walkdir::WalkDir;
 
@@ -172,13 +172,19 @@ fn write_evidence(workspace: &Workspace) {
     let finalized = storage.read_batch(Height(1)).unwrap();
     let parent = QuorumCertificate::genesis(&committee).statement;
     let sign_proposal = |tip| {
-        Signed::new(Block { round: Round(1), term: Term(3), parent, tip }, root, offender, &keys)
+        Signed::new(
+            Block { round: Round(1), term: Term(3), parent, tip },
+            SigningDomain::from_genesis(root),
+            offender,
+            &keys,
+        )
     };
     let tips = [parent.tip, finalized.header().batch_id];
     let equivocation = Evidence::Equivocation(tips.map(sign_proposal).into());
     let sound = &storage.read_proof(Height(1)).unwrap().unwrap().value;
     let truncated = BatchProof { stark: sound.stark[..65].to_vec(), ..sound.clone() };
-    let proof = Arc::new(Signed::new(truncated, root, offender, &keys));
+    let proof =
+        Arc::new(Signed::new(truncated, SigningDomain::from_genesis(root), offender, &keys));
     let unsound_proof = Evidence::UnsoundProof { batch: finalized.batch.clone(), proof };
 
     fs::create_dir(workspace.get_path("evidence")).unwrap();

@@ -10,7 +10,8 @@ use silverbrook_stark::Val;
 use silverbrook_types::{
     Batch, BatchProof, Committee, Digest, FinalityCertificate, FinalityHeader, FinalizedBatch,
     Height, Member, MemberOperation, Outcome, ReceiptTree, Request, RequestId, RequestKey,
-    Signable, Signed, TransferKey, Transition, ValidatorIndex, ValidatorKeys, ValidatorSigner,
+    Signable, Signed, SigningDomain, TransferKey, Transition, ValidatorIndex, ValidatorKeys,
+    ValidatorSigner,
 };
 
 use crate::fixtures::*;
@@ -58,7 +59,7 @@ fn verify_certified_height(minted_amount: u32) -> Result<VerifiedHistory, ProofE
     let transfer = create_transfer(0, 0, 1, 10);
     let key = RequestKey { member: transfer.member, id: RequestId::default() };
     let request = Request::new(key, 0, vec![transfer.operation]);
-    let batch = Batch { requests: vec![request.sign(genesis_root, &transfer_key)] };
+    let batch = Batch::new(vec![request.sign(genesis_root, &transfer_key)]);
     let outcomes = vec![Outcome::Applied];
     let witness =
         collect_witness(&create_state(), genesis_root, height, &[transfer], outcomes.clone());
@@ -73,7 +74,9 @@ fn verify_certified_height(minted_amount: u32) -> Result<VerifiedHistory, ProofE
         receipt_root: ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap().root(),
         ..FinalityCertificate::genesis(&committee).statement
     };
-    let votes = keys.each_ref().map(|keys| keys.sign_vote(header.get_signing_digest(genesis_root)));
+    let votes = keys.each_ref().map(|keys| {
+        keys.sign_vote(header.get_signing_digest(SigningDomain::from_genesis(genesis_root)))
+    });
     let certificate = FinalityCertificate {
         statement: header,
         signers: committee.validators().collect(),
@@ -86,7 +89,12 @@ fn verify_certified_height(minted_amount: u32) -> Result<VerifiedHistory, ProofE
         outcomes: outcomes.clone(),
         stark: traces.prove(),
     };
-    let proof = Arc::new(Signed::new(proof, genesis_root, ValidatorIndex(0), &keys[0]));
+    let proof = Arc::new(Signed::new(
+        proof,
+        SigningDomain::from_genesis(genesis_root),
+        ValidatorIndex(0),
+        &keys[0],
+    ));
     let finalized =
         FinalizedBatch { certificate, batch: Arc::new(batch), outcomes, checkpoint: None };
     VerifiedHistory::verify(&committee, &StarkVerifier, &finalized, proof)

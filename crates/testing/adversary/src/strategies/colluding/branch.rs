@@ -170,6 +170,6 @@ impl BranchLeader {
             (self.coalition.sign_request)(request, attacker.context.committee.genesis_root())
         };
         let request_count = MAX_BATCH_OPERATIONS / MAX_REQUEST_OPERATIONS;
-        Batch { requests: (0..request_count).map(create_request).collect() }
+        Batch::new((0..request_count).map(create_request).collect())
     }
 }

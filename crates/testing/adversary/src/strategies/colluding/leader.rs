@@ -197,7 +197,7 @@ impl ColludingLeader {
     fn send_decoy(&self, attacker: &mut Attacker, to: ValidatorIndex) {
         if let (Some(requests), Some(parent)) = (self.decoy_requests.get(&to), &attacker.last_batch)
         {
-            let batch = Arc::new(Batch { requests: requests.clone() });
+            let batch = Arc::new(Batch::new(requests.clone()));
             let timestamp_ms = attacker.now.unix_ms.max(parent.timestamp_ms + 1);
             let batch = Arc::new(ChainBatch::new(parent.get_ref(), timestamp_ms, batch));
             attacker.send(vec![to], Message::Assignment { term: attacker.status.term, batch });

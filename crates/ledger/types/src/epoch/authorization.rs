@@ -1,0 +1,92 @@
+//! The signatures that a change needs: approvals, and a proof of possession of each new key.
+
+use super::change::compute_possession_digest;
+use crate::{
+    Action, Approval, ApprovalSignature, ApprovedChange, Authority, ChangeError, Digest,
+    Ed25519PublicKey, EpochDescriptor, GenesisRoot, compute_quorum,
+};
+
+impl EpochDescriptor {
+    pub fn count_required_approvals(&self, authority: Authority) -> usize {
+        match authority {
+            Authority::Member(_) => 1,
+            Authority::Quorum => compute_quorum(self.iterate_validators().count()),
+        }
+    }
+
+    /// Checks the signatures of `change` against the keys of this epoch.
+    pub fn verify_change(
+        &self,
+        change: &ApprovedChange,
+        genesis_root: GenesisRoot,
+    ) -> Result<(), ChangeError> {
+        let ApprovedChange { proposal, approvals } = change;
+        let expected = self.count_required_approvals(proposal.authority);
+        if approvals.len() < expected {
+            return Err(ChangeError::TooFewApprovals { actual: approvals.len(), expected });
+        } else if !approvals.is_sorted_by(|left, right| left.member < right.member) {
+            return Err(ChangeError::ApprovalOrder);
+        }
+        let digest = proposal.get_signing_digest(genesis_root);
+        for approval in approvals {
+            self.verify_approval(approval, proposal.authority, digest)?;
+        }
+        proposal.actions.iter().try_for_each(|action| self.verify_possession(action, genesis_root))
+    }
+
+    /// `digest` is the signing digest of a proposal of `authority`.
+    pub fn verify_approval(
+        &self,
+        approval: &Approval,
+        authority: Authority,
+        digest: Digest,
+    ) -> Result<(), ChangeError> {
+        let Approval { member, signature } = *approval;
+        let record = self.get_member(member)?;
+        let is_eligible = match authority {
+            Authority::Member(owner) => member == owner,
+            Authority::Quorum => record.validator_key.is_some(),
+        };
+        if !is_eligible {
+            return Err(ChangeError::IneligibleApprover(member));
+        }
+        let verify = |key: Option<Ed25519PublicKey>, signature| {
+            key.is_some_and(|key| key.verify_signature(digest, &signature))
+        };
+        let is_valid = match signature {
+            ApprovalSignature::Admin(signature) => verify(record.admin_key, signature),
+            ApprovalSignature::OnlineKeys { transfer, identity } => {
+                record.admin_key.is_none()
+                    && verify(record.transfer_key, transfer)
+                    && verify(record.get_identity_key(), identity)
+            }
+        };
+        is_valid.then_some(()).ok_or(ChangeError::Approval(member))
+    }
+
+    pub fn verify_possession(
+        &self,
+        action: &Action,
+        genesis_root: GenesisRoot,
+    ) -> Result<(), ChangeError> {
+        let name = match (action, action.get_member()) {
+            (Action::AddMember(new_member), _) => &new_member.name,
+            (_, Some(member)) if action.is_key_change() => &self.get_member(member)?.name,
+            _ => return Ok(()),
+        };
+        let message = compute_possession_digest(genesis_root, name);
+        let is_valid = match action {
+            Action::SetTransferKey { key, .. } | Action::SetAdminKey { key, .. } => {
+                key.verify_possession(message)
+            }
+            Action::SetValidatorKey { key, .. } => key.verify_possession(message),
+            Action::AddMember(new_member) => {
+                new_member.admin_key.verify_possession(message)
+                    && new_member.transfer_key.verify_possession(message)
+                    && new_member.validator_key.verify_possession(message)
+            }
+            _ => true,
+        };
+        is_valid.then_some(()).ok_or_else(|| ChangeError::Possession(name.clone()))
+    }
+}

@@ -1,0 +1,277 @@
+//! What admin keys sign.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_CHANGE_ACTIONS, MAX_MEMBERS};
+use crate::{
+    BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, Height,
+    MemberIndex, SigningDomain, TransferKey, ValidatorKeys, ValidatorSigner, read_vector,
+};
+
+/// Actions that take effect together or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeProposal {
+    pub authority: Authority,
+    /// The number of earlier changes of `authority`, so that a change applies at most once.
+    pub sequence: u32,
+    /// Unix time after which no seal may include the change.
+    pub expiry_ms: u64,
+    #[borsh(deserialize_with = "deserialize_actions")]
+    pub actions: Vec<Action>,
+}
+
+/// Whose approval a change needs. A seal applies its changes in this order.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    derive_more::Display,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Authority {
+    /// One member, which may change only its own keys.
+    #[display("member {_0}")]
+    Member(MemberIndex),
+    /// More than two thirds of the members that run a validator.
+    #[display("the quorum")]
+    Quorum,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    SetTransferKey {
+        member: MemberIndex,
+        key: NewKey,
+    },
+    /// The member signs no requests until it has a new transfer key.
+    RevokeTransferKey {
+        member: MemberIndex,
+    },
+    SetValidatorKey {
+        member: MemberIndex,
+        key: Box<NewValidatorKey>,
+    },
+    SetAdminKey {
+        member: MemberIndex,
+        key: NewKey,
+    },
+    /// The new member and its validator get the next index.
+    AddMember(Box<NewMember>),
+    /// Its validator leaves the committee. It keeps its index, and can still empty its accounts.
+    RemoveMember {
+        member: MemberIndex,
+    },
+    /// A frozen member signs neither requests nor changes of its own. It still receives credits.
+    SetFrozen {
+        member: MemberIndex,
+        is_frozen: bool,
+    },
+    SetQuota(QuotaChange),
+    SetSetting {
+        setting: Setting,
+        value: u64,
+    },
+    SetRulesVersion {
+        version: u16,
+    },
+    /// Ends the epoch of a halted ledger at a finalized header. No batch holds this action.
+    Restart {
+        height: Height,
+        header_digest: Digest,
+    },
+}
+
+/// Sets the number of accounts that `member` may still open.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaChange {
+    pub member: MemberIndex,
+    pub quota: u32,
+}
+
+/// A key of the `[replica]` table whose value the quorum can fix for all validators.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    derive_more::Display,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Setting {
+    #[display("batch_interval_ms")]
+    BatchIntervalMs,
+    #[display("leader_timeout_ms")]
+    LeaderTimeoutMs,
+}
+
+/// A public key with its holder's consent to use it for one member of one ledger.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct NewKey {
+    pub public_key: Ed25519PublicKey,
+    pub possession_proof: Ed25519Signature,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct NewValidatorKey {
+    pub identity_key: NewKey,
+    pub voting_key: BlsPublicKey,
+    pub possession_proof: BlsSignature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewMember {
+    pub name: String,
+    pub admin_key: NewKey,
+    pub transfer_key: NewKey,
+    pub validator_key: NewValidatorKey,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    pub member: MemberIndex,
+    pub signature: ApprovalSignature,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum ApprovalSignature {
+    Admin(Ed25519Signature),
+    /// Counts only for a member that has not registered an admin key.
+    OnlineKeys {
+        transfer: Ed25519Signature,
+        identity: Ed25519Signature,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ApprovedChange {
+    pub proposal: ChangeProposal,
+    /// In increasing order of members.
+    #[borsh(deserialize_with = "deserialize_approvals")]
+    pub approvals: Vec<Approval>,
+}
+
+impl ChangeProposal {
+    /// Like a request, a proposal stays valid across epochs.
+    pub fn get_signing_digest(&self, genesis_root: GenesisRoot) -> Digest {
+        SigningDomain::from_genesis(genesis_root).compute_digest("change", self)
+    }
+}
+
+impl Action {
+    /// The existing member that the action changes.
+    pub fn get_member(&self) -> Option<MemberIndex> {
+        match *self {
+            Self::SetTransferKey { member, .. }
+            | Self::RevokeTransferKey { member }
+            | Self::SetValidatorKey { member, .. }
+            | Self::SetAdminKey { member, .. }
+            | Self::RemoveMember { member }
+            | Self::SetFrozen { member, .. }
+            | Self::SetQuota(QuotaChange { member, .. }) => Some(member),
+            Self::AddMember(_)
+            | Self::SetSetting { .. }
+            | Self::SetRulesVersion { .. }
+            | Self::Restart { .. } => None,
+        }
+    }
+
+    pub(super) fn is_key_change(&self) -> bool {
+        matches!(
+            self,
+            Self::SetTransferKey { .. }
+                | Self::RevokeTransferKey { .. }
+                | Self::SetValidatorKey { .. }
+                | Self::SetAdminKey { .. }
+        )
+    }
+}
+
+impl Setting {
+    pub const ALL: [Self; 2] = [Self::BatchIntervalMs, Self::LeaderTimeoutMs];
+
+    pub fn get_range(self) -> RangeInclusive<u64> {
+        match self {
+            Self::BatchIntervalMs => 20..=10_000,
+            Self::LeaderTimeoutMs => 200..=60_000,
+        }
+    }
+}
+
+impl NewKey {
+    pub fn new(key: &TransferKey, genesis_root: GenesisRoot, member_name: &str) -> Self {
+        let message = compute_possession_digest(genesis_root, member_name);
+        Self { public_key: key.get_public_key(), possession_proof: key.sign_digest(message) }
+    }
+
+    pub(super) fn verify_possession(&self, message: Digest) -> bool {
+        self.public_key.verify_signature(message, &self.possession_proof)
+    }
+}
+
+impl NewValidatorKey {
+    pub fn new(keys: &ValidatorKeys, genesis_root: GenesisRoot, member_name: &str) -> Self {
+        let message = compute_possession_digest(genesis_root, member_name);
+        let identity_key = NewKey {
+            public_key: keys.get_identity_key(),
+            possession_proof: keys.sign_identity(message),
+        };
+        let possession_proof = keys.prove_possession_for(&message.0);
+        Self { identity_key, voting_key: keys.get_voting_key(), possession_proof }
+    }
+
+    pub(super) fn verify_possession(&self, message: Digest) -> bool {
+        self.identity_key.verify_possession(message)
+            && self.voting_key.verify_possession_for(&message.0, &self.possession_proof)
+    }
+}
+
+/// It names the member, so that no other can copy a pending key and block it as a duplicate.
+pub(super) fn compute_possession_digest(genesis_root: GenesisRoot, member_name: &str) -> Digest {
+    SigningDomain::from_genesis(genesis_root).compute_digest("key possession", &member_name)
+}
+
+fn deserialize_actions(reader: &mut impl io::Read) -> io::Result<Vec<Action>> {
+    read_vector(reader, "action count", MAX_CHANGE_ACTIONS)
+}
+
+fn deserialize_approvals(reader: &mut impl io::Read) -> io::Result<Vec<Approval>> {
+    read_vector(reader, "approval count", MAX_MEMBERS)
+}

@@ -1,0 +1,285 @@
+//! The configuration of one epoch, and the effect of a change on it.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use crate::limits::{CIRCUIT_1_PARAMETERS, MAX_CHANGE_ACTIONS, MAX_MEMBERS, MAX_NAME_BYTES};
+use crate::{
+    Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
+    GenesisDescriptor, MemberIndex, NewKey, NewMember, NewValidatorKey, Setting, ValidatorIndex,
+    compute_quorum,
+};
+
+/// Each seal pauses ordering, so all members together regain one change of their own keys per
+/// interval, in equal shares.
+const KEY_CHANGE_INTERVAL_MS: u64 = 10_000;
+/// The unused changes that all members together can accumulate, and the least share of one.
+const TOTAL_KEY_CHANGE_BURST: u64 = 256;
+const MIN_KEY_CHANGE_BURST: u64 = 4;
+
+/// It follows from genesis and the seals, so it is never stored or signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EpochDescriptor {
+    pub epoch: Epoch,
+    pub rules_version: u16,
+    /// Selects the circuit that proves the heights of this epoch.
+    pub proof_parameters: Digest,
+    /// Values that override each validator's own.
+    pub settings: BTreeMap<Setting, u64>,
+    /// The number of changes that a quorum has approved.
+    pub quorum_sequence: u32,
+    /// By index. An index is never reused, because accounts name their owners by it.
+    pub members: Vec<Arc<MemberRecord>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemberRecord {
+    pub name: String,
+    /// `None` until a member of a ledger without admin keys in genesis registers one.
+    pub admin_key: Option<Ed25519PublicKey>,
+    /// `None` while revoked.
+    pub transfer_key: Option<Ed25519PublicKey>,
+    /// `None` once removed.
+    pub validator_key: Option<ValidatorPublicKey>,
+    pub is_frozen: bool,
+    /// The number of changes that the member has approved alone.
+    pub sequence: u32,
+    /// The time at which the member has regained its whole burst of changes.
+    rate_limit_reset_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValidatorPublicKey {
+    pub identity_key: Ed25519PublicKey,
+    pub voting_key: BlsPublicKey,
+}
+
+impl MemberRecord {
+    /// The key under which the member's requests are valid.
+    pub fn get_request_key(&self) -> Option<Ed25519PublicKey> {
+        self.transfer_key.filter(|_| !self.is_frozen)
+    }
+
+    pub fn get_identity_key(&self) -> Option<Ed25519PublicKey> {
+        self.validator_key.map(|key| key.identity_key)
+    }
+}
+
+impl EpochDescriptor {
+    pub fn from_genesis(genesis: &GenesisDescriptor) -> Self {
+        let members = genesis.members.iter().enumerate().map(|(index, member)| {
+            let (identity_key, voting_key) = (member.identity_key, member.voting_key);
+            Arc::new(MemberRecord {
+                name: member.name.clone(),
+                admin_key: genesis.admin_keys.get(index).copied().flatten(),
+                transfer_key: Some(member.transfer_key),
+                validator_key: Some(ValidatorPublicKey { identity_key, voting_key }),
+                ..MemberRecord::default()
+            })
+        });
+        Self {
+            epoch: Epoch(0),
+            rules_version: genesis.rules_version,
+            proof_parameters: genesis.proof_parameters,
+            settings: BTreeMap::new(),
+            quorum_sequence: 0,
+            members: members.collect(),
+        }
+    }
+
+    pub fn get_member(&self, member: MemberIndex) -> Result<&MemberRecord, ChangeError> {
+        let record = self.members.get(member.as_usize());
+        record.map(Arc::as_ref).ok_or(ChangeError::UnknownMember(member))
+    }
+
+    pub fn iterate_members(&self) -> impl Iterator<Item = (MemberIndex, &MemberRecord)> {
+        (0..).map(MemberIndex).zip(self.members.iter().map(Arc::as_ref))
+    }
+
+    pub fn find_member(&self, predicate: impl Fn(&MemberRecord) -> bool) -> Option<MemberIndex> {
+        self.iterate_members().find(|(_, record)| predicate(record)).map(|(member, _)| member)
+    }
+
+    pub fn iterate_validators(
+        &self,
+    ) -> impl Iterator<Item = (ValidatorIndex, &ValidatorPublicKey)> {
+        self.iterate_members()
+            .filter_map(|(member, record)| Some((member.into(), record.validator_key.as_ref()?)))
+    }
+
+    /// The sequence number of the next change of `authority`.
+    pub fn get_sequence(&self, authority: Authority) -> Result<u32, ChangeError> {
+        match authority {
+            Authority::Member(member) => Ok(self.get_member(member)?.sequence),
+            Authority::Quorum => Ok(self.quorum_sequence),
+        }
+    }
+
+    /// The descriptor after `proposal` takes effect at `now_ms`, with the same epoch number. Checks
+    /// everything but signatures.
+    pub fn apply_proposal(
+        &self,
+        proposal: &ChangeProposal,
+        now_ms: u64,
+    ) -> Result<Self, ChangeError> {
+        let ChangeProposal { authority, sequence, expiry_ms, ref actions } = *proposal;
+        let expected = self.get_sequence(authority)?;
+        if !(1..=MAX_CHANGE_ACTIONS).contains(&actions.len()) {
+            return Err(ChangeError::ActionCount(actions.len()));
+        } else if sequence != expected {
+            return Err(ChangeError::Sequence { authority, actual: sequence, expected });
+        } else if expiry_ms < now_ms {
+            return Err(ChangeError::Expired { expiry_ms, now_ms });
+        }
+        let mut next = self.clone();
+        match authority {
+            Authority::Member(member) => next.record_own_change(member, actions, now_ms)?,
+            Authority::Quorum => next.quorum_sequence += 1,
+        }
+        actions.iter().try_for_each(|action| next.apply_action(action))?;
+        self.check_continuity(&next).map(|()| next)
+    }
+
+    fn record_own_change(
+        &mut self,
+        member: MemberIndex,
+        actions: &[Action],
+        now_ms: u64,
+    ) -> Result<(), ChangeError> {
+        let member_count = self.members.len() as u64;
+        let record = self.get_member_mut(member)?;
+        let mut kinds = HashSet::new();
+        let is_permitted = |action: &Action| {
+            let is_joining =
+                matches!(action, Action::SetValidatorKey { .. }) && record.validator_key.is_none();
+            action.is_key_change()
+                && action.get_member() == Some(member)
+                && !is_joining
+                && kinds.insert(std::mem::discriminant(action))
+        };
+        if !actions.iter().all(is_permitted) {
+            return Err(ChangeError::NeedsQuorum(member));
+        } else if record.is_frozen {
+            return Err(ChangeError::Frozen(member));
+        }
+        record.sequence += 1;
+        // A revocation is free: it can follow only a change that was not.
+        if !matches!(actions, [Action::RevokeTransferKey { .. }]) {
+            let interval_ms = member_count * KEY_CHANGE_INTERVAL_MS;
+            let burst = (TOTAL_KEY_CHANGE_BURST / member_count).max(MIN_KEY_CHANGE_BURST);
+            record.rate_limit_reset_ms =
+                record.rate_limit_reset_ms.max(now_ms).saturating_add(interval_ms);
+            let delay_ms =
+                (record.rate_limit_reset_ms - now_ms).saturating_sub(burst * interval_ms);
+            if delay_ms > 0 {
+                return Err(ChangeError::RateLimited { member, delay_ms });
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_action(&mut self, action: &Action) -> Result<(), ChangeError> {
+        match *action {
+            Action::SetTransferKey { member, ref key } => {
+                self.get_member_mut(member)?.transfer_key = Some(self.check_unused(key)?);
+            }
+            Action::RevokeTransferKey { member } => {
+                let record = self.get_member_mut(member)?;
+                record.admin_key.ok_or(ChangeError::NoAdminKey(member))?;
+                record.transfer_key.take().ok_or(ChangeError::NoTransferKey(member))?;
+            }
+            Action::SetValidatorKey { member, ref key } => self.set_validator_key(member, key)?,
+            Action::SetAdminKey { member, ref key } => {
+                self.get_member_mut(member)?.admin_key = Some(self.check_unused(key)?);
+            }
+            Action::AddMember(ref new_member) => self.add_member(new_member)?,
+            Action::RemoveMember { member } => {
+                let key = self.get_member_mut(member)?.validator_key.take();
+                key.ok_or(ChangeError::NoValidator(member))?;
+            }
+            Action::SetFrozen { member, is_frozen } => {
+                self.get_member_mut(member)?.is_frozen = is_frozen;
+            }
+            Action::SetQuota(_) if self.proof_parameters == CIRCUIT_1_PARAMETERS => {
+                return Err(ChangeError::QuotaNeedsCircuit2);
+            }
+            Action::SetQuota(change) => change.check(self.members.len())?,
+            Action::SetSetting { setting, value } => {
+                if !setting.get_range().contains(&value) {
+                    return Err(ChangeError::Setting { setting, value });
+                }
+                self.settings.insert(setting, value);
+            }
+            Action::SetRulesVersion { version } => {
+                let current = std::mem::replace(&mut self.rules_version, version);
+                if version <= current {
+                    return Err(ChangeError::RulesVersion { actual: version, current });
+                }
+            }
+            Action::Restart { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn add_member(&mut self, new_member: &NewMember) -> Result<(), ChangeError> {
+        let NewMember { ref name, admin_key, transfer_key, ref validator_key } = *new_member;
+        if self.members.len() >= MAX_MEMBERS {
+            return Err(ChangeError::MemberCount);
+        } else if !is_valid_member_name(name)
+            || self
+                .find_member(|record| record.name.to_lowercase() == name.to_lowercase())
+                .is_some()
+        {
+            return Err(ChangeError::Name);
+        }
+        let member = MemberIndex(self.members.len() as u16);
+        self.members.push(Arc::new(MemberRecord { name: name.clone(), ..MemberRecord::default() }));
+        self.apply_action(&Action::SetAdminKey { member, key: admin_key })?;
+        self.apply_action(&Action::SetTransferKey { member, key: transfer_key })?;
+        self.set_validator_key(member, validator_key)
+    }
+
+    fn set_validator_key(
+        &mut self,
+        member: MemberIndex,
+        key: &NewValidatorKey,
+    ) -> Result<(), ChangeError> {
+        let (identity_key, voting_key) = (self.check_unused(&key.identity_key)?, key.voting_key);
+        if let Some((holder, _)) =
+            self.iterate_validators().find(|(_, key)| key.voting_key == voting_key)
+        {
+            return Err(ChangeError::DuplicateKey(holder.into()));
+        }
+        self.get_member_mut(member)?.validator_key =
+            Some(ValidatorPublicKey { identity_key, voting_key });
+        Ok(())
+    }
+
+    fn check_unused(&self, key: &NewKey) -> Result<Ed25519PublicKey, ChangeError> {
+        let holder = self.find_member(|record| {
+            [record.admin_key, record.transfer_key, record.get_identity_key()]
+                .contains(&Some(key.public_key))
+        });
+        holder.map_or(Ok(key.public_key), |holder| Err(ChangeError::DuplicateKey(holder)))
+    }
+
+    /// A new validator has to fetch the state first, so the others must form a quorum without it.
+    fn check_continuity(&self, next: &Self) -> Result<(), ChangeError> {
+        let validator_count = next.iterate_validators().count();
+        let continuing_count = (self.members.iter().zip(&next.members))
+            .filter(|(old, new)| old.validator_key.is_some() && new.validator_key.is_some())
+            .count();
+        let quorum = compute_quorum(validator_count);
+        let error = ChangeError::NoQuorum { continuing_count, quorum, validator_count };
+        (continuing_count >= quorum).then_some(()).ok_or(error)
+    }
+
+    fn get_member_mut(&mut self, member: MemberIndex) -> Result<&mut MemberRecord, ChangeError> {
+        let record = self.members.get_mut(member.as_usize());
+        record.map(Arc::make_mut).ok_or(ChangeError::UnknownMember(member))
+    }
+}
+
+pub fn is_valid_member_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.chars().any(char::is_control)
+}

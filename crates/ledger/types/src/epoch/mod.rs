@@ -1,0 +1,18 @@
+//! Epochs: how keys, members and rules change while the genesis root stays the same.
+//!
+//! Admin keys approve a [`ChangeProposal`]. A [`Seal`] orders approved changes as the last height of
+//! an epoch, and yields the next [`EpochDescriptor`]. An [`EpochHistory`] follows the certified seals
+//! from genesis, so it knows which keys may sign for each height.
+
+mod authorization;
+mod change;
+mod descriptor;
+mod error;
+mod history;
+mod seal;
+
+pub use change::*;
+pub use descriptor::*;
+pub use error::*;
+pub use history::*;
+pub use seal::*;

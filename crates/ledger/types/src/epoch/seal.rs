@@ -1,0 +1,135 @@
+//! The last height of an epoch.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
+use crate::{
+    Action, ApprovedChange, Authority, Batch, ChangeError, Digest, Epoch, FinalityCertificate,
+    FinalityHeader, FinalizedBatch, Height, QuotaChange, SealError, read_vector,
+};
+
+/// The contents of a batch that has no requests and no child.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// The epoch that ends.
+    pub epoch: Epoch,
+    /// In strictly increasing order of authorities.
+    #[borsh(deserialize_with = "deserialize_changes")]
+    pub changes: Vec<ApprovedChange>,
+}
+
+/// One link of the epoch chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedSeal {
+    /// Of the epoch's last height: the batch that holds `seal`, or the header that a restart names.
+    pub certificate: FinalityCertificate,
+    pub seal: Arc<Seal>,
+}
+
+impl Seal {
+    /// What the proof of the seal's batch applies to the state, in order.
+    pub fn list_quota_changes(&self) -> Vec<QuotaChange> {
+        let changes = self.iterate_quorum_actions().filter_map(|action| match action {
+            Action::SetQuota(change) => Some(*change),
+            _ => None,
+        });
+        changes.collect()
+    }
+
+    pub fn count_new_members(&self) -> usize {
+        self.iterate_quorum_actions()
+            .filter(|action| matches!(action, Action::AddMember(_)))
+            .count()
+    }
+
+    /// The height and digest of the header at which a restart ends the epoch.
+    pub fn find_restart(&self) -> Option<(Height, Digest)> {
+        self.changes.iter().find_map(ApprovedChange::find_restart)
+    }
+
+    /// A seal that passes is provable. `member_count` is that of the epoch that ends.
+    pub(crate) fn check_form(&self, epoch: Epoch, member_count: usize) -> Result<(), SealError> {
+        let authorities = self.changes.iter().map(|change| change.proposal.authority);
+        if self.epoch != epoch {
+            return Err(SealError::Epoch { actual: self.epoch, expected: epoch });
+        } else if self.changes.is_empty() || !authorities.is_sorted_by(|left, right| left < right) {
+            return Err(SealError::Form);
+        }
+        let member_count = member_count + self.count_new_members();
+        if member_count > MAX_MEMBERS {
+            return Err(ChangeError::MemberCount.into());
+        }
+        Ok(self.list_quota_changes().iter().try_for_each(|change| change.check(member_count))?)
+    }
+
+    fn iterate_quorum_actions(&self) -> impl Iterator<Item = &Action> {
+        let proposals = self.changes.iter().map(|change| &change.proposal);
+        proposals
+            .filter(|proposal| proposal.authority == Authority::Quorum)
+            .flat_map(|proposal| &proposal.actions)
+    }
+}
+
+impl ApprovedChange {
+    pub(crate) fn find_restart(&self) -> Option<(Height, Digest)> {
+        self.proposal.actions.iter().find_map(|action| match *action {
+            Action::Restart { height, header_digest } => Some((height, header_digest)),
+            _ => None,
+        })
+    }
+}
+
+impl QuotaChange {
+    pub(super) fn check(&self, member_count: usize) -> Result<(), ChangeError> {
+        if self.member.as_usize() >= member_count {
+            Err(ChangeError::UnknownMember(self.member))
+        } else if self.quota > MAX_ACCOUNTS {
+            Err(ChangeError::Quota(self.quota))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl CertifiedSeal {
+    pub fn header(&self) -> &FinalityHeader {
+        &self.certificate.statement
+    }
+
+    /// Checks that the header and the seal belong together.
+    pub(super) fn check_header(&self) -> Result<(), SealError> {
+        let header = self.header();
+        let is_matching = match self.seal.find_restart() {
+            // No header covers a restart's seal, so nobody may add another change to it.
+            Some(restart) => {
+                restart == (header.height, header.compute_digest()) && self.seal.changes.len() == 1
+            }
+            None => {
+                let batch = Batch { requests: Vec::new(), seal: Some(self.seal.clone()) };
+                header.is_seal && header.batch_digest == batch.compute_digest()
+            }
+        };
+        is_matching.then_some(()).ok_or(SealError::Header(header.height))
+    }
+
+    /// Whether both lead to the same epoch. Their signers may differ.
+    pub(super) fn is_equivalent_to(&self, other: &Self) -> bool {
+        let [own, others] =
+            [self, other].map(|link| link.seal.changes.iter().map(|change| &change.proposal));
+        self.header() == other.header() && own.eq(others)
+    }
+}
+
+impl FinalizedBatch {
+    pub fn get_certified_seal(&self) -> Option<CertifiedSeal> {
+        let seal = self.batch.seal.clone()?;
+        Some(CertifiedSeal { certificate: self.certificate.clone(), seal })
+    }
+}
+
+fn deserialize_changes(reader: &mut impl io::Read) -> io::Result<Vec<ApprovedChange>> {
+    read_vector(reader, "change count", MAX_MEMBERS + 1)
+}
