@@ -46,6 +46,11 @@ pub struct ChainBatch {
 pub enum ChainEvent {
     /// The child of the last batch. Its requests have a provable form, and no other check yet.
     Appended(Arc<ChainBatch>),
+    /// The lowest appended batch that was not valid yet meets rule O2. No state on which the validity
+    /// of another batch depends may follow a batch before this event.
+    Validated(Arc<ChainBatch>),
+    /// That batch conflicts with one of its ancestors instead.
+    Rejected(BatchRef),
     /// The batches above this height have left the chain. None of them was committed.
     Reverted(Height),
     /// The batches up to this height will be finalized.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::MAX_TIMEOUT_GROUPS;
 use crate::{
     BlockStatement, BlsSignature, Certifiable, Certificate, Committee, Complaint, Digest,
     FinalityHeader, Round, Signable, SignerSet, TimeoutCertificate, TimeoutStatement,
@@ -149,16 +150,31 @@ impl<T: Certifiable> VoteCollector<T> {
 }
 
 impl VoteCollector<TimeoutStatement> {
-    /// All timeouts in one collector must have the same round, above their `high_round`.
+    /// All timeouts in one collector must have the same round, above their `high_round`. Only the
+    /// largest groups count. They grow to a quorum, because a voter that learns of a higher
+    /// certificate from the collector's next request replaces its timeout.
     pub fn add_timeout(
         &mut self,
         committee: &Committee,
         ballot: Ballot<Vote<TimeoutStatement>>,
     ) -> Collected<TimeoutCertificate, TimeoutStatement> {
-        let round = ballot.vote.statement.round;
-        if !self.insert(ballot) {
+        let TimeoutStatement { round, high_round } = ballot.vote.statement;
+        if self.slots.get(&ballot.voter).is_some_and(|(earlier, state)| {
+            earlier.statement.high_round < high_round && *state != SlotState::Checking
+        }) {
+            self.remove_vote(ballot.voter);
+        }
+        if !self.insert(ballot) || self.slots.len() < committee.quorum() {
             return Collected::Pending;
         }
+        let mut sizes = BTreeMap::<Round, usize>::new();
+        for (vote, _) in self.slots.values().filter(|(_, state)| *state != SlotState::Checking) {
+            *sizes.entry(vote.statement.high_round).or_default() += 1;
+        }
+        let mut largest: Vec<_> = sizes.keys().copied().collect();
+        largest.sort_by_key(|high_round| std::cmp::Reverse(sizes[high_round]));
+        largest.truncate(MAX_TIMEOUT_GROUPS);
+        let is_selected = |statement: &TimeoutStatement| largest.contains(&statement.high_round);
         let verify = |votes: Vec<(ValidatorIndex, &TimeoutStatement)>, signature| {
             let mut groups = BTreeMap::<Round, SignerSet>::new();
             for (voter, statement) in votes {
@@ -167,7 +183,7 @@ impl VoteCollector<TimeoutStatement> {
             TimeoutCertificate { round, groups: groups.into_iter().collect(), signature }
                 .verify(committee)
         };
-        self.certify(committee, committee.quorum(), |_| true, verify)
+        self.certify(committee, committee.quorum(), is_selected, verify)
     }
 }
 

@@ -300,7 +300,6 @@ fn decoder_accepts_a_full_batch_and_refuses_one_more_operation() {
 
 /// The replica thread verifies every TC that a peer sends for a later round.
 #[test]
-#[ignore = "known failure: 122 ms against 1.1 ms"]
 fn h3_invalid_timeout_certificate_costs_at_most_twenty_times_that_of_one_group() {
     let Fixture { committee, validators, .. } = Fixture::new(250);
     let signers: Vec<_> = committee.validators().collect();

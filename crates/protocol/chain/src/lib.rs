@@ -1,11 +1,13 @@
 //! The bodies of unfinalized batches, and the branch of them that a validator follows, without I/O.
 //!
 //! Invariants: the chain is a path from the last finalized batch, with consecutive heights and
-//! increasing timestamps (rule O1); every change of it yields one [`ChainEvent`]; a committed batch
-//! is never reverted; the chain and the batches outside it are bounded.
+//! increasing timestamps (rule O1); every change of it yields one [`ChainEvent`]; batches become
+//! valid in order of height; a committed batch is never reverted; the chain and the batches outside
+//! it are bounded, and no ancestor of the certified or the proposed tip is evicted.
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
@@ -13,19 +15,40 @@ use silverbrook_types::{
     BatchId, BatchRef, ChainBatch, ChainEvent, FinalityHeader, FinalizedBatch, Height, Term,
 };
 
-/// Bound on the operations outside the chain that no vote has promised. A batch counts as at least
-/// its share of `MAX_UNFINALIZED_BATCHES` in it.
+/// Bound on the length of a certified branch. The voters of formats 1 and 2 counted their window
+/// from a finalized height that a power loss could undo.
+const MAX_CERTIFIED_BATCHES: u64 = 2 * MAX_UNFINALIZED_BATCHES;
+/// Bound on the operations outside the chain that no vote or block requires. A batch counts as at
+/// least its share of `MAX_UNFINALIZED_BATCHES` in it.
 const MAX_DETACHED_OPERATIONS: usize = 24 * MAX_BATCH_OPERATIONS;
 
 pub struct BatchStore {
     root: FinalityHeader,
     chain: VecDeque<Entry>,
-    /// The number of entries of `chain` that are committed.
+    /// The lengths of the valid and of the committed prefix of `chain`.
+    valid_count: usize,
     committed_count: usize,
     /// Batches of other branches, and those whose parent is missing.
     detached: BTreeMap<BatchId, Entry>,
+    anchors: Anchors,
     next_sequence: u64,
     events: VecDeque<ChainEvent>,
+}
+
+/// The tips that consensus requires of the store.
+#[derive(Clone, Copy, Debug)]
+pub struct Anchors {
+    /// The tip of the highest quorum certificate. It and its ancestors count as valid.
+    pub certified: BatchId,
+    /// The tip of the current round's block.
+    pub proposed: Option<BatchId>,
+}
+
+/// Rule O3: what a voter requires, at the time of its vote, of each batch that a block adds.
+#[derive(Clone, Debug)]
+pub struct VoteLimits {
+    pub max_height: Height,
+    pub timestamps_ms: RangeInclusive<u64>,
 }
 
 struct Entry {
@@ -34,21 +57,33 @@ struct Entry {
     term: Option<Term>,
     /// Orders entries by their arrival.
     sequence: u64,
-    is_valid: bool,
+    validity: Validity,
     is_persisted: bool,
+}
+
+/// A batch's id fixes its ancestors, so its validity does not change when it leaves the chain.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Validity {
+    Unknown,
+    /// It has passed the checks that do not depend on its ancestors.
+    Checked,
+    Valid,
 }
 
 impl BatchStore {
     /// `persisted` are the batches that earlier votes promised.
     pub fn new(root: FinalityHeader, persisted: &[Arc<ChainBatch>]) -> Self {
         let detached = persisted.iter().cloned().map(|batch| {
-            (batch.id, Entry { batch, term: None, sequence: 0, is_valid: true, is_persisted: true })
+            let validity = Validity::Valid;
+            (batch.id, Entry { batch, term: None, sequence: 0, validity, is_persisted: true })
         });
         Self {
             root,
             chain: VecDeque::new(),
+            valid_count: 0,
             committed_count: 0,
             detached: detached.collect(),
+            anchors: Anchors { certified: root.batch_id, proposed: None },
             next_sequence: 0,
             events: VecDeque::new(),
         }
@@ -56,53 +91,52 @@ impl BatchStore {
 
     /// `term` is present if that term's leader broadcast the batch, and absent if it was pulled.
     pub fn insert_batch(&mut self, batch: Arc<ChainBatch>, term: Option<Term>) {
-        // No leader makes version 1 blocks. Placeholders would extend the chain without a bound.
-        let term = term.filter(|_| batch.version_1_block().is_none());
+        if batch.version_1_block().is_some() && !self.needs_version_1_block(batch.id) {
+            return;
+        }
         if let Some(entry) = self.find_entry_mut(batch.id) {
             entry.term = entry.term.max(term);
         } else if batch.is_above(self.root.height) {
             self.next_sequence += 1;
-            let sequence = self.next_sequence;
-            let entry = Entry { batch, term, sequence, is_valid: false, is_persisted: false };
+            let (sequence, validity) = (self.next_sequence, Validity::Unknown);
+            let entry = Entry { batch, term, sequence, validity, is_persisted: false };
             self.detached.insert(entry.batch.id, entry);
             self.evict_detached();
         }
     }
 
-    /// Makes the chain pass through `anchor`, and continue with the batches of the leader of `term`.
-    /// Returns the newest missing batch between the chain and `anchor`, if there is one.
-    pub fn follow_branch(&mut self, anchor: BatchId, term: Term) -> Option<BatchId> {
-        let (mut path, mut id) = (Vec::new(), anchor);
-        while let Some(entry) = self.detached.get(&id) {
-            path.push(id);
-            id = entry.batch.parent;
-        }
-        let common_count = self.count_through(id);
+    /// Makes the chain pass through the proposed tip, or else the certified one, and continue with
+    /// the batches of the leader of `term`. Returns the newest missing batch between the chain and
+    /// that tip, if there is one.
+    pub fn follow_branch(&mut self, anchors: Anchors, term: Term) -> Option<BatchId> {
+        self.anchors = anchors;
+        let (mut path, base) =
+            self.find_detached_path(anchors.proposed.unwrap_or(anchors.certified));
+        let common_count = self.count_through(base);
         if let Some(count) = common_count {
             let is_kept = |entry: &&Entry| path.is_empty() && entry.term == Some(term);
             self.truncate_chain(count + self.chain.range(count..).take_while(is_kept).count());
             while path.pop().is_some_and(|id| self.try_append(id)) {}
         }
         while self.find_child(term).is_some_and(|id| self.try_append(id)) {}
-        common_count.is_none().then_some(id)
+        self.validate_prefix(self.count_through(anchors.certified).unwrap_or(0));
+        common_count.is_none().then_some(base)
     }
 
-    /// Records that the batch `id` has passed the checks of rule O2.
+    /// Records that the batch `id` has passed the checks of rule O2 that need no ancestor.
+    pub fn mark_checked(&mut self, id: BatchId) {
+        self.raise_validity(id, Validity::Checked);
+    }
+
+    /// Records that the batch `id` meets all of rule O2, because this validator has built it.
     pub fn mark_valid(&mut self, id: BatchId) {
-        if let Some(entry) = self.find_entry_mut(id) {
-            entry.is_valid = true;
-        }
-    }
-
-    /// Records that a quorum has checked the chain up to `tip`.
-    pub fn mark_certified(&mut self, tip: BatchId) {
-        let count = self.count_through(tip).unwrap_or(0);
-        self.chain.range_mut(..count).for_each(|entry| entry.is_valid = true);
+        self.raise_validity(id, Validity::Valid);
     }
 
     /// Commits the chain up to `tip`, if it contains that.
     pub fn commit_through(&mut self, tip: BatchId) {
         if let Some(count) = self.count_through(tip).filter(|&count| count > self.committed_count) {
+            self.validate_prefix(count);
             self.committed_count = count;
             self.events.push_back(ChainEvent::Committed(self.get_committed().height));
         }
@@ -117,6 +151,7 @@ impl BatchStore {
             0
         });
         self.chain.drain(..count);
+        self.valid_count = self.valid_count.saturating_sub(count);
         self.committed_count = self.committed_count.saturating_sub(count);
         self.root = header;
         self.detached.retain(|_, entry| entry.batch.is_above(header.height));
@@ -132,15 +167,48 @@ impl BatchStore {
         self.chain.range_mut(..count).filter_map(take_batch).collect()
     }
 
-    pub fn poll_event(&mut self) -> Option<ChainEvent> {
+    /// `has_duplicate` completes rule O2: it says whether a batch conflicts with the batches of all
+    /// earlier `Validated` and `Finalized` events, which are then exactly its ancestors.
+    pub fn poll_event(
+        &mut self,
+        has_duplicate: impl FnOnce(&ChainBatch) -> bool,
+    ) -> Option<ChainEvent> {
+        if self.events.is_empty() {
+            let next = self.chain.get_mut(self.valid_count)?;
+            match next.validity {
+                Validity::Unknown => {}
+                Validity::Checked if has_duplicate(&next.batch) => {
+                    next.validity = Validity::Unknown;
+                    self.events.push_back(ChainEvent::Rejected(next.batch.get_ref()));
+                }
+                Validity::Checked | Validity::Valid => self.validate_prefix(self.valid_count + 1),
+            }
+        }
         self.events.pop_front()
     }
 
-    /// The height of `tip`, if the chain leads through `ancestor` to it, and is valid that far.
-    pub fn find_valid_extension(&self, ancestor: BatchId, tip: BatchId) -> Option<Height> {
-        let count = self.count_through(tip)?;
-        let is_valid = self.chain.range(..count).all(|entry| entry.is_valid);
-        (is_valid && self.count_through(ancestor)? <= count).then(|| self.get_last_of(count).height)
+    /// Rule O3: the last batch that a block after `parent_tip` may order. `None` unless the chain is
+    /// valid through `parent_tip`.
+    pub fn find_orderable_tip(&self, parent_tip: BatchId, limits: &VoteLimits) -> Option<BatchId> {
+        let parent_count = self.count_through(parent_tip)?;
+        let added =
+            self.chain.range(parent_count..).take(self.valid_count.checked_sub(parent_count)?);
+        let orderable = added.take_while(|Entry { batch, .. }| {
+            batch.height <= limits.max_height && limits.timestamps_ms.contains(&batch.timestamp_ms)
+        });
+        Some(self.get_last_of(parent_count + orderable.count()).id)
+    }
+
+    /// Rule O3: whether a block may order `tip` after `parent_tip`.
+    pub fn may_order(&self, parent_tip: BatchId, tip: BatchId, limits: &VoteLimits) -> bool {
+        let last = self.find_orderable_tip(parent_tip, limits);
+        self.is_ancestor(parent_tip, tip) && last.is_some_and(|last| self.is_ancestor(tip, last))
+    }
+
+    /// Whether the chain leads through `ancestor` to `tip`. They may be equal.
+    pub fn is_ancestor(&self, ancestor: BatchId, tip: BatchId) -> bool {
+        let counts = self.count_through(ancestor).zip(self.count_through(tip));
+        counts.is_some_and(|(ancestor_count, tip_count)| ancestor_count <= tip_count)
     }
 
     /// Whether `id` is the last finalized batch or in the chain.
@@ -148,8 +216,9 @@ impl BatchStore {
         self.count_through(id).is_some()
     }
 
-    pub fn is_valid(&self, id: BatchId) -> bool {
-        self.find_entry(id).is_some_and(|entry| entry.is_valid)
+    /// Whether the batch `id` awaits [`Self::mark_checked`].
+    pub fn needs_check(&self, id: BatchId) -> bool {
+        self.find_entry(id).is_some_and(|entry| entry.validity == Validity::Unknown)
     }
 
     /// The term whose leader broadcast the batch `id`.
@@ -167,18 +236,17 @@ impl BatchStore {
         self.find_entry(id).map(|entry| &entry.batch)
     }
 
+    /// The batch `tip` and its ancestors, newest first, as far as the store holds them.
+    pub fn iterate_branch(&self, tip: BatchId) -> impl Iterator<Item = &Arc<ChainBatch>> {
+        std::iter::successors(self.get_batch(tip), |batch| self.get_batch(batch.parent))
+    }
+
     pub fn get_tip(&self) -> BatchRef {
         self.get_last_of(self.chain.len())
     }
 
     pub fn get_tip_timestamp_ms(&self) -> u64 {
         self.chain.back().map_or(self.root.timestamp_ms, |entry| entry.batch.timestamp_ms)
-    }
-
-    /// The last batch at or below `max_height` up to which the chain is valid.
-    pub fn get_valid_tip(&self, max_height: Height) -> BatchRef {
-        let is_included = |entry: &&Entry| entry.is_valid && entry.batch.height <= max_height;
-        self.get_last_of(self.chain.iter().take_while(is_included).count())
     }
 
     pub fn get_committed(&self) -> BatchRef {
@@ -198,7 +266,7 @@ impl BatchStore {
     }
 
     fn find_entry(&self, id: BatchId) -> Option<&Entry> {
-        self.chain.iter().find(|entry| entry.batch.id == id).or(self.detached.get(&id))
+        self.detached.get(&id).or_else(|| self.chain.iter().rfind(|entry| entry.batch.id == id))
     }
 
     fn find_entry_mut(&mut self, id: BatchId) -> Option<&mut Entry> {
@@ -211,15 +279,53 @@ impl BatchStore {
         self.detached.values().find(is_child).map(|entry| entry.batch.id)
     }
 
+    /// The detached batches from `tip` down, and the first ancestor that is not detached.
+    fn find_detached_path(&self, tip: BatchId) -> (Vec<BatchId>, BatchId) {
+        let (mut path, mut id) = (Vec::new(), tip);
+        while let Some(entry) = self.detached.get(&id) {
+            path.push(id);
+            id = entry.batch.parent;
+        }
+        (path, id)
+    }
+
+    /// No leader makes version 1 blocks. One is needed only below the first later header, and only
+    /// as the next missing ancestor of the certified tip.
+    fn needs_version_1_block(&self, id: BatchId) -> bool {
+        self.root.lanes.is_none() && self.find_detached_path(self.anchors.certified).1 == id
+    }
+
+    fn raise_validity(&mut self, id: BatchId, validity: Validity) {
+        if let Some(entry) = self.find_entry_mut(id) {
+            entry.validity = entry.validity.max(validity);
+        }
+    }
+
+    fn validate_prefix(&mut self, count: usize) {
+        for entry in self.chain.range_mut(self.valid_count.min(count)..count) {
+            entry.validity = Validity::Valid;
+            if !entry.batch.is_placeholder() {
+                self.events.push_back(ChainEvent::Validated(entry.batch.clone()));
+            }
+        }
+        self.valid_count = self.valid_count.max(count);
+    }
+
+    /// Rule O1.
+    fn may_append(&self, batch: &ChainBatch) -> bool {
+        let (tip, root_height) = (self.get_tip(), self.root.height);
+        let mut certified = self.iterate_branch(self.anchors.certified);
+        batch.parent == tip.id
+            && batch.height == tip.height + u64::from(!batch.is_placeholder())
+            && batch.timestamp_ms > self.get_tip_timestamp_ms()
+            && (batch.height <= root_height + MAX_UNFINALIZED_BATCHES
+                || batch.height <= root_height + MAX_CERTIFIED_BATCHES
+                    && certified.any(|ancestor| ancestor.id == batch.id))
+    }
+
     fn try_append(&mut self, id: BatchId) -> bool {
-        let (tip, tip_timestamp_ms) = (self.get_tip(), self.get_tip_timestamp_ms());
-        let is_next = |_: &BatchId, Entry { batch, .. }: &mut Entry| {
-            batch.parent == tip.id
-                && batch.height == tip.height + u64::from(!batch.is_placeholder())
-                && batch.height <= self.root.height + MAX_UNFINALIZED_BATCHES
-                && batch.timestamp_ms > tip_timestamp_ms
-        };
-        let Some((_, entry)) = self.detached.extract_if(id..=id, is_next).next() else {
+        let may_append = self.get_batch(id).is_some_and(|batch| self.may_append(batch));
+        let Some(entry) = may_append.then(|| self.detached.remove(&id)).flatten() else {
             return false;
         };
         if !entry.batch.is_placeholder() {
@@ -234,24 +340,35 @@ impl BatchStore {
         if retained_count < self.chain.len() {
             let removed = self.chain.drain(retained_count..);
             self.detached.extend(removed.map(|entry| (entry.batch.id, entry)));
+            self.valid_count = self.valid_count.min(retained_count);
             self.events.push_back(ChainEvent::Reverted(self.get_tip().height));
         }
     }
 
-    /// Drops the earliest arrivals. A validator that is behind gets those from its peers' histories.
+    /// The ancestors of the anchors. Lower ones are finalized, and come from the peers' histories.
+    fn collect_required(&self) -> BTreeSet<BatchId> {
+        let tips = self.anchors.proposed.into_iter().chain([self.anchors.certified]);
+        let ancestors =
+            tips.flat_map(|tip| self.iterate_branch(tip).take(MAX_CERTIFIED_BATCHES as usize));
+        ancestors.map(|batch| batch.id).collect()
+    }
+
+    /// Drops the earliest arrivals among the batches that nothing requires.
     fn evict_detached(&mut self) {
+        let required = self.collect_required();
+        let is_evictable = |Entry { batch, is_persisted, .. }: &&Entry| {
+            !is_persisted && !required.contains(&batch.id) && batch.version_1_block().is_none()
+        };
+        let evictable = self.detached.values().filter(is_evictable);
+        let by_arrival: BTreeMap<_, _> =
+            evictable.map(|entry| (entry.sequence, entry.batch.clone())).collect();
         let min_count = MAX_DETACHED_OPERATIONS / MAX_UNFINALIZED_BATCHES as usize;
-        let unpersisted = self.detached.values().filter(|entry| !entry.is_persisted);
-        let counts: BTreeMap<_, _> = unpersisted
-            .map(|entry| (entry.sequence, entry.batch.batch.count_operations().max(min_count)))
-            .collect();
         let mut total_count = 0;
-        let last_evicted = counts.into_iter().rfind(|(_, count)| {
-            total_count += count;
-            total_count > MAX_DETACHED_OPERATIONS
-        });
-        if let Some((sequence, _)) = last_evicted {
-            self.detached.retain(|_, entry| entry.is_persisted || entry.sequence > sequence);
+        for batch in by_arrival.values().rev() {
+            total_count += batch.batch.count_operations().max(min_count);
+            if total_count > MAX_DETACHED_OPERATIONS {
+                self.detached.remove(&batch.id);
+            }
         }
     }
 }

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use silverbrook_chain::BatchStore;
-use silverbrook_types::ChainEvent::{Appended, Committed, Reverted};
-use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
+use silverbrook_chain::{Anchors, BatchStore, VoteLimits};
+use silverbrook_types::ChainEvent::{Appended, Committed, Rejected, Reverted, Validated};
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
 use silverbrook_types::*;
 
 const ROOT: BatchRef = BatchRef { height: Height(10), id: BatchId([1; 32]) };
 const TERM: Term = Term(3);
+const NO_LIMITS: VoteLimits =
+    VoteLimits { max_height: Height(u64::MAX), timestamps_ms: 0..=u64::MAX };
+const WINDOW: usize = MAX_UNFINALIZED_BATCHES as usize;
 
 fn create_header(batch: BatchRef, timestamp_ms: u64) -> FinalityHeader {
     let (parent, round, batch_digest, state_root, receipt_root, lanes) = Default::default();
@@ -58,13 +61,36 @@ fn create_store(batches: &[&Arc<ChainBatch>]) -> BatchStore {
 }
 
 fn take_events(store: &mut BatchStore) -> Vec<ChainEvent> {
-    std::iter::from_fn(|| store.poll_event()).collect()
+    std::iter::from_fn(|| store.poll_event(|_| false)).collect()
+}
+
+fn propose_tip(tip: BatchId) -> Anchors {
+    Anchors { certified: ROOT.id, proposed: Some(tip) }
+}
+
+fn certify_tip(tip: BatchId) -> Anchors {
+    Anchors { certified: tip, proposed: None }
 }
 
 #[track_caller]
-fn follow_branch(store: &mut BatchStore, anchor: BatchId, term: Term) -> Vec<ChainEvent> {
-    assert_eq!(store.follow_branch(anchor, term), None);
+fn follow_branch(store: &mut BatchStore, proposed: BatchId, term: Term) -> Vec<ChainEvent> {
+    assert_eq!(store.follow_branch(propose_tip(proposed), term), None);
     take_events(store)
+}
+
+/// Inserts each batch of `branch` when the store reports it as missing, and then `noise`.
+#[track_caller]
+fn pull_branch(
+    store: &mut BatchStore,
+    anchors: Anchors,
+    branch: &[Arc<ChainBatch>],
+    noise: &[Arc<ChainBatch>],
+) {
+    for batch in branch.iter().rev() {
+        assert_eq!(store.follow_branch(anchors, TERM), Some(batch.id));
+        [batch].into_iter().chain(noise).for_each(|batch| store.insert_batch(batch.clone(), None));
+    }
+    assert_eq!(store.follow_branch(anchors, TERM), None);
 }
 
 /// Returns the expected event.
@@ -91,11 +117,35 @@ fn o1_batches_of_the_leader_are_appended_in_order_of_height_and_once() {
 #[test]
 fn o1_missing_ancestors_of_the_anchor_are_reported_newest_first() {
     let (mut store, branch) = (create_store(&[]), create_branch::<3>(ROOT, 1));
-    for batch in branch.iter().rev() {
-        assert_eq!(store.follow_branch(branch[2].id, TERM), Some(batch.id));
-        store.insert_batch(batch.clone(), None);
+    pull_branch(&mut store, propose_tip(branch[2].id), &branch, &[]);
+    assert_eq!(take_events(&mut store), branch.map(Appended));
+}
+
+#[test]
+fn o1_flood_evicts_no_ancestor_of_a_proposed_or_certified_branch_of_full_batches() {
+    let key = RequestKey { member: MemberIndex(0), id: RequestId::default() };
+    let request = Request::new(key, 0, vec![Operation::OpenAccount; MAX_BATCH_OPERATIONS]);
+    let mut full = Batch::default();
+    full.requests.push(SignedRequest { request, signature: Default::default() });
+    let (full, mut parent) = (Arc::new(full), ROOT);
+    let branch: [_; WINDOW] = std::array::from_fn(|index| {
+        let batch = Arc::new(ChainBatch::new(parent, index as u64 + 1, full.clone()));
+        parent = batch.get_ref();
+        batch
+    });
+    for anchors in [propose_tip(parent.id), certify_tip(parent.id)] {
+        let mut store = create_store(&[]);
+        pull_branch(&mut store, anchors, &branch, &create_branch::<{ WINDOW + 1 }>(ROOT, 1));
+        assert_eq!(store.get_tip(), parent);
     }
-    assert_eq!(follow_branch(&mut store, branch[2].id, TERM), branch.map(Appended));
+}
+
+#[test]
+fn o1_certified_branch_may_exceed_the_window() {
+    let (mut store, branch) = (create_store(&[]), create_branch::<{ 2 * WINDOW }>(ROOT, 1));
+    let tip = branch[2 * WINDOW - 1].get_ref();
+    pull_branch(&mut store, certify_tip(tip.id), &branch, &[]);
+    assert_eq!(store.get_tip(), tip);
 }
 
 #[test]
@@ -134,7 +184,7 @@ fn o1_batch_with_a_wrong_height_or_no_later_timestamp_is_never_appended() {
 
 #[test]
 fn o1_full_chain_grows_only_after_finality() {
-    let [branch @ .., excess] = create_branch::<{ MAX_UNFINALIZED_BATCHES as usize + 1 }>(ROOT, 1);
+    let [branch @ .., excess] = create_branch::<{ WINDOW + 1 }>(ROOT, 1);
     let mut store = create_store(&branch.each_ref());
     store.insert_batch(excess.clone(), Some(TERM));
     assert_eq!(follow_branch(&mut store, excess.id, TERM), []);
@@ -147,29 +197,54 @@ fn o3_extension_needs_every_batch_valid_and_the_parent_tip_on_its_path() {
     let ([first, second, third], [sibling]) = (create_branch(ROOT, 1), create_branch(ROOT, 9));
     let mut store = create_store(&[&first, &second, &third]);
     store.insert_batch(sibling.clone(), None);
-    store.mark_valid(sibling.id);
-    store.mark_valid(second.id);
-    assert_eq!(store.find_valid_extension(first.id, second.id), None);
-    store.mark_valid(first.id);
+    store.mark_checked(sibling.id);
+    store.mark_checked(second.id);
+    assert_eq!(take_events(&mut store), []);
+    assert!(!store.may_order(first.id, second.id, &NO_LIMITS));
+    store.mark_checked(first.id);
+    assert_eq!(take_events(&mut store), [first.clone(), second.clone()].map(Validated));
     for parent_tip in [ROOT.id, first.id, second.id] {
-        assert_eq!(store.find_valid_extension(parent_tip, second.id), Some(second.height));
+        assert!(store.may_order(parent_tip, second.id, &NO_LIMITS));
     }
     for (parent, tip) in
         [(&second, &first), (&sibling, &second), (&sibling, &sibling), (&second, &third)]
     {
-        assert_eq!(store.find_valid_extension(parent.id, tip.id), None);
+        assert!(!store.may_order(parent.id, tip.id, &NO_LIMITS));
     }
+}
+
+#[test]
+fn o3_limits_apply_to_every_batch_that_a_block_adds_and_to_no_other() {
+    let [first, second, third] = create_branch(ROOT, 1);
+    let mut store = create_store(&[&first, &second, &third]);
+    store.follow_branch(certify_tip(third.id), TERM);
+    let find_tip = |max_height, timestamps_ms| {
+        store.find_orderable_tip(first.id, &VoteLimits { max_height, timestamps_ms })
+    };
+    assert_eq!(find_tip(third.height, 2..=3), Some(third.id));
+    assert_eq!(find_tip(third.height, 2..=2), Some(second.id));
+    assert_eq!(find_tip(second.height, 2..=3), Some(second.id));
+    assert_eq!(find_tip(third.height, 3..=3), Some(first.id));
+    assert_eq!(find_tip(ROOT.height, 9..=9), Some(first.id));
+}
+
+#[test]
+fn o2_batch_with_a_duplicate_is_rejected_once_and_its_child_never_becomes_valid() {
+    let [first, second] = create_branch(ROOT, 1);
+    let mut store = create_store(&[&first, &second]);
+    [first.id, second.id].into_iter().for_each(|id| store.mark_checked(id));
+    assert_eq!(store.poll_event(|batch| batch.id == first.id), Some(Rejected(first.get_ref())));
+    assert_eq!(take_events(&mut store), []);
 }
 
 #[test]
 fn o2_certificate_makes_its_tip_and_the_ancestors_valid() {
     let [first, second, third] = create_branch(ROOT, 1);
     let mut store = create_store(&[&first, &second, &third]);
-    store.mark_certified(BatchId::default());
-    assert_eq!(store.get_valid_tip(third.height), ROOT);
-    store.mark_certified(second.id);
-    assert_eq!(store.get_valid_tip(third.height), second.get_ref());
-    assert_eq!(store.get_valid_tip(first.height), first.get_ref());
+    store.follow_branch(certify_tip(BatchId::default()), TERM);
+    assert_eq!(take_events(&mut store), []);
+    store.follow_branch(certify_tip(second.id), TERM);
+    assert_eq!(take_events(&mut store), [first, second].map(Validated));
 }
 
 #[test]
@@ -180,7 +255,7 @@ fn o3_each_batch_is_stored_once_also_across_a_restart() {
     assert_eq!(store.take_unpersisted(branch[2].id), branch[2..]);
     let mut restarted = BatchStore::new(create_header(ROOT, 0), &branch);
     follow_branch(&mut restarted, branch[2].id, TERM);
-    assert_eq!(restarted.find_valid_extension(ROOT.id, branch[2].id), Some(branch[2].height));
+    assert!(restarted.may_order(ROOT.id, branch[2].id, &NO_LIMITS));
     assert_eq!(restarted.take_unpersisted(branch[2].id), []);
 }
 
@@ -193,7 +268,7 @@ fn o3_flood_evicts_the_earliest_detached_batches_but_none_that_a_vote_promised()
     flood.iter().for_each(|batch| store.insert_batch(batch.clone(), None));
     let is_kept = |batch: &Arc<ChainBatch>| store.get_batch(batch.id).is_some();
     assert!(is_kept(&promised) && !is_kept(&flood[0]));
-    assert!(flood.iter().rev().take(MAX_UNFINALIZED_BATCHES as usize).all(is_kept));
+    assert!(flood.iter().rev().take(WINDOW).all(is_kept));
 }
 
 #[test]
@@ -204,7 +279,12 @@ fn s6_committed_batches_are_reported_once_and_never_reverted() {
     let mut store = create_store(&[&first, &second, &third]);
     store.insert_batch(sibling.clone(), None);
     [&sibling, &second, &second, &first].iter().for_each(|tip| store.commit_through(tip.id));
-    let expected = [Committed(second.height), Reverted(second.height)];
+    let expected = [
+        Validated(first),
+        Validated(second.clone()),
+        Committed(second.height),
+        Reverted(second.height),
+    ];
     assert_eq!(follow_branch(&mut store, sibling.id, TERM.next()), expected);
     assert_eq!((store.get_committed(), store.get_tip()), (second.get_ref(), second.get_ref()));
 }
@@ -216,7 +296,7 @@ fn f3_finality_keeps_the_descendants_and_drops_every_batch_of_its_height() {
     store.insert_batch(sibling.clone(), None);
     store.commit_through(second.id);
     let finalized = finalize_batch(&mut store, &first);
-    assert_eq!(take_events(&mut store), [Committed(second.height), finalized]);
+    assert_eq!(take_events(&mut store)[2..], [Committed(second.height), finalized]);
     assert_eq!((store.get_committed(), store.get_tip()), (second.get_ref(), third.get_ref()));
     store.insert_batch(first.clone(), Some(TERM));
     assert_eq!((store.get_batch(first.id), store.get_batch(sibling.id)), (None, None));
@@ -237,18 +317,30 @@ fn o1_placeholders_of_release_1_link_batches_without_a_height_or_an_event() {
     let [first] = create_branch(lower.get_ref(), 2);
     let upper = create_placeholder(first.get_ref(), 3);
     let [second] = create_branch(upper.get_ref(), 4);
-    [&lower, &first, &upper, &second].iter().for_each(|&it| store.insert_batch(it.clone(), None));
-    assert_eq!(follow_branch(&mut store, first.id, TERM), [Appended(first.clone())]);
-    let finalized = finalize_batch(&mut store, &first);
-    assert_eq!(follow_branch(&mut store, second.id, TERM), [finalized, Appended(second)]);
+    let branch = [&lower, &first, &upper, &second].map(Arc::clone);
+    pull_branch(&mut store, certify_tip(second.id), &branch, &[]);
+    let batches = [first.clone(), second];
+    let expected = [batches.clone().map(Appended), batches.map(Validated)].concat();
+    assert_eq!(take_events(&mut store), expected);
+    finalize_batch(&mut store, &first);
     assert!(store.get_batch(lower.id).is_none() && store.is_in_chain(upper.id));
 }
 
-/// The limit on heights does not bound placeholders.
 #[test]
-fn o1_leader_cannot_extend_the_chain_by_sending_placeholders() {
-    let mut store = create_store(&[]);
-    store.insert_batch(create_placeholder(ROOT, 1), Some(TERM));
-    follow_branch(&mut store, ROOT.id, TERM);
-    assert_eq!(store.get_tip(), ROOT);
+fn o1_version_1_block_is_accepted_only_under_a_certificate_and_below_any_later_header() {
+    let (block, root) = (create_placeholder(ROOT, 1), create_header(ROOT, 0));
+    let lanes =
+        LaneCommitment { root: Digest::default(), first_height: ROOT.height, replay_cost: 0 };
+    let later_root = FinalityHeader { lanes: Some(lanes), ..root };
+    for (root, anchors, is_accepted) in [
+        (root, certify_tip(block.id), true),
+        (root, certify_tip(ROOT.id), false),
+        (root, propose_tip(block.id), false),
+        (later_root, certify_tip(block.id), false),
+    ] {
+        let mut store = BatchStore::new(root, &[]);
+        store.follow_branch(anchors, TERM);
+        store.insert_batch(block.clone(), Some(TERM));
+        assert_eq!(store.get_batch(block.id).is_some(), is_accepted);
+    }
 }

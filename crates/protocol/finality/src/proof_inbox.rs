@@ -1,13 +1,14 @@
 //! Proofs that await their batch or their verification.
+//!
+//! Each batch of the chain has a slot for one proof, which no other proof can evict.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{BatchRef, Height, SignedProof, ValidatorIndex};
 
-/// Beyond this, the proofs of the highest batches are dropped, and pulled again when they are needed.
-const MAX_PROOF_COUNT: usize = MAX_UNFINALIZED_BATCHES as usize / 2;
+/// Bound on the proofs outside the slots. A dropped one is pulled again when it is needed.
+const MAX_SPARE_PROOFS: usize = 32;
 
 /// Unsolicited proofs are verified last and dropped first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,38 +20,52 @@ pub enum ProofSource {
 
 #[derive(Default)]
 pub struct ProofInbox {
-    /// At most one per batch and sender.
-    proofs: BTreeMap<(ProofSource, BatchRef, ValidatorIndex), Arc<SignedProof>>,
+    /// Each queue holds at most one proof per sender, by source and then by arrival.
+    queues: BTreeMap<BatchRef, Vec<QueuedProof>>,
+}
+
+pub struct QueuedProof {
+    pub source: ProofSource,
+    pub sender: ValidatorIndex,
+    pub proof: Arc<SignedProof>,
 }
 
 impl ProofInbox {
-    pub fn insert_proof(
-        &mut self,
-        source: ProofSource,
-        sender: ValidatorIndex,
-        proof: Arc<SignedProof>,
-    ) {
-        self.proofs.entry((source, proof.value.get_batch_ref(), sender)).or_insert(proof);
-        if self.proofs.len() > MAX_PROOF_COUNT {
-            self.proofs.pop_last();
+    pub fn insert_proof(&mut self, queued: QueuedProof, is_in_chain: impl Fn(BatchRef) -> bool) {
+        let queue = self.queues.entry(queued.proof.value.get_batch_ref()).or_default();
+        if queue.iter().all(|other| other.sender != queued.sender) {
+            queue.insert(queue.partition_point(|other| other.source <= queued.source), queued);
+        }
+        let spares = self.queues.iter_mut().filter_map(|(&batch, queue)| {
+            let spare_count = queue.len() - usize::from(is_in_chain(batch));
+            (spare_count > 0).then_some((spare_count, queue))
+        });
+        let spares: Vec<_> = spares.collect();
+        if spares.iter().map(|(count, _)| count).sum::<usize>() > MAX_SPARE_PROOFS
+            && let Some((_, longest)) = (spares.into_iter())
+                .max_by_key(|(count, queue)| (queue.last().map(|last| last.source), *count))
+        {
+            longest.pop();
+            self.remove_empty_queues();
         }
     }
 
-    /// Removes one proof of `batch`, and returns it with its sender.
-    pub fn take_proof(&mut self, batch: BatchRef) -> Option<(ValidatorIndex, Arc<SignedProof>)> {
-        [ProofSource::Expected, ProofSource::Unsolicited].into_iter().find_map(|source| {
-            let senders =
-                (source, batch, ValidatorIndex(0))..=(source, batch, ValidatorIndex(u16::MAX));
-            let ((.., sender), proof) = self.proofs.extract_if(senders, |_, _| true).next()?;
-            Some((sender, proof))
-        })
+    pub fn take_proof(&mut self, batch: BatchRef) -> Option<QueuedProof> {
+        let first = self.queues.get_mut(&batch)?.remove(0);
+        self.remove_empty_queues();
+        Some(first)
     }
 
     pub fn remove_sender(&mut self, banned: ValidatorIndex) {
-        self.proofs.retain(|(.., sender), _| *sender != banned);
+        self.queues.values_mut().for_each(|queue| queue.retain(|queued| queued.sender != banned));
+        self.remove_empty_queues();
     }
 
     pub fn finalize_height(&mut self, height: Height) {
-        self.proofs.retain(|(_, batch, _), _| batch.height > height);
+        self.queues.retain(|batch, _| batch.height > height);
+    }
+
+    fn remove_empty_queues(&mut self) {
+        self.queues.retain(|_, queue| !queue.is_empty());
     }
 }

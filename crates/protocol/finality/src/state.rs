@@ -11,7 +11,7 @@ use silverbrook_types::{
     Record, Round, SignedProof, Throttle, Time, ValidatorIndex, Verified,
 };
 
-use crate::proof_inbox::{ProofInbox, ProofSource};
+use crate::proof_inbox::{ProofInbox, ProofSource, QueuedProof};
 use crate::{CertificateStore, ProveTask, VerifiedHistory, VerifiedProof};
 
 const MAX_CONCURRENT_VERIFICATIONS: usize = 3;
@@ -103,6 +103,11 @@ impl Finality {
         unproved.map(|slot| (slot.batch.get_ref(), slot.work_ms)).collect()
     }
 
+    /// The work of the batch `id`, if the chain contains it.
+    pub fn get_work_ms(&self, id: BatchId) -> Option<u64> {
+        self.slots.iter().find(|slot| slot.batch.id == id).map(|slot| slot.work_ms)
+    }
+
     pub fn is_verifying(&self, id: BatchId) -> bool {
         self.slots.iter().any(|slot| slot.batch.id == id && slot.is_verifying)
     }
@@ -133,11 +138,11 @@ impl Finality {
     /// A reverted batch may yet be certified, so its proof is kept.
     pub fn revert_above(&mut self, height: Height) {
         while let Some(slot) = self.slots.pop_back_if(|slot| slot.batch.height > height) {
+            self.linked_count = self.linked_count.min(self.slots.len());
             if let Some(proof) = slot.proof.as_ref().map(VerifiedProof::signed) {
-                self.inbox.insert_proof(ProofSource::Expected, proof.signer, proof.clone());
+                self.handle_proof(ProofSource::Expected, proof.signer, proof.clone());
             }
         }
-        self.linked_count = self.linked_count.min(self.slots.len());
     }
 
     pub fn commit_through(&mut self, height: Height) {
@@ -151,7 +156,8 @@ impl Finality {
         proof: Arc<SignedProof>,
     ) {
         if proof.value.transition.height > self.get_proved_height() {
-            self.inbox.insert_proof(source, sender, proof);
+            let is_in_chain = |batch| self.slots.iter().any(|slot| slot.batch.get_ref() == batch);
+            self.inbox.insert_proof(QueuedProof { source, sender, proof }, is_in_chain);
         }
     }
 
@@ -237,7 +243,8 @@ impl Finality {
         for slot in self.slots.iter_mut().filter(|slot| slot.proof.is_none() && !slot.is_verifying)
         {
             if self.verification_count < MAX_CONCURRENT_VERIFICATIONS
-                && let Some((sender, proof)) = self.inbox.take_proof(slot.batch.get_ref())
+                && let Some(QueuedProof { sender, proof, .. }) =
+                    self.inbox.take_proof(slot.batch.get_ref())
             {
                 slot.is_verifying = true;
                 self.verification_count += 1;

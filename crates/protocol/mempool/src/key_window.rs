@@ -66,7 +66,8 @@ impl KeyWindow {
     /// Extends the chain by its next height. Batches without keys count too.
     pub fn append_batch(&mut self, batch: BatchKeys) {
         let insert = |&key| Some((key, self.get_table(key).insert(key.digest, batch.height)?));
-        let reused = batch.keys.iter().filter_map(insert).collect();
+        let previous = batch.keys.iter().filter_map(insert);
+        let reused = previous.filter(|&(_, height)| height < batch.height).collect();
         self.batches.push_back(WindowBatch { batch, reused });
     }
 
@@ -101,6 +102,17 @@ impl KeyWindow {
     /// that is itself finalized fails too.
     pub fn check_finalized(&self, request: &Request) -> Result<(), KeyError> {
         self.check_prefix(request, self.finalized_height)
+    }
+
+    /// Whether `request` has keys and a `checked_height` above the chain. Rule 2 would not exclude a
+    /// second such request with the same key, so no leader is asked to order one before that height.
+    pub fn is_premature(&self, request: &Request) -> bool {
+        let last_height = self.batches.back().map_or(Height(0), |last| last.batch.height);
+        request.iterate_keys().next().is_some()
+            && request
+                .extension
+                .as_ref()
+                .is_some_and(|extension| extension.checked_height > last_height)
     }
 
     pub fn start_selection(&self) -> KeySelection<'_> {

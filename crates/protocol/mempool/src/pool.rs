@@ -11,7 +11,7 @@ use silverbrook_types::{
     Request, RequestKey, SignedRequest, Time, Verified,
 };
 
-use crate::key_window::{KeyError, KeyWindow};
+use crate::key_window::{KeyError, KeySelection, KeyWindow};
 use crate::ordered::{OrderedRequests, iterate_expiries};
 use crate::queue::{Entry, Queue, get_size_class};
 use crate::usage::{USAGE_PERIOD_MS, Usage, compute_cost};
@@ -86,7 +86,7 @@ impl Mempool {
     pub fn has_duplicate(&self, appended: &ChainBatch) -> bool {
         let mut selection = self.keys.start_selection();
         appended.batch.requests.iter().any(|SignedRequest { request, .. }| {
-            self.ordered.contains(request.key, appended.timestamp_ms) || !selection.try_add(request)
+            !self.try_select(&mut selection, request, appended.timestamp_ms)
         })
     }
 
@@ -95,13 +95,18 @@ impl Mempool {
         if self.is_ordered(request.key) { Ok(()) } else { self.keys.check_finalized(request) }
     }
 
+    /// See [`KeyWindow::is_premature`].
+    pub fn is_premature(&self, request: &Request) -> bool {
+        self.keys.is_premature(request)
+    }
+
     /// Whether any leader with a tolerable clock could put `request` in the next batch.
     pub fn is_orderable(&self, now: Time, request: &Request) -> bool {
         let times_ms =
             [now.unix_ms.saturating_sub(MAX_CLOCK_DRIFT_MS), now.unix_ms + MAX_CLOCK_DRIFT_MS];
         times_ms.into_iter().all(|time_ms| request.check_expiry(time_ms).is_ok())
             && !self.is_ordered(request.key)
-            && self.keys.check_request(request).is_ok()
+            && self.has_orderable_keys(request)
     }
 
     /// Succeeds also if the request is already pending or ordered. A forwarded request that cannot be
@@ -122,8 +127,7 @@ impl Mempool {
                 self.ordered_local.entry(request.key).or_insert(entry);
             }
         } else if self.is_preferred(now, request, entry.is_local)
-            && (entry.is_local
-                || entry.is_valid_at(now) && self.keys.check_request(request).is_ok())
+            && (entry.is_local || entry.is_valid_at(now) && self.has_orderable_keys(request))
         {
             let is_growing = self.queue.get(request.key).is_none_or(|old| old.cost < entry.cost);
             if is_growing && !self.has_capacity(now, &entry, usage) {
@@ -136,9 +140,9 @@ impl Mempool {
 
     pub fn handle_chain_event(&mut self, event: &ChainEvent) {
         match event {
-            ChainEvent::Appended(appended) => self.append_batch(appended),
+            ChainEvent::Validated(validated) => self.append_batch(validated),
             ChainEvent::Reverted(height) => self.revert_above(*height),
-            ChainEvent::Committed(_) => {}
+            ChainEvent::Appended(_) | ChainEvent::Rejected(_) | ChainEvent::Committed(_) => {}
             ChainEvent::Finalized(finalized) => self.finalize_batch(finalized),
         }
     }
@@ -219,8 +223,7 @@ impl Mempool {
         for (sequence, Entry { signed, .. }) in self.queue.iterate_by_rank(now, usage) {
             let request = &signed.request;
             if request.check_expiry(timestamp_ms).is_err()
-                || self.ordered.contains(request.key, timestamp_ms)
-                || !selection.try_add(request)
+                || !self.try_select(&mut selection, request, timestamp_ms)
             {
                 continue;
             }
@@ -232,6 +235,22 @@ impl Mempool {
             requests.push((sequence, signed));
         }
         requests
+    }
+
+    /// Whether `request` may follow `selection` in the next batch, at `timestamp_ms`.
+    fn try_select(
+        &self,
+        selection: &mut KeySelection,
+        request: &Request,
+        timestamp_ms: u64,
+    ) -> bool {
+        !self.ordered.contains(request.key, timestamp_ms)
+            && !self.is_premature(request)
+            && selection.try_add(request)
+    }
+
+    fn has_orderable_keys(&self, request: &Request) -> bool {
+        !self.is_premature(request) && self.keys.check_request(request).is_ok()
     }
 
     fn is_ordered(&self, key: RequestKey) -> bool {
@@ -247,8 +266,7 @@ impl Mempool {
         };
         self.queue.get(request.key).is_none_or(|old| {
             get_preference(request, is_local) > get_preference(&old.signed.request, old.is_local)
-                || old.signed.request != *request
-                    && self.keys.check_request(&old.signed.request).is_err()
+                || old.signed.request != *request && !self.has_orderable_keys(&old.signed.request)
         })
     }
 
@@ -281,7 +299,7 @@ impl Mempool {
         let retained_count = self.unfinalized.partition_point(|batch| batch.height <= height);
         let reverted = self.unfinalized.split_off(retained_count);
         self.keys.revert_above(height);
-        // A reverted batch may be invalid, and repeat a request of a retained one.
+        // A reverted batch may reuse the id of an expired request of a retained one.
         self.ordered.clear_unfinalized();
         self.unfinalized
             .iter()

@@ -93,9 +93,7 @@ fn batch_holds_a_key_once_per_member_and_lane() {
     assert_eq!(results.map(|request| selection.try_add(&request)), [true, true, true, false]);
 }
 
-/// The chain holds a batch before rule O2 has checked it, so a batch may repeat a key.
 #[test]
-#[ignore = "known failure: one key remains"]
 fn h2_reverted_batch_with_a_repeated_key_leaves_no_key() {
     let (mut window, request) = (KeyWindow::default(), create_request(0, Lane::Keys, 1, Some(0)));
     let mut invalid = create_batch(2, 2, &request);

@@ -57,7 +57,7 @@ impl Fixture {
     /// Returns the time since which the batch was owed.
     fn append_batch(&mut self, height: u64, requests: &[SignedRequest]) -> Option<u64> {
         let appended = create_batch(height, 1000, requests);
-        self.mempool.handle_chain_event(&ChainEvent::Appended(appended.clone()));
+        self.mempool.handle_chain_event(&ChainEvent::Validated(appended.clone()));
         self.watches.append_batch(self.now, &appended.batch, &self.mempool)
     }
 

@@ -128,7 +128,6 @@ fn create_hidden_branch(seed: u64, batch_count: u64, full_batch_count: u64) -> S
 }
 
 #[test]
-#[ignore = "known failure: no height in 50 s on 10 of 12 seeds"]
 fn h1_certified_branch_above_the_detached_limit_does_not_halt_the_ledger() {
     let create_scenario = |seed| {
         let mut scenario = create_hidden_branch(seed, 64, 4);
@@ -173,7 +172,6 @@ fn create_repeated_key(seed: u64, copy_count: u64) -> Scenario {
 }
 
 #[test]
-#[ignore = "known failure: an honest leader is banned on 12 of 12 seeds"]
 fn h2_reverted_batch_with_a_repeated_key_does_not_get_an_honest_leader_banned() {
     check_seeds(12, |seed| create_repeated_key(seed, 2), is_within_bound);
 }
@@ -212,7 +210,6 @@ fn create_full_proof_inbox(seed: u64, sender_count: usize) -> Scenario {
 }
 
 #[test]
-#[ignore = "known failure: no height in 25 s"]
 fn h4_proofs_of_a_reverted_batch_do_not_halt_the_ledger() {
     check_seeds(6, |seed| create_full_proof_inbox(seed, usize::MAX), |_| true);
 }
@@ -223,7 +220,6 @@ fn control_h4_fewer_proofs_than_the_inbox_holds_do_not_halt_the_ledger() {
 }
 
 #[test]
-#[ignore = "known failure: the ledger halts on 12 of 12 seeds"]
 fn h5_lost_unsynced_height_below_a_full_window_does_not_halt_the_ledger() {
     check_seeds(12, |seed| create_lost_height(seed, 64), |_| true);
 }
@@ -253,7 +249,6 @@ fn create_lost_height(seed: u64, batch_count: u64) -> Scenario {
 /// the second can form a term certificate with the faulty complaints, which no other collector
 /// receives. The second sends that certificate and three shards to one honest relay.
 #[test]
-#[ignore = "known failure: an honest relay is muted on 12 of 12 seeds"]
 fn h6_shards_of_a_term_that_only_the_relay_knows_do_not_get_it_muted() {
     let create_scenario = |seed| {
         let mut scenario = create_scenario(seed, 16, 2, "");
@@ -323,7 +318,6 @@ fn create_invalid_timeouts(seed: u64, group_count: usize) -> Scenario {
 }
 
 #[test]
-#[ignore = "known failure: the ledger stalls for 24 s"]
 fn h3_invalid_timeout_certificates_do_not_stall_the_ledger() {
     check_seeds(3, |seed| create_invalid_timeouts(seed, 400), is_within_bound);
 }
@@ -336,7 +330,6 @@ fn control_h3_invalid_timeout_certificates_of_one_group_stay_within_the_bound() 
 /// Each second, one faulty validator forwards 60 requests with one idempotency key and a
 /// `checked_height` that no batch reaches, and reports the last of them to every validator.
 #[test]
-#[ignore = "known failure: 7 or 8 honest leaders are replaced"]
 fn d2_requests_that_share_a_key_do_not_replace_an_honest_leader() {
     const REQUEST_COUNT: u64 = 60;
     let create_scenario = |seed| {
@@ -495,7 +488,6 @@ fn d9_leader_cannot_make_every_validator_prove_every_batch() {
 }
 
 #[test]
-#[ignore = "known failure: timestamps are 52 s old"]
 fn d10_leader_that_freezes_the_timestamp_is_replaced() {
     let create_scenario = |seed| {
         let strategy = "assigns_all_validators=1,freezes_timestamps=1";

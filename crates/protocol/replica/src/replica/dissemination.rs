@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use silverbrook_broadcast::{BroadcastMessage, BroadcastOutput, PayloadKind, Topic};
+use silverbrook_consensus::ConsensusMessage;
 use silverbrook_finality::ProofSource;
 use silverbrook_memo::memoize;
 use silverbrook_peers::TokenBucket;
-use silverbrook_types::limits::{
-    MAX_CLOCK_DRIFT_MS, MAX_PROOF_BYTES, MAX_UNFINALIZED_BATCHES, RETRY_INTERVAL_MS,
-};
+use silverbrook_types::limits::{MAX_PROOF_BYTES, MAX_UNFINALIZED_BATCHES, RETRY_INTERVAL_MS};
 use silverbrook_types::{
     BatchError, BatchId, BatchProof, ChainBatch, Height, Recipients, Signed, SignedProof, Term,
     Time, ValidatorIndex,
@@ -27,6 +26,8 @@ pub struct Dissemination {
     puller: Puller,
     loss_detector: LossDetector,
     missing_batch: Option<BatchId>,
+    /// The term of the last shard that this validator relayed.
+    relayed_term: Term,
     /// Whether this term's leader has broadcast a batch with a timestamp far from this clock.
     has_skewed_timestamp: bool,
 }
@@ -51,6 +52,7 @@ impl Default for Dissemination {
             puller: Puller::default(),
             loss_detector: LossDetector::default(),
             missing_batch: None,
+            relayed_term: Term(0),
             has_skewed_timestamp: false,
         }
     }
@@ -218,6 +220,12 @@ impl Replica {
     }
 
     fn relay_shard(&mut self, now: Time, to: Vec<ValidatorIndex>, message: BroadcastMessage) {
+        // The leader may have shown its term to this relay alone, and a peer charges a shard of an
+        // unknown term to the relay.
+        if std::mem::replace(&mut self.dissemination.relayed_term, self.term) != self.term {
+            let message = ConsensusMessage::Sync(self.consensus.get_certificates());
+            self.outbox.send(Recipients::Listed(to.clone()), Message::Consensus(message));
+        }
         let distance =
             message.topic().height.0.abs_diff(self.certificates.get_certified_height().0);
         let budget = &mut self.dissemination.relay_budget;
@@ -246,9 +254,7 @@ impl Replica {
         let batch: Arc<ChainBatch> = decode_payload(expected, payload)?;
         check_height(batch.height)?;
         batch.batch.check_form(&self.context.members)?;
-        let max_age_ms = MAX_CLOCK_DRIFT_MS + self.monitor.get_timeout_ms(now);
-        let tolerated_ms =
-            now.unix_ms.saturating_sub(max_age_ms)..=now.unix_ms + MAX_CLOCK_DRIFT_MS;
+        let tolerated_ms = self.get_vote_limits(now).timestamps_ms;
         self.dissemination.has_skewed_timestamp = !tolerated_ms.contains(&batch.timestamp_ms);
         self.batches.insert_batch(batch, Some(term));
         Ok(())

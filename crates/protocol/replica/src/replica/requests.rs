@@ -92,7 +92,7 @@ impl Replica {
         now: Time,
         request: Verified<SignedRequest>,
     ) -> Result<(), SubmitError> {
-        if !self.is_ready() {
+        if !self.is_ready() || self.mempool.is_premature(&request.request) {
             return Err(SubmitError::NotReady);
         }
         request.request.check_expiry(now.unix_ms)?;

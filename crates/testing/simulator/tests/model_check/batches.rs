@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use silverbrook_chain::BatchStore;
+use silverbrook_chain::{Anchors, BatchStore, VoteLimits};
 use silverbrook_types::{
-    BatchId, BatchRef, ChainBatch, Committee, FinalityCertificate, FinalityHeader, Term,
+    BatchId, BatchRef, ChainBatch, Committee, FinalityCertificate, FinalityHeader, Height, Term,
 };
 
 /// An index into a [`BatchTree`]. Genesis is 0.
@@ -65,9 +65,11 @@ impl BatchTree {
         let known: Vec<_> = self.iterate_path(parent_tip).chain(self.iterate_path(tip)).collect();
         let may_vote = |earlier, progress, term| {
             let mut store = self.create_store(&known, earlier, progress, term);
-            store.follow_branch(self.get_id(tip), Term(0));
-            store.mark_certified(self.get_id(parent_tip));
-            store.find_valid_extension(self.get_id(parent_tip), self.get_id(tip)).is_some()
+            let (certified, tip) = (self.get_id(parent_tip), self.get_id(tip));
+            store.follow_branch(Anchors { certified, proposed: Some(tip) }, Term(0));
+            while store.poll_event(|_| false).is_some() {}
+            let limits = VoteLimits { max_height: Height(u64::MAX), timestamps_ms: 0..=u64::MAX };
+            store.may_order(certified, tip, &limits)
         };
         known.iter().any(|&earlier| {
             [Progress::Followed, Progress::Committed, Progress::Finalized]
@@ -90,10 +92,13 @@ impl BatchTree {
         for node in known.iter().filter_map(|&index| self.get_node(index)) {
             store.insert_batch(node.batch.clone(), term);
             if node.is_valid {
-                store.mark_valid(node.batch.id);
+                store.mark_checked(node.batch.id);
             }
         }
-        store.follow_branch(self.get_id(earlier), Term(0));
+        store.follow_branch(
+            Anchors { certified: root.id, proposed: Some(self.get_id(earlier)) },
+            Term(0),
+        );
         if progress == Progress::Committed {
             store.commit_through(self.get_id(earlier));
         }
