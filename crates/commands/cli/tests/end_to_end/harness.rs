@@ -11,7 +11,11 @@ use serde_json::Value;
 pub use silverbrook_devnet::ports::find_free_ports;
 use tempfile::TempDir;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_silverbrook");
+/// `RELEASE_BINARY` lets a released binary write the fixtures.
+const BINARY: &str = match option_env!("RELEASE_BINARY") {
+    Some(path) => path,
+    None => env!("CARGO_BIN_EXE_silverbrook"),
+};
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Proving fills a small machine, so one cluster runs at a time.

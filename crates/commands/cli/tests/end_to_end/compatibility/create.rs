@@ -1,21 +1,25 @@
-//! Writes the fixtures of this release's format version.
+//! Writes the fixtures of a release. `fixtures/README.md` has the command.
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rustix::process::Signal;
 use serde_json::{Map, Value, json};
 use silverbrook_node::{Evidence, KeyKind};
 use silverbrook_state::State;
 use silverbrook_storage::Options;
-use silverbrook_types::limits::FORMAT_VERSION;
 use silverbrook_types::{
     BatchProof, Block, Height, QuorumCertificate, Round, Signed, SigningDomain, Term,
     ValidatorIndex, ValidatorKeys, encode,
 };
 use walkdir::WalkDir;
 
+use super::payments::{
+    HALF_PAID_SUBMIT, KEYED_TRANSFER, PENDING_TRANSFER, REPEATED_SUBMIT, post_desk_transfer,
+};
 use super::{
     PLACEHOLDER_NAME, SUBMIT, URL_PREFIX, copy_tree, follow_ledger, get_fixture_directory,
     open_storage,
@@ -37,7 +41,7 @@ const PAYMENTS: &str = "from,to,amount,reference,linked
 ";
 const SETTINGS: &str = "--accounts-file accounts.csv --account-quota 10 --seed public-test-keys";
 pub const WARNING: &str = "# TEST ONLY: the keys of this ledger are public.\n";
-const FILE_NAMES: [&str; 17] = [
+const FILE_NAMES: [&str; 22] = [
     "accounts.csv",
     "audit-state.json",
     "audit.bundle",
@@ -50,7 +54,12 @@ const FILE_NAMES: [&str; 17] = [
     "history.archive",
     "net",
     "payments.csv",
-    "payments.csv.journal",
+    "call.receipt",
+    "desk.token",
+    "half-paid.csv",
+    "repeated.csv",
+    "tokens.toml",
+    "tokens.toml.log",
     "profile.toml",
     "receipts.csv",
     "token",
@@ -60,11 +69,13 @@ const FILE_NAMES: [&str; 17] = [
 #[test]
 #[ignore = "writes into the repository; run it once for each new format version"]
 fn create_fixtures() {
-    let target = get_fixture_directory(FORMAT_VERSION);
+    let target = get_fixture_directory(std::env::var("FIXTURE_VERSION").unwrap());
     assert!(!target.exists(), "{} exists, and a released fixture never changes", target.display());
     let workspace = Workspace::new();
     write_member_files(&workspace);
+    let payments = start_payments(&workspace);
     let mut expected = run_ledger(&workspace);
+    expected["payments"] = payments;
     let genesis_root = expected["genesis_root"].as_str().unwrap().to_owned();
     write_snapshot_and_index(&workspace);
     write_evidence(&workspace);
@@ -77,6 +88,7 @@ fn create_fixtures() {
         [
             "genesis assemble --contributions contributions --accounts-file accounts.csv --output new".into(),
             format!("verify {root} trade.receipt"),
+            format!("verify {root} call.receipt"),
             format!("verify {root} balance.proof"),
             format!("audit {root} --bundle audit.bundle"),
             format!("history verify {root} --genesis-file net/genesis.json --archive history.archive"),
@@ -102,20 +114,54 @@ pub fn save_fixtures(workspace: &Workspace, names: &[&str], target: &Path) {
     }
 }
 
-/// Finalizes and aggregates a few batches, and returns the results to expect from them.
-fn run_ledger(workspace: &Workspace) -> Value {
+/// Pays in every way, and interrupts three commands. Returns the results of the keyed payments.
+fn start_payments(workspace: &Workspace) -> Value {
     workspace.write_file("payments.csv", PAYMENTS);
-    let devnet = workspace.start_devnet(SETTINGS);
-    let (genesis_root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+    let devnet = workspace.start_devnet(&format!("{SETTINGS} --prover-threads 1"));
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 250 --link 0:2:3";
     workspace.expect_json(0, &format!("{transfer} --reference 7001 --receipt trade.receipt"));
-    workspace.expect_json(1, &format!("{SUBMIT} --receipts receipts.csv"));
+    workspace.expect_json(1, &format!("{SUBMIT} --allow-partial --receipts receipts.csv"));
+    let keyed = workspace.expect_json(0, &format!("{KEYED_TRANSFER} --receipt call.receipt"));
+
+    let add = "token add --tokens tokens.toml --name desk --accounts 0 --max-daily-amount 30";
+    workspace.write_file("desk.token", workspace.expect_json(0, add)["token"].as_str().unwrap());
+    let call = post_desk_transfer(workspace, CREATE);
+
+    workspace.write_file("repeated.csv", "from,to,amount\n0,1,10000\n");
+    workspace.expect_json(0, REPEATED_SUBMIT.strip_suffix(" --repeat").unwrap());
+    let rows: String = (0..1030).map(|row| format!("0,1,1,R{row}\n")).collect();
+    workspace.write_file("half-paid.csv", format!("from,to,amount,reference\n{rows}"));
+    for command in [REPEATED_SUBMIT, HALF_PAID_SUBMIT, PENDING_TRANSFER] {
+        interrupt_command(workspace, devnet.get_field(0, "api_url"), command);
+    }
+    assert_eq!(workspace.get_path("net/pending").read_dir().unwrap().count(), 2);
+    json!({ "keyed": keyed, "call": call })
+}
+
+/// Kills `command` once its first request is ordered, and waits until that is finalized.
+fn interrupt_command(workspace: &Workspace, url: &str, command: &str) {
+    let get_height = |stage: &str| {
+        let status = Command::new("curl").arg(format!("{url}/v1/status")).output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&status).unwrap()["heights"][stage].as_u64().unwrap()
+    };
+    let height = get_height("finalized") + 1;
+    let mut process = workspace.start_command(command);
+    assert!((0..10_000).any(|_| get_height("ordered") >= height), "{}", process.read_log());
+    process.send_signal(Signal::KILL);
+    assert_eq!(process.wait_for_exit(), None);
+    wait_until("the request is finalized", || get_height("finalized") == height);
+}
+
+/// Finalizes one more batch and aggregates all, and returns the results to expect from them.
+fn run_ledger(workspace: &Workspace) -> Value {
+    let devnet = workspace.start_devnet(SETTINGS);
+    let (genesis_root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
     let opened = {
-        let (_gateway, caller) = start_gateway(workspace, CREATE);
+        let (_gateway, caller) = start_gateway(workspace, RESTART);
         caller.post_json("/v1/accounts", "open", "")
     };
-    // A second start truncates the store's journal, which is created with 64 MiB.
-    drop(start_gateway(workspace, RESTART));
+    // A second use truncates a key cache's journal, which is created with 64 MiB.
+    workspace.expect_json(0, KEYED_TRANSFER);
 
     let height = &opened["height"];
     let read = format!("--min-height {height} --timeout 300");
@@ -159,7 +205,7 @@ fn write_snapshot_and_index(workspace: &Workspace) {
     let index_directory = workspace.get_path("net/validator-0/data/index");
     wait_until("an index run is written", || {
         let mut entries = index_directory.read_dir().unwrap();
-        entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(".run."))
+        entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(".run"))
     });
 }
 
@@ -196,10 +242,11 @@ fn write_evidence(workspace: &Workspace) {
     }
 }
 
-/// Removes what names this machine or its core count, and all copies of the proofs but one.
+/// Removes what names this machine or its core count, and all batch proofs but one.
 fn remove_unneeded_files(workspace: &Workspace) {
     fs::remove_file(workspace.get_path("net/cluster.json")).unwrap();
-    fs::remove_dir_all(workspace.get_path("net/submitted")).unwrap();
+    let segments = workspace.get_path("net/validator-0/data/proofs").read_dir().unwrap();
+    fs::remove_file(segments.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
     for index in 0..4 {
         let name = format!("net/validator-{index}/node.toml");
         let text = workspace.read_file(&name);

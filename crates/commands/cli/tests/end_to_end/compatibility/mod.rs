@@ -1,8 +1,9 @@
-//! The files that the first release wrote, in `fixtures/v1`, still open and mean the same.
+//! The files that earlier releases wrote, in `fixtures/`, still open and mean the same.
 
 mod create;
 mod history;
 mod outputs;
+mod payments;
 mod retention;
 mod unknown_versions;
 mod upgrade;
@@ -19,7 +20,7 @@ use silverbrook_types::{BatchProof, Committee, GenesisDescriptor, Height};
 use walkdir::WalkDir;
 
 use crate::gateway::{COMMAND, RESTART, start_gateway};
-use crate::harness::{Workspace, lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 /// Keeps an empty directory in Git, and is not copied.
 const PLACEHOLDER_NAME: &str = ".gitkeep";
@@ -38,11 +39,31 @@ struct Fixtures {
 
 impl Fixtures {
     fn copy() -> Self {
+        Self::copy_version(1)
+    }
+
+    fn copy_each_version() -> impl Iterator<Item = Self> {
+        [1, 2].into_iter().map(Self::copy_version)
+    }
+
+    fn copy_version(version: u16) -> Self {
         let workspace = Workspace::new();
-        copy_tree(&get_fixture_directory(1), &workspace.get_path(""));
+        copy_tree(&get_fixture_directory(version), &workspace.get_path(""));
         let expected: Value = serde_json::from_str(&workspace.read_file("expected.json")).unwrap();
         let genesis_root = expected["genesis_root"].as_str().unwrap().to_owned();
         Self { workspace, genesis_root, expected }
+    }
+
+    /// Starts the devnet, with validator 3 restored from its backup.
+    fn resume_ledger(&self) -> Devnet {
+        let workspace = &self.workspace;
+        fs::remove_dir_all(workspace.get_path("net/validator-3/data")).unwrap();
+        workspace
+            .expect_json(0, "backup restore --config net/validator-3/node.toml --backup backup");
+        let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+        assert_eq!(devnet.get_genesis_root(), self.genesis_root);
+        self.repeat_commands("online");
+        devnet
     }
 
     /// Runs each command of a section of `expected.json`. A result may have gained keys.
@@ -109,25 +130,32 @@ fn assert_contains(actual: &Value, expected: &Value) {
 
 #[test]
 fn genesis_receipt_balance_proof_bundle_and_archive_verify_offline() {
-    let fixtures = Fixtures::copy();
-    assert_eq!(fixtures.expected["offline"].as_object().unwrap().len(), 5);
-    fixtures.repeat_commands("offline");
+    for (fixtures, command_count) in Fixtures::copy_each_version().zip([5, 6]) {
+        assert_eq!(fixtures.expected["offline"].as_object().unwrap().len(), command_count);
+        fixtures.repeat_commands("offline");
+    }
 }
 
 #[test]
 fn evidence_of_each_kind_verifies_offline_and_names_its_offender() {
-    let Fixtures { workspace, .. } = Fixtures::copy();
-    for kind in ["equivocation", "unsound_proof"] {
-        let result = workspace.expect_json(0, &format!("{EVIDENCE} evidence/{kind}.evidence"));
-        let expected = json!({ "valid": true, "kind": kind, "validator": 3, "name": "member-3" });
-        assert_contains(&result, &expected);
+    for Fixtures { workspace, .. } in Fixtures::copy_each_version() {
+        for kind in ["equivocation", "unsound_proof"] {
+            let result = workspace.expect_json(0, &format!("{EVIDENCE} evidence/{kind}.evidence"));
+            let expected =
+                json!({ "valid": true, "kind": kind, "validator": 3, "name": "member-3" });
+            assert_contains(&result, &expected);
+        }
     }
 }
 
 /// A validator replaces a file that it cannot read, so its start alone would not show this.
 #[test]
 fn voting_log_snapshot_aggregate_and_batch_proofs_are_read_intact() {
-    let Fixtures { workspace, expected, .. } = Fixtures::copy();
+    check_data_directory(Fixtures::copy_version(1), 3);
+    check_data_directory(Fixtures::copy_version(2), 1);
+}
+
+fn check_data_directory(Fixtures { workspace, expected, .. }: Fixtures, proof_count: usize) {
     let height = Height(expected["height"].as_u64().unwrap());
     let (committee, storage) = open_storage(&workspace, Options::default());
     let recovered = storage.recover().unwrap();
@@ -137,7 +165,7 @@ fn voting_log_snapshot_aggregate_and_batch_proofs_are_read_intact() {
     assert_eq!(recovered.snapshot.unwrap().height, Height(1));
     assert_eq!((storage.get_finalized_height(), storage.list_gaps()), (height, Vec::new()));
     assert_eq!(storage.read_aggregate().unwrap().unwrap().0, height);
-    for height in (1..=height.0).map(Height) {
+    for height in (1..=height.0).rev().take(proof_count).map(Height) {
         let signed = storage.read_proof(height).unwrap().unwrap();
         signed.verify_signature(&committee).unwrap();
         let BatchProof { transition, outcomes, stark, .. } = &signed.value;
@@ -149,12 +177,8 @@ fn voting_log_snapshot_aggregate_and_batch_proofs_are_read_intact() {
 #[test]
 fn ledger_resumes_with_its_history_and_repeats_no_payment() {
     let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
-    let Fixtures { workspace, genesis_root, expected } = &fixtures;
-    fs::remove_dir_all(workspace.get_path("net/validator-3/data")).unwrap();
-    workspace.expect_json(0, "backup restore --config net/validator-3/node.toml --backup backup");
-    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
-    assert_eq!(devnet.get_genesis_root(), genesis_root);
-    fixtures.repeat_commands("online");
+    let Fixtures { workspace, expected, .. } = &fixtures;
+    let devnet = fixtures.resume_ledger();
 
     workspace.expect_json(1, &format!("{SUBMIT} --receipts new-receipts.csv"));
     assert_eq!(workspace.read_file("new-receipts.csv"), workspace.read_file("receipts.csv"));
@@ -172,7 +196,12 @@ fn ledger_resumes_with_its_history_and_repeats_no_payment() {
         fs::remove_dir_all(workspace.get_path(directory)).unwrap();
         workspace.expect_error(2, &format!("{COMMAND} {RESTART}"), message);
     }
+    check_continuation(&fixtures, &devnet, "0,8999999999999999718\n1,262\n2,113\n3,0\n4,7\n");
+}
 
+/// Pays 7 credits from account 0 to account 4, compares all balances, and audits from genesis.
+fn check_continuation(fixtures: &Fixtures, devnet: &Devnet, expected_balances: &str) {
+    let Fixtures { workspace, genesis_root, .. } = fixtures;
     let profile = (0..4).fold(workspace.read_file("profile.toml"), |text, index| {
         text.replace(
             &format!("\"{URL_PREFIX}{index}\""),
@@ -185,7 +214,7 @@ fn ledger_resumes_with_its_history_and_repeats_no_payment() {
     for index in 0..4 {
         let balances = format!("balances --cluster net --validator {index} --min-height {height}");
         workspace.expect_json(0, &format!("{balances} --timeout 300 --output balances.csv"));
-        let rows = "account,balance\n0,8999999999999999718\n1,262\n2,113\n3,0\n4,7\n";
+        let rows = format!("account,balance\n{expected_balances}");
         assert_eq!(workspace.read_file("balances.csv"), rows);
     }
 

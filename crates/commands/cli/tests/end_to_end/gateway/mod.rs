@@ -25,7 +25,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
 pub struct Caller {
     http: Client,
     url: String,
-    token: String,
+    pub token: String,
 }
 
 pub fn start_gateway(workspace: &Workspace, arguments: &str) -> (Process, Caller) {

@@ -1,6 +1,6 @@
-//! A ledger that release 1 left with unfinalized heights continues under this release.
+//! A ledger that an earlier release left with unfinalized heights continues under this release.
 
-mod release_1;
+mod old_release;
 mod stored_state;
 
 use std::collections::HashMap;
@@ -13,19 +13,27 @@ use self::stored_state::{Stage, StoredStates};
 use super::{assert_contains, copy_tree, get_fixture_directory};
 use crate::harness::{Process, Workspace, find_free_ports, lock_machine, wait_until};
 
-const FIXTURE_VERSION: &str = "1-unfinalized";
 const VALIDATOR_COUNT: usize = 4;
 
-/// The first quorum includes the validator that is furthest behind, and is killed once more.
 #[test]
 fn ledger_killed_under_load_keeps_its_unfinalized_heights_and_audits_from_genesis() {
+    resume_unfinalized_ledger(1);
+}
+
+#[test]
+fn ledger_of_release_2_killed_under_load_keeps_its_unfinalized_heights() {
+    resume_unfinalized_ledger(2);
+}
+
+/// The first quorum includes the validator that is furthest behind, and is killed once more.
+fn resume_unfinalized_ledger(version: u16) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    copy_tree(&get_fixture_directory(FIXTURE_VERSION), &workspace.get_path(""));
+    copy_tree(&get_fixture_directory(format!("{version}-unfinalized")), &workspace.get_path(""));
     let port = find_free_ports(2 * VALIDATOR_COUNT as u16).unwrap();
     let generate = format!("devnet --dir net --generate-only --base-port {port}");
     assert_eq!(workspace.run_command(&generate).code, 0);
     let stored = StoredStates::read_all(&workspace);
-    assert!(stored.has_every_stage(), "{:?}", stored.list_stages());
+    assert!(stored.has_every_stage(version), "{:?}", stored.list_stages());
     assert!(!read_results(&workspace, "receipts.csv", "row").is_empty());
 
     let order = stored.sort_validators_by_height();

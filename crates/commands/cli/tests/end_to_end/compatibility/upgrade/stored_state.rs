@@ -1,4 +1,4 @@
-//! What the validators had stored when release 1 stopped, and the check that a history agrees with it.
+//! What the validators had stored when an earlier release stopped, and the check that a history agrees with it.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use super::{VALIDATOR_COUNT, copy_tree};
 use crate::harness::Workspace;
 
-/// How far an unfinalized block of release 1 had come.
+/// How far an unfinalized batch had come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     /// A certified block without a batch.
@@ -56,11 +56,19 @@ impl StoredStates {
         self.list_unfinalized().into_iter().map(|(_, stage)| stage).collect()
     }
 
-    /// Whether every stage occurs, with a placeholder between two batches.
-    pub fn has_every_stage(&self) -> bool {
+    /// Whether every stage occurs, with a placeholder between two batches. Format `version` 2 has no
+    /// placeholders, and its highest certificate shows only the latest commit.
+    pub fn has_every_stage(&self, version: u16) -> bool {
         let stages = self.list_stages();
-        [Stage::Certified, Stage::Committed, Stage::Proved].iter().all(|it| stages.contains(it))
-            && stages.iter().dedup().tuple_windows().any(|(_, it, _)| *it == Stage::Placeholder)
+        let mut windows = stages.iter().dedup().tuple_windows();
+        let has_placeholder = windows.any(|(_, stage, _)| *stage == Stage::Placeholder);
+        let [has_certified, has_committed, has_proved] =
+            [Stage::Certified, Stage::Committed, Stage::Proved]
+                .map(|stage| stages.contains(&stage));
+        match version {
+            1 => has_proved && has_certified && has_committed && has_placeholder,
+            _ => has_proved && (has_certified || has_committed),
+        }
     }
 
     /// Checks that the history of validator `index` has every header that any validator had signed or
@@ -89,7 +97,7 @@ impl StoredStates {
             return Vec::new();
         };
         let chain = self.list_ancestors(highest.tip);
-        let parents = chain.iter().map(|batch| batch.version_1_block().unwrap().parent);
+        let parents = chain.iter().filter_map(|batch| Some(batch.version_1_block()?.parent));
         let commit = parents.chain([highest]).rfind(|it| it.parent_round.next() == it.round);
         let committed_count = commit.map_or(0, |it| self.list_ancestors(it.parent_tip).len());
         let get_stage = |index, batch: &ChainBatch| {

@@ -1,4 +1,4 @@
-//! Runs the binary of release 1, whose path is in `RELEASE_1_BINARY`. `fixtures/README.md` has the commands.
+//! Runs the binary of an earlier release, whose path is in `OLD_BINARY`. `fixtures/README.md` has the commands.
 
 use std::fs;
 use std::ops::Range;
@@ -12,8 +12,8 @@ use rustix::process::Signal;
 
 use super::stored_state::{Stage, StoredStates};
 use super::{
-    FIXTURE_VERSION, VALIDATOR_COUNT, audit_ledger, check_ledger, format_node_command,
-    get_fixture_directory, kill_validator, read_results, start_validator,
+    VALIDATOR_COUNT, audit_ledger, check_ledger, format_node_command, get_fixture_directory,
+    kill_validator, read_results, start_validator,
 };
 use crate::compatibility::SUBMIT;
 use crate::compatibility::create::{WARNING, save_fixtures};
@@ -27,7 +27,7 @@ const PAYMENT_REFERENCES: Range<u64> = 1_000_000..1_000_040;
 /// Each finalized height adds a proof of 300 kB to the fixture.
 const MAX_FIXTURE_HEIGHT: u64 = 2;
 
-/// A ledger of release 1 under load.
+/// A ledger of an earlier release under load.
 struct Run {
     bench: Process,
     validators: Vec<Process>,
@@ -36,10 +36,10 @@ struct Run {
 }
 
 /// Even seeds kill every validator before the first upgrade. Odd ones upgrade one at a time, so that
-/// release 1 continues without the first. This release finishes an interrupted `submit`.
+/// the earlier release continues without the first. This release finishes an interrupted `submit`.
 #[test]
-#[ignore = "needs the binary of release 1"]
-fn ledgers_of_release_1_survive_kills_and_upgrades_in_random_order() {
+#[ignore = "needs the binary of an earlier release"]
+fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
     let (_machine, first_seed) = (lock_machine(), read_variable("FIRST_SEED").unwrap_or(0u64));
     for seed in (first_seed..).take(read_variable("SEED_COUNT").unwrap_or(10)) {
         let mut run = Run::start(seed);
@@ -49,7 +49,7 @@ fn ledgers_of_release_1_survive_kills_and_upgrades_in_random_order() {
         let rows: String =
             PAYMENT_REFERENCES.map(|it| format!("{},15,1,{it}\n", it % 4 * 4)).collect();
         run.workspace.write_file("payments.csv", format!("from,to,amount,reference\n{rows}"));
-        let mut submit = start_release_1(&run.workspace, SUBMIT);
+        let mut submit = start_old_release(&run.workspace, SUBMIT);
         if seed % 2 == 0 {
             run.kill_validators(400);
         }
@@ -61,9 +61,10 @@ fn ledgers_of_release_1_survive_kills_and_upgrades_in_random_order() {
             if run.rng.random_bool(0.25) {
                 kill_validator(&mut run.validators[index]);
                 if run.validators[index].read_log().contains("started") {
-                    let mut rollback = start_release_1(&run.workspace, &format_node_command(index));
+                    let mut rollback =
+                        start_old_release(&run.workspace, &format_node_command(index));
                     rollback.wait_for_exit();
-                    assert!(rollback.read_log().contains("has format version 2"));
+                    assert!(rollback.read_log().contains("has format version"));
                 }
                 run.validators[index] = start_validator(&run.workspace, index);
             }
@@ -86,11 +87,12 @@ fn ledgers_of_release_1_survive_kills_and_upgrades_in_random_order() {
 }
 
 #[test]
-#[ignore = "needs the binary of release 1, and writes into the repository"]
+#[ignore = "needs the binary of an earlier release, and writes into the repository"]
 fn create_unfinalized_fixture() {
-    let target = get_fixture_directory(FIXTURE_VERSION);
+    let version = read_variable("FIXTURE_VERSION").expect("FIXTURE_VERSION is unset");
+    let target = get_fixture_directory(format!("{version}-unfinalized"));
     let (workspace, stored) =
-        std::iter::repeat_with(try_kill_at_every_stage).flatten().next().unwrap();
+        std::iter::repeat_with(|| try_kill_at_every_stage(version)).flatten().next().unwrap();
     fs::remove_file(workspace.get_path("net/cluster.json")).unwrap();
     for (rank, index) in stored.sort_validators_by_height().into_iter().rev().enumerate() {
         let name = format!("net/validator-{index}/node.toml");
@@ -105,7 +107,7 @@ fn create_unfinalized_fixture() {
 }
 
 /// `None` unless the kill leaves every stage, a saved transfer and a validator that is behind.
-fn try_kill_at_every_stage() -> Option<(Workspace, StoredStates)> {
+fn try_kill_at_every_stage(version: u16) -> Option<(Workspace, StoredStates)> {
     let mut run = Run::start(rand::random());
     run.sleep_randomly(400);
     kill_validator(&mut run.validators[VALIDATOR_COUNT - 1]);
@@ -114,7 +116,7 @@ fn try_kill_at_every_stage() -> Option<(Workspace, StoredStates)> {
     let stored = StoredStates::read_all(&run.workspace);
     let heights = stored.list_finalized_heights();
     println!("finalized {heights:?}, unfinalized {:?}", stored.list_stages());
-    let is_suitable = stored.has_every_stage()
+    let is_suitable = stored.has_every_stage(version)
         && (heights.iter().min()? + 1..=MAX_FIXTURE_HEIGHT).contains(heights.iter().max()?)
         && run.bench.wait_for_exit().is_some()
         && !read_results(&run.workspace, "receipts.csv", "row").is_empty();
@@ -124,7 +126,7 @@ fn try_kill_at_every_stage() -> Option<(Workspace, StoredStates)> {
 impl Run {
     fn start(seed: u64) -> Self {
         let workspace = Workspace::new();
-        let start_command = |arguments: &str| start_release_1(&workspace, arguments);
+        let start_command = |arguments: &str| start_old_release(&workspace, arguments);
         let port = read_variable("BASE_PORT")
             .unwrap_or_else(|| find_free_ports(2 * VALIDATOR_COUNT as u16).unwrap());
         // The devnet only initializes the data directories.
@@ -166,11 +168,11 @@ impl Run {
 
 fn wait_for_height(workspace: &Workspace, height: u64) {
     let balance = format!("balance --cluster net --account 0 --timeout 100 --min-height {height}");
-    start_release_1(workspace, &balance).expect_json(0);
+    start_old_release(workspace, &balance).expect_json(0);
 }
 
-fn start_release_1(workspace: &Workspace, arguments: &str) -> Process {
-    let binary: String = read_variable("RELEASE_1_BINARY").expect("RELEASE_1_BINARY is unset");
+fn start_old_release(workspace: &Workspace, arguments: &str) -> Process {
+    let binary: String = read_variable("OLD_BINARY").expect("OLD_BINARY is unset");
     workspace.start_process([binary.as_str()].into_iter().chain(arguments.split(' ')))
 }
 

@@ -1,0 +1,47 @@
+//! The payments that release 2 finished or left interrupted, in `fixtures/v2`, are each paid once.
+
+use serde_json::{Value, json};
+
+use super::{Fixtures, SUBMIT, assert_contains, check_continuation};
+use crate::gateway::{RESTART, start_gateway};
+use crate::harness::{Workspace, lock_machine};
+
+pub const KEYED_TRANSFER: &str =
+    "transfer --cluster net --from 0 --to 1 --amount 40 --reference INV-0042 --key invoice-42";
+/// Killed after its request was ordered, as are the next two.
+pub const PENDING_TRANSFER: &str = "transfer --cluster net --from 0 --to 2 --amount 500";
+pub const REPEATED_SUBMIT: &str = "submit --cluster net --transfers repeated.csv --repeat";
+/// 1,024 of its 1,030 rows are paid.
+pub const HALF_PAID_SUBMIT: &str = "submit --cluster net --transfers half-paid.csv";
+
+#[test]
+fn ledger_of_release_2_resumes_and_pays_each_interrupted_command_once() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(2));
+    let Fixtures { workspace, expected, .. } = &fixtures;
+    let devnet = fixtures.resume_ledger();
+
+    let mut keyed = expected["payments"]["keyed"].clone();
+    keyed["saved_earlier"] = true.into();
+    assert_contains(&workspace.expect_json(0, KEYED_TRANSFER), &keyed);
+    assert_contains(&post_desk_transfer(workspace, RESTART), &expected["payments"]["call"]);
+    let (_gateway, caller) = start_gateway(workspace, RESTART);
+    assert_contains(&caller.post_json("/v1/accounts", "open", ""), &expected["opened"]);
+    let pending_height = workspace.expect_json(0, PENDING_TRANSFER)["height"].as_u64().unwrap();
+    assert_eq!(pending_height + 1, expected["height"]);
+    for (command, code, paid_count) in
+        [(SUBMIT, 1, 0), (REPEATED_SUBMIT, 0, 0), (HALF_PAID_SUBMIT, 0, 6)]
+    {
+        assert_eq!(workspace.expect_json(code, command)["paid_now"], paid_count, "{command}");
+    }
+    check_continuation(&fixtures, &devnet, "0,8999999999999978128\n1,21352\n2,613\n3,0\n4,7\n");
+}
+
+/// Starts a gateway, and sends a keyed transfer with the named token `desk`.
+pub fn post_desk_transfer(workspace: &Workspace, arguments: &str) -> Value {
+    let (_gateway, mut caller) =
+        start_gateway(workspace, &format!("{arguments} --tokens tokens.toml"));
+    caller.wait_until_ready();
+    caller.token = workspace.read_file("desk.token");
+    let transfer = json!({ "from": 0, "to": 1, "amount": "20", "reference": "Zähler 7" });
+    caller.post_json("/v1/transfers", "trade-1", json!({ "transfers": [transfer] }))
+}
