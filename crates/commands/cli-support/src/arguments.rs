@@ -4,8 +4,11 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use silverbrook_client::LedgerPoint;
+use jiff::tz::TimeZone;
+use silverbrook_client::{Day, LedgerPoint, Rfc3339Time, Zone};
 use silverbrook_types::Height;
+
+use crate::error::InputError;
 
 const MAX_SECONDS: f64 = 1e8;
 
@@ -36,29 +39,41 @@ pub struct ReadArguments {
 }
 
 /// Chooses a past height, in a command that has [`ReadArguments`].
-#[derive(Clone, Copy, clap::Args)]
+#[derive(clap::Args)]
 pub struct PointArguments {
     /// Read the state after this height
-    #[arg(long, value_name = "H", conflicts_with_all = ["at_time", "min_height"])]
+    #[arg(long, value_name = "H", conflicts_with_all = ["at_time", "at_date", "min_height"])]
     at_height: Option<Height>,
     /// Read the last height at or before this time, such as 2027-01-31T23:59:59.999+01:00
-    #[arg(long, value_name = "RFC3339", conflicts_with = "min_height", value_parser = parse_time)]
-    at_time: Option<jiff::Timestamp>,
+    #[arg(long, value_name = "RFC3339", conflicts_with_all = ["at_date", "min_height"])]
+    at_time: Option<Rfc3339Time>,
+    /// Read the last height of this day, which must have ended
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "min_height")]
+    at_date: Option<Day>,
+    /// The time zone of --at-date, such as Europe/Berlin [default: this host's]
+    #[arg(long, value_name = "NAME", requires = "at_date")]
+    time_zone: Option<Zone>,
 }
 
 #[derive(clap::Args)]
 pub struct ArchiveArguments {
-    /// Read this archive, or directory of archives from height 1 on, instead of asking validators
+    /// Read this archive, or directory of archives, instead of the history that validators keep
     #[arg(long, value_name = "PATH", conflicts_with = "validator")]
     pub archive: Option<PathBuf>,
 }
 
 impl PointArguments {
-    pub fn get_point(self) -> LedgerPoint {
-        LedgerPoint::new(self.at_height, self.at_time)
+    pub fn find_point(&self) -> Result<LedgerPoint, InputError> {
+        let time = match self.at_date {
+            Some(day) => day.find_end(&resolve_time_zone(&self.time_zone)?),
+            None => self.at_time.map(|time| time.0),
+        };
+        Ok(LedgerPoint::new(self.at_height, time))
     }
 }
 
-fn parse_time(text: &str) -> Result<jiff::Timestamp, &'static str> {
-    text.parse().map_err(|_| "expected a time with its offset, such as 2027-01-31T23:59:59+01:00")
+/// The value of `--time-zone`, or else this host's time zone.
+pub fn resolve_time_zone(argument: &Option<Zone>) -> Result<TimeZone, InputError> {
+    let zone = argument.clone().map_or_else(Zone::from_system, Ok);
+    zone.map(|zone| zone.0).map_err(|error| InputError(format!("{error}; give --time-zone")))
 }

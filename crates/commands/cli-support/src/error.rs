@@ -3,6 +3,9 @@
 use std::fmt::Display;
 use std::process::ExitCode;
 
+use silverbrook_api::ErrorCode;
+use silverbrook_client::ClientError;
+
 /// An argument or input file is wrong, so repeating the command unchanged cannot succeed.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -32,5 +35,6 @@ impl<T, E: Display> InputContext<T> for Result<T, E> {
 }
 
 pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
-    ExitCode::from(if error.is::<InputError>() { 2 } else { 1 })
+    let is_future_time = matches!(error.downcast_ref(), Some(ClientError::Refused(problem)) if problem.code == ErrorCode::PeriodNotEnded);
+    ExitCode::from(if error.is::<InputError>() || is_future_time { 2 } else { 1 })
 }

@@ -62,6 +62,15 @@ impl HistorySource {
     }
 }
 
+/// Warns that a listing without a start omits the heights through `pruned_height`.
+pub fn warn_if_pruned(pruned_height: Option<Height>) {
+    if let Some(height) = pruned_height {
+        tracing::warn!(
+            "the transfers through height {height} are not listed; they need --archive with those heights"
+        );
+    }
+}
+
 /// Repeats `call` while the validator is unreachable or names a retry delay. A final refusal is
 /// returned as a [`CallError`].
 pub async fn retry_call<T>(

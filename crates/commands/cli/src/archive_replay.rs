@@ -1,112 +1,176 @@
-//! Reads balances and transfers from archives instead of from validators.
+//! Reads balances and transfers from archives instead of from the validators' history.
 
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use silverbrook_client::LedgerPoint;
-use silverbrook_state::State;
-use silverbrook_storage::{ArchiveReader, list_archives};
+use silverbrook_state::{LazyState, State};
+use silverbrook_storage::{self as storage, ArchiveReader, Snapshot, list_archives};
 use silverbrook_types::{
-    Account, AccountOwners, Amount, FinalityCertificate, FinalityHeader, FinalizedBatch, Outcome,
+    Account, AccountOwners, FinalityCertificate, FinalityHeader, FinalizedBatch, Height,
 };
 
-use crate::error::{InputContext, ensure_input};
+use crate::error::{InputContext, InputError, ensure_input};
 use crate::session::Session;
 
-/// The accounts after the batch of `header`.
-pub struct ReplayedLedger {
-    pub header: FinalityHeader,
-    pub accounts: Vec<Account>,
-    pub owners: AccountOwners,
-    quotas: Vec<u32>,
+/// Archives with consecutive heights, and the state before the first of them.
+pub struct ArchiveReplay<'a> {
+    series: ArchiveSeries<'a>,
+    state: State,
 }
 
-/// Applies the certified batches in the file or directory `path` to the genesis accounts, up to
-/// `last`. Calls `visit` with each batch and the ledger after it.
-pub fn replay_archives(
-    session: &Session,
-    path: &Path,
-    last: LedgerPoint,
-    mut visit: impl FnMut(&FinalizedBatch, &ReplayedLedger) -> anyhow::Result<()>,
-) -> anyhow::Result<ReplayedLedger> {
-    let (committee, mut ledger) =
-        (session.client.committee(), ReplayedLedger::load_genesis(session)?);
-    let mut is_complete = last == LedgerPoint::Height(ledger.header.height);
-    for (archive, heights) in list_archives(path, committee).blame_input("--archive")? {
-        let next_height = ledger.header.height.next();
-        if is_complete || heights.end <= next_height {
-            continue;
+struct ArchiveSeries<'a> {
+    session: &'a Session,
+    path: &'a Path,
+    /// Each file with the first height that no earlier one holds.
+    files: Vec<(PathBuf, Height)>,
+    heights: Range<Height>,
+}
+
+impl<'a> ArchiveReplay<'a> {
+    /// `path` is a file or a directory. It asks validators for one table of accounts, unless the
+    /// archives start at height 1 and the genesis accounts are at hand.
+    pub async fn open(
+        session: &'a Session,
+        path: &'a Path,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
+        let series = ArchiveSeries::open(session, path)?;
+        let is_from_genesis = series.heights.start == Height(1);
+        let accounts_path = session.genesis_directory.get_accounts_path();
+        if is_from_genesis && accounts_path.exists() {
+            let accounts = session.genesis_directory.read_accounts()?;
+            let state = State::new(accounts, session.client.genesis().get_quotas())?;
+            check_state_root(&state, &series.get_genesis_header())
+                .blame_input(accounts_path.display())?;
+            return Ok(Self { series, state });
         }
-        ensure_input!(
-            heights.start <= next_height,
-            "{} lacks height {next_height}; give a directory with the archives from height 1 on",
-            path.display()
-        );
-        for finalized in ArchiveReader::open(&archive, committee)? {
-            let finalized = finalized?;
-            let header = finalized.header();
-            if header.height >= next_height && last.includes(header) {
-                ledger.apply_batch(&finalized).with_context(|| {
-                    format!("height {} does not follow from the previous height", header.height)
-                })?;
-                visit(&finalized, &ledger)?;
-            }
-            is_complete = !last.includes(header) || last == LedgerPoint::Height(header.height);
-            if is_complete {
+        let height = if is_from_genesis { Height(0) } else { series.heights.end.previous() };
+        let reader = session.open_history(None, timeout)?;
+        let table = reader.read_accounts(LedgerPoint::Height(height)).await.with_context(|| {
+            format!(
+                "without {} and the archives from height 1 on, a validator must supply the \
+                 balances at height {height}",
+                accounts_path.display()
+            )
+        })?;
+        let (accounts, quotas) = (table.accounts().to_vec(), table.state().quotas().to_vec());
+        let mut snapshot = Snapshot { height, accounts, quotas };
+        if !is_from_genesis {
+            snapshot.undo_batches(series.read_batches())?;
+        }
+        Ok(Self { series, state: State::new(snapshot.accounts, snapshot.quotas)? })
+    }
+
+    /// The last height before the archives, unless they start at genesis.
+    pub fn get_omitted_height(&self) -> Option<Height> {
+        Some(self.series.heights.start.previous()).filter(|&height| height > Height(0))
+    }
+
+    /// Fails unless the archives start early enough to hold every height after `point`.
+    pub fn check_start(&self, point: LedgerPoint) -> anyhow::Result<()> {
+        let is_covered = match (self.get_omitted_height(), point) {
+            (None, _) => true,
+            (Some(omitted), LedgerPoint::Height(height)) => omitted <= height,
+            _ => (self.series.read_batches().next().transpose()?)
+                .is_some_and(|first| point.includes(first.header())),
+        };
+        if is_covered { Ok(()) } else { Err(self.series.create_late_start_error().into()) }
+    }
+
+    /// Applies the batches through `last`, and returns the verified state with its header. `visit`
+    /// gets each batch, the accounts before it, and the owners after it.
+    pub fn apply_batches(
+        self,
+        last: LedgerPoint,
+        mut visit: impl FnMut(&FinalizedBatch, &[Account], &AccountOwners) -> anyhow::Result<()>,
+    ) -> anyhow::Result<(State, FinalityHeader)> {
+        let mut header =
+            self.get_omitted_height().is_none().then(|| self.series.get_genesis_header());
+        let Self { series, state } = self;
+        let mut owners: AccountOwners =
+            state.accounts().iter().map(|account| account.owner).collect();
+        let (mut state, mut batches) = (LazyState::new(state), series.read_batches());
+        while header.is_none_or(|header| last != LedgerPoint::Height(header.height)) {
+            let Some(finalized) = batches.next().transpose()? else {
+                ensure_input!(
+                    last == LedgerPoint::Latest,
+                    "{} ends at height {}, before the requested height or time; add the next archive",
+                    series.path.display(),
+                    series.heights.end.previous()
+                );
+                break;
+            };
+            let next = *finalized.header();
+            if !last.includes(&next) {
                 break;
             }
+            ensure!(
+                header.replace(next).is_none_or(|parent| parent.compute_digest() == next.parent),
+                "height {} does not follow from the previous height",
+                next.height
+            );
+            owners.record_opened(&finalized.batch, &finalized.outcomes);
+            visit(&finalized, state.accounts(), &owners)?;
+            state.apply_outcomes(&finalized.batch.collect_operations(), &finalized.outcomes)?;
         }
+        let (state, header) =
+            (state.into_state(), header.ok_or_else(|| series.create_late_start_error())?);
+        check_state_root(&state, &header)?;
+        Ok((state, header))
     }
-    ensure_input!(
-        is_complete || last == LedgerPoint::Latest && ledger.header.height.0 > 0,
-        "{} ends at height {}, before the requested height or time; add the next archive",
-        path.display(),
-        ledger.header.height
-    );
-    ledger.check_state_root()?;
-    Ok(ledger)
 }
 
-impl ReplayedLedger {
-    fn load_genesis(session: &Session) -> anyhow::Result<Self> {
-        let accounts = session.genesis_directory.read_accounts()?;
-        let ledger = Self {
-            header: FinalityCertificate::genesis(session.client.committee()).statement,
-            owners: accounts.iter().map(|account| account.owner).collect(),
-            quotas: session.client.genesis().get_quotas(),
-            accounts,
-        };
-        let path = session.genesis_directory.get_accounts_path();
-        ledger.check_state_root().blame_input(path.display())?;
-        Ok(ledger)
-    }
-
-    fn apply_batch(&mut self, finalized: &FinalizedBatch) -> Option<()> {
-        let parent = std::mem::replace(&mut self.header, *finalized.header());
-        self.owners.record_opened(&finalized.batch, &finalized.outcomes);
-        for (signed, &outcome) in
-            finalized.batch.collect_operations().iter().zip(&finalized.outcomes)
-        {
-            for (account, change) in signed.operation.list_balance_changes(outcome) {
-                let balance = &mut self.accounts.get_mut(account.0 as usize)?.balance;
-                balance.0 = balance.0.checked_add_signed(change)?;
-            }
-            if let Outcome::Opened(_) = outcome {
-                let quota = self.quotas.get_mut(signed.member.as_usize())?;
-                *quota = quota.checked_sub(1)?;
-                self.accounts.push(Account { owner: signed.member, balance: Amount(0) });
+impl<'a> ArchiveSeries<'a> {
+    fn open(session: &'a Session, path: &'a Path) -> Result<Self, InputError> {
+        let archives = list_archives(path, session.client.committee()).blame_input("--archive")?;
+        let (_, first) =
+            archives.first().ok_or("it holds no archive").blame_input(path.display())?;
+        let (mut files, mut heights) = (Vec::new(), first.start..first.start);
+        for (file, Range { start, end }) in archives {
+            ensure_input!(
+                start <= heights.end,
+                "{} lacks heights {} to {}; give a directory of consecutive archives",
+                path.display(),
+                heights.end,
+                start.previous()
+            );
+            if end > heights.end {
+                files.push((file, std::mem::replace(&mut heights.end, end)));
             }
         }
-        (self.header.parent == parent.compute_digest()).then_some(())
+        Ok(Self { session, path, files, heights })
     }
 
-    fn check_state_root(&self) -> anyhow::Result<()> {
-        ensure!(
-            State::new(self.accounts.clone(), self.quotas.clone())?.root()
-                == self.header.state_root,
-            "the accounts do not match the state root of height {}",
-            self.header.height
-        );
-        Ok(())
+    fn read_batches(&self) -> impl Iterator<Item = storage::Result<FinalizedBatch>> {
+        let readers = self.files.iter().map(|(file, first_height)| {
+            let mut reader = ArchiveReader::open(file, self.session.client.committee())?;
+            reader.skip_below(*first_height).map(|()| reader)
+        });
+        readers.flatten_ok().map(Result::flatten)
     }
+
+    fn get_genesis_header(&self) -> FinalityHeader {
+        FinalityCertificate::genesis(self.session.client.committee()).statement
+    }
+
+    fn create_late_start_error(&self) -> InputError {
+        InputError(format!(
+            "{} starts at height {}, after the requested height or time; add the previous archive",
+            self.path.display(),
+            self.heights.start
+        ))
+    }
+}
+
+fn check_state_root(state: &State, header: &FinalityHeader) -> anyhow::Result<()> {
+    let height = header.height;
+    ensure!(
+        state.root() == header.state_root,
+        "the accounts do not match the state root of height {height}"
+    );
+    Ok(())
 }

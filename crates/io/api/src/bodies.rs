@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{AbsenceStatement, Account, FinalityCertificate, Height, Receipt, Signed};
 use utoipa::IntoParams;
+
+use crate::{ErrorCode, Problem, format_time};
 
 pub const BORSH_CONTENT_TYPE: &str = "application/octet-stream";
 /// The value of `wait_ms` in a query that omits it.
@@ -101,6 +105,21 @@ pub struct AccountTable {
     pub accounts: Vec<Account>,
     /// The number of accounts that each member may still open.
     pub quotas: Vec<u32>,
+}
+
+impl TimeQuery {
+    /// Refuses a time that is further ahead of `now_ms` than validators' clocks may differ.
+    pub fn check_elapsed(self, now_ms: u64) -> Result<(), Problem> {
+        if self.time_ms <= now_ms + MAX_CLOCK_DRIFT_MS {
+            return Ok(());
+        }
+        let [time, now] =
+            [self.time_ms, now_ms].map(|unix_ms| format_time(unix_ms, &TimeZone::UTC));
+        let detail = format!(
+            "the figures for {time} are not final, because it is only {now}; check the time zone, or ask again then"
+        );
+        Err(Problem::new(ErrorCode::PeriodNotEnded, detail).with_retry_after(self.time_ms - now_ms))
+    }
 }
 
 /// How long a call with the parameter `wait_ms` waits.

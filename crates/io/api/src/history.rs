@@ -9,7 +9,7 @@ use silverbrook_types::{
 };
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ErrorCode, Problem};
+use crate::{Delimiter, ErrorCode, Problem};
 
 /// The entries in a page of a statement or feed, if the query has no `limit`.
 pub const DEFAULT_PAGE_ENTRIES: usize = 100;
@@ -100,21 +100,24 @@ pub struct OperationRecord {
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct StatementQuery {
-    /// First height of the statement. Default: genesis.
+    /// First height of the statement. Default: genesis, or in JSON the first height that is kept.
     #[param(value_type = Option<u64>)]
-    pub from_height: Height,
+    pub from_height: Option<Height>,
     /// Last height of the statement. Default: the latest. Required with `cursor`.
     #[param(value_type = Option<u64>)]
     pub to_height: Option<Height>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<String>)]
     pub cursor: Option<Cursor>,
-    /// Entries in the page. Default 100, at most 1,000.
+    /// Entries in the page, at most 1,000. Default: 100 in JSON, and the whole statement in CSV.
     pub limit: Option<usize>,
-    /// With `csv`, the other fields of the page are in the headers `to-height`, `opening-balance`,
+    /// In CSV, the other fields of the page are in the headers `to-height`, `opening-balance`,
     /// `closing-balance` and `next-cursor`.
     #[param(inline)]
     pub format: StatementFormat,
+    /// Separates the cells in CSV. Default: comma.
+    #[param(inline)]
+    pub delimiter: Option<Delimiter>,
     /// How long to wait for `to_height`. Default 10,000, at most 60,000.
     pub wait_ms: Option<u64>,
 }
@@ -125,6 +128,8 @@ pub enum StatementFormat {
     #[default]
     Json,
     Csv,
+    /// CSV with a byte-order mark, dates, names, and columns for debits and credits.
+    Spreadsheet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -145,6 +150,13 @@ pub struct StatementPage {
     /// Null on the last page. An earlier page may be short.
     #[schema(value_type = Option<String>)]
     pub next_cursor: Option<Cursor>,
+    /// Present if the query has no start, and the history through this height is pruned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub pruned_height: Option<Height>,
+    /// Present with `to_date`: whether that day has ended, so that the statement cannot grow.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_final: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -164,7 +176,7 @@ pub struct StatementEntry {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct FeedQuery {
-    /// The `next_cursor` of the previous page. Default: genesis.
+    /// The `next_cursor` of the previous page. Default: the first height that is kept.
     #[param(value_type = Option<String>)]
     pub cursor: Option<Cursor>,
     /// The feed ends at this height. Default: the latest.
@@ -189,6 +201,10 @@ pub struct FeedPage {
     pub height: Height,
     /// Whether `next_cursor` is past `height`.
     pub is_caught_up: bool,
+    /// Present if the query has no cursor, and the history through this height is pruned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub pruned_height: Option<Height>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -205,6 +221,12 @@ impl TransferFields {
     pub fn new(Transfer { from, to, amount, linked, .. }: Transfer, reference: &Reference) -> Self {
         Self { from, to, amount, reference: reference.to_string(), linked }
     }
+
+    /// The effect on the balance of `account`, if the transfer applied.
+    pub fn compute_change(&self, account: AccountId) -> i128 {
+        let sign = i128::from(self.to == account) - i128::from(self.from == account);
+        sign * i128::from(self.amount.0)
+    }
 }
 
 impl TransferRecord {
@@ -220,6 +242,38 @@ impl StatementQuery {
             return Err(Problem::new(ErrorCode::Malformed, detail));
         }
         Ok(())
+    }
+
+    /// The query from `first_height` on, if it names no start and asks for no entry below that.
+    pub fn skip_pruned(&self, first_height: Height) -> Option<Self> {
+        let mut bounds = self.to_height.into_iter().chain(self.cursor.map(|cursor| cursor.height));
+        (self.from_height.is_none() && bounds.all(|height| height >= first_height))
+            .then_some(Self { from_height: Some(first_height), ..*self })
+    }
+}
+
+impl FeedQuery {
+    /// The query from `first_height` on, if it has no cursor and does not end below that.
+    pub fn skip_pruned(&self, first_height: Height) -> Option<Self> {
+        let cursor = Some(Cursor { height: first_height, index: 0 });
+        (self.cursor.is_none() && self.to_height.is_none_or(|height| height >= first_height))
+            .then(|| Self { cursor, ..self.clone() })
+    }
+}
+
+impl FeedPage {
+    /// Marks the answer to a query from [`FeedQuery::skip_pruned`]. A search without a match fails,
+    /// because its caller would conclude that the transfer was never made.
+    pub fn mark_pruned(self, query: &FeedQuery, first_height: Height) -> Result<Self, Problem> {
+        if query.reference.is_some() && self.entries.is_empty() && self.is_caught_up {
+            let detail = format!(
+                "no transfer from height {first_height} on has this reference, and the earlier \
+                 heights are pruned; search an archive, or accept that with the cursor {first_height}-0"
+            );
+            let problem = Problem::new(ErrorCode::HistoryPruned, detail);
+            return Err(Problem { first_height: Some(first_height), ..problem });
+        }
+        Ok(Self { pruned_height: Some(first_height.previous()), ..self })
     }
 }
 

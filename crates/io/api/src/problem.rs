@@ -1,6 +1,7 @@
 //! Errors, as RFC 9457 problem details.
 
 use serde::{Deserialize, Serialize};
+use silverbrook_types::Height;
 use utoipa::ToSchema;
 
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
@@ -19,6 +20,10 @@ pub struct Problem {
     /// Present if a lane's history is pruned: the least `since_ms` that this validator can serve.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_since_ms: Option<u64>,
+    /// Present if a height is pruned: the first height that is kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub first_height: Option<Height>,
 }
 
 /// Stable across releases. A later release may add codes.
@@ -52,6 +57,8 @@ pub enum ErrorCode {
     HistoryPruned,
     /// The answer depends on history that this validator is still fetching or indexing.
     HistoryIncomplete,
+    /// The requested time is in the future, so the answer may still change.
+    PeriodNotEnded,
     BodyTooLarge,
     /// The client address exceeded its rate limit.
     RateLimited,
@@ -93,7 +100,10 @@ impl ErrorCode {
             Self::RequestConflict | Self::KeyConflict | Self::StaleCheckedHeight => 409,
             Self::HistoryPruned => 410,
             Self::BodyTooLarge => 413,
-            Self::InvalidRequest | Self::InvalidSignature | Self::ExpiryTooLate => 422,
+            Self::InvalidRequest
+            | Self::InvalidSignature
+            | Self::ExpiryTooLate
+            | Self::PeriodNotEnded => 422,
             Self::RateLimited => 429,
             Self::RequestExpired
             | Self::Overloaded
@@ -110,7 +120,14 @@ impl ErrorCode {
 impl Problem {
     pub fn new(code: ErrorCode, detail: impl ToString) -> Self {
         let status = code.get_http_status();
-        Self { status, code, detail: detail.to_string(), retry_after_ms: None, min_since_ms: None }
+        Self {
+            status,
+            code,
+            detail: detail.to_string(),
+            retry_after_ms: None,
+            min_since_ms: None,
+            first_height: None,
+        }
     }
 
     #[must_use]

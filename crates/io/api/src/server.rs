@@ -1,16 +1,15 @@
 //! Glue for axum servers: responses, extractors and fallbacks that fail with a [`Problem`].
 
+mod statement;
+
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use silverbrook_types::format_cell;
 
-use crate::{
-    ErrorCode, PROBLEM_CONTENT_TYPE, Problem, StatementEntry, StatementFormat, StatementPage,
-    TransferFields,
-};
+pub use self::statement::respond_with_statement;
+use crate::{ErrorCode, PROBLEM_CONTENT_TYPE, Problem};
 
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(Problem))]
@@ -32,37 +31,6 @@ pub fn add_fallbacks<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Rou
         .method_not_allowed_fallback(async || {
             Problem::new(ErrorCode::MethodNotAllowed, "wrong method; see /openapi.json")
         })
-}
-
-/// In CSV, the fields of the page that are not rows travel in headers.
-pub fn format_statement(
-    page: &StatementPage,
-    format: StatementFormat,
-) -> Result<Response, Problem> {
-    if format == StatementFormat::Json {
-        return Ok(Json(page).into_response());
-    }
-    let body =
-        format_rows(&page.entries).map_err(|error| Problem::new(ErrorCode::Internal, error))?;
-    let headers = [
-        (header::CONTENT_TYPE.as_str(), "text/csv".to_string()),
-        ("to-height", page.to_height.to_string()),
-        ("opening-balance", page.opening_balance.to_string()),
-        ("closing-balance", page.closing_balance.to_string()),
-    ];
-    let next_cursor = page.next_cursor.map(|cursor| [("next-cursor", cursor.to_string())]);
-    Ok((headers, next_cursor, body).into_response())
-}
-
-fn format_rows(entries: &[StatementEntry]) -> Result<Vec<u8>, csv::Error> {
-    let header = "height,index,timestamp_ms,request_id,from,to,amount,reference,balance\n";
-    let mut writer = csv::Writer::from_writer(Vec::from(header));
-    for StatementEntry { record, balance, .. } in entries {
-        let position = (record.height, record.index, record.timestamp_ms, record.request_id);
-        let TransferFields { from, to, amount, reference, .. } = &record.transfer;
-        writer.serialize((position, from, to, amount, format_cell(reference), balance))?;
-    }
-    Ok(writer.into_inner().map_err(|error| error.into_error())?)
 }
 
 impl IntoResponse for Problem {

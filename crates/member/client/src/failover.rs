@@ -292,9 +292,9 @@ impl<F: Future> Attempts<F> {
 
 /// The delay after which the same validator is worth calling again, if the refusal is back-pressure.
 fn get_retry_delay(problem: &Problem) -> Option<Duration> {
-    use ErrorCode::{HeightNotReached, Overloaded, RateLimited};
+    use ErrorCode::{HeightNotReached, Overloaded, PeriodNotEnded, RateLimited};
     let delay = Duration::from_millis(problem.retry_after_ms.unwrap_or_default());
-    matches!(problem.code, Overloaded | RateLimited | HeightNotReached)
+    matches!(problem.code, Overloaded | RateLimited | HeightNotReached | PeriodNotEnded)
         .then(|| delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
 }
 

@@ -63,7 +63,9 @@ pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};
 pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
-pub use history::{Day, HistoryReader, LedgerPoint, Period, PeriodError};
+pub use history::{
+    Day, HistoryReader, LedgerPoint, Period, PeriodError, PeriodHeights, Rfc3339Time, Zone,
+};
 pub use lane::{LaneReader, VerifiedKeyPage};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};

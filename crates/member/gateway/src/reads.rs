@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::Version;
 use axum::response::Response;
-use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use silverbrook_api::server::{Path, ProblemResponse, Query, format_statement};
+use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    AccountRecord, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedPage, FeedQuery, Problem,
-    StatementFormat, StatementPage, StatementQuery, convert_wait, paths,
+    AccountRecord, Cursor, DEFAULT_PAGE_ENTRIES, Delimiter, ErrorCode, FeedPage, FeedQuery,
+    Problem, StatementFormat, StatementPage, StatementQuery, convert_wait, paths,
 };
-use silverbrook_client::{ClientError, Day, LedgerPoint, Period};
+use silverbrook_client::{ClientError, Day, LedgerPoint, Period, Rfc3339Time, Zone};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{AccountId, Height};
 use tokio::sync::Mutex;
@@ -42,7 +42,13 @@ pub struct BalanceQuery {
     at_height: Option<Height>,
     /// Without `at_height`: read the last height at or before this RFC 3339 time.
     #[param(value_type = Option<String>, format = DateTime)]
-    at_time: Option<Timestamp>,
+    at_time: Option<Rfc3339Time>,
+    /// Without `at_height` and `at_time`: read the last height of this day.
+    #[param(value_type = Option<String>, format = Date)]
+    at_date: Option<Day>,
+    /// The time zone of `at_date`, such as `Europe/Berlin`. Required with it.
+    #[param(value_type = Option<String>)]
+    time_zone: Option<Zone>,
     /// How long to wait for `min_height`. Default 10,000, at most 60,000.
     wait_ms: Option<u64>,
 }
@@ -56,7 +62,13 @@ pub struct AccountListQuery {
     at_height: Option<Height>,
     /// Without `at_height`: read the last height at or before this RFC 3339 time.
     #[param(value_type = Option<String>, format = DateTime)]
-    at_time: Option<Timestamp>,
+    at_time: Option<Rfc3339Time>,
+    /// Without `at_height` and `at_time`: read the last height of this day.
+    #[param(value_type = Option<String>, format = Date)]
+    at_date: Option<Day>,
+    /// The time zone of `at_date`, such as `Europe/Berlin`. Required with it.
+    #[param(value_type = Option<String>)]
+    time_zone: Option<Zone>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<u32>, format = Int64)]
     cursor: Option<AccountId>,
@@ -78,7 +90,7 @@ pub struct AccountPage {
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct PeriodQuery {
-    /// First height of the statement. Default: genesis.
+    /// First height of the statement. Default: genesis, or in JSON the first height that is kept.
     #[param(value_type = Option<u64>)]
     from_height: Option<Height>,
     /// Last height of the statement. Default: the latest. Required with `cursor`.
@@ -91,16 +103,20 @@ pub struct PeriodQuery {
     #[param(value_type = Option<String>, format = Date)]
     to_date: Option<Day>,
     /// The time zone of the dates, such as `Europe/Berlin`. Required with a date.
-    time_zone: Option<String>,
+    #[param(value_type = Option<String>)]
+    time_zone: Option<Zone>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<String>)]
     cursor: Option<Cursor>,
-    /// Entries in the page. Default 100, at most 1,000.
+    /// Entries in the page, at most 1,000. Default: 100 in JSON, and the whole statement in CSV.
     limit: Option<usize>,
-    /// With `csv`, the other fields of the page are in the headers `to-height`, `opening-balance`,
+    /// In CSV, the other fields of the page are in the headers `to-height`, `opening-balance`,
     /// `closing-balance` and `next-cursor`.
     #[param(inline)]
     format: StatementFormat,
+    /// Separates the cells in CSV. Default: comma.
+    #[param(inline)]
+    delimiter: Option<Delimiter>,
     /// How long to wait for `to_height`. Default 10,000, at most 60,000.
     wait_ms: Option<u64>,
 }
@@ -118,10 +134,12 @@ pub async fn get_account(
     Query(query): Query<BalanceQuery>,
 ) -> Result<Json<AccountRecord>, Problem> {
     let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
+    let history = gateway.history.clone().with_timeout(timeout);
+    history.require_height(query.min_height, query.wait_ms).await.map_err(describe_client_error)?;
     let read = gateway.client.get_account(account, query.min_height, timeout);
     let current = read.await.map_err(describe_client_error)?;
     gateway.submitter.record_height(current.header().height).await;
-    let point = LedgerPoint::new(query.at_height, query.at_time);
+    let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
     gateway.history.rewind_account(&current, point).await.map(Json).map_err(describe_client_error)
 }
 
@@ -138,23 +156,27 @@ pub async fn list_accounts(
         let detail = "cursor needs the height of the first page as at_height";
         return Err(Problem::new(ErrorCode::Malformed, detail));
     }
-    let point = LedgerPoint::new(query.at_height, query.at_time);
+    let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
     let height = gateway.history.find_height(point).await.map_err(describe_client_error)?;
     let mut cache = gateway.account_list.lock().await;
     let (_, records) = match &mut *cache {
         Some(cached) if cached.0 == height => cached,
         cache => cache.insert((height, read_own_accounts(&gateway, height).await?)),
     };
-    let start_index = records.partition_point(|it| Some(it.account) < query.cursor);
+    let start_index = records.partition_point(|record| Some(record.account) < query.cursor);
     let mut remaining = records[start_index..].iter().copied();
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
     let accounts = remaining.by_ref().take(limit).collect();
-    Ok(Json(AccountPage { height, accounts, next_cursor: remaining.next().map(|it| it.account) }))
+    Ok(Json(AccountPage {
+        height,
+        accounts,
+        next_cursor: remaining.next().map(|record| record.account),
+    }))
 }
 
-/// Read a page of an account's statement
+/// Read an account's statement
 ///
-/// For the next page, repeat the call with the `to_height` and `next_cursor` of the response.
+/// For the next page of JSON, repeat the call with the `to_height` and `next_cursor` of the response.
 #[utoipa::path(get, path = paths::STATEMENT,
     params(("account" = u32, Path, format = Int64), PeriodQuery),
     responses((status = OK, description = "The page",
@@ -163,18 +185,32 @@ pub async fn get_statement(
     State(gateway): State<Gateway>,
     Path(account): Path<AccountId>,
     Query(query): Query<PeriodQuery>,
+    version: Version,
 ) -> Result<Response, Problem> {
-    let PeriodQuery { from_height, to_height, cursor, limit, format, wait_ms, .. } = query;
-    let from_height = from_height.unwrap_or_default();
-    let mut range = StatementQuery { from_height, to_height, cursor, limit, format, wait_ms };
+    let PeriodQuery { from_height, to_height, cursor, limit, format, delimiter, wait_ms, .. } =
+        query;
+    let mut range =
+        StatementQuery { from_height, to_height, cursor, limit, format, delimiter, wait_ms };
     range.check_cursor()?;
+    let mut is_final = None;
     if query.from_date.or(query.to_date).is_some() {
-        let heights = gateway.history.find_heights(query.parse_period()?).await;
-        let (first, last) = heights.map_err(describe_client_error)?.into_inner();
-        (range.from_height, range.to_height) = (first, Some(last));
+        let time_zone = require_time_zone(&query.time_zone)?;
+        let period = Period::new((from_height, query.from_date), (None, query.to_date), time_zone);
+        let period = period.map_err(|error| Problem::new(ErrorCode::Malformed, error))?;
+        let heights = gateway.history.find_heights(period).await.map_err(describe_client_error)?;
+        range.from_height = from_height.or(query.from_date.map(|_| heights.first));
+        let last_height = *range.to_height.get_or_insert(heights.last);
+        is_final = (period.last != LedgerPoint::Latest)
+            .then_some(heights.is_final && last_height == heights.last);
     }
-    let page = gateway.history.read_statement(account, range).await;
-    format_statement(&page.map_err(describe_client_error)?, format)
+    let read_page = move |range| {
+        let history = gateway.history.clone();
+        async move {
+            let page = history.read_statement(account, range).await;
+            Ok(StatementPage { is_final, ..page.map_err(describe_client_error)? })
+        }
+    };
+    respond_with_statement(version, range, query.time_zone.map(|zone| zone.0), read_page).await
 }
 
 /// Read the member's incoming and outgoing transfers, or search them by reference
@@ -197,16 +233,19 @@ pub fn describe_client_error(error: ClientError) -> Problem {
     Problem::new(code, error)
 }
 
-impl PeriodQuery {
-    fn parse_period(&self) -> Result<Period, Problem> {
-        let refuse = |detail: &dyn ToString| Problem::new(ErrorCode::Malformed, detail.to_string());
-        let name = self.time_zone.as_deref();
-        let name =
-            name.ok_or_else(|| refuse(&"a date needs time_zone, such as UTC or Europe/Berlin"))?;
-        let time_zone = TimeZone::get(name).map_err(|error| refuse(&error))?;
-        Period::new((self.from_height, self.from_date), (self.to_height, self.to_date), &time_zone)
-            .map_err(|error| refuse(&error))
-    }
+fn parse_point(
+    height: Option<Height>,
+    time: Option<Rfc3339Time>,
+    day: Option<Day>,
+    zone: &Option<Zone>,
+) -> Result<LedgerPoint, Problem> {
+    let day_end = day.map(|day| require_time_zone(zone).map(|zone| day.find_end(zone)));
+    Ok(LedgerPoint::new(height, time.map(|time| time.0).or(day_end.transpose()?.flatten())))
+}
+
+fn require_time_zone(zone: &Option<Zone>) -> Result<&TimeZone, Problem> {
+    let detail = "a date needs time_zone, such as UTC or Europe/Berlin";
+    zone.as_ref().map(|zone| &zone.0).ok_or_else(|| Problem::new(ErrorCode::Malformed, detail))
 }
 
 async fn read_own_accounts(

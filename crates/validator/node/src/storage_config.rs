@@ -9,6 +9,9 @@ use silverbrook_storage::{DEFAULT_MIN_HISTORY_DAYS, Options, PrunePolicy};
 use crate::NodeError;
 use crate::clock::get_unix_ms;
 
+/// Covers the default retention of idempotency keys, of which the history is the record.
+const KEY_HISTORY_DAYS: u16 = 35;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
@@ -20,7 +23,7 @@ pub struct StorageConfig {
     pub archive_dir: Option<PathBuf>,
     pub archive_interval_seconds: NonZeroU32,
     /// Younger history is never pruned.
-    pub min_history_days: u16,
+    pub min_history_days: Option<u16>,
     /// If set, older history is pruned once it is in `archive_dir`.
     pub max_history_days: Option<u16>,
     /// If set, the oldest history beyond this size is pruned once it is in `archive_dir`.
@@ -32,14 +35,20 @@ impl StorageConfig {
     pub fn create_prune_policy(&self) -> PrunePolicy {
         PrunePolicy {
             now_ms: get_unix_ms(),
-            min_age_days: self.min_history_days,
+            min_age_days: self.get_min_history_days(),
             max_age_days: self.max_history_days,
             max_bytes: self.max_history_mib.map(|mib| u64::from(mib) << 20),
         }
     }
 
+    /// The default yields to a lower `max_history_days`, as long as that covers the keys.
+    fn get_min_history_days(&self) -> u16 {
+        let max_days = self.max_history_days.unwrap_or(u16::MAX);
+        self.min_history_days.unwrap_or(max_days.clamp(KEY_HISTORY_DAYS, DEFAULT_MIN_HISTORY_DAYS))
+    }
+
     pub(crate) fn validate(&self) -> Result<(), NodeError> {
-        let min_days = self.min_history_days;
+        let min_days = self.get_min_history_days();
         if let Some(max_days) = self.max_history_days.filter(|&max_days| max_days < min_days) {
             return Err(NodeError::Config(format!(
                 "max_history_days is {max_days}, below min_history_days {min_days}, which must cover \
@@ -65,7 +74,7 @@ impl Default for StorageConfig {
             snapshot_interval_heights: const { NonZeroU64::new(6000).unwrap() },
             archive_dir: None,
             archive_interval_seconds: const { NonZeroU32::new(3600).unwrap() },
-            min_history_days: DEFAULT_MIN_HISTORY_DAYS,
+            min_history_days: None,
             max_history_days: None,
             max_history_mib: None,
         }

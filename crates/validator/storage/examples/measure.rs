@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
+use silverbrook_api::Cursor;
 use silverbrook_storage::*;
 use silverbrook_types::*;
 
@@ -85,7 +86,7 @@ fn measure_queries(storage: &Storage, last_height: u64) -> Result<()> {
         report_durations(&name, durations.collect::<Result<_>>()?);
     }
     let durations = (0..100).map(|member| {
-        let cursor = Position { height: Height(rng.random_range(1..=last_height)), index: 0 };
+        let cursor = Cursor { height: Height(rng.random_range(1..=last_height)), index: 0 };
         let (member, to_height) = (MemberIndex(member), anchor.height);
         let query = FeedQuery { member, cursor, to_height, reference: None, limit: 1000 };
         time_call(|| storage.read_feed(&query))

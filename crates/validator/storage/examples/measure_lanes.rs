@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use silverbrook_storage::{FeedQuery, LaneQuery, Options, Position, Snapshot, Storage};
+use silverbrook_api::Cursor;
+use silverbrook_storage::{FeedQuery, LaneQuery, Options, Snapshot, Storage};
 use silverbrook_types::*;
 
 const MEMBER_COUNT: u32 = 400;
@@ -38,7 +39,7 @@ fn main() -> Result<()> {
         fill_storage(&storage, owners, last_height)?;
     }
     let search = |number| {
-        let (cursor, reference) = (Position::default(), Some(Reference::Number(number)));
+        let (cursor, reference) = (Cursor::default(), Some(Reference::Number(number)));
         let (member, to_height) = (MemberIndex(0), last_height);
         storage.read_feed(&FeedQuery { member, cursor, to_height, reference, limit: 100 })
     };

@@ -9,6 +9,7 @@ use serde::Serialize;
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{Committee, Digest, FinalizedBatch, Height, encode};
 
+use crate::codec::decode_certificate;
 use crate::disk::Directory;
 use crate::error::IoContext;
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter, has_magic};
@@ -39,6 +40,8 @@ pub enum ArchiveDefect {
     Truncated { height: Height, last_height: Height },
     #[error("is damaged: the batch at height {0} fails its checksum; use another copy")]
     Batch(Height),
+    #[error("lacks height {expected}: it continues with height {actual}; use another copy")]
+    Sequence { expected: Height, actual: Height },
     #[error("is damaged: other data follows its last height {0}; use another copy")]
     TrailingData(Height),
 }
@@ -167,6 +170,12 @@ impl<'a> ArchiveReader<'a> {
     fn read_frame(&mut self, height: Height) -> Result<Vec<u8>> {
         let ArchiveSummary { last_height, bytes: offset, .. } = self.summary;
         let defect = match self.frames.read_frame(offset) {
+            Ok((payload, _))
+                if let Some(certificate) = decode_certificate(&payload)
+                    && certificate.statement.height != height =>
+            {
+                ArchiveDefect::Sequence { expected: height, actual: certificate.statement.height }
+            }
             Ok((_, end)) if height == last_height && end != self.frames.get_length()? => {
                 ArchiveDefect::TrailingData(height)
             }

@@ -19,7 +19,8 @@ const ROOT_UID: u32 = 0;
 /// Fails with [`StorageError::Locked`] if a process has `data_dir` open. Creates nothing.
 pub fn check_unlocked(data_dir: &Path) -> Result<()> {
     let path = data_dir.join(LOCK_NAME);
-    match File::open(&path) {
+    // On NFS, only a descriptor that is open for writing can take an exclusive lock.
+    match File::options().write(true).open(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         file => acquire_lock(file.context("open", &path)?, data_dir).map(drop),
     }

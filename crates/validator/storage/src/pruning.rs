@@ -13,10 +13,9 @@ use crate::history::{History, RETENTION_NAME};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::{ArchiveReader, Progress, Result, StorageError, list_archives};
 
-/// Covers the default retention of idempotency keys, of which the history is the record, and the
-/// close of a calendar month.
-pub const DEFAULT_MIN_HISTORY_DAYS: u16 = 35;
-const DAY_MS: u64 = 24 * 3_600_000;
+/// Keeps a calendar month readable throughout the next one.
+pub const DEFAULT_MIN_HISTORY_DAYS: u16 = 65;
+pub(crate) const DAY_MS: u64 = 24 * 3_600_000;
 
 /// How much of the archived history to delete.
 #[derive(Clone, Copy, Debug)]

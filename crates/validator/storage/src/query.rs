@@ -1,15 +1,13 @@
 //! Queries over the history: request look-up, account statements and member feeds.
 
-use std::fmt;
 use std::ops::RangeInclusive;
-use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use silverbrook_api::{self as api, Cursor};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
-    AccountId, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch, Height,
-    MemberIndex, Outcome, Reference, Request, RequestKey, Transfer,
+    AccountId, AccountOwners, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch,
+    Height, Member, MemberIndex, Outcome, Reference, Request, RequestKey, Transfer,
 };
 
 use crate::index::{
@@ -35,17 +33,9 @@ pub enum RequestLookup {
     },
 }
 
-/// The position of an operation in the ledger's total order. Its text form is `height-index`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub struct Position {
-    pub height: Height,
-    pub index: u32,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransferRecord {
-    pub position: Position,
+    pub position: Cursor,
     pub timestamp_ms: u64,
     pub request: RequestKey,
     pub transfer: Transfer,
@@ -69,7 +59,7 @@ pub struct StatementQuery {
     /// Inclusive.
     pub to_height: Height,
     /// `next` of the previous page.
-    pub cursor: Option<Position>,
+    pub cursor: Option<Cursor>,
     /// Clamped to `1..=MAX_PAGE_ENTRIES`.
     pub limit: usize,
 }
@@ -83,7 +73,7 @@ pub struct StatementPage {
     /// Applied transfers in ledger order. There may be fewer than `limit` on any page.
     pub entries: Vec<StatementEntry>,
     /// `None` on the last page.
-    pub next: Option<Position>,
+    pub next: Option<Cursor>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,7 +88,7 @@ pub struct StatementEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedQuery {
     pub member: MemberIndex,
-    pub cursor: Position,
+    pub cursor: Cursor,
     /// Inclusive.
     pub to_height: Height,
     /// Selects the transfers with this reference.
@@ -112,7 +102,7 @@ pub struct FeedPage {
     /// In ledger order. There may be fewer than `limit`, or none, before the end.
     pub entries: Vec<FeedEntry>,
     /// The cursor of the next page. It is valid on every validator.
-    pub next: Position,
+    pub next: Cursor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -155,6 +145,11 @@ impl Storage {
         view.shortfall.map_or(Ok(RequestLookup::Absent { height, timestamp_ms }), Err)
     }
 
+    /// The first height that is kept, if any is pruned.
+    pub fn find_pruned_end(&self) -> Option<Height> {
+        Some(self.store.history.find_first_unpruned()).filter(|&height| height > Height(1))
+    }
+
     /// Like [`Self::read_batch`], for a batch that many calls ask for.
     pub fn read_cached_batch(&self, height: Height) -> Result<Arc<FinalizedBatch>> {
         self.store.history.check_retained(height)?;
@@ -170,7 +165,7 @@ impl Storage {
     ) -> Result<StatementPage> {
         let StatementQuery { account, to_height, .. } = *query;
         let from_height = query.from_height.max(Height(1));
-        let start = query.cursor.unwrap_or(Position { height: from_height, index: 0 });
+        let start = query.cursor.unwrap_or(Cursor { height: from_height, index: 0 });
         self.store.history.check_finalized(anchor.height)?;
         if to_height > anchor.height {
             return Err(StorageError::NotFinalized { height: to_height, finalized: anchor.height });
@@ -204,25 +199,19 @@ impl Storage {
         // The first height may hold nothing after the cursor, and one more shows that a page follows.
         for height in view.find_heights(key, start.height.0..to_height.next().0, limit + 2)? {
             if cost >= MAX_PAGE_COST {
-                page.next = Some(Position { height: Height(height), index: 0 });
+                page.next = Some(Cursor { height: Height(height), index: 0 });
                 return Ok(page);
             }
             let batch = self.read_batch(Height(height))?;
             cost += compute_cost(&batch);
-            for record in list_transfers(&batch) {
-                let Transfer { from, to, amount, .. } = record.transfer;
-                if !record.outcome.is_payment() || (from != account && to != account) {
-                    continue;
-                }
-                let change = if to == account { amount.0 } else { amount.0.wrapping_neg() };
-                balance = Amount(balance.0.wrapping_add(change));
+            let owners = self.store.history.owners.read();
+            for entry in list_statement_entries(&batch, account, balance, &owners)? {
+                balance = entry.balance;
                 if page.entries.len() == limit {
-                    page.next = Some(record.position);
+                    page.next = Some(entry.record.position);
                     return Ok(page);
-                } else if record.position >= start {
-                    let other = if to == account { from } else { to };
-                    let counterparty = self.store.history.owners.read().get_owner(other)?;
-                    page.entries.push(StatementEntry { record, counterparty, balance });
+                } else if entry.record.position >= start {
+                    page.entries.push(entry);
                 }
             }
         }
@@ -232,8 +221,8 @@ impl Storage {
     /// Returns one page of a member's feed. It reads only batches that hold an entry.
     pub fn read_feed(&self, query: &FeedQuery) -> Result<FeedPage> {
         let FeedQuery { member, to_height, ref reference, .. } = *query;
-        let start = query.cursor.max(Position { height: Height(1), index: 0 });
-        let next = start.max(Position { height: to_height.next(), index: 0 });
+        let start = query.cursor.max(Cursor { height: Height(1), index: 0 });
+        let next = start.max(Cursor { height: to_height.next(), index: 0 });
         let mut page = FeedPage { entries: Vec::new(), next };
         let (limit, mut cost) = (query.limit.clamp(1, MAX_PAGE_ENTRIES), 0);
         let key = reference.as_ref().and_then(compute_reference_key);
@@ -242,15 +231,17 @@ impl Storage {
         let height_limit = MAX_PAGE_COST / BATCH_COST + 2;
         for height in self.find_heights(key, start.height..=to_height, height_limit)? {
             if cost >= MAX_PAGE_COST {
-                page.next = Position { height, index: 0 };
+                page.next = Cursor { height, index: 0 };
                 break;
             }
             let batch = self.read_batch(height)?;
             cost += compute_cost(&batch);
             let transfers = batch.collect_feed(member, &self.store.history.owners.read())?;
             for transfer in transfers {
-                let position = Position { height, index: transfer.index };
-                if position < start || reference.iter().any(|it| *it != transfer.get_reference()) {
+                let position = Cursor { height, index: transfer.index };
+                if position < start
+                    || reference.iter().any(|expected| *expected != transfer.get_reference())
+                {
                     continue;
                 } else if page.entries.len() == limit {
                     page.next = position;
@@ -288,51 +279,61 @@ impl Storage {
     }
 }
 
-impl fmt::Display for Position {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}", self.height, self.index)
-    }
-}
-
-impl FromStr for Position {
-    type Err = StorageError;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let parse = |(height, index): (&str, &str)| {
-            Some(Self { height: height.parse().ok()?, index: index.parse().ok()? })
+impl StatementEntry {
+    /// The entry as the API shows it, with its counterparty's name from `members`.
+    pub fn describe_entry(&self, members: &[Member]) -> api::StatementEntry {
+        let Self { ref record, counterparty, balance } = *self;
+        let record = api::TransferRecord {
+            height: record.position.height,
+            index: record.position.index,
+            timestamp_ms: record.timestamp_ms,
+            member: record.request.member,
+            request_id: record.request.id,
+            status: record.outcome.as_str().into(),
+            transfer: api::TransferFields::new(record.transfer, &record.reference),
         };
-        text.split_once('-').and_then(parse).ok_or_else(|| {
-            StorageError::InvalidQuery(format!(
-                "cursor {text:?} does not have the form height-index"
-            ))
-        })
+        let counterparty_name = members[counterparty.as_usize()].name.clone();
+        api::StatementEntry { record, balance, counterparty, counterparty_name }
     }
 }
 
-impl From<Position> for String {
-    fn from(position: Position) -> Self {
-        position.to_string()
-    }
-}
-
-impl TryFrom<String> for Position {
-    type Error = StorageError;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
+/// The entries of one batch in the statement of `account`, whose balance before it is `balance`.
+pub fn list_statement_entries(
+    finalized: &FinalizedBatch,
+    account: AccountId,
+    mut balance: Amount,
+    owners: &AccountOwners,
+) -> Result<Vec<StatementEntry>> {
+    let records = select_transfers(finalized, move |transfer| {
+        transfer.from == account || transfer.to == account
+    });
+    let entries = records.filter(|record| record.outcome.is_payment()).map(|record| {
+        let Transfer { from, to, amount, .. } = record.transfer;
+        let (change, other) =
+            if to == account { (amount.0, from) } else { (amount.0.wrapping_neg(), to) };
+        balance = Amount(balance.0.wrapping_add(change));
+        Ok(StatementEntry { record, counterparty: owners.get_owner(other)?, balance })
+    });
+    entries.collect()
 }
 
 /// The transfers of a batch in ledger order, rejected ones included.
 pub fn list_transfers(finalized: &FinalizedBatch) -> impl Iterator<Item = TransferRecord> {
+    select_transfers(finalized, |_| true)
+}
+
+fn select_transfers(
+    finalized: &FinalizedBatch,
+    is_selected: impl Fn(&Transfer) -> bool + Copy,
+) -> impl Iterator<Item = TransferRecord> {
     let (height, timestamp_ms) = (finalized.header().height, finalized.header().timestamp_ms);
     finalized.batch.iterate_executed(&finalized.outcomes).flat_map(move |executed| {
         let ExecutedRequest { request, first_index, outcomes } = executed;
         let operations = request.operations.iter().zip(outcomes).enumerate();
         operations.filter_map(move |(offset, (operation, &outcome))| {
-            let transfer = *operation.as_transfer()?;
+            let transfer = operation.as_transfer().copied().filter(is_selected)?;
             Some(TransferRecord {
-                position: Position { height, index: first_index + offset as u32 },
+                position: Cursor { height, index: first_index + offset as u32 },
                 timestamp_ms,
                 request: request.key,
                 transfer,

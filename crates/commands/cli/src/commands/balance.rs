@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use silverbrook_api::AccountRecord;
-use silverbrook_client::{HistoryReader, LedgerPoint, ProofFile};
+use silverbrook_client::{LedgerPoint, ProofFile};
 use silverbrook_types::{AccountId, ValidatorIndex};
 
 use crate::arguments::{PointArguments, ReadArguments};
@@ -35,9 +35,9 @@ impl Arguments {
         let session = self.ledger.open_session()?;
         let client = session.select_client(self.validator)?;
         let (ReadArguments { min_height, timeout }, mut point) =
-            (self.read, self.point.get_point());
-        let reader = HistoryReader::new(&client, None, timeout);
-        // Only the table of all accounts proves a past balance. Otherwise validators must agree on it.
+            (self.read, self.point.find_point()?);
+        let reader = session.open_history(self.validator, timeout)?;
+        // Only the table of all accounts proves a past balance. Otherwise it rests on what a statement does.
         let verified =
             if point != LedgerPoint::Latest && (self.proof.is_some() || self.validator.is_some()) {
                 let past = std::mem::replace(&mut point, LedgerPoint::Latest);

@@ -7,7 +7,7 @@ use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_client::LedgerPoint;
 use silverbrook_types::{Account, Amount, FinalityHeader, MemberIndex, ValidatorIndex};
 
-use crate::archive_replay::replay_archives;
+use crate::archive_replay::ArchiveReplay;
 use crate::arguments::{ArchiveArguments, PointArguments, ReadArguments};
 use crate::files::{OutputFile, print_json};
 use crate::session::LedgerArguments;
@@ -39,14 +39,15 @@ impl Arguments {
         let session = self.ledger.open_session()?;
         let member = self.member.map(|member| session.resolve_member(member)).transpose()?;
         let (point, output) = (
-            self.point.get_point(),
+            self.point.find_point()?,
             OutputFile::create(&self.output, has_header("account,balance\n"))?,
         );
         if let Some(path) = &self.source.archive {
-            let ledger = replay_archives(&session, path, point, |_, _| Ok(()))?;
-            let height = ledger.header.height;
+            let replay = ArchiveReplay::open(&session, path, self.read.timeout).await?;
+            let (state, header) = replay.apply_batches(point, |_, _, _| Ok(()))?;
+            let height = header.height;
             anyhow::ensure!(height >= self.read.min_height, "--archive ends at height {height}");
-            return write_result(output, member, &ledger.accounts, &ledger.header);
+            return write_result(output, member, state.accounts(), &header);
         }
         let ReadArguments { min_height, timeout } = self.read;
         let table = match point {

@@ -4,16 +4,15 @@ use std::io::Write;
 use std::path::Path;
 
 use serde::Serialize;
-use serde_json::json;
 use silverbrook_api::{Cursor, FeedEntry, FeedQuery};
 use silverbrook_client::{HistoryReader, LedgerPoint};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{FinalityHeader, MemberIndex, Reference};
+use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference};
 
-use crate::archive_replay::replay_archives;
+use crate::archive_replay::ArchiveReplay;
 use crate::arguments::ArchiveArguments;
 use crate::files::print_json;
-use crate::history::HistoryArguments;
+use crate::history::{HistoryArguments, warn_if_pruned};
 use crate::session::Session;
 
 /// A validator that is silent or cut off is replaced about this long after a call starts.
@@ -28,9 +27,9 @@ pub struct Arguments {
     /// The member whose transfers are listed [default: the profile's own]
     #[arg(long, value_name = "INDEX")]
     member: Option<MemberIndex>,
-    /// Resume from the `next_cursor` of the last line that you processed
-    #[arg(long, value_name = "HEIGHT-INDEX", default_value_t)]
-    cursor: Cursor,
+    /// Resume from the `next_cursor` of the last line that you processed [default: the first height that is kept]
+    #[arg(long, value_name = "HEIGHT-INDEX")]
+    cursor: Option<Cursor>,
     /// List only the transfers with exactly this reference
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
@@ -46,57 +45,77 @@ struct Line {
     next_cursor: Cursor,
 }
 
+#[derive(Serialize)]
+struct Summary {
+    next_cursor: Cursor,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pruned_height: Option<Height>,
+}
+
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (session, reader) = self.history.open_reader()?;
         let member = session.resolve_member(self.member)?;
-        let next_cursor = match &self.source.archive {
-            Some(path) => self.print_from_archives(&session, member, path)?,
+        let summary = match &self.source.archive {
+            Some(path) => self.print_from_archives(&session, member, path).await?,
             None => self.print_from_validators(&reader, member).await?,
         };
-        print_json(&json!({ "next_cursor": next_cursor }))
+        print_json(&summary)
     }
 
     async fn print_from_validators(
         &self,
         reader: &HistoryReader,
         member: MemberIndex,
-    ) -> anyhow::Result<Cursor> {
+    ) -> anyhow::Result<Summary> {
         let mut query = FeedQuery {
-            cursor: Some(self.cursor),
+            cursor: self.cursor,
             to_height: if self.follow { None } else { Some(reader.read_height().await?) },
             reference: self.reference.clone(),
             limit: Some(MAX_PAGE_ENTRIES),
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
+        let mut pruned_height = None;
         loop {
             let page = reader.read_feed(member, &query).await?;
+            warn_if_pruned(page.pruned_height);
+            pruned_height = pruned_height.or(page.pruned_height);
             print_entries(page.entries)?;
             if page.is_caught_up && !self.follow {
-                return Ok(page.next_cursor);
+                return Ok(Summary { next_cursor: page.next_cursor, pruned_height });
             }
             query.cursor = Some(page.next_cursor);
         }
     }
 
-    fn print_from_archives(
+    async fn print_from_archives(
         &self,
         session: &Session,
         member: MemberIndex,
         path: &Path,
-    ) -> anyhow::Result<Cursor> {
-        let ledger = replay_archives(session, path, LedgerPoint::Latest, |finalized, ledger| {
-            let FinalityHeader { height, timestamp_ms, .. } = ledger.header;
-            let mut transfers = finalized.collect_feed(member, &ledger.owners)?;
+    ) -> anyhow::Result<Summary> {
+        let replay = ArchiveReplay::open(session, path, self.history.timeout).await?;
+        if let Some(cursor) = self.cursor {
+            replay.check_start(LedgerPoint::Height(cursor.height.previous()))?;
+        }
+        let pruned_height = replay.get_omitted_height().filter(|_| self.cursor.is_none());
+        warn_if_pruned(pruned_height);
+        let cursor = self.cursor.unwrap_or_default();
+        let (_, header) = replay.apply_batches(LedgerPoint::Latest, |finalized, _, owners| {
+            let FinalityHeader { height, timestamp_ms, .. } = *finalized.header();
+            let mut transfers = finalized.collect_feed(member, owners)?;
             transfers.retain(|transfer| {
-                Cursor { height, index: transfer.index } >= self.cursor
-                    && self.reference.iter().all(|it| *it == transfer.get_reference())
+                Cursor { height, index: transfer.index } >= cursor
+                    && self.reference.iter().all(|expected| *expected == transfer.get_reference())
             });
             print_entries(
-                transfers.iter().map(|it| FeedEntry::new(member, height, timestamp_ms, it)),
+                transfers
+                    .iter()
+                    .map(|transfer| FeedEntry::new(member, height, timestamp_ms, transfer)),
             )
         })?;
-        Ok(self.cursor.max(Cursor { height: ledger.header.height.next(), index: 0 }))
+        let next_cursor = cursor.max(Cursor { height: header.height.next(), index: 0 });
+        Ok(Summary { next_cursor, pruned_height })
     }
 }
 

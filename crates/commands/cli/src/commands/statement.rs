@@ -4,26 +4,22 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Serialize;
-use silverbrook_api::{FeedEntry, StatementEntry, StatementQuery, TransferFields};
-use silverbrook_cli_support::output_guard::has_header;
-use silverbrook_client::{Day, HistoryReader, Period};
+use silverbrook_api::{
+    Delimiter, StatementCsv, StatementEntry, StatementFormat, StatementQuery, format_time,
+};
+use silverbrook_client::{Day, HistoryReader, LedgerPoint, Period, Zone};
+use silverbrook_storage::list_statement_entries;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{AccountId, Amount, FinalityHeader, Height, format_cell};
+use silverbrook_types::{AccountId, Amount, Height};
 
-use crate::archive_replay::replay_archives;
-use crate::arguments::ArchiveArguments;
+use crate::archive_replay::ArchiveReplay;
+use crate::arguments::{ArchiveArguments, resolve_time_zone};
 use crate::error::{InputContext, ensure_input};
 use crate::files::{OutputFile, print_json};
-use crate::history::HistoryArguments;
+use crate::history::{HistoryArguments, warn_if_pruned};
 use crate::session::Session;
-
-const CSV_HEADER: &str =
-    "height,index,timestamp_ms,request_id,status,from,to,amount,reference,balance";
-/// The further columns of a statement with a date or a time zone.
-const DATED_CSV_HEADER: &str = ",time,counterparty,counterparty_name";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,7 +30,7 @@ pub struct Arguments {
     /// The account whose transfers are listed
     #[arg(long, value_name = "ID")]
     account: AccountId,
-    /// The first height of the statement [default: 0]
+    /// The first height of the statement [default: the first that is kept]
     #[arg(long, value_name = "H")]
     from_height: Option<Height>,
     /// The last height of the statement [default: the latest]
@@ -43,15 +39,18 @@ pub struct Arguments {
     /// The first day of the statement
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "from_height")]
     from_date: Option<Day>,
-    /// The last day of the statement
+    /// The last day of the statement. Until it has ended, the result has "is_final": false
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "to_height")]
     to_date: Option<Day>,
     /// The time zone of dates and of each entry's `time`, such as Europe/Berlin [default: this host's]
-    #[arg(long, value_name = "NAME", value_parser = TimeZone::get)]
-    time_zone: Option<TimeZone>,
+    #[arg(long, value_name = "NAME")]
+    time_zone: Option<Zone>,
     /// Format of the entries [default: csv if --output ends in .csv, else json]
     #[arg(long, value_enum)]
     format: Option<Format>,
+    /// Separates the cells of a CSV file
+    #[arg(long, value_name = "comma|semicolon", default_value = "comma")]
+    delimiter: Delimiter,
     /// Write the entries to this file instead of standard output
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -63,9 +62,11 @@ enum Format {
     Json,
     /// A date or --time-zone adds the columns time, counterparty and counterparty_name
     Csv,
+    /// CSV with a byte-order mark, dates, names, and columns for debits and credits
+    Spreadsheet,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Summary {
     account: AccountId,
     from_height: Height,
@@ -73,6 +74,16 @@ struct Summary {
     opening_balance: Amount,
     closing_balance: Amount,
     entries: u64,
+    /// False if the period has no end or has not ended, so that a later statement may be longer.
+    is_final: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pruned_height: Option<Height>,
+    /// The first instant of `--from-date`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from_time: Option<String>,
+    /// The last instant of `--to-date`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to_time: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -84,10 +95,8 @@ struct Line<'a> {
 
 struct EntryWriter<'a> {
     output: BufWriter<&'a mut dyn Write>,
-    format: Format,
+    layout: StatementCsv,
     time_zone: TimeZone,
-    is_dated: bool,
-    account: AccountId,
     entry_count: u64,
     /// The entries' net change of the balance.
     change: i128,
@@ -101,46 +110,74 @@ impl Arguments {
         );
         let Some(path) = &self.output else {
             let summary = self.write_entries(&mut io::stdout()).await?;
-            if self.get_format() == Format::Csv {
+            if self.get_format() != StatementFormat::Json {
                 tracing::info!("{}", serde_json::to_string(&summary)?);
                 return Ok(());
             }
             return print_json(&summary);
         };
-        let mut file =
-            OutputFile::create(path, has_header("height,index,timestamp_ms,request_id,"))?;
+        let mut file = OutputFile::create(path, is_statement)?;
         let summary = self.write_entries(&mut file).await?;
         file.commit()?;
         print_json(&summary)
     }
 
-    fn get_format(&self) -> Format {
+    fn get_format(&self) -> StatementFormat {
         let extension = self.output.as_ref().and_then(|path| path.extension());
         let is_csv_file = extension.is_some_and(|text| text.eq_ignore_ascii_case("csv"));
-        self.format.unwrap_or(if is_csv_file { Format::Csv } else { Format::Json })
+        match self.format.unwrap_or(if is_csv_file { Format::Csv } else { Format::Json }) {
+            Format::Json => StatementFormat::Json,
+            Format::Csv => StatementFormat::Csv,
+            Format::Spreadsheet => StatementFormat::Spreadsheet,
+        }
     }
 
     async fn write_entries(&self, output: &mut dyn Write) -> anyhow::Result<Summary> {
-        let time_zone = self.time_zone.clone().unwrap_or_else(TimeZone::system);
+        let (format, has_date) = (self.get_format(), self.from_date.or(self.to_date).is_some());
+        let time_zone = match resolve_time_zone(&self.time_zone) {
+            // The zone then selects no entry, and each time shows its offset.
+            Err(_) if !has_date && format != StatementFormat::Spreadsheet => TimeZone::UTC,
+            time_zone => time_zone?,
+        };
         let (from, to) = ((self.from_height, self.from_date), (self.to_height, self.to_date));
         let period = Period::new(from, to, &time_zone).blame_input("--from-date and --to-date")?;
+        let has_times =
+            has_date || self.time_zone.is_some() || format == StatementFormat::Spreadsheet;
+        let layout = StatementCsv {
+            account: self.account,
+            format,
+            delimiter: self.delimiter,
+            time_zone: has_times.then(|| time_zone.clone()),
+            has_status: true,
+        };
         let (session, reader) = self.history.open_reader()?;
         let mut writer = EntryWriter {
             output: BufWriter::new(output),
-            format: self.get_format(),
+            layout,
             time_zone,
-            is_dated: self.from_date.or(self.to_date).is_some() || self.time_zone.is_some(),
-            account: self.account,
             entry_count: 0,
             change: 0,
         };
-        writer.write_header()?;
         let summary = match &self.source.archive {
-            Some(path) => copy_from_archives(&session, path, period, &mut writer)?,
+            Some(path) => self.copy_from_archives(&session, path, period, &mut writer).await?,
             None => self.copy_from_validators(&reader, period, &mut writer).await?,
         };
-        writer.output.flush()?;
-        Ok(summary)
+        let format_bound = |point, offset_ms| match point {
+            LedgerPoint::Time(time_ms) => Some(format_time(time_ms + offset_ms, &writer.time_zone)),
+            _ => None,
+        };
+        let (from_time, to_time) = (format_bound(period.after, 1), format_bound(period.last, 0));
+        warn_if_pruned(summary.pruned_height);
+        if let Some(end) = to_time.as_ref().filter(|_| !summary.is_final) {
+            tracing::warn!("this statement is not final: its period ends only at {end}");
+        }
+        let (account, entries) = (self.account, writer.entry_count);
+        writer.finish_output()?;
+        Ok(Summary { account, entries, from_time, to_time, ..summary })
+    }
+
+    fn has_start(&self) -> bool {
+        self.from_height.is_some() || self.from_date.is_some()
     }
 
     async fn copy_from_validators(
@@ -149,107 +186,113 @@ impl Arguments {
         period: Period,
         writer: &mut EntryWriter<'_>,
     ) -> anyhow::Result<Summary> {
-        let (first_height, to_height) = reader.find_heights(period).await?.into_inner();
-        let (account, from_height) = (self.account, self.from_height.unwrap_or(first_height));
+        let heights = reader.find_heights(period).await?;
         let mut query = StatementQuery {
-            from_height,
-            to_height: Some(to_height),
+            from_height: self.from_height.or(self.has_start().then_some(heights.first)),
+            to_height: Some(heights.last),
             limit: Some(MAX_PAGE_ENTRIES),
             wait_ms: Some(self.history.timeout.as_millis() as u64),
             ..StatementQuery::default()
         };
-        let (opening_balance, closing_balance) = loop {
-            let page = reader.read_statement(account, query).await?;
-            writer.write_entries(&page.entries)?;
-            query.cursor = page.next_cursor;
-            if query.cursor.is_none() {
-                break (page.opening_balance, page.closing_balance);
-            }
+        let mut page = reader.read_statement(self.account, query).await?;
+        let summary = Summary {
+            from_height: page.from_height,
+            to_height: heights.last,
+            opening_balance: page.opening_balance,
+            closing_balance: page.closing_balance,
+            is_final: heights.is_final,
+            pruned_height: page.pruned_height,
+            ..Summary::default()
         };
-        let balance = i128::from(opening_balance.0) + writer.change;
+        writer.write_entries(&page.entries)?;
+        while page.next_cursor.is_some() {
+            (query.from_height, query.cursor) = (Some(summary.from_height), page.next_cursor);
+            page = reader.read_statement(self.account, query).await?;
+            writer.write_entries(&page.entries)?;
+        }
+        let balance = i128::from(summary.opening_balance.0) + writer.change;
         ensure!(
-            balance == i128::from(closing_balance.0),
-            "the entries sum to the balance {balance}, but the validator reports {closing_balance}"
+            balance == i128::from(summary.closing_balance.0),
+            "the entries sum to the balance {balance}, but the validator reports {}",
+            summary.closing_balance
         );
-        let entries = writer.entry_count;
-        Ok(Summary { account, from_height, to_height, opening_balance, closing_balance, entries })
+        Ok(summary)
+    }
+
+    async fn copy_from_archives(
+        &self,
+        session: &Session,
+        path: &Path,
+        period: Period,
+        writer: &mut EntryWriter<'_>,
+    ) -> anyhow::Result<Summary> {
+        let replay = ArchiveReplay::open(session, path, self.history.timeout).await?;
+        if self.has_start() {
+            replay.check_start(period.after)?;
+        }
+        let (account, members) = (self.account, &session.client.genesis().members);
+        let omitted_height = replay.get_omitted_height();
+        let mut from_height = omitted_height.map_or(Height(0), Height::next);
+        let (state, header) =
+            replay.apply_batches(period.last, |finalized, accounts, owners| {
+                if period.after.includes(finalized.header()) {
+                    from_height = finalized.header().height.next();
+                    return Ok(());
+                }
+                let balance =
+                    accounts.get(account.0 as usize).map_or(Amount(0), |content| content.balance);
+                let entries = list_statement_entries(finalized, account, balance, owners)?;
+                writer.write_entries(&Vec::from_iter(
+                    entries.iter().map(|entry| entry.describe_entry(members)),
+                ))
+            })?;
+        let content = (state.accounts().get(account.0 as usize)).with_context(|| {
+            format!("account {account} does not exist at height {}", header.height)
+        })?;
+        Ok(Summary {
+            from_height,
+            to_height: header.height,
+            opening_balance: Amount((i128::from(content.balance.0) - writer.change).try_into()?),
+            closing_balance: content.balance,
+            is_final: period.last != LedgerPoint::Latest,
+            pruned_height: omitted_height.filter(|_| !self.has_start()),
+            ..Summary::default()
+        })
     }
 }
 
-fn copy_from_archives(
-    session: &Session,
-    path: &Path,
-    period: Period,
-    writer: &mut EntryWriter,
-) -> anyhow::Result<Summary> {
-    let (account, members) = (writer.account, &session.client.genesis().members);
-    let mut from_height = Height(0);
-    let ledger = replay_archives(session, path, period.last, |finalized, ledger| {
-        let FinalityHeader { height, timestamp_ms, .. } = ledger.header;
-        if period.after.includes(&ledger.header) {
-            from_height = height.next();
-            return Ok(());
-        }
-        let Some(content) = ledger.accounts.get(account.0 as usize) else { return Ok(()) };
-        let (mut balance, mut entries) = (content.balance, Vec::new());
-        for transfer in finalized.collect_feed(content.owner, &ledger.owners)?.iter().rev() {
-            let counterparty = match transfer.payee {
-                Some(payee) if transfer.transfer.from == account => payee,
-                Some(_) if transfer.transfer.to == account => transfer.request.member,
-                _ => continue,
-            };
-            let record = FeedEntry::new(content.owner, height, timestamp_ms, transfer).record;
-            let previous_balance =
-                i128::from(balance.0) - compute_change(account, &record.transfer);
-            let counterparty_name = members[counterparty.as_usize()].name.clone();
-            entries.push(StatementEntry { record, balance, counterparty, counterparty_name });
-            balance = Amount(previous_balance.try_into()?);
-        }
-        entries.reverse();
-        writer.write_entries(&entries)
-    })?;
-    let to_height = ledger.header.height;
-    let content = (ledger.accounts.get(account.0 as usize))
-        .with_context(|| format!("account {account} does not exist at height {to_height}"))?;
-    let (closing_balance, entries) = (content.balance, writer.entry_count);
-    let opening_balance = Amount((i128::from(closing_balance.0) - writer.change).try_into()?);
-    Ok(Summary { account, from_height, to_height, opening_balance, closing_balance, entries })
-}
-
-fn compute_change(account: AccountId, transfer: &TransferFields) -> i128 {
-    let sign = i128::from(transfer.to == account) - i128::from(transfer.from == account);
-    sign * i128::from(transfer.amount.0)
+fn is_statement(contents: &[u8]) -> bool {
+    let mut lines = serde_json::Deserializer::from_slice(contents).into_iter::<StatementEntry>();
+    StatementCsv::is_statement(contents) || matches!(lines.next(), Some(Ok(_)))
 }
 
 impl EntryWriter<'_> {
-    fn write_header(&mut self) -> io::Result<()> {
-        match (self.format, self.is_dated) {
-            (Format::Json, _) => Ok(()),
-            (Format::Csv, false) => writeln!(self.output, "{CSV_HEADER}"),
-            (Format::Csv, true) => writeln!(self.output, "{CSV_HEADER}{DATED_CSV_HEADER}"),
+    fn write_entries(&mut self, entries: &[StatementEntry]) -> anyhow::Result<()> {
+        if !entries.is_empty() {
+            self.write_header_once()?;
         }
+        self.entry_count += entries.len() as u64;
+        let changes =
+            entries.iter().map(|entry| entry.record.transfer.compute_change(self.layout.account));
+        self.change += changes.sum::<i128>();
+        if self.layout.format != StatementFormat::Json {
+            return Ok(self.output.write_all(&self.layout.format_rows(entries))?);
+        }
+        for entry in entries {
+            let time = format_time(entry.record.timestamp_ms, &self.time_zone);
+            writeln!(self.output, "{}", serde_json::to_string(&Line { entry, time })?)?;
+        }
+        Ok(())
     }
 
-    fn write_entries(&mut self, entries: &[StatementEntry]) -> anyhow::Result<()> {
-        let mut rows = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-        for entry @ StatementEntry { record, balance, counterparty, counterparty_name } in entries {
-            self.entry_count += 1;
-            self.change += compute_change(self.account, &record.transfer);
-            let time = Timestamp::from_millisecond(record.timestamp_ms.try_into()?)?;
-            let time = format!("{:.3}", time.display_with_offset(self.time_zone.to_offset(time)));
-            let TransferFields { from, to, amount, reference, .. } = &record.transfer;
-            let position = (record.height, record.index, record.timestamp_ms, record.request_id);
-            let row = (position, &record.status, from, to, amount, format_cell(reference), balance);
-            match (self.format, self.is_dated) {
-                (Format::Json, _) => {
-                    writeln!(self.output, "{}", serde_json::to_string(&Line { entry, time })?)?
-                }
-                (Format::Csv, false) => rows.serialize(row)?,
-                (Format::Csv, true) => {
-                    rows.serialize((row, time, counterparty, format_cell(counterparty_name)))?
-                }
-            }
-        }
-        Ok(self.output.write_all(&rows.into_inner()?)?)
+    fn finish_output(mut self) -> io::Result<()> {
+        self.write_header_once()?;
+        self.output.flush()
+    }
+
+    /// Not before the first entry, or a failure would leave what looks like an empty statement.
+    fn write_header_once(&mut self) -> io::Result<()> {
+        let is_due = self.entry_count == 0 && self.layout.format != StatementFormat::Json;
+        if is_due { self.output.write_all(&self.layout.format_header()) } else { Ok(()) }
     }
 }

@@ -38,7 +38,7 @@ pub enum HistoryArguments {
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
         /// Keep younger history. Less than the gateways' key retention makes them refuse calls
-        /// [default: min_history_days of node.toml, which is 35]
+        /// [default: min_history_days of node.toml, which is 65]
         #[arg(long, value_name = "DAYS")]
         min_age_days: Option<u16>,
     },
@@ -104,10 +104,11 @@ impl HistoryArguments {
             }
             Self::Prune { validator, archive, min_age_days } => {
                 let (config, committee) = validator.load()?;
+                let configured = config.storage.create_prune_policy();
                 let policy = PrunePolicy {
-                    min_age_days: min_age_days.unwrap_or(config.storage.min_history_days),
+                    min_age_days: min_age_days.unwrap_or(configured.min_age_days),
                     max_age_days: Some(0),
-                    ..config.storage.create_prune_policy()
+                    ..configured
                 };
                 run_operation(|progress| {
                     storage::prune_history(&config.data_dir, &committee, &archive, policy, progress)

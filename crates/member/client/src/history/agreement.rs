@@ -21,8 +21,12 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 /// A value, or a refusal that a retry does not change.
 type Answer<T> = Result<T, Problem>;
 
-/// The distinct answers so far, each with its number of votes.
-struct Tally<T>(Vec<(Answer<T>, usize)>);
+struct Tally<T> {
+    /// The distinct answers so far, each with its number of votes.
+    answers: Vec<(Answer<T>, usize)>,
+    /// One for each vote that the answer is pruned. Another validator may still have it.
+    pruned: Vec<Problem>,
+}
 
 impl HistoryReader {
     /// All correct validators must give the same answer for `path`.
@@ -31,13 +35,17 @@ impl HistoryReader {
         path: &str,
     ) -> Result<T, ClientError> {
         let (client, deadline) = (&self.client, Instant::now() + self.timeout);
-        if let Some(validator) = self.trusted_validator
-            && client.shared.suspensions.get_fault(validator).is_none()
-            && let Ok(Ok(answer)) =
-                timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await
-            && !is_pruned(&answer)
-        {
-            return answer.map_err(ClientError::Refused);
+        let mut is_trusted_down = false;
+        if let Some(validator) = self.trusted_validator {
+            is_trusted_down = client.shared.suspensions.get_fault(validator).is_some();
+            if !is_trusted_down {
+                match timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await {
+                    Ok(Ok(answer)) if !is_pruned(&answer) => {
+                        return answer.map_err(ClientError::Refused);
+                    }
+                    result => is_trusted_down = matches!(result, Ok(Err(_))),
+                }
+            }
         }
         let (threshold, last_error) = (client.committee().max_faulty() + 1, LastError::default());
         let get_weight =
@@ -48,8 +56,11 @@ impl HistoryReader {
         let mut answers = stream::iter(validators)
             .map(|validator| self.retry_until_answered(validator, path, &last_error))
             .buffer_unordered(2 * threshold - 1);
-        let mut tally = Tally(Vec::new());
+        let mut tally = Tally { answers: Vec::new(), pruned: Vec::new() };
         while pending_weight + tally.count_leading_votes() >= threshold {
+            if is_trusted_down && tally.pruned.len() >= client.committee().quorum() {
+                break;
+            }
             let Ok(Some((validator, answer))) = timeout_at(deadline, answers.next()).await else {
                 tally.check_not_pruned(threshold)?;
                 let last_error = last_error.lock().clone();
@@ -100,8 +111,7 @@ impl HistoryReader {
 }
 
 impl<T: Eq> Tally<T> {
-    /// Returns `answer` if it reaches `threshold`. Another validator may still have what some have
-    /// pruned, so that refusal is only counted.
+    /// Returns `answer` if it reaches `threshold`.
     fn add_votes(
         &mut self,
         answer: Answer<T>,
@@ -112,23 +122,28 @@ impl<T: Eq> Tally<T> {
         let is_same = |other: &mut (Answer<T>, _)| {
             other.0.as_ref().map_err(get_code) == answer.as_ref().map_err(get_code)
         };
-        let count = count + self.0.extract_if(.., is_same).map(|same| same.1).sum::<usize>();
-        if count >= threshold && !is_pruned(&answer) {
+        if is_pruned(&answer) {
+            self.pruned.extend(std::iter::repeat_n(answer.err()?, count));
+            return None;
+        }
+        let count = count + self.answers.extract_if(.., is_same).map(|same| same.1).sum::<usize>();
+        if count >= threshold {
             return Some(answer);
         }
-        self.0.push((answer, count));
+        self.answers.push((answer, count));
         None
     }
 
     fn count_leading_votes(&self) -> usize {
-        self.0.iter().filter(|it| !is_pruned(&it.0)).map(|it| it.1).max().unwrap_or(0)
+        self.answers.iter().map(|(_, count)| *count).max().unwrap_or(0)
     }
 
-    fn check_not_pruned(&self, threshold: usize) -> Result<(), ClientError> {
-        match self.0.iter().find(|(answer, count)| is_pruned(answer) && *count >= threshold) {
-            Some((Err(problem), _)) => Err(ClientError::Pruned(problem.clone())),
-            _ => Ok(()),
-        }
+    /// The refusal names the lowest first height from which `threshold` of the votes can answer.
+    fn check_not_pruned(&mut self, threshold: usize) -> Result<(), ClientError> {
+        self.pruned.sort_by_key(|problem| problem.first_height);
+        self.pruned
+            .get(threshold - 1)
+            .map_or(Ok(()), |problem| Err(ClientError::Pruned(problem.clone())))
     }
 }
 
@@ -145,7 +160,7 @@ mod tests {
         let refuse = |code| Err(Problem::new(code, ""));
         let (pruned, unknown) =
             (refuse(ErrorCode::HistoryPruned), refuse(ErrorCode::UnknownAccount));
-        let mut tally = Tally(Vec::new());
+        let mut tally = Tally { answers: Vec::new(), pruned: Vec::new() };
         for answer in [Ok(1), unknown, Ok(2), pruned.clone()] {
             assert_eq!(tally.add_votes(answer, 1, 2), None);
         }

@@ -2,12 +2,12 @@
 
 use silverbrook_api::{
     Certified, Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, LaneQuery,
-    MAX_LANE_PAGE_BYTES, convert_wait, paths,
+    MAX_LANE_PAGE_BYTES, paths,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{FinalityHeader, Height, LaneStart, MemberIndex, TransferPage};
 
-use super::{HistoryReader, append_query};
+use super::{HistoryReader, append_query, find_later_start};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::{CallError, Client, ClientError, ProofError};
 
@@ -18,13 +18,30 @@ impl HistoryReader {
         member: MemberIndex,
         query: &FeedQuery,
     ) -> Result<FeedPage, ClientError> {
+        let (mut result, mut first_height) = (self.read_feed_page(member, query).await, None);
+        while let Some(height) = find_later_start(&result, first_height)
+            && let Some(kept) = query.skip_pruned(height)
+        {
+            (result, first_height) = (self.read_feed_page(member, &kept).await, Some(height));
+        }
+        match first_height {
+            Some(height) => result?.mark_pruned(query, height).map_err(ClientError::Refused),
+            None => result,
+        }
+    }
+
+    /// Without a cursor, the page starts at genesis.
+    async fn read_feed_page(
+        &self,
+        member: MemberIndex,
+        query: &FeedQuery,
+    ) -> Result<FeedPage, ClientError> {
         self.require_height(query.to_height.unwrap_or_default(), query.wait_ms).await?;
         let cursor = query.cursor.unwrap_or_default().max(Cursor { height: Height(1), index: 0 });
         let wait_ms = query.to_height.map_or(query.wait_ms, |_| Some(0));
-        if query.reference.is_some()
-            || !self.wait_for_height(cursor.height.previous(), Some(0)).await?
+        self.wait_for_height(cursor.height, wait_ms).await?;
+        if query.reference.is_some() || cursor.height.previous() > self.client.get_verified_height()
         {
-            self.wait_for_height(cursor.height, wait_ms).await?;
             return self.read_unproved_feed(member, query, None).await;
         }
         let limit = query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES).clamp(1, MAX_PAGE_ENTRIES);
@@ -33,7 +50,7 @@ impl HistoryReader {
             since_ms: 0,
             min_height: self.client.get_verified_height(),
             limit: Some(limit),
-            wait_ms,
+            wait_ms: Some(0),
         };
         let Some((page, header)) = self.read_transfer_page(member, lane_query).await? else {
             return self.read_unproved_feed(member, query, None).await;
@@ -50,14 +67,20 @@ impl HistoryReader {
         let mut remaining = page.links.iter().flat_map(|link| {
             let get_cursor = |index| Cursor { height: link.height, index };
             let transfers = link.entries.iter();
-            let selected =
-                transfers.filter(move |it| (cursor..end).contains(&get_cursor(it.index)));
+            let selected = transfers
+                .filter(move |transfer| (cursor..end).contains(&get_cursor(transfer.index)));
             selected
                 .map(|transfer| FeedEntry::new(member, link.height, link.timestamp_ms, transfer))
         });
         let entries = remaining.by_ref().take(limit).collect();
         let next_cursor = remaining.next().map_or(end, |entry| entry.record.get_cursor());
-        Ok(FeedPage { entries, next_cursor, height, is_caught_up: next_cursor.height > height })
+        Ok(FeedPage {
+            entries,
+            next_cursor,
+            height,
+            is_caught_up: next_cursor.height > height,
+            pruned_height: None,
+        })
     }
 
     /// For a search, and for heights that precede the chains or the first checkpoint that is kept.
@@ -70,7 +93,12 @@ impl HistoryReader {
     ) -> Result<FeedPage, ClientError> {
         let height = self.resolve_last_height(query.to_height).await?;
         let to_height = Some(last_height.unwrap_or(height).min(height));
-        let query = FeedQuery { to_height, wait_ms: None, ..query.clone() };
+        let query = FeedQuery {
+            cursor: Some(query.cursor.unwrap_or_default()),
+            to_height,
+            wait_ms: None,
+            ..query.clone()
+        };
         let page: FeedPage =
             self.read_agreed(&append_query(&paths::format_feed(member), &query)).await?;
         Ok(FeedPage { height, is_caught_up: page.next_cursor.height > height, ..page })
@@ -101,8 +129,7 @@ impl HistoryReader {
             }
             Ok(Some(Some((page, header))))
         };
-        let wait = convert_wait(query.wait_ms);
-        let schedule = Schedule::new(2 * wait + self.timeout, wait + MIN_HEDGE_DELAY);
+        let schedule = Schedule::new(self.timeout, MIN_HEDGE_DELAY);
         self.client.call_with_failover(schedule, &LastError::default(), call).await
     }
 }

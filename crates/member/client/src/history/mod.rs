@@ -8,13 +8,17 @@ mod feed;
 mod past;
 mod period;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 use silverbrook_api::{ErrorCode, Problem, StatementPage, StatementQuery, convert_wait, paths};
 use silverbrook_types::{AccountId, Height, ValidatorIndex};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
-pub use self::period::{Day, LedgerPoint, Period, PeriodError};
+pub use self::past::PeriodHeights;
+pub use self::period::{Day, LedgerPoint, Period, PeriodError, Rfc3339Time, Zone};
 use crate::{Client, ClientError};
 
 /// Cheap to clone.
@@ -23,6 +27,8 @@ pub struct HistoryReader {
     client: Client,
     trusted_validator: Option<ValidatorIndex>,
     timeout: Duration,
+    /// Held by the one call that waits at a validator for the next height, on behalf of all.
+    height_poll: Arc<Mutex<()>>,
 }
 
 impl HistoryReader {
@@ -33,7 +39,12 @@ impl HistoryReader {
         trusted_validator: Option<ValidatorIndex>,
         timeout: Duration,
     ) -> Self {
-        Self { client: client.copy_route(), trusted_validator, timeout }
+        Self {
+            client: client.copy_route(),
+            trusted_validator,
+            timeout,
+            height_poll: Arc::default(),
+        }
     }
 
     #[must_use]
@@ -48,12 +59,37 @@ impl HistoryReader {
         query: StatementQuery,
     ) -> Result<StatementPage, ClientError> {
         query.check_cursor().map_err(ClientError::Refused)?;
-        self.require_height(query.to_height.unwrap_or(query.from_height.previous()), query.wait_ms)
-            .await?;
+        self.require_height(
+            query.to_height.unwrap_or(query.from_height.unwrap_or_default().previous()),
+            query.wait_ms,
+        )
+        .await?;
         let to_height = Some(self.resolve_last_height(query.to_height).await?);
-        let query =
-            StatementQuery { to_height, wait_ms: None, format: Default::default(), ..query };
-        self.read_agreed(&append_query(&paths::format_statement(account), &query)).await
+        let query = StatementQuery {
+            to_height,
+            wait_ms: None,
+            format: Default::default(),
+            delimiter: None,
+            ..query
+        };
+        // An explicit start makes validators that have pruned different heights agree.
+        let mut attempt =
+            StatementQuery { from_height: query.from_height.or(Some(Height(0))), ..query };
+        let mut first_height = None;
+        loop {
+            let result =
+                self.read_agreed(&append_query(&paths::format_statement(account), &attempt)).await;
+            let later = find_later_start(&result, first_height);
+            match later.and_then(|height| query.skip_pruned(height)) {
+                Some(kept) => (attempt, first_height) = (kept, later),
+                None => {
+                    return Ok(StatementPage {
+                        pruned_height: first_height.map(Height::previous),
+                        ..result?
+                    });
+                }
+            }
+        }
     }
 
     /// The last finalized height.
@@ -74,12 +110,30 @@ impl HistoryReader {
         height: Height,
         wait_ms: Option<u64>,
     ) -> Result<bool, ClientError> {
-        Ok(height <= self.client.get_verified_height()
-            || height <= self.read_height().await?
-            || self.client.get_certificate(height, convert_wait(wait_ms)).await.is_ok())
+        if height <= self.client.get_verified_height() || height <= self.read_height().await? {
+            return Ok(true);
+        }
+        let wait = convert_wait(wait_ms);
+        Ok(!wait.is_zero()
+            && matches!(timeout(wait, self.poll_until(height, wait)).await, Ok(Ok(()))))
     }
 
-    async fn require_height(
+    async fn poll_until(&self, height: Height, wait: Duration) -> Result<(), ClientError> {
+        loop {
+            let known_height = self.client.get_verified_height();
+            if known_height >= height {
+                return Ok(());
+            }
+            let _guard = self.height_poll.lock().await;
+            if self.client.get_verified_height() == known_height {
+                // An idle ledger must not move other reads away from their preferred validator.
+                self.client.copy_route().get_certificate(known_height.next(), wait).await?;
+            }
+        }
+    }
+
+    /// Fails unless `height` is finalized within `wait_ms`. All waiting calls share one long poll.
+    pub async fn require_height(
         &self,
         height: Height,
         wait_ms: Option<u64>,
@@ -92,6 +146,16 @@ impl HistoryReader {
         let problem = Problem::new(ErrorCode::HeightNotReached, detail);
         Err(ClientError::Refused(problem.with_retry_after(agreement::RETRY_DELAY_MS)))
     }
+}
+
+/// The first height that the validators keep, if `result` failed for lack of those before it and
+/// the failed attempt started earlier, at `first_height`.
+fn find_later_start<T>(
+    result: &Result<T, ClientError>,
+    first_height: Option<Height>,
+) -> Option<Height> {
+    let Err(ClientError::Pruned(problem)) = result else { return None };
+    problem.first_height.filter(|&height| Some(height) > first_height)
 }
 
 fn append_query(path: &str, query: &impl Serialize) -> String {

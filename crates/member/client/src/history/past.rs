@@ -1,7 +1,5 @@
 //! Past heights: finding them by time or date, and reading their balances.
 
-use std::ops::RangeInclusive;
-
 use silverbrook_api::{
     AccountRecord, Certified, ErrorCode, Problem, StatementQuery, TimeQuery, paths,
 };
@@ -11,20 +9,34 @@ use super::{HistoryReader, LedgerPoint, Period, append_query};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::read::{TABLE_HEDGE_DELAY, verify_table};
 use crate::transport::MAX_SMALL_BODY_BYTES;
-use crate::{Client, ClientError, ProofError, VerifiedAccount, VerifiedAccountTable};
+use crate::{
+    Client, ClientError, ProofError, VerifiedAccount, VerifiedAccountTable, get_unix_time_ms,
+};
+
+/// The heights of a [`Period`], both inclusive.
+#[derive(Clone, Copy, Debug)]
+pub struct PeriodHeights {
+    /// 0 for a period from genesis.
+    pub first: Height,
+    pub last: Height,
+    /// False if the period has no end or has not ended, so that `last` is the latest height.
+    pub is_final: bool,
+}
 
 impl HistoryReader {
-    /// Does not check that a `LedgerPoint::Height` is finalized. The result for a time is final once
-    /// the ledger has a height with a later timestamp.
+    /// Does not check that a `LedgerPoint::Height` is finalized. The result for a time is final: it
+    /// rests on a height with a later timestamp, so a time in the future is refused.
     pub async fn find_height(&self, point: LedgerPoint) -> Result<Height, ClientError> {
         let time_ms = match point {
             LedgerPoint::Height(height) => return Ok(height),
             LedgerPoint::Time(time_ms) => time_ms,
-            LedgerPoint::Latest => u64::MAX,
+            LedgerPoint::Latest => return self.read_height().await,
         };
         let latest = self.client.get_certificate(Height(0), self.timeout).await?.statement;
         if latest.timestamp_ms <= time_ms {
-            return Ok(latest.height);
+            TimeQuery { time_ms }
+                .check_elapsed(get_unix_time_ms())
+                .map_err(ClientError::Refused)?;
         }
         let call = move |client: Client, validator| async move {
             let path = append_query(paths::HEIGHTS, &TimeQuery { time_ms });
@@ -42,16 +54,19 @@ impl HistoryReader {
         self.client.call_with_failover(schedule, &LastError::default(), call).await
     }
 
-    /// A period from genesis starts at height 0.
-    pub async fn find_heights(
-        &self,
-        period: Period,
-    ) -> Result<RangeInclusive<Height>, ClientError> {
+    /// A period that has not begun is refused.
+    pub async fn find_heights(&self, period: Period) -> Result<PeriodHeights, ClientError> {
         let first = match self.find_height(period.after).await? {
             Height(0) => Height(0),
             after => after.next(),
         };
-        Ok(first..=self.find_height(period.last).await?)
+        let (last, is_final) = match self.find_height(period.last).await {
+            Err(ClientError::Refused(problem)) if problem.code == ErrorCode::PeriodNotEnded => {
+                (self.read_height().await?, false)
+            }
+            last => (last?, period.last != LedgerPoint::Latest),
+        };
+        Ok(PeriodHeights { first, last, is_final })
     }
 
     /// Reads every account at `point`, and checks them against that height's certified state root.
@@ -93,7 +108,7 @@ impl HistoryReader {
             return Ok(AccountRecord { account, owner, balance, height });
         }
         let height = self.find_height(point).await?;
-        let (from_height, to_height) = (height.next(), Some(height));
+        let (from_height, to_height) = (Some(height.next()), Some(height));
         let query = StatementQuery { from_height, to_height, ..StatementQuery::default() };
         let balance = self.read_statement(account, query).await?.closing_balance;
         Ok(AccountRecord { account, owner, balance, height })

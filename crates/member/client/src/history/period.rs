@@ -3,7 +3,8 @@
 use std::str::FromStr;
 
 use jiff::civil::Date;
-use jiff::tz::TimeZone;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
+use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use silverbrook_types::{FinalityHeader, Height};
 
@@ -12,10 +13,28 @@ use silverbrook_types::{FinalityHeader, Height};
 #[serde(try_from = "String")]
 pub struct Day(pub Date);
 
+/// An instant with its offset from UTC.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Rfc3339Time(pub Timestamp);
+
+/// A time zone from the database that is built in, so that all hosts agree on when a day ends.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Zone(pub TimeZone);
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PeriodError {
     #[error("expected a date of the form YYYY-MM-DD, such as 2027-01-31")]
     Format,
+    #[error(
+        "expected a time with its offset, such as 2027-01-31T23:59:59.999+01:00; in a URL, write + as %2B"
+    )]
+    Time,
+    #[error("expected the IANA name of a time zone, such as Europe/Berlin or UTC")]
+    Zone,
+    #[error("neither TZ nor /etc/localtime gives the IANA name of this host's time zone")]
+    SystemZone,
     #[error("the first day {0} is after the last day {1}")]
     Order(Date, Date),
     #[error(transparent)]
@@ -38,9 +57,28 @@ pub struct Period {
     pub last: LedgerPoint,
 }
 
+impl Day {
+    /// The day's last millisecond. `None` at the end of the year 9999, which stands for no end.
+    pub fn find_end(self, time_zone: &TimeZone) -> Option<Timestamp> {
+        Self(self.0.tomorrow().ok()?).find_time_before(time_zone).ok()
+    }
+
+    fn find_time_before(self, time_zone: &TimeZone) -> Result<Timestamp, jiff::Error> {
+        let start = self.0.to_zoned_datetime(time_zone.clone())?.timestamp();
+        start.checked_sub(SignedDuration::from_millis(1))
+    }
+}
+
+impl Zone {
+    pub fn from_system() -> Result<Self, PeriodError> {
+        let system = TimeZone::try_system().map_err(|_| PeriodError::SystemZone)?;
+        system.iana_name().and_then(|name| name.parse().ok()).ok_or(PeriodError::SystemZone)
+    }
+}
+
 impl LedgerPoint {
     /// `height` takes precedence over `time`.
-    pub fn new(height: Option<Height>, time: Option<jiff::Timestamp>) -> Self {
+    pub fn new(height: Option<Height>, time: Option<Timestamp>) -> Self {
         let time = time.map(|time| Self::Time(time.as_millisecond().max(0) as u64));
         height.map(Self::Height).or(time).unwrap_or(Self::Latest)
     }
@@ -67,15 +105,11 @@ impl Period {
         {
             return Err(PeriodError::Order(first, last));
         }
-        let get_time_before = |date: Date| {
-            let start = date.to_zoned_datetime(time_zone.clone())?.timestamp();
-            start.checked_sub(jiff::SignedDuration::from_millis(1))
-        };
         let after = match (from_height, from_day) {
-            (None, Some(Day(date))) => LedgerPoint::new(None, Some(get_time_before(date)?)),
+            (None, Some(day)) => LedgerPoint::new(None, Some(day.find_time_before(time_zone)?)),
             (height, _) => LedgerPoint::Height(height.unwrap_or_default().previous()),
         };
-        let end = to_day.map(|Day(date)| get_time_before(date.tomorrow()?)).transpose()?;
+        let end = to_day.and_then(|day| day.find_end(time_zone));
         Ok(Self { after, last: LedgerPoint::new(to_height, end) })
     }
 }
@@ -89,13 +123,36 @@ impl FromStr for Day {
     }
 }
 
-impl TryFrom<String> for Day {
-    type Error = PeriodError;
+impl FromStr for Rfc3339Time {
+    type Err = PeriodError;
 
-    fn try_from(text: String) -> Result<Self, PeriodError> {
-        text.parse()
+    fn from_str(text: &str) -> Result<Self, PeriodError> {
+        text.parse().map(Self).map_err(|_| PeriodError::Time)
     }
 }
+
+impl FromStr for Zone {
+    type Err = PeriodError;
+
+    fn from_str(name: &str) -> Result<Self, PeriodError> {
+        let time_zone = TimeZoneDatabase::bundled().get(name).ok();
+        time_zone.filter(|time_zone| !time_zone.is_unknown()).map(Self).ok_or(PeriodError::Zone)
+    }
+}
+
+macro_rules! implement_try_from_string {
+    ($($name:ty),+) => {$(
+        impl TryFrom<String> for $name {
+            type Error = PeriodError;
+
+            fn try_from(text: String) -> Result<Self, PeriodError> {
+                text.parse()
+            }
+        }
+    )+};
+}
+
+implement_try_from_string!(Day, Rfc3339Time, Zone);
 
 #[cfg(test)]
 mod tests {
@@ -104,11 +161,16 @@ mod tests {
     #[test]
     fn month_ends_at_local_midnight_across_a_change_of_offset() {
         let [first, last] = ["2027-03-01", "2027-03-31"].map(|text| (None, text.parse().ok()));
-        let time_zone = TimeZone::get("Europe/Berlin").unwrap();
+        let time_zone = "Europe/Berlin".parse::<Zone>().unwrap().0;
         let [after, end] = ["2027-02-28T22:59:59.999Z", "2027-03-31T21:59:59.999Z"]
             .map(|text| LedgerPoint::new(None, Some(text.parse().unwrap())));
         assert_eq!(Period::new(first, last, &time_zone).unwrap(), Period { after, last: end });
         assert!(Period::new(last, first, &time_zone).is_err());
+        let open_end = (None, "9999-12-31".parse().ok());
+        assert_eq!(Period::new(first, open_end, &time_zone).unwrap().last, LedgerPoint::Latest);
+        for text in ["Europe/Berlim", "Etc/Unknown", "localtime", ""] {
+            assert!(text.parse::<Zone>().is_err(), "{text}");
+        }
         for text in ["2027-02-29", "2027-03-01T12:00:00+01:00", "01.03.2027"] {
             assert!(text.parse::<Day>().is_err());
         }

@@ -14,12 +14,14 @@ use silverbrook_state::AccountProof;
 use silverbrook_storage::Snapshot;
 use silverbrook_types::{Account, AccountId, FinalityCertificate, Height, encode};
 use tokio::sync::oneshot;
+use tokio::time::timeout_at;
 
 use super::export::ExportBody;
 use super::history::read_certificate;
-use super::limits::read_state;
+use super::limits::{compute_deadline, read_state};
 use super::response::{ApiError, Binary, Borsh};
 use super::{Api, ApiState, Handles};
+use crate::clock::get_unix_ms;
 
 /// Read a balance, without a proof
 #[utoipa::path(get, path = paths::ACCOUNT, tag = "accounts",
@@ -84,7 +86,8 @@ pub(super) async fn get_past_accounts(
 
 /// Find the last height at or before a time
 ///
-/// The second certificate is that of the next height, whose timestamp is later.
+/// The second certificate is that of the next height, whose timestamp is later. An idle ledger first
+/// finalizes an empty batch. A time in the future is refused.
 #[utoipa::path(get, path = paths::HEIGHTS, tag = "ledger", params(TimeQuery),
     responses(ProblemResponse, (status = 200, description = "A Borsh `[FinalityCertificate; 2]`",
         body = Binary, content_type = "application/octet-stream")))]
@@ -93,6 +96,7 @@ pub(super) async fn find_height(
     Query(query): Query<TimeQuery>,
 ) -> Result<Borsh<[FinalityCertificate; 2]>, ApiError> {
     api.get_ready_height()?;
+    api.require_timestamp(query.time_ms).await?;
     let read = api.run_blocking(move |handles| {
         let height = handles.storage.find_height_by_time(query.time_ms)?;
         Ok([read_certificate(handles, height)?, read_certificate(handles, height.next())?])
@@ -113,6 +117,22 @@ pub(super) async fn get_certificate(
 }
 
 impl Api {
+    /// Fails unless a finalized timestamp is past `time_ms`, now or within the default wait.
+    async fn require_timestamp(&self, time_ms: u64) -> Result<(), ApiError> {
+        if self.handles.finalized_head.borrow().timestamp_ms > time_ms {
+            return Ok(());
+        }
+        TimeQuery { time_ms }.check_elapsed(get_unix_ms()).map_err(ApiError)?;
+        let _permit = self.limits.waiting_reads.try_acquire()?;
+        let wait = timeout_at(compute_deadline(None), self.wait_for_timestamp(time_ms));
+        let outcome = self.handles.supervisor.run_until_stop(wait).await;
+        outcome.ok_or_else(ApiError::new_not_ready)?.map_err(|_| {
+            let detail = "the ledger has finalized nothing after that time, so transfers before it \
+                          may still be saved; `silverbrook status` shows what delays it";
+            ApiError::new_retryable(ErrorCode::HeightNotReached, detail)
+        })
+    }
+
     /// The accounts at `height`, which the read store has reached, or else at its own height.
     async fn export_accounts(&self, height: Option<Height>) -> Result<Response, ApiError> {
         let permit = self.limits.account_exports.try_acquire()?;
@@ -125,6 +145,10 @@ impl Api {
                 (current.state.accounts().into(), current.state.quotas().into());
             let mut snapshot = Snapshot { height: current.height(), accounts, quotas };
             drop(current);
+            // The snapshot of genesis outlasts pruning.
+            if height == Some(Height(0)) {
+                snapshot = handles.storage.read_snapshot(Height(0))?.unwrap_or(snapshot);
+            }
             while snapshot.height > certificate.statement.height {
                 if caller.is_closed() {
                     return Err(ApiError::new_not_ready());

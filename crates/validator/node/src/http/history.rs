@@ -1,17 +1,19 @@
 //! Reads of the stored history: look-ups, statements, feeds and the audit bundle.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
-use silverbrook_api::server::{Path, ProblemResponse, Query, format_statement};
+use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    Cursor, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, HeadersQuery,
-    MAX_HEADER_COUNT, OperationRecord, ReadQuery, RequestRecord, StatementEntry, StatementPage,
-    StatementQuery, TransferFields, TransferRecord, paths,
+    DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, HeadersQuery,
+    MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord, StatementPage,
+    StatementQuery, TransferFields, paths,
 };
 use silverbrook_audit::Bundle;
-use silverbrook_storage::{self as storage, BalanceAnchor, Position};
+use silverbrook_storage::{self as storage, BalanceAnchor};
 use silverbrook_types::{
     AccountId, FinalityCertificate, FinalityHeader, Height, MemberIndex, Outcome, Reference,
     RequestId, RequestKey,
@@ -21,7 +23,7 @@ use super::accounts::read_account;
 use super::limits::compute_deadline;
 use super::requests::create_unknown_request_error;
 use super::response::{ApiError, Binary, Borsh};
-use super::{ApiState, Handles};
+use super::{Api, ApiState, Handles};
 
 /// Look up a request and its outcomes, without a proof
 #[utoipa::path(get, path = paths::REQUEST, tag = "history",
@@ -52,9 +54,9 @@ pub(super) async fn get_request(
     Ok(Json(RequestRecord { member, id, height, timestamp_ms, expiry_ms, operations }))
 }
 
-/// Read a page of an account's statement
+/// Read an account's statement
 ///
-/// Lists the applied transfers in a range of heights, oldest first. For the next page, repeat the
+/// Lists the applied transfers in a range of heights, oldest first. For the next page of JSON, repeat the
 /// call with the `to_height` and `next_cursor` of the response.
 #[utoipa::path(get, path = paths::STATEMENT, tag = "history",
     params(("account" = u64, Path, maximum = 4294967295u32), StatementQuery),
@@ -64,35 +66,43 @@ pub(super) async fn get_statement(
     State(api): ApiState,
     Path(account): Path<AccountId>,
     Query(query): Query<StatementQuery>,
-) -> Result<Response, ApiError> {
-    query.check_cursor().map_err(ApiError)?;
-    let min_height = query.to_height.unwrap_or(query.from_height.previous());
+    version: Version,
+) -> Result<Response, Problem> {
+    let read_page = move |query| {
+        let read = read_statement_page(api.clone(), account, query);
+        async { read.await.map_err(|ApiError(problem)| problem) }
+    };
+    respond_with_statement(version, query, None, read_page).await
+}
+
+async fn read_statement_page(
+    api: Arc<Api>,
+    account: AccountId,
+    query: StatementQuery,
+) -> Result<StatementPage, ApiError> {
+    let kept = api.handles.storage.find_pruned_end().and_then(|end| query.skip_pruned(end));
+    let from_height = kept.unwrap_or(query).from_height.unwrap_or_default();
+    let min_height = query.to_height.unwrap_or(from_height.previous());
     api.wait_for_state(ReadQuery { min_height, wait_ms: query.wait_ms }).await?;
     let record = read_account(&api.handles, account)?;
-    let (from_height, to_height) = (query.from_height, query.to_height.unwrap_or(record.height));
+    let to_height = query.to_height.unwrap_or(record.height);
     let read = api.run_blocking(move |handles| {
-        let (cursor, limit) = (query.cursor.map(to_position), query.limit);
-        let limit = limit.unwrap_or(DEFAULT_PAGE_ENTRIES);
+        let (cursor, limit) = (query.cursor, query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES));
         let range = storage::StatementQuery { account, from_height, to_height, cursor, limit };
         let anchor = BalanceAnchor { height: record.height, balance: record.balance };
         let page = handles.storage.read_statement(&range, anchor)?;
         let members = &handles.identity.genesis.members;
-        let entries = page.entries.iter().map(|entry| StatementEntry {
-            record: convert_record(&entry.record),
-            balance: entry.balance,
-            counterparty: entry.counterparty,
-            counterparty_name: members[entry.counterparty.as_usize()].name.clone(),
-        });
-        let page = StatementPage {
+        Ok(StatementPage {
             account,
             from_height,
             to_height,
             opening_balance: page.opening_balance,
             closing_balance: page.closing_balance,
-            entries: entries.collect(),
-            next_cursor: page.next.map(to_cursor),
-        };
-        format_statement(&page, query.format).map_err(ApiError)
+            entries: page.entries.iter().map(|entry| entry.describe_entry(members)).collect(),
+            next_cursor: page.next,
+            pruned_height: kept.map(|_| from_height.previous()),
+            is_final: None,
+        })
     });
     read.await
 }
@@ -109,31 +119,58 @@ pub(super) async fn get_feed(
     Query(query): Query<FeedQuery>,
 ) -> Result<Json<FeedPage>, ApiError> {
     api.check_member(member)?;
+    let pruned_end = api.handles.storage.find_pruned_end();
+    let Some((first_height, query)) =
+        pruned_end.and_then(|end| Some((end, query.skip_pruned(end)?)))
+    else {
+        return read_feed_page(&api, member, query).await.map(Json);
+    };
+    let page = read_feed_page(&api, member, query.clone()).await?;
+    page.mark_pruned(&query, first_height).map(Json).map_err(ApiError)
+}
+
+async fn read_feed_page(
+    api: &Api,
+    member: MemberIndex,
+    query: FeedQuery,
+) -> Result<FeedPage, ApiError> {
     let (cursor, deadline) = (query.cursor.unwrap_or_default(), compute_deadline(query.wait_ms));
     api.get_ready_height()?;
     if let Some(to_height) = query.to_height {
         api.require_finalized(to_height, deadline).await?;
     }
     let min_height = cursor.height.max(Height(1));
-    let has_news =
+    let is_cursor_reached =
         query.to_height.is_some() || api.wait_for_finalized(min_height, deadline).await?;
     let height = query.to_height.unwrap_or_else(|| api.handles.storage.get_finalized_height());
-    if !has_news {
+    if !is_cursor_reached {
         let is_caught_up = cursor.height > height || height == Height(0);
-        return Ok(Json(FeedPage { entries: vec![], next_cursor: cursor, height, is_caught_up }));
+        return Ok(FeedPage {
+            entries: vec![],
+            next_cursor: cursor,
+            height,
+            is_caught_up,
+            pruned_height: None,
+        });
     }
     let read = api.run_blocking(move |handles| {
         let page = handles.storage.read_feed(&storage::FeedQuery {
             member,
-            cursor: to_position(cursor),
+            cursor,
             to_height: height,
             reference: query.reference,
             limit: query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES),
         })?;
         let entries = (page.entries.iter())
             .map(|entry| FeedEntry::new(member, entry.height, entry.timestamp_ms, &entry.transfer));
-        let (next_cursor, is_caught_up) = (to_cursor(page.next), page.next.height > height);
-        Ok(Json(FeedPage { entries: entries.collect(), next_cursor, height, is_caught_up }))
+        let (next_cursor, is_caught_up) = (page.next, page.next.height > height);
+        Ok(FeedPage {
+            entries: entries.collect(),
+            next_cursor,
+            height,
+            is_caught_up,
+            pruned_height: None,
+        })
     });
     read.await
 }
@@ -211,24 +248,4 @@ pub(super) fn read_certificate(
         Height(0) => Ok(FinalityCertificate::genesis(&handles.identity.committee).into_inner()),
         _ => Ok(handles.storage.read_certificate(height)?),
     }
-}
-
-fn convert_record(record: &storage::TransferRecord) -> TransferRecord {
-    TransferRecord {
-        height: record.position.height,
-        index: record.position.index,
-        timestamp_ms: record.timestamp_ms,
-        member: record.request.member,
-        request_id: record.request.id,
-        status: record.outcome.as_str().into(),
-        transfer: TransferFields::new(record.transfer, &record.reference),
-    }
-}
-
-fn to_position(Cursor { height, index }: Cursor) -> Position {
-    Position { height, index }
-}
-
-fn to_cursor(Position { height, index }: Position) -> Cursor {
-    Cursor { height, index }
 }

@@ -28,7 +28,7 @@ use crate::submission::{Admission, Reply, RequestSummary};
 
 /// How often a waiting call searches a history that was incomplete.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a call whose request has expired asks for a batch with a later timestamp.
+/// How often a call that waits for a timestamp asks for an empty batch.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Submit a signed request and wait for its result
@@ -77,7 +77,7 @@ pub(super) async fn submit_request(
             biased;
             receipt = waiter.wait_for_receipt() => receipt,
             error = conflict.wait_for_conflict() => return Err(error.into()),
-            () = api.wait_for_expiry(summary.expiry_ms) => None,
+            () = api.wait_for_timestamp(summary.expiry_ms) => None,
             () = sleep_until(deadline) => break,
             // No event announces a batch that fills a gap in the history.
             () = sleep(SEARCH_INTERVAL), if matches!(admission, Admission::Unsearched) => {
@@ -176,11 +176,11 @@ impl Api {
         build.await
     }
 
-    /// Returns once a finalized timestamp is past `expiry_ms`.
-    async fn wait_for_expiry(&self, expiry_ms: u64) {
-        sleep(Duration::from_millis(expiry_ms.saturating_sub(get_unix_ms()))).await;
+    /// Returns once a finalized timestamp is past `time_ms`. An idle ledger finalizes an empty batch.
+    pub(super) async fn wait_for_timestamp(&self, time_ms: u64) {
+        sleep(Duration::from_millis(time_ms.saturating_sub(get_unix_ms()))).await;
         let mut head = self.handles.finalized_head.subscribe();
-        while head.borrow_and_update().timestamp_ms <= expiry_ms {
+        while head.borrow_and_update().timestamp_ms <= time_ms {
             self.handles.driver.request_heartbeat();
             timeout(HEARTBEAT_INTERVAL, head.changed()).await.ok();
         }

@@ -60,7 +60,10 @@ impl From<StorageError> for ApiError {
             StorageError::NotFinalized { .. } => {
                 Self::new_retryable(ErrorCode::HeightNotReached, error)
             }
-            StorageError::Pruned { .. } => Self::new(ErrorCode::HistoryPruned, error),
+            StorageError::Pruned { first_height, .. } => {
+                let problem = Problem::new(ErrorCode::HistoryPruned, error);
+                Self(Problem { first_height: Some(first_height), ..problem })
+            }
             StorageError::LanePruned { timestamp_ms, .. } => {
                 let problem = Problem::new(ErrorCode::HistoryPruned, error);
                 Self(Problem { min_since_ms: Some(timestamp_ms + 1), ..problem })

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use silverbrook_api::Cursor;
 use silverbrook_types::{
     AccountId, FeedTransfer, Height, MemberIndex, Outcome, RequestId, RequestKey,
 };
@@ -66,7 +67,7 @@ fn check_statement(ledger: &Ledger, storage: &Storage, mut query: StatementQuery
     }
 }
 
-fn create_feed_query(cursor: Position, to_height: u64, limit: usize) -> FeedQuery {
+fn create_feed_query(cursor: Cursor, to_height: u64, limit: usize) -> FeedQuery {
     FeedQuery { member: FEED_MEMBER, cursor, to_height: Height(to_height), reference: None, limit }
 }
 
@@ -81,7 +82,7 @@ fn scan_feed(ledger: &Ledger) -> Vec<TransferRecord> {
 fn convert_entry(entry: &FeedEntry) -> TransferRecord {
     let FeedTransfer { index, request, transfer, outcome, payee, .. } = entry.transfer;
     assert_eq!(payee, (outcome == Outcome::Applied).then(|| get_owner(transfer.to)));
-    let (position, timestamp_ms) = (Position { height: entry.height, index }, entry.timestamp_ms);
+    let (position, timestamp_ms) = (Cursor { height: entry.height, index }, entry.timestamp_ms);
     let reference = entry.transfer.get_reference();
     TransferRecord { position, timestamp_ms, request, transfer, reference, outcome }
 }
@@ -140,9 +141,7 @@ fn invalid_statement_queries_are_refused() {
     let error = read(StatementQuery { cursor, ..create_query(0, 3, 9, 5) });
     assert_eq!(error.to_string(), "cursor 2-0 is outside heights 3 to 9");
     assert!(
-        ["", "3", "3-", "-1-2", "1-4294967296"]
-            .iter()
-            .all(|text| text.parse::<Position>().is_err())
+        ["", "3", "3-", "-1-2", "1-4294967296"].iter().all(|text| text.parse::<Cursor>().is_err())
     );
 }
 
@@ -151,7 +150,7 @@ fn feed_has_no_gap_or_repeat_while_the_ledger_grows() {
     let ledger = Ledger::generate(60, 8);
     let directory = ledger.init();
     let (storage, _) = ledger.open(directory.path());
-    let (mut cursor, mut actual) = (Position::default(), Vec::new());
+    let (mut cursor, mut actual) = (Cursor::default(), Vec::new());
     for (height, limit) in (1..=60).zip([1, 3, 1000].into_iter().cycle()) {
         ledger.finalize(&storage, height..=height);
         finish_maintenance(&storage);
@@ -160,7 +159,7 @@ fn feed_has_no_gap_or_repeat_while_the_ledger_grows() {
         actual.extend(page.entries.iter().map(convert_entry));
         cursor = page.next.to_string().parse().unwrap();
     }
-    assert_eq!((actual, cursor), (scan_feed(&ledger), Position { height: Height(61), index: 0 }));
+    assert_eq!((actual, cursor), (scan_feed(&ledger), Cursor { height: Height(61), index: 0 }));
 }
 
 #[test]
@@ -172,7 +171,7 @@ fn search_finds_exactly_the_feed_entries_with_the_reference() {
         [("RE-2", true), (&feed[0].reference.to_string(), true), ("RE-9", false), ("0", false)]
     {
         let reference = Some(text.parse().unwrap());
-        let query = FeedQuery { reference, ..create_feed_query(Position::default(), 100, 1000) };
+        let query = FeedQuery { reference, ..create_feed_query(Cursor::default(), 100, 1000) };
         let page = storage.read_feed(&query).unwrap();
         let expected = feed.iter().filter(|record| record.reference.to_string() == text);
         itertools::assert_equal(page.entries.iter().map(convert_entry), expected.cloned());
@@ -219,9 +218,10 @@ fn gap_is_an_error_and_never_an_absence_until_it_is_filled() {
     assert!(is_missing(find_height(&storage, get_request_key(0, 53), 0).unwrap_err()));
     check_statement(&ledger, &storage, create_query(0, 40, 60, 10)).unwrap();
     assert!(is_missing(check_statement(&ledger, &storage, create_query(0, 1, 5, 10)).unwrap_err()));
-    let read_feed = |cursor: &str| storage.read_feed(&create_feed_query(cursor.parse()?, 60, 1000));
+    let read_feed =
+        |cursor: &str| storage.read_feed(&create_feed_query(cursor.parse().unwrap(), 60, 1000));
     assert!(is_missing(read_feed("39-0").unwrap_err()));
-    assert_eq!(read_feed("40-0").unwrap().next, Position { height: Height(61), index: 0 });
+    assert_eq!(read_feed("40-0").unwrap().next, Cursor { height: Height(61), index: 0 });
     for height in [1, 9, 40, 60] {
         let timestamp_ms = get_timestamp(&ledger, height) + 1;
         assert_eq!(storage.find_height_by_time(timestamp_ms).unwrap(), Height(height));
