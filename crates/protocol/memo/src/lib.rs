@@ -9,6 +9,9 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::marker::PhantomData;
 
+/// A lookup reads only this many of the newest entries in its bucket.
+const MAX_COMPARISONS: usize = 64;
+
 /// Each entry is a pair of an input and its result.
 type Generation = HashMap<u64, Vec<Box<dyn Any>>>;
 
@@ -34,7 +37,7 @@ where
 {
     let cached = GENERATIONS.with_borrow(|generations| {
         let buckets = generations.as_ref()?.iter().filter_map(|generation| generation.get(&bucket));
-        let mut entries = (buckets.flat_map(|entries| entries.iter().rev()))
+        let mut entries = (buckets.flat_map(|entries| entries.iter().rev()).take(MAX_COMPARISONS))
             .filter_map(|entry| entry.downcast_ref::<(Input, Output)>());
         Some(entries.find(|(other, _)| other == input).map(|(_, output)| output.clone()))
     });

@@ -1,8 +1,6 @@
-//! What the node's aggregation service does. A range proof is a stand-in: its span's encoding, padded
-//! to the size of a batch proof.
+//! What the node's aggregation service does. A mock range proof is the encoding of its span, and
+//! travels in a frame of the real size.
 
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
 use silverbrook_aggregation::adversary::Colluder;
 use silverbrook_aggregation::{
     LEAF_LENGTH, Message, Output, RangeProof, Scheduler, Span, Verdict, Verifier,
@@ -10,28 +8,28 @@ use silverbrook_aggregation::{
 use silverbrook_replica::Replica;
 use silverbrook_types::{Height, ValidatorIndex, encode};
 
-use crate::machine::{Machine, Process};
+use crate::cpu::{BackgroundTask, Thread};
+use crate::machine::{Input, Machine, Process};
+use crate::prover::REFERENCE_CORE_COUNT;
 use crate::simulation::{ProcessEvent, Simulation};
+use crate::transport::{Content, Frame, count_bytes};
 
 /// The genesis proof has one unit.
 const GENESIS_END: u64 = LEAF_LENGTH;
 const TICK_INTERVAL_MS: u64 = 100;
+const RANGE_PROOF_BYTES: usize = 430_000;
+const VERIFICATION_US: u64 = 10_000;
+/// Keepalives and health reports are not simulated. Each tick is charged this for them, per peer.
+const PEER_OVERHEAD_US: u64 = 15;
 
 pub struct Aggregator {
     scheduler: Scheduler,
     colluder: Option<Colluder>,
-    /// Separate from the simulation's, so that a change to aggregation leaves other draws alone.
-    rng: StdRng,
 }
 
 pub enum AggregationEvent {
     Tick,
-    /// Arrives only if the link `link_id` is still open.
-    Message {
-        from: usize,
-        link_id: u64,
-        message: Message,
-    },
+    Message { from: ValidatorIndex, message: Message },
     Proved(Span),
 }
 
@@ -39,14 +37,17 @@ struct RangeVerifier;
 
 impl Aggregator {
     pub fn new(machine: &Machine, replica: &Replica, seed: u64) -> Self {
-        let mut rng = StdRng::seed_from_u64(seed);
         let head = GENESIS_END + machine.disk.get_height().0;
         let (peers, thread_count) = (replica.peers().clone(), machine.context.prover_thread_count);
-        let mut scheduler = Scheduler::new(0, peers, thread_count, head, rng.random());
+        let mut scheduler = Scheduler::new(0, peers, thread_count, head, seed);
         if let Some(aggregate) = machine.disk.aggregate.clone() {
             scheduler.handle_stored_aggregate(0, aggregate);
         }
-        Self { scheduler, colluder: None, rng }
+        Self { scheduler, colluder: None }
+    }
+
+    pub fn get_min_batch_interval_ms(&self) -> u64 {
+        self.scheduler.get_min_batch_interval_ms()
     }
 }
 
@@ -75,26 +76,29 @@ impl Simulation<'_> {
         }
         let now_ms = self.machines[index].get_time(self.now_ms).monotonic_ms;
         match event {
-            AggregationEvent::Tick => self.schedule_aggregation(index, TICK_INTERVAL_MS, event),
-            AggregationEvent::Proved(span) => {
-                let bytes = [vec![0; self.scenario.prover.proof_bytes], encode(&span)].concat();
-                let scheduler = &mut self.machines[index].process_mut().aggregator.scheduler;
-                scheduler.handle_job_result(now_ms, Some(bytes), &RangeVerifier);
+            AggregationEvent::Tick => {
+                self.run_thread(
+                    index,
+                    Thread::Services,
+                    PEER_OVERHEAD_US * self.machines.len() as u64,
+                );
+                self.schedule_aggregation(index, TICK_INTERVAL_MS, event);
             }
-            AggregationEvent::Message { from, link_id, message } => {
-                let (sender, is_measuring) =
-                    (self.machines[from].context.index, self.is_measuring());
-                let machine = &mut self.machines[index];
-                if machine.links[from] != Some(link_id) {
-                    return;
+            AggregationEvent::Proved(span) => {
+                let scheduler = &mut self.machines[index].process_mut().aggregator.scheduler;
+                scheduler.handle_job_result(now_ms, Some(encode(&span)), &RangeVerifier);
+            }
+            AggregationEvent::Message { from, message } => {
+                if matches!(message, Message::Response(_)) {
+                    self.run_thread(index, Thread::Services, VERIFICATION_US);
                 }
-                machine.received_bytes += u64::from(is_measuring) * count_bytes(&message) as u64;
-                let Aggregator { scheduler, colluder, .. } = &mut machine.process_mut().aggregator;
+                let Aggregator { scheduler, colluder } =
+                    &mut self.machines[index].process_mut().aggregator;
                 if let Some(colluder) = colluder {
-                    colluder.observe_message(scheduler, sender, &message);
+                    colluder.observe_message(scheduler, from, &message);
                 }
                 // The next tick acts on it. A node ticks at once, which would slow the simulation.
-                return scheduler.handle_message(now_ms, sender, message, &RangeVerifier);
+                return scheduler.handle_message(now_ms, from, message, &RangeVerifier);
             }
         }
         for output in self.tick_aggregator(index) {
@@ -112,7 +116,6 @@ impl Simulation<'_> {
         }
         let certified_head = GENESIS_END + replica.get_status().certified_height.0;
         scheduler.handle_head(now.monotonic_ms, GENESIS_END + height.0, certified_head);
-        replica.set_min_batch_interval_ms(scheduler.get_min_batch_interval_ms());
         match &mut aggregator.colluder {
             Some(colluder) => colluder.run_tick(now, scheduler),
             None => scheduler.run_tick(now.monotonic_ms),
@@ -136,40 +139,28 @@ impl Simulation<'_> {
     fn handle_aggregation_output(&mut self, index: usize, output: Output) {
         let machine = &mut self.machines[index];
         match output {
-            Output::Send { to, message } => self.send_aggregation_message(index, &to, &message),
+            Output::Send { to, message } => self.send_aggregation_message(index, &to, message),
             Output::Prove(job) => {
-                let thread_count = u64::from(machine.context.prover_thread_count);
-                let step_ms = self.scenario.aggregation.step_ms * 8 / thread_count;
-                let event = AggregationEvent::Proved(job.span);
-                self.schedule_aggregation(index, job.count_steps() * step_ms, event);
+                let step_core_us = 1000 * REFERENCE_CORE_COUNT * self.scenario.aggregation.step_ms;
+                let event = ProcessEvent::StartBackground {
+                    task: BackgroundTask::Aggregation,
+                    work_core_us: job.count_steps() * step_core_us,
+                    completion: ProcessEvent::Aggregation(
+                        AggregationEvent::Proved(job.span).into(),
+                    )
+                    .into(),
+                };
+                self.schedule_for_process(index, 0, event);
             }
             Output::Store(aggregate) => machine.disk.aggregate = Some(aggregate),
-            Output::ReportOffender(peer) => {
-                let now = machine.get_time(self.now_ms);
-                machine.process_mut().replica.handle_malformed(now, peer);
-                self.wake_at(index, self.now_ms);
-            }
+            Output::ReportOffender(peer) => self.push_input(index, Input::Offender(peer)),
         }
     }
 
-    fn send_aggregation_message(&mut self, from: usize, to: &[ValidatorIndex], message: &Message) {
-        let (length, is_bulk) = (count_bytes(message), matches!(message, Message::Response(_)));
-        if self.is_measuring() && self.machines[from].is_honest {
-            self.report.count_messages("aggregation", to.len(), length);
-        }
-        let recipients: Vec<_> = to.iter().flat_map(|&peer| self.find_machines(peer)).collect();
-        for recipient in recipients {
-            let Some(link_id) = self.machines[from].links[recipient] else { continue };
-            let sent_ms = self.network.transmit_frame(self.now_ms, from, length, is_bulk, 0);
-            let rng = &mut self.machines[from].process_mut().aggregator.rng;
-            for delay_ms in self.network.draw_delays(rng, from, recipient).into_iter().flatten() {
-                let event = AggregationEvent::Message { from, link_id, message: message.clone() };
-                self.schedule_aggregation(recipient, sent_ms - self.now_ms + delay_ms, event);
-            }
-        }
+    fn send_aggregation_message(&mut self, from: usize, to: &[ValidatorIndex], message: Message) {
+        let is_bulk = matches!(message, Message::Response(_));
+        let length = count_bytes(&message).max(usize::from(is_bulk) * RANGE_PROOF_BYTES);
+        let frame = Frame { length, is_bulk, content: Content::Aggregation(message) };
+        self.send_frame(from, to, &frame.into(), 1000 * self.now_ms);
     }
-}
-
-fn count_bytes(message: &Message) -> usize {
-    borsh::object_length(message).expect("a message is shorter than the address space")
 }

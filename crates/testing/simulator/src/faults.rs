@@ -8,7 +8,7 @@ use silverbrook_adversary::Participant;
 use silverbrook_replica::{HistoryResponse, Message, Replica};
 use silverbrook_types::{
     BatchProof, FinalizedBatch, HeaderVersion, LaneState, ProvedBatch, ReceiptTree, Signed,
-    StateRoot, Transition, ValidatorIndex, encode,
+    StateRoot, Transition,
 };
 
 use crate::aggregation::{AggregationEvent, Aggregator};
@@ -16,6 +16,7 @@ use crate::disk::Disk;
 use crate::machine::{Input, Process};
 use crate::simulation::{Event, ProcessEvent, Simulation};
 use crate::stand_ins::{Ledger, SignerStandIn, certify_by_all};
+use crate::transport::Frame;
 use crate::{Direction, Fault, PlantedBug, Violation};
 
 /// The network closes a link that carries nothing for this long.
@@ -86,7 +87,7 @@ impl Simulation<'_> {
             Fault::ForgeCertificate(machine) => self.forge_certificate(machine),
             Fault::InjectMessage { from, to, message } => {
                 let from = self.machines[from].context.index;
-                self.push_input(to, Input::Frame { from, frame: encode(&message).into() });
+                self.push_frame(from, to, Frame::from_message(*message));
             }
         }
         self.update_availability();
@@ -107,10 +108,10 @@ impl Simulation<'_> {
         let aggregator = Aggregator::new(machine, &replica, seed);
         let replica = Participant::new(replica, &machine.context, machine.attack.clone(), seed);
         machine.incarnation += 1;
-        machine.process =
-            Some(Process::new(replica, aggregator, self.now_ms, machine.disk.get_height()));
+        machine.process = Some(Process::new(machine, replica, aggregator, self.now_ms));
         self.update_read_floor(index, true);
         self.schedule_aggregation(index, 0, AggregationEvent::Tick);
+        self.schedule_for_process(index, 0, ProcessEvent::Deschedule);
         self.wake_at(index, self.now_ms);
     }
 
@@ -230,13 +231,11 @@ impl Simulation<'_> {
         let entry = Some((Arc::new(batch), Arc::new(proof)));
         let history = Message::History(HistoryResponse { height: header.height, entry });
         let certificate = Message::FinalityCertificate(certificate);
-        let own_index = self.machines[index].context.index;
-        let peers: Vec<ValidatorIndex> =
-            self.committee.validators().filter(|&it| it != own_index).collect();
         for (delay_ms, message) in [(0, certificate), (600, history)] {
-            for &from in &peers {
-                let input = Input::Frame { from, frame: encode(&message).into() };
-                self.schedule_for_process(index, delay_ms, ProcessEvent::Input(input));
+            for from in (0..self.machines.len()).filter(|&from| from != index) {
+                let fault =
+                    Fault::InjectMessage { from, to: index, message: message.clone().into() };
+                self.schedule(delay_ms, Event::Fault(fault.into()));
             }
         }
     }

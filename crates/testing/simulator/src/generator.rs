@@ -8,6 +8,8 @@ use silverbrook_adversary::Kind;
 
 use crate::{Direction, Fault, Noise, Scenario};
 
+/// Scenarios with faults run on many seeds, which proofs of the real size would slow.
+const SMALL_PROOF_BYTES: usize = 64;
 const FAULTS_START_MS: u64 = 1000;
 const FAULTS_END_MS: u64 = 25_000;
 const OUTAGE_MS: u64 = 3_600_000;
@@ -125,6 +127,7 @@ impl Generator {
         scenario.workload.end_ms = (FAULTS_END_MS + rng.random_range(0..8000)) / self.time_divisor;
         scenario.workload.requests_per_second = draw_item(rng, &[1, 5, 40]);
         scenario.prover.base_ms = draw_item(rng, &[20, 100, 300]);
+        scenario.prover.proof_bytes = SMALL_PROOF_BYTES;
         scenario.prover.cold_start_ms = draw_item(rng, &[0, 0, 1000]);
         scenario.proof_retention = draw_item(rng, &[16, 256]);
         scenario.config.term_duration_ms = draw_item(rng, &[3000, 600_000, 600_000]);

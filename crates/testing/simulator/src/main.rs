@@ -24,7 +24,7 @@ struct Arguments {
     /// Run a quarter of the time with denser faults, for many seeds of a large committee.
     #[arg(long)]
     short: bool,
-    /// Submit 30,000 transfers a second, with proofs of real size.
+    /// Submit 30,000 transfers a second.
     #[arg(long)]
     peak_load: bool,
     /// Keep the batch rate and proving time of --peak-load with small payloads. It runs ten times faster.
@@ -36,8 +36,7 @@ struct Arguments {
     /// Stop the load after this many seconds.
     #[arg(long)]
     duration: Option<u64>,
-    /// A third of the validators, the leader among them, turn this kind after 3 s. The figures
-    /// cover the time from 10 s after that.
+    /// A third of the validators, the leader among them, turn this kind after 3 s.
     #[arg(long, value_enum)]
     byzantine: Option<Kind>,
     /// Exactly this many of the first leaders are among them.
@@ -61,13 +60,10 @@ struct Arguments {
     /// Use proofs of this size instead. Small ones are not sent as shards, which is much faster.
     #[arg(long, value_parser = clap::value_parser!(u32).range(..1_000_000))]
     proof_bytes: Option<u32>,
-    /// Charge each received frame this much further CPU time. A real host needs about 80.
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
-    frame_cost: u16,
     /// Lose this share of all frames, and add up to 5 ms of jitter.
     #[arg(long, value_parser = clap::value_parser!(u32).range(..100))]
     loss_percent: Option<u32>,
-    /// Only this many random validators prove with 8 threads, and a quarter have slow disks.
+    /// Only this many random validators have 8 vCPUs, and a quarter have slow disks.
     #[arg(long)]
     fast_provers: Option<usize>,
     /// Print the faults, and the replicas' logs with simulated times.
@@ -126,7 +122,6 @@ impl Arguments {
             let noise = Noise { loss_percent, duplicate_percent: 0, jitter_ms: 5 };
             scenario.faults.push((0, Fault::SetNoise(noise)));
         }
-        scenario.frame_cpu_us = self.frame_cost.into();
         scenario.collusion = self.collusion;
         if let Some(count) = self.faulty_leaders {
             scenario = scenario.with_faulty_leaders(count);

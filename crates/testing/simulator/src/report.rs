@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::{Range, RangeBounds};
 
 use silverbrook_replica::ComplaintReason;
 
+/// The requests of this period form one group in the search for a backlog.
+const BACKLOG_GROUP_MS: u64 = 250;
 /// Messages that carry a vote or a certificate.
 const VOTE_KINDS: [&str; 8] = [
     "ordering_vote",
@@ -30,6 +33,10 @@ pub struct Sample {
 pub struct Report {
     pub saved_count: u64,
     pub expired_count: u64,
+    /// Times that a validator refused a request.
+    pub refusal_count: u64,
+    /// The operations of each height, by the time at which it was first finalized.
+    pub saved_operations: BTreeMap<u64, u64>,
     /// The requests that were created in the measured period.
     pub samples: Vec<Sample>,
     /// The longest time that an available validator held a request and finalized nothing.
@@ -40,7 +47,7 @@ pub struct Report {
     pub max_timestamp_age_ms: u64,
     pub height: u64,
     pub term: u64,
-    /// The terms of honest leaders that ended, also those that lasted their whole duration.
+    /// The terms that ended while their leader was honest and running, also after their whole duration.
     pub honest_replacement_count: u64,
     /// The first complaints of each term, by honest validators.
     pub complaint_counts: BTreeMap<ComplaintReason, u64>,
@@ -70,7 +77,17 @@ pub struct Report {
 impl Report {
     /// Without samples it is infinite, so that no bound passes.
     pub fn get_percentile_ms(&self, percent: usize) -> u64 {
-        compute_percentile(self.samples.iter().map(|sample| sample.latency_ms).collect(), percent)
+        self.get_period_percentile_ms(.., percent)
+    }
+
+    /// Over the requests that were created in `period_ms`.
+    pub fn get_period_percentile_ms(
+        &self,
+        period_ms: impl RangeBounds<u64>,
+        percent: usize,
+    ) -> u64 {
+        let samples = self.samples.iter().filter(|sample| period_ms.contains(&sample.created_ms));
+        compute_percentile(samples.map(|sample| sample.latency_ms).collect(), percent)
     }
 
     pub fn get_worst_member_p99_ms(&self) -> u64 {
@@ -82,11 +99,23 @@ impl Report {
         self.find_worst_p99_ms(|sample| (sample.created_ms - start_ms) / 60_000)
     }
 
-    /// The throughput, as the share of the measured requests that were saved before the load ended.
-    pub fn get_throughput_percent(&self) -> usize {
-        let end_ms = self.samples.iter().map(|sample| sample.created_ms).max().unwrap_or(0);
-        let saved = self.samples.iter().filter(|it| it.latency_ms <= end_ms - it.created_ms);
-        100 * saved.count() / self.samples.len().max(1)
+    /// The operations a second that were finalized in `period_ms`.
+    pub fn get_saved_rate(&self, period_ms: Range<u64>) -> u64 {
+        let duration_ms = period_ms.end.saturating_sub(period_ms.start).max(1);
+        let counts =
+            self.saved_operations.iter().filter(|(time_ms, _)| period_ms.contains(time_ms));
+        1000 * counts.map(|(_, count)| count).sum::<u64>() / duration_ms
+    }
+
+    /// The time after which no group of consecutive requests has waited a median of over `limit_ms`.
+    pub fn find_backlog_end_ms(&self, limit_ms: u64) -> u64 {
+        let groups = self.group_latencies(|sample| sample.created_ms / BACKLOG_GROUP_MS);
+        let end_times_ms = groups.into_iter().filter_map(|(index, latencies_ms)| {
+            let median_ms = compute_percentile(latencies_ms, 50);
+            let created_ms = index * BACKLOG_GROUP_MS + BACKLOG_GROUP_MS / 2;
+            (median_ms > limit_ms).then(|| created_ms.saturating_add(median_ms))
+        });
+        end_times_ms.max().unwrap_or(0)
     }
 
     /// The most frequent reason for which honest validators complained.
@@ -111,11 +140,16 @@ impl Report {
     }
 
     fn find_worst_p99_ms(&self, get_group: impl Fn(&Sample) -> u64) -> u64 {
+        let groups = self.group_latencies(get_group).into_values();
+        groups.map(|group| compute_percentile(group, 99)).max().unwrap_or(u64::MAX)
+    }
+
+    fn group_latencies(&self, get_group: impl Fn(&Sample) -> u64) -> BTreeMap<u64, Vec<u64>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for sample in &self.samples {
             groups.entry(get_group(sample)).or_default().push(sample.latency_ms);
         }
-        groups.into_values().map(|group| compute_percentile(group, 99)).max().unwrap_or(u64::MAX)
+        groups
     }
 
     pub(crate) fn count_messages(&mut self, kind: &'static str, count: usize, length: usize) {

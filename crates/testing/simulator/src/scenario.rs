@@ -8,23 +8,32 @@ use silverbrook_replica::{Config, Message};
 use silverbrook_types::ValidatorIndex;
 
 use crate::stand_ins::create_committee;
+use crate::{Circuit, ProverModel};
+
+/// The share of machines with 8 vCPUs on the test bed, and their least number in a small ledger.
+const LARGE_MACHINE_PERCENT: usize = 8;
+const MIN_LARGE_MACHINE_COUNT: usize = 4;
+const CONTENDED_MACHINE_PERCENT: usize = 12;
+/// Larger ledgers share results by default.
+const MAX_UNSHARED_VALIDATORS: u16 = 64;
 
 /// Machine `i` runs validator `i`. Twins follow, at indices from `validator_count` on.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
     pub validator_count: u16,
+    /// A broadcast, and a small frame to the leader, cost as much as with this many times the validators.
+    pub validator_weight: u64,
     pub config: Config,
     pub workload: Workload,
     pub prover: ProverModel,
     pub aggregation: AggregationModel,
-    /// These machines prove with 2 threads instead of 8.
-    pub slow_machines: Vec<usize>,
+    /// These machines have 2 vCPUs instead of 8.
+    pub small_machines: Vec<usize>,
+    /// These machines share a busy host, which deschedules them for longer.
+    pub contended_machines: Vec<usize>,
     /// These machines take 10 ms longer for each fsync.
     pub slow_disks: Vec<usize>,
-    /// The CPU time that a host spends on a frame outside the replica. It is spread over as many
-    /// cores as the machine has prover threads.
-    pub frame_cpu_us: u64,
     /// Each fault with its time in milliseconds.
     pub faults: Vec<(u64, Fault)>,
     pub adversaries: Vec<Adversary>,
@@ -39,20 +48,9 @@ pub struct Scenario {
     pub max_stall_ms: u64,
     /// Each fsync of the history lane takes this much longer.
     pub history_sync_ms: u64,
-    pub contention: ContentionModel,
-}
-
-/// Work of one machine that competes for its cores. The default value has no effect.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ContentionModel {
-    /// The CPU time of sending a frame. If it is not 0, a vote also waits for earlier bulk frames.
-    pub send_cpu_us: u64,
-    /// Each proof takes longer by a uniformly random share of up to this.
-    pub max_proof_slowdown_percent: u64,
-    /// While a machine proves, its replica thread, its jobs and its sending take this much longer.
-    pub proving_slowdown_percent: u64,
-    /// About every 5 s, a replica thread is descheduled for a uniformly random time of up to this.
-    pub max_descheduled_ms: u64,
+    /// Whether validators share equal results. That is much faster and charges the same CPU time, but
+    /// leaves shared payloads out of the replicas' measured heaps.
+    pub shares_results: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +74,10 @@ pub struct Workload {
     /// Member `i` sends in proportion to `i + 1` to the power of minus this.
     pub member_zipf_exponent: f64,
     /// The rate is this many times higher in the last tenth of every 10 s.
-    pub burst_factor: u64,
+    pub spike_factor: u64,
+    pub burst: Burst,
+    /// A transfer waits in its client for a uniformly random time of up to this.
+    pub linger_ms: u64,
     /// The share of requests with an idempotency key. Clients do not sign them again, so one that
     /// waits longer than the key window expires.
     pub keyed_percent: u64,
@@ -89,22 +90,21 @@ pub struct Workload {
     pub only_machine: Option<usize>,
 }
 
-/// A machine proves one batch at a time. The times are those of 8 threads.
-#[derive(Clone, Copy, Debug)]
-pub struct ProverModel {
-    pub base_ms: u64,
-    pub per_operation_us: u64,
-    /// The time that a process needs to warm its prover up.
-    pub cold_start_ms: u64,
-    pub proof_bytes: usize,
-    /// The operations in the largest proof that a leader chooses.
-    pub max_operation_count: usize,
+/// A period of larger requests. The default value has no effect.
+#[derive(Clone, Debug, Default)]
+pub struct Burst {
+    pub period_ms: Range<u64>,
+    /// It applies to this many of the highest-numbered members.
+    pub member_count: u16,
+    pub operations_per_request: usize,
+    /// Whether clients send these requests only once. The report's latencies then leave them out.
+    pub is_excess: bool,
 }
 
-/// A machine runs one aggregation job at a time, which does not slow its batch proofs.
+/// A machine runs one aggregation job at a time.
 #[derive(Clone, Copy, Debug)]
 pub struct AggregationModel {
-    /// With 8 threads. The real circuit takes about 800 ms, which few validators cannot sustain.
+    /// On 8 idle vCPUs.
     pub step_ms: u64,
     /// The checker's limit.
     pub max_lag_ms: u64,
@@ -185,11 +185,12 @@ pub enum PlantedBug {
 }
 
 impl Scenario {
-    /// Ten seconds of light load without faults.
+    /// Ten seconds of light load without faults, on circuit 2 and the machines of the test bed.
     pub fn new(seed: u64, validator_count: u16) -> Self {
-        Self {
+        let mut scenario = Self {
             seed,
             validator_count,
+            validator_weight: 1,
             config: Config::default(),
             workload: Workload {
                 end_ms: 10_000,
@@ -198,23 +199,19 @@ impl Scenario {
                 requests_per_second: 40,
                 operations_per_request: 2,
                 member_zipf_exponent: 0.0,
-                burst_factor: 1,
+                spike_factor: 1,
+                burst: Burst::default(),
+                linger_ms: 0,
                 keyed_percent: 0,
                 greedy_member_count: 0,
                 retries_accepted_requests: true,
                 only_machine: None,
             },
-            prover: ProverModel {
-                base_ms: 60,
-                per_operation_us: 75,
-                cold_start_ms: 0,
-                proof_bytes: 64,
-                max_operation_count: usize::MAX,
-            },
-            aggregation: AggregationModel { step_ms: 100, max_lag_ms: 30_000 },
-            slow_machines: Vec::new(),
+            prover: ProverModel::new(Circuit::V2),
+            aggregation: AggregationModel { step_ms: 700, max_lag_ms: 30_000 },
+            small_machines: Vec::new(),
+            contended_machines: Vec::new(),
             slow_disks: Vec::new(),
-            frame_cpu_us: 0,
             faults: Vec::new(),
             adversaries: Vec::new(),
             collusion: Parameters::get_worst(),
@@ -223,16 +220,40 @@ impl Scenario {
             planted_bug: None,
             max_stall_ms: 5000,
             history_sync_ms: 0,
-            contention: ContentionModel::default(),
-        }
+            shares_results: validator_count > MAX_UNSHARED_VALIDATORS,
+        };
+        let get_share = |percent| usize::from(validator_count) * percent / 100;
+        let machines = scenario.shuffle_machines("contended machines");
+        scenario.contended_machines = machines.take(get_share(CONTENDED_MACHINE_PERCENT)).collect();
+        scenario.with_large_machines(get_share(LARGE_MACHINE_PERCENT).max(MIN_LARGE_MACHINE_COUNT))
     }
 
-    /// 30,000 transfers a second, with the proof size and proving time of the real circuit.
+    /// Approximates a ledger that is `weight` times as large. It has as many large and contended
+    /// machines as that ledger, and the first quarter of its leaders are neither.
+    pub fn with_validator_weight(mut self, weight: usize) -> Self {
+        let (leaders, size) = (self.list_leaders(), usize::from(self.validator_count));
+        let draw_machines = |domain, percent| {
+            let machines = self.shuffle_machines(domain);
+            let machines = machines.filter(|machine| leaders[size / 4..].contains(machine));
+            machines.take(weight * size * percent / 100).collect::<Vec<_>>()
+        };
+        let large_machines = draw_machines("large machines", LARGE_MACHINE_PERCENT);
+        self.contended_machines = draw_machines("contended machines", CONTENDED_MACHINE_PERCENT);
+        self.small_machines =
+            (0..size).filter(|machine| !large_machines.contains(machine)).collect();
+        self.validator_weight = weight as u64;
+        self
+    }
+
+    pub fn with_circuit(mut self, circuit: Circuit) -> Self {
+        self.prover = ProverModel::new(circuit);
+        self
+    }
+
+    /// 30,000 transfers a second.
     pub fn with_peak_load(mut self) -> Self {
         self.workload.requests_per_second = 1000;
         self.workload.operations_per_request = 30;
-        (self.prover.base_ms, self.prover.per_operation_us) = (60, 28);
-        self.prover.proof_bytes = 390_000;
         self
     }
 
@@ -247,7 +268,7 @@ impl Scenario {
     /// Uneven members, bursts to three times the rate, and keys on half of the requests.
     pub fn with_uneven_load(mut self) -> Self {
         let workload = &mut self.workload;
-        (workload.member_zipf_exponent, workload.burst_factor) = (0.7, 3);
+        (workload.member_zipf_exponent, workload.spike_factor) = (0.7, 3);
         workload.keyed_percent = 50;
         self
     }
@@ -260,42 +281,41 @@ impl Scenario {
         self
     }
 
-    /// Only `fast_count` random machines prove with 8 threads, and a quarter have slow disks.
-    pub fn with_uneven_machines(mut self, fast_count: usize) -> Self {
-        let shuffle =
-            |domain| self.shuffle_validators(domain).into_iter().map(ValidatorIndex::as_usize);
-        (self.slow_machines, self.slow_disks) = (
-            shuffle("slow machines").skip(fast_count).collect(),
-            shuffle("slow disks").step_by(4).collect(),
-        );
+    /// Only `count` random machines have 8 vCPUs.
+    pub fn with_large_machines(mut self, count: usize) -> Self {
+        self.small_machines = self.shuffle_machines("slow machines").skip(count).collect();
         self
+    }
+
+    /// As [`Self::with_large_machines`], and a quarter of the machines have slow disks.
+    pub fn with_uneven_machines(mut self, large_count: usize) -> Self {
+        self.slow_disks = self.shuffle_machines("slow disks").step_by(4).collect();
+        self.with_large_machines(large_count)
     }
 
     /// A third of the validators, the first leader among them, turn `kind` at `onset_ms`.
     pub fn with_adversaries(mut self, kind: Kind, onset_ms: u64) -> Self {
         let leader = self.find_first_leader();
-        let mut validators = self.shuffle_validators("adversaries");
-        validators.sort_by_key(|validator| validator.as_usize() != leader);
-        let faulty = validators.into_iter().take(self.get_max_faulty().into());
-        self.adversaries =
-            faulty.map(|it| Adversary { machine: it.as_usize(), kind, onset_ms }).collect();
+        let mut machines: Vec<_> = self.shuffle_machines("adversaries").collect();
+        machines.sort_by_key(|&machine| machine != leader);
+        let faulty = machines.into_iter().take(self.get_max_faulty().into());
+        self.adversaries = faulty.map(|machine| Adversary { machine, kind, onset_ms }).collect();
         self
     }
 
     /// Moves adversaries to other machines, so that exactly the first `count` leaders are faulty.
     pub fn with_faulty_leaders(mut self, count: usize) -> Self {
-        let (leaders, others) = (self.list_leaders(), self.shuffle_validators("adversaries"));
+        let (leaders, others) = (self.list_leaders(), self.shuffle_machines("adversaries"));
         let first_leaders = &leaders[..=count.min(self.adversaries.len())];
-        let others = others.into_iter().map(ValidatorIndex::as_usize);
         let machines = (first_leaders.iter().copied().take(count))
             .chain(others.filter(|machine| !first_leaders.contains(machine)));
         self.adversaries.iter_mut().zip(machines).for_each(|(it, machine)| it.machine = machine);
         self
     }
 
-    /// The adversaries turn after 3 s. The report covers 12 s, from 10 s after that.
+    /// The adversaries turn after 3 s. The report covers the 22 s from then on.
     pub fn with_attack(mut self, kind: Kind) -> Self {
-        (self.workload.measure_from_ms, self.workload.end_ms) = (13_000, 25_000);
+        (self.workload.measure_from_ms, self.workload.end_ms) = (3000, 25_000);
         self.with_adversaries(kind, 3000)
     }
 
@@ -329,29 +349,22 @@ impl Scenario {
         (self.validator_count - 1) / 3
     }
 
-    fn shuffle_validators(&self, domain: &str) -> Vec<ValidatorIndex> {
-        create_committee(self.seed, self.validator_count, Arc::default()).shuffle_validators(domain)
+    /// The validator that `machine` runs.
+    pub fn get_validator(&self, machine: usize) -> ValidatorIndex {
+        let index = machine as u16;
+        ValidatorIndex(if index < self.validator_count { index } else { index - self.twin_count })
+    }
+
+    fn shuffle_machines(&self, domain: &str) -> impl Iterator<Item = usize> + use<> {
+        let committee = create_committee(self.seed, self.validator_count, Arc::default());
+        committee.shuffle_validators(domain).into_iter().map(ValidatorIndex::as_usize)
     }
 }
 
 impl Workload {
     /// The requests per second at `time_ms`.
     pub fn get_rate(&self, time_ms: u64) -> u64 {
-        self.requests_per_second * if time_ms % 10_000 >= 9000 { self.burst_factor } else { 1 }
-    }
-}
-
-impl ProverModel {
-    /// The part of a proof's time that does not depend on the number of threads.
-    const FIXED_MS: u64 = 20;
-
-    pub fn compute_work_ms(&self, operation_count: usize) -> u64 {
-        self.base_ms.saturating_sub(Self::FIXED_MS)
-            + self.per_operation_us * operation_count as u64 / 1000
-    }
-
-    pub fn compute_duration_ms(&self, operation_count: usize, thread_count: u16) -> u64 {
-        Self::FIXED_MS + self.compute_work_ms(operation_count) * 8 / u64::from(thread_count)
+        self.requests_per_second * if time_ms % 10_000 >= 9000 { self.spike_factor } else { 1 }
     }
 }
 

@@ -113,10 +113,8 @@ impl SafetyChecker {
         let header = finalized.header();
         for signed in &finalized.batch.requests {
             let key = signed.request.key;
-            let is_authentic = match clients.find_request(key) {
-                Some(request) => request.signed == *signed,
-                None => signed.clone().verify(&self.members).is_ok(),
-            };
+            let is_authentic = signed.clone().verify(&self.members).is_ok()
+                && clients.find_request(key).is_none_or(|own| own.signature == signed.signature);
             let is_unexpired = header.timestamp_ms <= signed.request.expiry_ms;
             let earlier = self.request_heights.insert(key, header.height);
             Property::AtMostOnce.require(

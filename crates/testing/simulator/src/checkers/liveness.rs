@@ -41,10 +41,8 @@ impl Simulation<'_> {
     /// Returns whether the run is complete.
     pub fn check_machines(&mut self) -> Result<bool, Violation> {
         self.update_availability();
-        let statuses: Vec<_> = (self.machines.iter().enumerate())
-            .filter(|(_, machine)| machine.is_honest)
-            .filter_map(|(index, it)| Some((index, it.process.as_ref()?.replica.get_status())))
-            .collect();
+        let statuses = self.list_statuses();
+        self.record_terms(&statuses);
         for (index, status) in &statuses {
             self.check_status(*index, status)?;
         }
@@ -62,11 +60,7 @@ impl Simulation<'_> {
         Property::Convergence.require(self.now_ms < end_ms + MAX_CONVERGENCE_MS, || {
             format!("{unresolved_count} requests are open at height {height}; lagging: {lagging:?}")
         })?;
-        let is_complete = self.now_ms > end_ms && unresolved_count == 0 && lagging.is_none();
-        if is_complete {
-            self.finish_report(&statuses)?;
-        }
-        Ok(is_complete)
+        Ok(self.now_ms > end_ms && unresolved_count == 0 && lagging.is_none())
     }
 
     /// Any quorum that a starting machine hears includes an honest validator with at least the
@@ -131,7 +125,7 @@ impl Simulation<'_> {
         let banned = status.banned_validators.iter().find(|&&it| self.is_blameless(it));
         let describe = || format!("machine {index} banned the honest validator {banned:?}");
         Property::NoFalseBlame.require(banned.is_none(), describe)?;
-        let machine = &self.machines[index];
+        let used_core_us = self.machines[index].process_mut().cpu.used_core_us();
         let log = &mut self.liveness.machines[index];
         let is_fresh = !status.is_ready || status.finalized_height >= log.read_floor;
         let describe = || format!("machine {index} is ready below {}: {status:?}", log.read_floor);
@@ -141,10 +135,10 @@ impl Simulation<'_> {
         }
         let workload = &self.scenario.workload;
         if self.now_ms <= workload.measure_from_ms {
-            log.cpu_range_us.0 = machine.meter.get_total_us();
+            log.cpu_range_us.0 = used_core_us;
         }
         if self.now_ms <= workload.end_ms {
-            log.cpu_range_us.1 = machine.meter.get_total_us();
+            log.cpu_range_us.1 = used_core_us;
         }
         Ok(())
     }
@@ -179,17 +173,35 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn finish_report(&mut self, statuses: &[(usize, Status)]) -> Result<(), Violation> {
+    /// Of the honest machines that run.
+    fn list_statuses(&self) -> Vec<(usize, Status)> {
+        (self.machines.iter().enumerate())
+            .filter(|(_, machine)| machine.is_honest)
+            .filter_map(|(index, machine)| {
+                Some((index, machine.process.as_ref()?.replica.get_status()))
+            })
+            .collect()
+    }
+
+    fn record_terms(&mut self, statuses: &[(usize, Status)]) {
+        let term = statuses.iter().map(|(_, status)| status.term.0).max().unwrap_or(0);
+        while self.report.term < term {
+            let leaders = self.scenario.list_leaders();
+            let leader = &self.machines[leaders[self.report.term as usize % leaders.len()]];
+            self.report.honest_replacement_count +=
+                u64::from(leader.is_honest && leader.process.is_some());
+            self.report.term += 1;
+        }
+    }
+
+    pub fn finish_report(&mut self) {
+        (0..self.clients.requests.len()).for_each(|index| self.resolve_request(index, u64::MAX));
+        let statuses = self.list_statuses();
         let is_banned = |it: &ValidatorIndex| {
             statuses.iter().any(|(_, status)| status.banned_validators.contains(it))
         };
         self.report.banned_count = self.committee.validators().filter(is_banned).count();
         self.report.height = self.safety.get_height().0;
-        self.report.term = statuses.iter().map(|(_, status)| status.term.0).max().unwrap_or(0);
-        let leaders =
-            self.scenario.list_leaders().into_iter().cycle().take(self.report.term as usize);
-        self.report.honest_replacement_count =
-            leaders.filter(|&leader| self.machines[leader].is_honest).count() as u64;
         let mut byte_counts: Vec<_> =
             statuses.iter().map(|(index, _)| self.machines[*index].received_bytes).collect();
         byte_counts.sort_unstable();
@@ -203,6 +215,5 @@ impl Simulation<'_> {
             ranges.map(|(start, end)| end.saturating_sub(start)).collect();
         durations_us.sort_unstable();
         self.report.median_cpu_us = durations_us.get(durations_us.len() / 2).copied().unwrap_or(0);
-        (0..self.machines.len()).try_for_each(|index| self.stop_process(index, |_, _| 0))
     }
 }

@@ -10,11 +10,7 @@ use silverbrook_types::{
 };
 
 use super::{CpuMeter, Ledger};
-use crate::ProverModel;
-
-/// The smallest size class that a leader fills holds this many operations.
-const MIN_CLASS_OPERATIONS: usize = 220;
-const VERIFICATION_US: u64 = 5000;
+use crate::{Circuit, ProverModel};
 
 pub struct ProofStandIn {
     pub meter: Arc<CpuMeter>,
@@ -26,7 +22,7 @@ pub struct ProofStandIn {
 /// Executes and proves for all machines, and caches what they have in common.
 pub struct ProofOracle {
     genesis_root: GenesisRoot,
-    padding_bytes: usize,
+    model: ProverModel,
     ledgers: HashMap<StateRoot, Ledger>,
     results: HashMap<(StateRoot, Digest), (StateRoot, Vec<Outcome>)>,
 }
@@ -39,7 +35,7 @@ impl ProofSystem for ProofStandIn {
         outcomes: &[Outcome],
         stark: &[u8],
     ) -> Result<(), String> {
-        self.meter.charge(VERIFICATION_US);
+        self.meter.charge(self.model.verification_us + operations.len() as u64);
         let tag = compute_tag(transition, operations, outcomes);
         let is_valid = self.skips_check || stark.ends_with(&tag.0);
         is_valid.then_some(()).ok_or_else(|| "the proof does not match its statement".into())
@@ -50,20 +46,20 @@ impl ProofSystem for ProofStandIn {
     }
 
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize {
-        let spare_us = 1000 * max_work_ms.saturating_sub(self.model.compute_work_ms(0));
-        let max_count = (spare_us / self.model.per_operation_us.max(1)) as usize;
-        operations
-            .len()
-            .min(max_count.max(MIN_CLASS_OPERATIONS))
-            .min(self.model.max_operation_count)
+        self.model.choose_batch_length(operations.len(), max_work_ms)
     }
 }
 
 impl ProofOracle {
-    pub fn new(genesis_root: GenesisRoot, member_count: u16, padding_bytes: usize) -> Self {
+    pub fn new(genesis_root: GenesisRoot, member_count: u16, proof_bytes: usize) -> Self {
+        let model = ProverModel { proof_bytes, ..ProverModel::new(Circuit::V2) };
+        Self::with_model(genesis_root, member_count, model)
+    }
+
+    pub fn with_model(genesis_root: GenesisRoot, member_count: u16, model: ProverModel) -> Self {
         let ledger = Ledger::new(member_count);
         let ledgers = HashMap::from([(ledger.compute_root(), ledger)]);
-        Self { genesis_root, padding_bytes, ledgers, results: HashMap::new() }
+        Self { genesis_root, model, ledgers, results: HashMap::new() }
     }
 
     /// Returns `None` if the chain is empty or no execution yields its base root.
@@ -85,7 +81,7 @@ impl ProofOracle {
         let (genesis_root, height) = (self.genesis_root, entry.height);
         let transition = Transition { genesis_root, height, previous_root, new_root };
         let outcomes = self.results[&(previous_root, entry.batch_digest)].1.clone();
-        let mut stark = vec![0; self.padding_bytes];
+        let mut stark = vec![0; self.model.compute_proof_bytes(outcomes.len())];
         stark.extend(compute_tag(&transition, &entry.batch.collect_operations(), &outcomes).0);
         let (batch_id, batch_digest) = (entry.id, entry.batch_digest);
         Some(BatchProof { batch_id, batch_digest, transition, outcomes, stark })

@@ -11,8 +11,8 @@ use silverbrook_types::{
 
 use super::{CpuMeter, Ledger};
 
-const PAIRING_US: u64 = 450;
-const VOTE_SIGNING_US: u64 = 150;
+const PAIRING_US: u64 = 650;
+const VOTE_SIGNING_US: u64 = 400;
 const IDENTITY_CHECK_US: u64 = 35;
 const REQUEST_CHECK_US: u64 = 15;
 

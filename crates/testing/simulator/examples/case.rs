@@ -1,0 +1,57 @@
+//! Runs named cases in parallel, and prints one line of simulated figures for each case and seed.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+use silverbrook_replica::Config;
+use silverbrook_simulator::{Case, CaseOptions};
+
+#[derive(Parser)]
+struct Arguments {
+    /// steady, burst, stall, crash, overload, rate, or a kind of adversary such as junk-proofs.
+    #[arg(required = true)]
+    cases: Vec<Case>,
+    #[command(flatten)]
+    options: CaseOptions,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Number of consecutive seeds to run.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// The replica's settings. Omitted ones have their defaults.
+    #[arg(long, value_name = "NAME=VALUE,...", value_parser = parse_config, default_value = "")]
+    set: Config,
+    /// Also print the p99 of the requests of each second.
+    #[arg(long)]
+    by_second: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seeds);
+    let runs = arguments.cases.iter().flat_map(|&case| seeds.clone().map(move |seed| (case, seed)));
+    let failures = runs.par_bridge().filter(|&(case, seed)| !run_case(&arguments, case, seed));
+    if failures.count() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Returns whether the run passed the checkers.
+fn run_case(arguments: &Arguments, case: Case, seed: u64) -> bool {
+    let mut scenario = case.create_scenario(&arguments.options, seed);
+    scenario.config = arguments.set.clone();
+    let result = case.measure_scenario(&arguments.options, &scenario);
+    let mut line = format!("{case:?} seed {seed}: {result}");
+    if arguments.by_second {
+        line += "\n  p99 by second:";
+        for start_ms in (scenario.workload.measure_from_ms..result.end_ms).step_by(1000) {
+            let p99_ms = result.report.get_period_percentile_ms(start_ms..start_ms + 1000, 99);
+            line += &format!(" {}:{p99_ms}", start_ms / 1000);
+        }
+    }
+    println!("{line}");
+    result.violation.is_none()
+}
+
+fn parse_config(text: &str) -> Result<Config, toml::de::Error> {
+    toml::from_str(&text.replace(',', "\n"))
+}
