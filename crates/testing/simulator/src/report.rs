@@ -6,6 +6,9 @@ use std::ops::{Range, RangeBounds};
 
 use silverbrook_replica::ComplaintReason;
 
+/// P8 with the default settings, and what each faulty leader that is replaced adds to it.
+pub const DELAY_BOUND_MS: u64 = 1750;
+pub const TERM_DELAY_BOUND_MS: u64 = 1100;
 /// The requests of this period form one group in the search for a backlog.
 const BACKLOG_GROUP_MS: u64 = 250;
 /// Messages that carry a vote or a certificate.
@@ -88,6 +91,11 @@ impl Report {
     ) -> u64 {
         let samples = self.samples.iter().filter(|sample| period_ms.contains(&sample.created_ms));
         compute_percentile(samples.map(|sample| sample.latency_ms).collect(), percent)
+    }
+
+    pub fn is_within_delay_bound(&self) -> bool {
+        let faulty_count = self.term - self.honest_replacement_count;
+        self.get_percentile_ms(100) <= DELAY_BOUND_MS + faulty_count * TERM_DELAY_BOUND_MS
     }
 
     pub fn get_worst_member_p99_ms(&self) -> u64 {

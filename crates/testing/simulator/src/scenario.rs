@@ -78,6 +78,8 @@ pub struct Workload {
     pub burst: Burst,
     /// A transfer waits in its client for a uniformly random time of up to this.
     pub linger_ms: u64,
+    /// A client tries the next validator after this long without a receipt.
+    pub failover_ms: u64,
     /// The share of requests with an idempotency key. Clients do not sign them again, so one that
     /// waits longer than the key window expires.
     pub keyed_percent: u64,
@@ -202,6 +204,7 @@ impl Scenario {
                 spike_factor: 1,
                 burst: Burst::default(),
                 linger_ms: 0,
+                failover_ms: 1000,
                 keyed_percent: 0,
                 greedy_member_count: 0,
                 retries_accepted_requests: true,

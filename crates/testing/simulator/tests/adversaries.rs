@@ -51,9 +51,10 @@ fn each_fault_of_a_leader_draws_the_complaint_of_its_rule() {
         (Kind::Colluding, "certificate_delay_ms=500", ComplaintReason::SlowFinality),
     ];
     for (kind, parameters, expected) in cases {
-        (0..8).into_par_iter().for_each(|seed| {
+        let runs = (0..8).into_par_iter().flat_map(|seed| [(seed, false), (seed, true)]);
+        runs.for_each(|(seed, uses_one_machine)| {
             let mut scenario = Scenario::new(seed, 4).with_adversaries(kind, 2000);
-            scenario.workload.only_machine = Some(scenario.list_leaders()[1]);
+            scenario.workload.only_machine = uses_one_machine.then(|| scenario.list_leaders()[1]);
             scenario.collusion = parameters.parse().unwrap();
             let report = run_scenario(&scenario).unwrap();
             let actual = (report.term, report.find_main_complaint());
@@ -64,7 +65,9 @@ fn each_fault_of_a_leader_draws_the_complaint_of_its_rule() {
 
 #[test]
 fn backlog_of_a_stopped_leader_is_spread_over_the_idle_provers() {
-    let mut scenario = Scenario::new(0, 16).with_peak_load();
+    let mut scenario = Scenario::new(0, 16).with_peak_load().with_large_machines(16);
+    // A batch of 2,700 transfers is padded to 4,096, and so takes 75 µs for each.
+    (scenario.prover.base_ms, scenario.prover.per_operation_us) = (60, 50);
     scenario.prover.proof_bytes = 64;
     scenario.faults = vec![(6000, Fault::PowerLoss(scenario.find_first_leader()))];
     (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (6000, 7000);
@@ -98,15 +101,16 @@ fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
 
 #[test]
 fn senders_of_junk_shards_are_banned() {
-    let mut scenario =
-        Scenario::new(0, 16).with_scaled_load().with_adversaries(Kind::JunkShards, 2000);
-    // The leader relays nothing, so another validator takes its part.
-    let is_honest =
-        |index: &usize| scenario.adversaries.iter().all(|other| other.machine != *index);
-    scenario.adversaries[0].machine = (0..16).find(is_honest).unwrap();
-    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 4000);
-    let report = run_scenario(&scenario).unwrap();
-    assert!(report.banned_count == 5 && report.get_percentile_ms(100) <= MAX_DELAY_MS, "{report}");
+    // The leader relays nothing, and so has no shard to corrupt.
+    for leader_count in [0, 1] {
+        let mut scenario = (Scenario::new(0, 16).with_scaled_load())
+            .with_adversaries(Kind::JunkShards, 2000)
+            .with_faulty_leaders(leader_count);
+        (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 4000);
+        let report = run_scenario(&scenario).unwrap();
+        assert_eq!(report.banned_count, 5 - leader_count, "{report}");
+        assert!(report.get_percentile_ms(100) <= MAX_DELAY_MS, "{report}");
+    }
 }
 
 #[test]

@@ -5,7 +5,8 @@ use silverbrook_adversary::Kind;
 use silverbrook_simulator::{Fault, Property, Scenario, run_scenario};
 
 fn create_scenario(seed: u64, validator_count: u16, step_ms: u64, end_ms: u64) -> Scenario {
-    let mut scenario = Scenario::new(seed, validator_count);
+    let mut scenario = Scenario::new(seed, validator_count).with_large_machines(usize::MAX);
+    scenario.prover.proof_bytes = 64;
     (scenario.aggregation.step_ms, scenario.workload.end_ms) = (step_ms, end_ms);
     scenario
 }

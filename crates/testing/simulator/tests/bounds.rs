@@ -1,5 +1,5 @@
-//! Five of sixteen validators, the leader among them, follow each kind of adversary. The figures
-//! start 10 s after the onset, and are compared with the fault-free run of the same seed.
+//! Five of sixteen validators, the leader among them, follow each kind of adversary. The figures are
+//! compared with the fault-free run of the same seed.
 
 use clap::ValueEnum;
 use rayon::prelude::*;
@@ -9,12 +9,10 @@ use silverbrook_simulator::{Report, Scenario, run_scenario};
 
 /// Large enough to dominate the bandwidth, as real proofs do, and too small to be sent as shards.
 const DIRECT_PROOF_BYTES: usize = 100_000;
-/// The rest was in flight at the end of the 12 s: at most the 1.5 s of a leader that keeps its term.
-const MIN_THROUGHPUT_PERCENT: usize = 87;
-const MAX_DELAY_MS: u64 = 3000;
-/// For the worst seed of a kind whose faults start within the measured period. The median seed has
-/// the same limit as for the other kinds.
-const MAX_LATE_ONSET_RATIO: f64 = 2.25;
+/// The settled figures start 10 s after the onset.
+const SETTLED_MS: u64 = 13_000;
+const MAX_SETTLED_DELAY_MS: u64 = 3000;
+const MAX_P99_RATIO: f64 = 2.0;
 
 struct Run {
     seed: u64,
@@ -68,22 +66,26 @@ fn summarize_ratios(runs: &[Run], measure: fn(&Report) -> u64) -> (f64, f64) {
 }
 
 #[test]
-fn five_faulty_of_sixteen_cost_no_throughput_and_keep_the_p99_ratio_bounded() {
+fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p99() {
     let mut failures = Vec::new();
-    for (kind, runs) in run_kinds(4, 64) {
-        let (median, max) = summarize_ratios(&runs, Report::get_worst_minute_p99_ms);
+    for (kind, mut runs) in run_kinds(4, 64) {
+        for Run { seed, report, fault_free } in &mut runs {
+            if !report.is_within_delay_bound() {
+                failures.push(format!("{kind}, seed {seed}: delay from the onset: {report}"));
+            }
+            for samples in [&mut report.samples, &mut fault_free.samples] {
+                samples.retain(|sample| sample.created_ms >= SETTLED_MS);
+            }
+        }
+        let (median, max) = summarize_ratios(&runs, |report| report.get_percentile_ms(99));
         let (_, member_max) = summarize_ratios(&runs, Report::get_worst_member_p99_ms);
         let replaced_count: u64 = runs.iter().map(|run| run.report.honest_replacement_count).sum();
         println!(
             "{kind} ratios: p99 median {median:.2} max {max:.2}, member max {member_max:.2}; \
              {replaced_count} honest leaders replaced"
         );
-        // Sleepers turn within the measured period, so some seeds contain a change of leader.
-        let has_late_onset = matches!(kind, Kind::Sleeper | Kind::Mixed);
-        let max_ratio = if kind == Kind::Colluding { 4.0 } else { 2.0 };
-        let max_seed_ratio = if has_late_onset { MAX_LATE_ONSET_RATIO } else { max_ratio };
-        if median > max_ratio || max > max_seed_ratio || member_max > 2.0 * max_ratio {
-            failures.push(format!("{kind}: p99"));
+        if max > MAX_P99_RATIO || member_max > 2.0 * MAX_P99_RATIO {
+            failures.push(format!("{kind}: p99 ratio {max:.2}, of a member {member_max:.2}"));
         }
         let is_provable = matches!(kind, Kind::JunkProofs | Kind::ForeignProofs);
         let is_bannable = matches!(
@@ -92,8 +94,7 @@ fn five_faulty_of_sixteen_cost_no_throughput_and_keep_the_p99_ratio_bounded() {
         );
         for Run { seed, report, .. } in runs {
             let bounds = [
-                ("throughput", report.get_throughput_percent() >= MIN_THROUGHPUT_PERCENT),
-                ("longest delay", report.get_percentile_ms(100) <= MAX_DELAY_MS),
+                ("longest delay", report.get_percentile_ms(100) <= MAX_SETTLED_DELAY_MS),
                 ("honest leaders", report.honest_replacement_count == 0),
                 ("evidence", !is_provable || report.evidence_count > 0),
                 ("bans", !is_bannable || report.banned_count > 0),
@@ -112,6 +113,21 @@ fn five_faulty_of_sixteen_at_most_double_the_memory_and_the_bandwidth() {
         let (_, memory) = summarize_ratios(&runs, |report| report.max_replica_bytes);
         let (_, bandwidth) = summarize_ratios(&runs, |report| report.median_kilobits_per_second);
         println!("{kind} ratios: memory {memory:.2}, bandwidth {bandwidth:.2}");
-        assert!(memory <= 2.0 && bandwidth <= 2.0, "{kind}");
+        assert!(memory <= 2.0 && bandwidth <= 2.0, "{kind}: {memory:.2}, {bandwidth:.2}");
     }
+}
+
+/// The strategy is the worst that the search has found at this size.
+#[test]
+fn colluders_at_most_quadruple_the_p99_of_every_minute() {
+    (0..scale_count(2)).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario::new(seed, 16).with_uneven_load().with_attack(Kind::Colluding);
+        scenario.prover.proof_bytes = 64;
+        let fault_free = run_scenario(&Scenario { adversaries: Vec::new(), ..scenario.clone() });
+        let limit_ms = 4 * fault_free.unwrap().get_percentile_ms(99);
+        scenario.collusion = "request_delay_ms=400,certificate_delay_ms=200".parse().unwrap();
+        scenario.workload.end_ms = scenario.workload.measure_from_ms + 180_000;
+        let p99_ms = run_scenario(&scenario).unwrap().get_worst_minute_p99_ms();
+        assert!(p99_ms <= limit_ms, "seed {seed}: p99 {p99_ms} ms, expected at most {limit_ms}");
+    });
 }

@@ -1,15 +1,16 @@
 //! Attacks that once broke a bound, each as a strategy of the colluders. All times are simulated.
 
-use rayon::prelude::*;
+mod support;
+
 use silverbrook_adversary::Kind;
-use silverbrook_fuzz::scale_count;
-use silverbrook_replica::ComplaintReason;
-use silverbrook_simulator::{Fault, Objective, Report, Scenario, run_scenario, search_strategies};
+use silverbrook_simulator::{
+    DELAY_BOUND_MS, Fault, Objective, Report, Scenario, TERM_DELAY_BOUND_MS, run_scenario,
+    search_strategies,
+};
+
+use crate::support::{check_seeds, is_within_bound};
 
 const ONSET_MS: u64 = 3000;
-/// P8 with the default settings, and what each faulty leader that is replaced adds to it.
-const BOUND_MS: u64 = 1750;
-const TERM_BOUND_MS: u64 = 1100;
 
 /// Clients stay with an honest validator that holds their request, so no failover hides a delay.
 fn create_scenario(
@@ -25,24 +26,6 @@ fn create_scenario(
     scenario.workload.retries_accepted_requests = false;
     (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (ONSET_MS, 12_000);
     scenario
-}
-
-/// Asserts that every seed passes the checkers and `is_expected`.
-fn check_seeds(
-    seed_count: u64,
-    create_scenario: impl Fn(u64) -> Scenario + Sync,
-    is_expected: impl Fn(&Scenario, &Report) -> bool + Sync,
-) {
-    (0..scale_count(seed_count)).into_par_iter().for_each(|seed| {
-        let scenario = create_scenario(seed);
-        let report = run_scenario(&scenario).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
-        assert!(is_expected(&scenario, &report), "{}, seed {seed}: {report}", scenario.collusion);
-    });
-}
-
-fn is_within_bound(_: &Scenario, report: &Report) -> bool {
-    report.honest_replacement_count == 0
-        && report.get_percentile_ms(100) <= BOUND_MS + report.term * TERM_BOUND_MS
 }
 
 fn run_fault_free(scenario: &Scenario) -> Report {
@@ -124,9 +107,10 @@ fn batch_that_only_one_validator_receives_does_not_hide_censorship() {
         let create_scenario = |seed| {
             let mut scenario = create_scenario(seed, 16, 1, strategy);
             scenario.workload.requests_per_second = requests_per_second;
+            scenario.prover.proof_bytes = 64;
             scenario
         };
-        check_seeds(6, create_scenario, is_within_bound);
+        check_seeds(20, create_scenario, is_within_bound);
     }
 }
 
@@ -176,7 +160,7 @@ fn unsolicited_proofs_do_not_displace_those_that_the_leader_asked_for() {
         scenario
     };
     check_seeds(2, create_scenario, |scenario, report| {
-        is_within_bound(scenario, report) && report.proof_count < 3 * report.batch_count
+        is_within_bound(scenario, report) && report.proof_count < 2 * report.batch_count
     });
 }
 
@@ -193,24 +177,23 @@ fn large_proofs_of_the_most_frequent_batches_mute_no_honest_prover() {
 }
 
 #[test]
-fn leader_that_ignores_the_interval_that_aggregation_needs_is_replaced() {
+fn leader_cannot_raise_the_batch_interval_by_outpacing_aggregation() {
     let create_scenario = |seed| {
-        let mut scenario = create_scenario(seed, 7, 1, "batch_interval_ms=5");
+        let mut scenario =
+            create_scenario(seed, 7, 1, "batch_interval_ms=5").with_large_machines(7);
         (scenario.prover.base_ms, scenario.workload.requests_per_second) = (30, 100);
-        (scenario.aggregation.step_ms, scenario.aggregation.max_lag_ms) = (1000, 200_000);
-        scenario.workload.end_ms = 60_000;
+        (scenario.aggregation.step_ms, scenario.aggregation.max_lag_ms) = (1000, 45_000);
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 150_000);
         scenario
     };
-    check_seeds(2, create_scenario, |_, report| {
-        (report.term, report.find_main_complaint()) == (1, Some(ComplaintReason::BatchRate))
-    });
+    check_seeds(2, create_scenario, is_within_bound);
 }
 
 #[test]
 fn false_completions_under_overload_do_not_replace_an_honest_leader() {
     let strategy = "request_delay_ms=5000,prover_delay_ms=60000,sends_false_completions=1,\
                     sends_mismatched_proofs=1,filler_rate=110000";
-    check_seeds(2, |seed| create_scenario(seed, 16, 1, strategy), is_within_bound);
+    check_seeds(8, |seed| create_scenario(seed, 16, 1, strategy), is_within_bound);
 }
 
 #[test]
@@ -234,15 +217,15 @@ fn forwards_to_followers_at_most_double_their_bandwidth() {
     });
 }
 
-/// A frame costs as much as four do on a real host, so that 100 validators have the load of 400.
 #[test]
 fn latency_recovers_within_three_seconds_after_every_machine_pauses_for_one() {
     let create_scenario = |seed| {
-        let mut scenario = Scenario::new(seed, 100).with_uneven_machines(32);
+        let mut scenario =
+            Scenario::new(seed, 100).with_uneven_machines(32).with_validator_weight(4);
         scenario
             .faults
             .extend((0..100).map(|machine| (3000, Fault::Pause { machine, duration_ms: 1000 })));
-        (scenario.frame_cpu_us, scenario.workload.requests_per_second) = (320, 500);
+        scenario.workload.requests_per_second = 500;
         (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (7000, 9000);
         scenario
     };
@@ -255,6 +238,6 @@ fn search_finds_a_longer_delay_than_that_of_honest_validators_and_none_beyond_th
     let fault_free_ms = run_fault_free(&scenario).get_percentile_ms(99);
     let worst = search_strategies(&[scenario], Objective::Delay, 2).swap_remove(0);
     let delay_ms = worst.result.unwrap_or_else(|(_, it)| panic!("{}: {it}", worst.parameters));
-    let expected_ms = 3 * fault_free_ms..=BOUND_MS + TERM_BOUND_MS;
+    let expected_ms = 3 * fault_free_ms..=DELAY_BOUND_MS + TERM_DELAY_BOUND_MS;
     assert!(expected_ms.contains(&delay_ms), "{}: {delay_ms} ms", worst.parameters);
 }

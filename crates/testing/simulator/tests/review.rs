@@ -2,9 +2,10 @@
 //! until its defect is fixed. A test named `control_*` is the same scenario without the one step
 //! that causes the failure, and passes. All times are simulated.
 
+mod support;
+
 use std::sync::Arc;
 
-use rayon::prelude::*;
 use silverbrook_adversary::Kind;
 use silverbrook_broadcast::{
     BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Redundancy, Topic,
@@ -14,15 +15,12 @@ use silverbrook_replica::{Message, ProveTask};
 use silverbrook_simulator::stand_ins::{
     ProofOracle, SignerStandIn, create_committee, sign_request,
 };
-use silverbrook_simulator::{
-    ContentionModel, Fault, Report, START_UNIX_MS, Scenario, run_scenario,
-};
+use silverbrook_simulator::{DELAY_BOUND_MS, Fault, START_UNIX_MS, Scenario};
 use silverbrook_types::*;
 
+use crate::support::{check_seeds, is_within_bound};
+
 const ONSET_MS: u64 = 3000;
-/// P8 with the default settings, and what each faulty leader that is replaced adds to it.
-const BOUND_MS: u64 = 1750;
-const TERM_BOUND_MS: u64 = 1100;
 
 /// `REVIEW_VALIDATORS` overrides `validator_count`.
 fn create_scenario(
@@ -48,34 +46,6 @@ fn apply_real_work(mut scenario: Scenario) -> Scenario {
 
 fn read_variable<T: std::str::FromStr>(name: &str) -> Option<T> {
     std::env::var(name).ok()?.parse().ok()
-}
-
-/// Prints the result of every seed, and asserts that each passes the checkers and `is_expected`.
-/// `REVIEW_SEEDS` overrides `seed_count`.
-fn check_seeds(
-    seed_count: u64,
-    create_scenario: impl Fn(u64) -> Scenario + Sync,
-    is_expected: impl Fn(&Report) -> bool + Sync,
-) {
-    let seed_count = read_variable("REVIEW_SEEDS").unwrap_or(seed_count);
-    let run_seed = |seed| match run_scenario(&create_scenario(seed)) {
-        Ok(report) => {
-            let age_ms = report.max_timestamp_age_ms;
-            (is_expected(&report), format!("{report} timestamp age {age_ms} ms"))
-        }
-        Err(violation) => (false, violation.to_string()),
-    };
-    let results: Vec<_> = (0..seed_count).into_par_iter().map(run_seed).collect();
-    for (seed, (has_passed, description)) in results.iter().enumerate() {
-        println!("seed {seed} {}: {description}", if *has_passed { "ok" } else { "FAILED" });
-    }
-    let failed_count = results.iter().filter(|(has_passed, _)| !has_passed).count();
-    assert!(failed_count == 0, "{failed_count} of {seed_count} seeds failed");
-}
-
-fn is_within_bound(report: &Report) -> bool {
-    report.honest_replacement_count == 0
-        && report.get_percentile_ms(100) <= BOUND_MS + report.term * TERM_BOUND_MS
 }
 
 fn inject_message(scenario: &mut Scenario, time_ms: u64, from: usize, to: usize, message: Message) {
@@ -135,7 +105,7 @@ fn h1_certified_branch_above_the_detached_limit_does_not_halt_the_ledger() {
         scenario.workload.end_ms = 55_000;
         scenario
     };
-    check_seeds(12, create_scenario, |_| true);
+    check_seeds(12, create_scenario, |_, _| true);
 }
 
 #[test]
@@ -146,7 +116,7 @@ fn control_h1_certified_branch_within_the_detached_limit_is_finalized() {
         scenario.workload.end_ms = 55_000;
         scenario
     };
-    check_seeds(12, create_scenario, |_| true);
+    check_seeds(12, create_scenario, |_, _| true);
 }
 
 /// The first leader sends all but its successor a batch with `copy_count` uses of one key. It then
@@ -211,22 +181,22 @@ fn create_full_proof_inbox(seed: u64, sender_count: usize) -> Scenario {
 
 #[test]
 fn h4_proofs_of_a_reverted_batch_do_not_halt_the_ledger() {
-    check_seeds(6, |seed| create_full_proof_inbox(seed, usize::MAX), |_| true);
+    check_seeds(6, |seed| create_full_proof_inbox(seed, usize::MAX), |_, _| true);
 }
 
 #[test]
 fn control_h4_fewer_proofs_than_the_inbox_holds_do_not_halt_the_ledger() {
-    check_seeds(6, |seed| create_full_proof_inbox(seed, 20), |_| true);
+    check_seeds(6, |seed| create_full_proof_inbox(seed, 20), |_, _| true);
 }
 
 #[test]
 fn h5_lost_unsynced_height_below_a_full_window_does_not_halt_the_ledger() {
-    check_seeds(12, |seed| create_lost_height(seed, 64), |_| true);
+    check_seeds(12, |seed| create_lost_height(seed, 64), |_, _| true);
 }
 
 #[test]
 fn control_h5_lost_unsynced_height_below_48_batches_is_finalized_again() {
-    check_seeds(12, |seed| create_lost_height(seed, 48), |_| true);
+    check_seeds(12, |seed| create_lost_height(seed, 48), |_, _| true);
 }
 
 /// One faulty leader certifies `batch_count` batches. All machines then lose power before their
@@ -289,7 +259,7 @@ fn h6_shards_of_a_term_that_only_the_relay_knows_do_not_get_it_muted() {
         }
         scenario
     };
-    check_seeds(12, create_scenario, |_| true);
+    check_seeds(12, create_scenario, |_, _| true);
 }
 
 /// Each faulty validator sends the same honest validator one invalid TC whose signers form
@@ -416,7 +386,7 @@ fn d4_faulty_leader_cannot_keep_the_backoff_of_its_predecessors() {
         scenario.max_stall_ms = 25_000;
         scenario
     };
-    check_seeds(12, create_scenario, |report| report.get_percentile_ms(50) <= BOUND_MS);
+    check_seeds(12, create_scenario, |_, report| report.get_percentile_ms(50) <= DELAY_BOUND_MS);
 }
 
 /// Member 0 sends about 37 requests a second, which cost 185. Its fair share is at least 250.
@@ -482,7 +452,7 @@ fn d9_leader_cannot_make_every_validator_prove_every_batch() {
         scenario.adversaries.truncate(1);
         scenario
     };
-    check_seeds(6, create_scenario, |report| {
+    check_seeds(6, create_scenario, |_, report| {
         report.term > 0 || report.proof_count < 6 * report.batch_count
     });
 }
@@ -496,39 +466,5 @@ fn d10_leader_that_freezes_the_timestamp_is_replaced() {
         scenario.workload.end_ms = 55_000;
         scenario
     };
-    check_seeds(6, create_scenario, |report| report.max_timestamp_age_ms < 10_000);
-}
-
-/// The layout of the test bed at 30,000 transfers a second. A third crashes, with the first leader,
-/// and the second leader survives. Each `REVIEW_*` variable overrides one input.
-#[test]
-#[ignore = "takes minutes"]
-fn crash_of_a_third_under_contention_replaces_no_running_leader() {
-    let create_scenario = |seed| {
-        let mut scenario =
-            create_scenario(seed, 400, 1, "").with_peak_load().with_uneven_machines(32);
-        if !read_variable("REVIEW_CRASHES").unwrap_or(true) {
-            scenario.adversaries.clear();
-        }
-        scenario
-            .faults
-            .extend(scenario.adversaries.iter().map(|it| (4000, Fault::Crash(it.machine))));
-        scenario.adversaries.iter_mut().for_each(|adversary| adversary.onset_ms = 4000);
-        scenario.contention = ContentionModel {
-            send_cpu_us: read_variable("REVIEW_SEND_US").unwrap_or(80),
-            max_proof_slowdown_percent: read_variable("REVIEW_PROOF_SLOWDOWN").unwrap_or(100),
-            proving_slowdown_percent: read_variable("REVIEW_PROVING_SLOWDOWN").unwrap_or(100),
-            max_descheduled_ms: read_variable("REVIEW_DESCHEDULED_MS").unwrap_or(200),
-        };
-        if read_variable("REVIEW_CIRCUIT") == Some(2) {
-            let prover = &mut scenario.prover;
-            (prover.base_ms, prover.per_operation_us, prover.proof_bytes) = (30, 21, 140_000);
-        }
-        (scenario.frame_cpu_us, scenario.prover.cold_start_ms) = (80, 1000);
-        (scenario.workload.idle_ms, scenario.workload.member_zipf_exponent) = (0..2000, 0.7);
-        (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (4000, 12_000);
-        scenario.max_stall_ms = 25_000;
-        scenario
-    };
-    check_seeds(6, create_scenario, is_within_bound);
+    check_seeds(6, create_scenario, |_, report| report.max_timestamp_age_ms < 10_000);
 }

@@ -1,0 +1,228 @@
+//! The gates of `docs/simulator.md`, at 30,000 transfers a second and for 45 s from the onset.
+//! `FUZZ_FACTOR=100` runs 100 seeds at 16 validators, and 10 at 400. All times are simulated.
+
+use clap::ValueEnum;
+use rayon::prelude::*;
+use silverbrook_adversary::Kind;
+use silverbrook_fuzz::scale_count;
+use silverbrook_simulator::{Case, CaseOptions, CaseResult, Circuit, Fault, MachineKind, Noise};
+
+const DISTURBANCES: [Case; 4] = [Case::Steady, Case::Burst, Case::Stall, Case::Crash];
+const MAIN_ATTACKS: [Case; 3] =
+    [Case::Attack(Kind::JunkProofs), Case::Attack(Kind::Flood), Case::Attack(Kind::Colluding)];
+/// G1. The checkers also fail if an honest validator is banned or muted.
+const MAX_STALL_MS: u64 = 5000;
+/// G3, and what each further faulty leader adds to it.
+const MAX_DRAIN_MS: u64 = 10_000;
+const TERM_DRAIN_MS: u64 = 1500;
+/// G4.
+const WINDOW_MS: u64 = 20_000;
+const MIN_THROUGHPUT_PERCENT: u64 = 90;
+
+/// Each condition with its name.
+type Conditions = Vec<(&'static str, bool)>;
+
+fn check_runs<T: Copy + Send + std::fmt::Debug>(
+    variants: &[T],
+    seed_count: u64,
+    run_variant: impl Fn(T, u64) -> (CaseResult, Conditions) + Sync,
+) {
+    let runs: Vec<_> = variants
+        .iter()
+        .flat_map(|&variant| (0..seed_count).map(move |seed| (variant, seed)))
+        .collect();
+    let run_count = runs.len();
+    let find_failure = |(variant, seed)| {
+        let (result, mut conditions) = run_variant(variant, seed);
+        conditions.push(("checkers", result.violation.is_none()));
+        let names: Vec<_> =
+            conditions.iter().filter(|(_, holds)| !holds).map(|(name, _)| name).collect();
+        (!names.is_empty()).then(|| format!("{variant:?}, seed {seed}: {names:?}: {result}"))
+    };
+    let failures: Vec<_> = runs.into_par_iter().filter_map(find_failure).collect();
+    assert!(
+        failures.is_empty(),
+        "{} of {run_count} runs failed:\n{}",
+        failures.len(),
+        failures.join("\n")
+    );
+}
+
+fn run_case(case: Case, options: &CaseOptions, seed: u64) -> CaseResult {
+    case.measure_scenario(options, &case.create_scenario(options, seed))
+}
+
+/// Checks G1 to G3, and P8. A burst has uniform keys, which cost more.
+fn check_gates(cases: &[Case], options: &CaseOptions, seed_count: u64) {
+    check_runs(cases, seed_count, |case, seed| {
+        let options = CaseOptions { uniform_keys: case == Case::Burst, ..options.clone() };
+        let result = run_case(case, &options, seed);
+        let report = &result.report;
+        let max_drain_ms = MAX_DRAIN_MS + report.term.saturating_sub(1) * TERM_DRAIN_MS;
+        let conditions = vec![
+            ("G1", report.max_stall_ms <= MAX_STALL_MS),
+            ("G2", report.honest_replacement_count == 0),
+            ("G3", result.get_drain_ms().is_some_and(|drain_ms| drain_ms <= max_drain_ms)),
+            // P8 assumes that the machines run.
+            ("P8", case == Case::Stall || report.is_within_delay_bound()),
+        ];
+        (result, conditions)
+    });
+}
+
+/// Half of the machines are large, so that the honest ones can prove the load.
+fn create_small_ledger() -> CaseOptions {
+    CaseOptions { large_machines: Some(8), requests: 100, ..CaseOptions::new(16) }
+}
+
+fn list_attacks() -> Vec<Case> {
+    Kind::value_variants().iter().copied().map(Case::Attack).collect()
+}
+
+#[test]
+fn sixteen_validators_pass_the_gates_through_a_burst_a_stall_and_crashes() {
+    check_gates(&DISTURBANCES, &create_small_ledger(), scale_count(1));
+}
+
+#[test]
+fn sixteen_validators_pass_the_gates_with_every_adversary() {
+    check_gates(&list_attacks(), &create_small_ledger(), scale_count(1));
+}
+
+#[test]
+fn sixteen_validators_pass_the_gates_on_circuit_1() {
+    let options =
+        CaseOptions { circuit: Circuit::V1, large_machines: Some(16), ..create_small_ledger() };
+    check_gates(&[&DISTURBANCES[..], &MAIN_ATTACKS].concat(), &options, scale_count(1));
+}
+
+#[test]
+#[ignore = "takes about 90 core-minutes for each seed"]
+fn four_hundred_validators_with_small_leaders_pass_the_gates() {
+    let options = CaseOptions { leader: Some(MachineKind::Small), ..CaseOptions::new(400) };
+    let cases = [&DISTURBANCES[..], &list_attacks()].concat();
+    check_gates(&cases, &options, scale_count(1).div_ceil(10));
+}
+
+#[test]
+fn backlog_of_a_stall_of_three_seconds_drains_in_two() {
+    let options = CaseOptions { duration: 15, ..create_small_ledger() };
+    check_runs(&[Case::Stall], scale_count(4), |case, seed| {
+        let result = run_case(case, &options, seed);
+        let is_drained = result.get_drain_ms().is_some_and(|drain_ms| drain_ms <= 2000);
+        let has_stalled = result.get_longest_wait_ms() >= 3000;
+        (result, vec![("drain", is_drained), ("stall", has_stalled)])
+    });
+}
+
+#[test]
+fn faulty_third_leaves_capacity_for_three_times_the_load() {
+    let options = CaseOptions {
+        rate: 90_000,
+        large_machines: Some(16),
+        duration: 20,
+        ..create_small_ledger()
+    };
+    check_runs(&[&MAIN_ATTACKS[..], &[Case::Crash]].concat(), scale_count(1), |case, seed| {
+        let result = run_case(case, &options, seed);
+        let rate = result.report.get_saved_rate(result.onset_ms..result.end_ms);
+        (
+            result,
+            vec![("throughput", 100 * rate >= MIN_THROUGHPUT_PERCENT * u64::from(options.rate))],
+        )
+    });
+}
+
+/// The capacity is the highest rate of any window, in the overload or at a fraction of its rate.
+#[test]
+fn overload_for_five_minutes_keeps_the_throughput_and_the_light_members_latency() {
+    let options = CaseOptions {
+        validators: 7,
+        large_machines: Some(2),
+        uniform_keys: true,
+        rate: 15_000,
+        peak_rate: 200_000,
+        duration: 300,
+        ..create_small_ledger()
+    };
+    let list_rates = |result: &CaseResult| -> Vec<_> {
+        let starts_ms = (result.onset_ms..result.end_ms).step_by(WINDOW_MS as usize);
+        starts_ms
+            .map(|start_ms| result.report.get_saved_rate(start_ms..start_ms + WINDOW_MS))
+            .collect()
+    };
+    check_runs(&[Case::Overload], scale_count(1), |case, seed| {
+        let result = run_case(case, &options, seed);
+        let (report, rates) = (&result.report, list_rates(&result));
+        let lighter_rates = [2, 4].into_iter().flat_map(|divisor| {
+            let peak_rate = options.peak_rate / divisor;
+            list_rates(&run_case(
+                case,
+                &CaseOptions { peak_rate, duration: 20, ..options.clone() },
+                seed,
+            ))
+        });
+        let capacity = lighter_rates.chain(rates.clone()).max().unwrap();
+        println!("seed {seed}: capacity {capacity}, rates {rates:?}");
+        let light_p99_ms = report.get_period_percentile_ms(result.onset_ms.., 99);
+        let conditions = vec![
+            ("twice the capacity", u64::from(options.peak_rate) >= 2 * capacity),
+            (
+                "throughput",
+                rates.iter().all(|rate| 100 * rate >= MIN_THROUGHPUT_PERCENT * capacity),
+            ),
+            ("refusals", report.refusal_count > 0 && report.expired_count == 0),
+            ("light members", light_p99_ms <= 2 * result.get_steady_p99_ms()),
+            ("G2", report.honest_replacement_count == 0),
+        ];
+        (result, conditions)
+    });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Trigger {
+    Pause,
+    Loss,
+    Burst,
+}
+
+/// The ledger has no metastable state. It has the link costs of 400 validators.
+#[test]
+fn load_that_is_stable_before_a_trigger_of_two_seconds_is_stable_five_seconds_after_it() {
+    const ONSET_MS: u64 = 5000;
+    const END_MS: u64 = ONSET_MS + 2000;
+    let options = CaseOptions { weight: Some(4), onset: 5, duration: 10, ..CaseOptions::new(100) };
+    check_runs(
+        &[Trigger::Pause, Trigger::Loss, Trigger::Burst],
+        scale_count(1),
+        |trigger, seed| {
+            let mut scenario = Case::Steady.create_scenario(&options, seed);
+            match trigger {
+                Trigger::Pause => {
+                    let pause = |machine| {
+                        (ONSET_MS, Fault::Pause { machine, duration_ms: END_MS - ONSET_MS })
+                    };
+                    scenario.faults = (0..scenario.count_machines()).map(pause).collect();
+                }
+                Trigger::Loss => {
+                    let set_loss =
+                        |loss_percent| Fault::SetNoise(Noise { loss_percent, ..Noise::default() });
+                    scenario.faults = vec![(ONSET_MS, set_loss(40)), (END_MS, set_loss(0))];
+                }
+                Trigger::Burst => {
+                    scenario.workload.burst.period_ms = ONSET_MS..END_MS;
+                    scenario.workload.burst.operations_per_request *= 6;
+                }
+            }
+            let result = Case::Steady.measure_scenario(&options, &scenario);
+            let get_late_ms =
+                |percent| result.report.get_period_percentile_ms(END_MS + 5000.., percent);
+            let steady_ms = result.get_steady_p99_ms();
+            let conditions = vec![
+                ("stable before", steady_ms <= 1000),
+                ("stable after", get_late_ms(50) <= steady_ms && get_late_ms(99) <= 2 * steady_ms),
+            ];
+            (result, conditions)
+        },
+    );
+}

@@ -1,0 +1,35 @@
+//! What the tests of attacks share. `FUZZ_FACTOR` multiplies every number of seeds.
+
+use rayon::prelude::*;
+use silverbrook_fuzz::scale_count;
+use silverbrook_simulator::{Report, Scenario, run_scenario};
+
+/// Prints the result of every seed, and asserts that each passes the checkers and `is_expected`.
+pub fn check_seeds(
+    seed_count: u64,
+    create_scenario: impl Fn(u64) -> Scenario + Sync,
+    is_expected: impl Fn(&Scenario, &Report) -> bool + Sync,
+) {
+    let find_failure = |seed| {
+        let scenario = create_scenario(seed);
+        let (has_passed, description) = match run_scenario(&scenario) {
+            Ok(report) => (is_expected(&scenario, &report), format!("seed {seed}: {report}")),
+            Err(violation) => (false, format!("seed {seed}: {violation}")),
+        };
+        println!("{description}");
+        (!has_passed).then_some(description)
+    };
+    let seed_count = scale_count(seed_count);
+    let failures: Vec<_> = (0..seed_count).into_par_iter().filter_map(find_failure).collect();
+    assert!(
+        failures.is_empty(),
+        "{} of {seed_count} seeds failed:\n{}",
+        failures.len(),
+        failures.join("\n")
+    );
+}
+
+/// Gate G2 and promise P8.
+pub fn is_within_bound(_: &Scenario, report: &Report) -> bool {
+    report.honest_replacement_count == 0 && report.is_within_delay_bound()
+}
