@@ -115,7 +115,7 @@ impl<'a> ArchiveReplay<'a> {
             );
             owners.record_opened(&finalized.batch, &finalized.outcomes);
             visit(&finalized, state.accounts(), &owners)?;
-            state.apply_outcomes(&finalized.batch.collect_operations(), &finalized.outcomes)?;
+            state.apply_batch(&finalized.batch.collect_input(), &finalized.outcomes)?;
         }
         let (state, header) =
             (state.into_state(), header.ok_or_else(|| series.create_late_start_error())?);

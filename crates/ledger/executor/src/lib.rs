@@ -8,15 +8,23 @@ mod rules;
 use std::array;
 
 use silverbrook_stark::hash::Digest;
-use silverbrook_state::layout::{SLOTS_PER_LEAF, Slot, collect_leaf_indices, get_addresses};
-use silverbrook_state::{LazyState, State, StateError, Undo};
+use silverbrook_state::layout::{
+    SLOTS_PER_LEAF, Slot, collect_leaf_indices, get_addresses, get_quota_addresses,
+};
+use silverbrook_state::{LazyState, State, StateError, Undo, derive_quotas};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
-use silverbrook_types::{GenesisRoot, Height, MemberIndex, MemberOperation, Outcome, Transition};
+use silverbrook_types::{
+    Account, BatchInput, BatchStatement, GenesisRoot, Height, MemberIndex, MemberOperation,
+    Outcome, QuotaChange, Transition,
+};
 
 /// Everything that the prover needs for one batch. It does not borrow the state.
 #[derive(Clone, Debug)]
 pub struct Witness {
     pub transition: Transition,
+    /// Includes the members that the batch adds.
+    pub member_count: usize,
+    pub quota_changes: Vec<QuotaChange>,
     pub operations: Vec<MemberOperation>,
     pub outcomes: Vec<Outcome>,
     /// The account count before the batch.
@@ -47,21 +55,31 @@ pub enum ExecutionError {
     State(#[from] StateError),
 }
 
-/// Executes `operations` in order and updates `state`.
+impl Witness {
+    pub fn get_statement(&self) -> BatchStatement<'_> {
+        let Self {
+            transition, member_count, ref quota_changes, ref operations, ref outcomes, ..
+        } = *self;
+        BatchStatement { transition, member_count, quota_changes, operations, outcomes }
+    }
+}
+
+/// Executes `input` and updates `state`.
 ///
 /// The outcomes and the new root are in the witness. [`State::revert`] takes the [`Undo`].
 pub fn execute_batch(
     state: &mut State,
     genesis_root: GenesisRoot,
     height: Height,
-    operations: &[MemberOperation],
+    input: impl Into<BatchInput>,
 ) -> Result<(Witness, Undo), ExecutionError> {
     if height.0 >= MAX_HEIGHT {
         return Err(ExecutionError::HeightTooLarge { height });
     }
-    let outcomes = compute_outcomes(state, operations)?;
-    let mut witness = collect_witness(state, genesis_root, height, operations, outcomes);
-    let undo = state.apply_outcomes(operations, &witness.outcomes)?;
+    let input = input.into();
+    let outcomes = evaluate_input(state.accounts(), state.quotas(), &input)?;
+    let mut witness = collect_witness(state, genesis_root, height, input.clone(), outcomes);
+    let undo = state.apply_batch(&input, &witness.outcomes)?;
     witness.transition.new_root = state.root();
     Ok((witness, undo))
 }
@@ -69,10 +87,10 @@ pub fn execute_batch(
 /// Like [`execute_batch`], but hashes nothing and returns only the outcomes.
 pub fn execute_batch_lazily(
     state: &mut LazyState,
-    operations: &[MemberOperation],
+    input: &BatchInput,
 ) -> Result<(Vec<Outcome>, Undo), ExecutionError> {
-    let outcomes = rules::evaluate_batch(state.accounts(), state.quotas(), operations)?;
-    let undo = state.apply_outcomes(operations, &outcomes)?;
+    let outcomes = evaluate_input(state.accounts(), state.quotas(), input)?;
+    let undo = state.apply_batch(input, &outcomes)?;
     Ok((outcomes, undo))
 }
 
@@ -84,22 +102,39 @@ pub fn compute_outcomes(
     rules::evaluate_batch(state.accounts(), state.quotas(), operations)
 }
 
-/// Reads the part of `state` that `operations` access. The transition's new root is left equal to
+fn evaluate_input(
+    accounts: &[Account],
+    quotas: &[u32],
+    input: &BatchInput,
+) -> Result<Vec<Outcome>, ExecutionError> {
+    // A quota change takes the row of one operation.
+    let count = input.quota_changes.len() + input.operations.len();
+    if count > MAX_BATCH_OPERATIONS {
+        return Err(ExecutionError::TooManyOperations { count });
+    }
+    rules::evaluate_batch(accounts, &derive_quotas(quotas, input)?, &input.operations)
+}
+
+/// Reads the part of `state` that `input` accesses. The transition's new root is left equal to
 /// its previous root.
 pub fn collect_witness(
     state: &State,
     genesis_root: GenesisRoot,
     height: Height,
-    operations: &[MemberOperation],
+    input: impl Into<BatchInput>,
     outcomes: Vec<Outcome>,
 ) -> Witness {
+    let BatchInput { new_member_count, quota_changes, operations } = input.into();
     let results = operations.iter().zip(&outcomes);
-    let addresses = results.flat_map(|(operation, &outcome)| get_addresses(operation, outcome));
+    let addresses = (quota_changes.iter().flat_map(get_quota_addresses))
+        .chain(results.flat_map(|(operation, &outcome)| get_addresses(operation, outcome)));
     let (leaves, siblings) = collect_leaves(state, addresses);
     let root = state.root();
     Witness {
         transition: Transition { genesis_root, height, previous_root: root, new_root: root },
-        operations: operations.to_vec(),
+        member_count: state.quotas().len() + new_member_count,
+        quota_changes,
+        operations,
         outcomes,
         account_count: state.account_count(),
         leaves,

@@ -12,6 +12,8 @@ pub enum StateError {
         "accounts plus quotas total {count}, over the limit of {MAX_ACCOUNTS}; lower the quotas"
     )]
     TooManyAccounts { count: u64 },
+    #[error("a quota change names member {member}, expected an index below {member_count}")]
+    UnknownMember { member: MemberIndex, member_count: usize },
     #[error("balances sum to {supply}, over the limit of {MAX_SUPPLY}")]
     SupplyTooLarge { supply: u128 },
     #[error("account {id} has owner {owner}, expected a member index below {member_count}")]

@@ -17,7 +17,9 @@ use rayon::prelude::*;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, WIDTH, permute, permute_many};
 use silverbrook_types::limits::MAX_ACCOUNTS;
-use silverbrook_types::{Account, AccountId, MemberIndex, MemberOperation, Operation, Outcome};
+use silverbrook_types::{
+    Account, AccountId, MemberIndex, MemberOperation, Operation, Outcome, QuotaChange,
+};
 
 pub const LIMB_BITS: usize = 22;
 pub const LIMB_COUNT: usize = 3;
@@ -95,6 +97,11 @@ pub fn get_addresses(operation: &MemberOperation, outcome: Outcome) -> [u32; 2] 
             },
         ],
     }
+}
+
+/// Like an operation, a quota change accesses two slots. The second does not change.
+pub fn get_quota_addresses(change: &QuotaChange) -> [u32; 2] {
+    [FIRST_QUOTA_ADDRESS + u32::from(change.member.0), EMPTY_ADDRESS]
 }
 
 /// Returns the indices of the leaves that contain `addresses`, sorted and distinct.

@@ -1,6 +1,6 @@
 //! A state that hashes only on demand.
 
-use silverbrook_types::{Account, MemberOperation, Outcome};
+use silverbrook_types::{Account, BatchInput, Outcome};
 
 use crate::{State, StateError, Undo};
 
@@ -21,13 +21,13 @@ impl LazyState {
         self.0.quotas()
     }
 
-    /// See [`State::apply_outcomes`].
-    pub fn apply_outcomes(
+    /// See [`State::apply_batch`].
+    pub fn apply_batch(
         &mut self,
-        operations: &[MemberOperation],
+        input: &BatchInput,
         outcomes: &[Outcome],
     ) -> Result<Undo, StateError> {
-        self.0.write_outcomes(operations, outcomes)
+        self.0.write_batch(input, outcomes)
     }
 
     /// See [`State::revert`].

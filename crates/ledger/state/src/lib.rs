@@ -1,7 +1,7 @@
 //! Accounts, quotas and the Poseidon2 tree that commits to them. No ledger rule is evaluated here.
 //!
 //! Invariants of a [`State`]: its tree matches its accounts and quotas; balances sum to at most
-//! `MAX_SUPPLY`; the account count plus all remaining quotas is at most `MAX_ACCOUNTS`; a method
+//! `MAX_SUPPLY`; the account count is at most `MAX_ACCOUNTS`; a method
 //! that returns an error has changed nothing.
 
 mod account_proof;
@@ -15,4 +15,4 @@ mod tree;
 pub use account_proof::AccountProof;
 pub use error::{AccountProofError, StateError};
 pub use lazy_state::LazyState;
-pub use state::{State, Undo, compute_state_root};
+pub use state::{State, Undo, compute_state_root, derive_quotas};

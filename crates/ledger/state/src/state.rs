@@ -7,7 +7,8 @@ use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, decode_state_root, encode_state_root};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{
-    Account, AccountId, Amount, MemberIndex, MemberOperation, Operation, Outcome, StateRoot,
+    Account, AccountId, Amount, BatchInput, MemberIndex, MemberOperation, Operation, Outcome,
+    StateRoot,
 };
 
 use crate::StateError;
@@ -34,25 +35,42 @@ pub struct Undo {
     balances: Vec<(AccountId, Amount)>,
     /// The member of each applied open.
     openers: Vec<MemberIndex>,
+    /// All quotas before the batch, if it added a member or set a quota.
+    quotas: Option<Vec<u32>>,
 }
 
-/// Returns the state root from the account root alone, without the accounts.
+/// Returns the state root of a genesis from its account root. The accounts and the quotas together
+/// must fit the tree, because circuit 1 has no rule for a full tree.
 pub fn compute_state_root(
     account_root: [u8; 32],
     account_count: u32,
     quotas: &[u32],
 ) -> Result<StateRoot, StateError> {
-    check_capacity(account_count as usize, quotas)?;
+    let quota_sum: u64 = quotas.iter().copied().map(u64::from).sum();
+    check_capacity(u64::from(account_count) + quota_sum, quotas.len())?;
     let account_root = decode_state_root(&StateRoot(account_root))?;
     let quota_root = Tree::new(quotas.to_vec(), COUNT_NODE_LEVEL).get_root();
     Ok(hash_state_root(account_root, quota_root, account_count))
+}
+
+/// Returns `quotas` as the first operation of `input` finds them.
+pub fn derive_quotas(quotas: &[u32], input: &BatchInput) -> Result<Vec<u32>, StateError> {
+    let member_count = quotas.len() + input.new_member_count;
+    check_capacity(0, member_count)?;
+    let mut quotas = quotas.to_vec();
+    quotas.resize(member_count, 0);
+    for change in &input.quota_changes {
+        let error = StateError::UnknownMember { member: change.member, member_count };
+        *quotas.get_mut(change.member.as_usize()).ok_or(error)? = change.quota;
+    }
+    Ok(quotas)
 }
 
 impl State {
     /// `quotas[i]` is the number of accounts that member `i` may still open. Its length is the
     /// member count.
     pub fn new(accounts: Vec<Account>, quotas: Vec<u32>) -> Result<Self, StateError> {
-        check_capacity(accounts.len(), &quotas)?;
+        check_capacity(accounts.len() as u64, quotas.len())?;
         let member_count = quotas.len();
         if let Some(index) = accounts.iter().position(|a| a.owner.as_usize() >= member_count) {
             let (id, owner) = (AccountId(index as u32), accounts[index].owner);
@@ -106,8 +124,35 @@ impl State {
         Ok(undo)
     }
 
-    /// [`Self::apply_outcomes`], but leaves the tree stale.
-    pub(crate) fn write_outcomes(
+    /// [`Self::apply_outcomes`] for a batch that may also add members and set quotas.
+    pub fn apply_batch(
+        &mut self,
+        input: &BatchInput,
+        outcomes: &[Outcome],
+    ) -> Result<Undo, StateError> {
+        let undo = self.write_batch(input, outcomes)?;
+        self.rehash();
+        Ok(undo)
+    }
+
+    /// [`Self::apply_batch`], but leaves the tree stale.
+    pub(crate) fn write_batch(
+        &mut self,
+        input: &BatchInput,
+        outcomes: &[Outcome],
+    ) -> Result<Undo, StateError> {
+        let quotas = derive_quotas(self.quotas(), input)?;
+        let previous = (quotas != self.quotas()).then(|| self.replace_quotas(quotas));
+        match self.write_outcomes(&input.operations, outcomes) {
+            Ok(undo) => Ok(Undo { quotas: previous, ..undo }),
+            Err(error) => {
+                self.write_undo(&Undo { quotas: previous, ..Undo::default() });
+                Err(error)
+            }
+        }
+    }
+
+    fn write_outcomes(
         &mut self,
         operations: &[MemberOperation],
         outcomes: &[Outcome],
@@ -117,7 +162,7 @@ impl State {
             return Err(StateError::OutcomeCount { operation_count, outcome_count });
         }
         let mut undo =
-            Undo { balances: Vec::with_capacity(2 * operation_count), openers: Vec::new() };
+            Undo { balances: Vec::with_capacity(2 * operation_count), ..Undo::default() };
         for (index, (operation, &outcome)) in operations.iter().zip(outcomes).enumerate() {
             if self.apply_outcome(operation, outcome, &mut undo).is_none() {
                 self.restore_values(&undo);
@@ -141,19 +186,16 @@ impl State {
     pub(crate) fn write_undo(&mut self, undo: &Undo) {
         self.restore_values(undo);
         self.mark_stale(undo, self.account_count());
+        if let Some(quotas) = &undo.quotas {
+            self.replace_quotas(quotas.clone());
+        }
     }
 
-    /// Exchanges the remaining quota of each member with `quotas`. The new sum may exceed the free
-    /// slots, which only circuit 2 allows.
-    ///
-    /// # Panics
-    /// If the length of `quotas` is not the member count.
-    pub fn swap_quotas(&mut self, quotas: &mut [u32]) {
-        if self.quotas() != quotas {
-            self.quotas.values.swap_with_slice(quotas);
-            (0..quotas.len() as u32).for_each(|index| self.quotas.mark_stale(index));
-            self.rehash();
-        }
+    /// Returns the previous quotas, and leaves the tree stale.
+    fn replace_quotas(&mut self, quotas: Vec<u32>) -> Vec<u32> {
+        let slot_count = quotas.len().max(self.quotas().len()) as u32;
+        (0..slot_count).for_each(|index| self.quotas.mark_stale(index));
+        std::mem::replace(&mut self.quotas.values, quotas)
     }
 
     pub fn get_slot(&self, address: u32) -> Slot {
@@ -271,13 +313,12 @@ impl SlotValue for u32 {
     }
 }
 
-fn check_capacity(account_count: usize, quotas: &[u32]) -> Result<(), StateError> {
-    if quotas.len() > MAX_MEMBERS {
-        return Err(StateError::TooManyMembers { count: quotas.len() });
+fn check_capacity(account_count: u64, member_count: usize) -> Result<(), StateError> {
+    if member_count > MAX_MEMBERS {
+        return Err(StateError::TooManyMembers { count: member_count });
     }
-    let count = account_count as u64 + quotas.iter().copied().map(u64::from).sum::<u64>();
-    if count > u64::from(MAX_ACCOUNTS) {
-        return Err(StateError::TooManyAccounts { count });
+    if account_count > u64::from(MAX_ACCOUNTS) {
+        return Err(StateError::TooManyAccounts { count: account_count });
     }
     Ok(())
 }

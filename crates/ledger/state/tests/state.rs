@@ -51,10 +51,10 @@ proptest! {
         let mut lazy = LazyState::new(original.clone());
         let batches = operations.chunks(7).zip(outcomes.chunks(7));
         let undos: Result<Vec<_>, _> =
-            batches.map(|(operations, outcomes)| lazy.apply_outcomes(operations, outcomes)).collect();
+            batches.map(|(operations, outcomes)| lazy.apply_batch(&operations.into(), outcomes)).collect();
         prop_assert_eq!(lazy.rehash().root(), rebuilt.root());
         undos?.into_iter().rev().for_each(|undo| lazy.revert(undo));
-        let unhashed = lazy.apply_outcomes(&operations, &outcomes)?;
+        let unhashed = lazy.apply_batch(&(&operations).into(), &outcomes)?;
         lazy.revert(unhashed);
         prop_assert_eq!(lazy.into_state().root(), original.root());
 
@@ -122,11 +122,17 @@ fn inapplicable_outcome_changes_nothing() {
 #[test]
 fn state_past_a_limit_is_refused() {
     let get_error = |accounts, quotas| State::new(accounts, quotas).unwrap_err();
-    let rich = create_account(0, MAX_SUPPLY);
-    assert!(matches!(get_error(vec![rich; 2], vec![0]), StateError::SupplyTooLarge { .. }));
-    assert!(matches!(get_error(vec![rich], vec![]), StateError::UnknownOwner { .. }));
+    let max_balance_account = create_account(0, MAX_SUPPLY);
     assert!(matches!(
-        get_error(vec![rich], vec![MAX_ACCOUNTS]),
+        get_error(vec![max_balance_account; 2], vec![0]),
+        StateError::SupplyTooLarge { .. }
+    ));
+    assert!(matches!(
+        get_error(vec![max_balance_account], vec![]),
+        StateError::UnknownOwner { .. }
+    ));
+    assert!(matches!(
+        compute_state_root([0; 32], 1, &[MAX_ACCOUNTS]).unwrap_err(),
         StateError::TooManyAccounts { .. }
     ));
     assert!(matches!(

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, BatchId, Certifiable, Certificate, Committee, Digest, Epoch, Height, LaneCommitment,
-    LaneState, LedgerId, MemberIndex, Outcome, Round, Signable, Signed, StateRoot, Transition,
-    Verified,
+    Batch, BatchId, Certifiable, Certificate, Committee, Digest, Epoch, Height, HistoryEntry,
+    LaneCommitment, LaneState, LedgerId, MemberIndex, Outcome, Round, Signable, Signed, StateRoot,
+    Transition, Verified,
 };
 
 /// Set in the encoded height of a version 2 header.
 const VERSION_2_MARKER: u64 = 1 << 63;
+/// Set in the encoded height if `history_root` follows.
+const HISTORY_MARKER: u64 = 1 << 62;
 /// Set in the encoded height if `epoch` and `is_seal` follow, which is unless both are zero.
 const EPOCH_MARKER: u64 = 1 << 61;
 
@@ -44,6 +46,8 @@ pub struct FinalityHeader {
     pub receipt_root: Digest,
     /// `None` in a version 1 header: that of genesis, or of a batch that release 1 ordered.
     pub lanes: Option<LaneCommitment>,
+    /// The root of the history accumulator with this height appended. `None` under circuit 1.
+    pub history_root: Option<Digest>,
     /// The epoch whose committee certifies this height.
     pub epoch: Epoch,
     /// Whether the batch is a seal, so that this height is the epoch's last.
@@ -62,6 +66,8 @@ pub struct FinalizedBatch {
     pub outcomes: Vec<Outcome>,
     /// The state of the previous height, if the header is a checkpoint.
     pub checkpoint: Option<Arc<LaneState>>,
+    /// Opens the header's history root, if it has one.
+    pub history: Option<Arc<HistoryEntry>>,
 }
 
 impl BorshSerialize for FinalityHeader {
@@ -70,10 +76,12 @@ impl BorshSerialize for FinalityHeader {
         let epoch_part =
             Some((self.epoch, self.is_seal)).filter(|part| *part != Default::default());
         let marker = marker | epoch_part.map_or(0, |_| EPOCH_MARKER);
+        let marker = marker | self.history_root.map_or(0, |_| HISTORY_MARKER);
         (self.height.0 | marker, self.parent, self.batch_id, self.round).serialize(writer)?;
         (self.batch_digest, self.timestamp_ms).serialize(writer)?;
         (self.state_root, self.receipt_root).serialize(writer)?;
         self.lanes.iter().try_for_each(|lanes| lanes.serialize(writer))?;
+        self.history_root.iter().try_for_each(|root| root.serialize(writer))?;
         epoch_part.iter().try_for_each(|part| part.serialize(writer))
     }
 }
@@ -82,7 +90,7 @@ impl BorshDeserialize for FinalityHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let height = u64::deserialize_reader(reader)?;
         let mut header = Self {
-            height: Height(height & !(VERSION_2_MARKER | EPOCH_MARKER)),
+            height: Height(height & !(VERSION_2_MARKER | HISTORY_MARKER | EPOCH_MARKER)),
             parent: Digest::deserialize_reader(reader)?,
             batch_id: BatchId::deserialize_reader(reader)?,
             round: Round::deserialize_reader(reader)?,
@@ -93,6 +101,10 @@ impl BorshDeserialize for FinalityHeader {
             lanes: match height & VERSION_2_MARKER {
                 0 => None,
                 _ => Some(LaneCommitment::deserialize_reader(reader)?),
+            },
+            history_root: match height & HISTORY_MARKER {
+                0 => None,
+                _ => Some(Digest::deserialize_reader(reader)?),
             },
             epoch: Epoch(0),
             is_seal: false,
@@ -139,6 +151,7 @@ impl FinalityHeader {
             lanes: None,
             epoch: Epoch(0),
             is_seal: false,
+            history_root: None,
         }
     }
 

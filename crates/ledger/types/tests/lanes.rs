@@ -44,6 +44,7 @@ impl Chain {
             outcomes: &outcomes,
             state_root: StateRoot::default(),
             receipt_root: receipts.root(),
+            history_root: None,
         };
         let parent = self.states.last().unwrap();
         let state = parent.derive_next(version, proved, &mut self.owners).unwrap();

@@ -152,6 +152,7 @@ mod tests {
                 lanes: None,
                 epoch: Default::default(),
                 is_seal: false,
+                history_root: None,
             };
             parent = header.compute_digest();
             header

@@ -159,6 +159,7 @@ impl Replay {
             outcomes: &finalized.outcomes,
             state_root: header.state_root,
             receipt_root: header.receipt_root,
+            history_root: header.history_root,
         };
         self.lanes = self.lanes.derive_next(version, proved, &mut self.owners)?;
         if self.lanes.header != *header {
@@ -182,14 +183,14 @@ fn check_parent(header: &FinalityHeader, parent: &FinalityHeader) -> Result<(), 
 }
 
 fn execute_operations(state: &mut State, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
-    let operations = finalized.batch.collect_operations();
-    let outcomes = finalized.outcomes.iter().zip(compute_outcomes(state, &operations)?);
+    let input = finalized.batch.collect_input();
+    let outcomes = finalized.outcomes.iter().zip(compute_outcomes(state, &input.operations)?);
     for (index, (&certified, replayed)) in outcomes.enumerate() {
         if certified != replayed {
             return Err(RuleViolation::Outcome { index, certified, replayed });
         }
     }
-    state.apply_outcomes(&operations, &finalized.outcomes).map_err(ExecutionError::from)?;
+    state.apply_batch(&input, &finalized.outcomes).map_err(ExecutionError::from)?;
     let (certified, replayed) = (finalized.header().state_root, state.root());
     if certified != replayed {
         return Err(RuleViolation::StateRoot { certified, replayed });

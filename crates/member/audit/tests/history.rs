@@ -78,6 +78,7 @@ impl History {
             outcomes: &outcomes,
             state_root: self.state.root(),
             receipt_root: Digest::default(),
+            history_root: None,
         };
         let mut owners = AccountOwners::from_iter([0, 1].map(MemberIndex));
         let lanes = self.lanes.derive_next(HeaderVersion::V2, proved, &mut owners).unwrap();

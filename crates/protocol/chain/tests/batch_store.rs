@@ -28,6 +28,7 @@ fn create_header(batch: BatchRef, timestamp_ms: u64) -> FinalityHeader {
         lanes,
         epoch: Default::default(),
         is_seal: false,
+        history_root: None,
     }
 }
 
@@ -98,7 +99,8 @@ fn finalize_batch(store: &mut BatchStore, batch: &ChainBatch) -> ChainEvent {
     let statement = create_header(batch.get_ref(), batch.timestamp_ms);
     let (signers, signature, batch, outcomes, checkpoint) = Default::default();
     let certificate = Certificate { statement, signers, signature };
-    let finalized = Arc::new(FinalizedBatch { certificate, batch, outcomes, checkpoint });
+    let finalized =
+        Arc::new(FinalizedBatch { certificate, batch, outcomes, checkpoint, history: None });
     store.finalize_batch(finalized.clone());
     ChainEvent::Finalized(finalized)
 }

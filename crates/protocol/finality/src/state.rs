@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use silverbrook_circuit2::history::{PathError, append_leaf};
 use silverbrook_memo::memoize;
 use silverbrook_types::limits::{MAX_UNPROVED_WORK_MS, RETRY_INTERVAL_MS};
 use silverbrook_types::{
-    AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Epoch, FinalityCertificate,
-    FinalityHeader, FinalizedBatch, HeaderVersion, Height, LaneError, LaneState, ProvedBatch,
-    Record, Round, SignedProof, Throttle, Time, ValidatorIndex, Verified,
+    AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Digest, Epoch, FinalityCertificate,
+    FinalityHeader, FinalizedBatch, HeaderVersion, Height, HistoryEntry, LaneError, LaneState,
+    ProvedBatch, Record, Round, SignedProof, Throttle, Time, ValidatorIndex, Verified,
 };
 
 use crate::proof_inbox::{ProofInbox, ProofSource, QueuedProof};
@@ -20,6 +21,8 @@ pub struct Finality {
     epoch: Epoch,
     /// The last finalized header, with its lane table.
     tip: Arc<LaneState>,
+    /// Opens the history root of `tip`.
+    tip_history: Option<Arc<HistoryEntry>>,
     owners: AccountOwners,
     slots: VecDeque<PendingHeight>,
     /// The number of slots whose proofs form a chain from `tip`.
@@ -52,6 +55,8 @@ pub enum FinalityError {
     Conflict { certified: Box<FinalityHeader>, verified: Box<FinalityHeader> },
     #[error(transparent)]
     Lanes(#[from] LaneError),
+    #[error("the history entry of a finalized height is invalid: {0}")]
+    History(#[from] PathError),
 }
 
 struct PendingHeight {
@@ -61,17 +66,25 @@ struct PendingHeight {
     is_verifying: bool,
     /// Present once the batch is committed and its proof starts at the parent's verified root.
     result: Option<Arc<LaneState>>,
+    /// Opens the history root of `result`.
+    history: Option<Arc<HistoryEntry>>,
     /// Present once this validator has voted.
     vote_retry: Option<Throttle>,
 }
 
 impl Finality {
     /// `owners` are those of all accounts that exist at `tip`.
-    pub fn new(epoch: Epoch, tip: LaneState, owners: AccountOwners) -> Self {
+    pub fn new(
+        epoch: Epoch,
+        tip: LaneState,
+        tip_history: Option<Arc<HistoryEntry>>,
+        owners: AccountOwners,
+    ) -> Self {
         Self {
             epoch,
             committed_height: tip.header.height,
             tip: Arc::new(tip),
+            tip_history,
             owners,
             slots: VecDeque::new(),
             linked_count: 0,
@@ -130,8 +143,16 @@ impl Finality {
     }
 
     pub fn append_batch(&mut self, batch: Arc<ChainBatch>, work_ms: u64) {
-        let (proof, result, vote_retry) = (None, None, None);
-        let slot = PendingHeight { batch, work_ms, proof, is_verifying: false, result, vote_retry };
+        let (proof, result, history, vote_retry) = (None, None, None, None);
+        let slot = PendingHeight {
+            batch,
+            work_ms,
+            proof,
+            is_verifying: false,
+            result,
+            history,
+            vote_retry,
+        };
         self.slots.push_back(slot);
     }
 
@@ -203,6 +224,7 @@ impl Finality {
                 slot.batch.batch.clone(),
                 &proof,
                 result,
+                slot.history.clone(),
             );
         }
         self.start_verifications();
@@ -228,10 +250,17 @@ impl Finality {
             self.outputs.push_back(Output::WrongStartingRoot { validator, height });
             return Ok(());
         }
+        let (history, history_root) = append_history(self.tip_history.as_deref(), &proof)?;
+        if header.history_root != history_root {
+            return Err(FinalityError::from_conflict(
+                header,
+                FinalityHeader { history_root, ..header },
+            ));
+        }
         let outcomes = &proof.signed().value.outcomes;
         self.owners.record_opened(&batch, outcomes);
         let result = (*self.tip).clone().replay_batch(&header, &batch, outcomes, &self.owners)?;
-        self.finalize_height(certificates, certificate, batch, &proof, Arc::new(result));
+        self.finalize_height(certificates, certificate, batch, &proof, Arc::new(result), history);
         Ok(())
     }
 
@@ -272,9 +301,10 @@ impl Finality {
     }
 
     /// Rule F2.
-    fn derive_headers(&mut self) -> Result<(), LaneError> {
-        let mut parent = self.tip.clone();
-        for PendingHeight { batch, proof, result, .. } in self.slots.range_mut(..self.linked_count)
+    fn derive_headers(&mut self) -> Result<(), FinalityError> {
+        let (mut parent, mut parent_history) = (self.tip.clone(), self.tip_history.clone());
+        for PendingHeight { batch, proof, result, history, .. } in
+            self.slots.range_mut(..self.linked_count)
         {
             let Some(proof) = proof.as_ref().filter(|_| batch.height <= self.committed_height)
             else {
@@ -286,6 +316,8 @@ impl Finality {
                     Some(block) => (HeaderVersion::V1, block.round),
                     None => (HeaderVersion::V2, Round(0)),
                 };
+                let history_root;
+                (*history, history_root) = append_history(parent_history.as_deref(), proof)?;
                 let proved = ProvedBatch {
                     epoch: self.epoch,
                     batch_id: batch.id,
@@ -296,6 +328,7 @@ impl Finality {
                     outcomes: &proof.signed().value.outcomes,
                     state_root: proof.transition().new_root,
                     receipt_root: proof.receipt_root(),
+                    history_root,
                 };
                 self.owners.record_opened(proved.batch, proved.outcomes);
                 let input = (parent.header, proof.signed().clone());
@@ -303,6 +336,7 @@ impl Finality {
                 *result = Some(memoize(batch.height.0, &input, derive)?);
             }
             parent = result.clone().unwrap_or(parent);
+            parent_history.clone_from(history);
         }
         Ok(())
     }
@@ -315,6 +349,7 @@ impl Finality {
         batch: Arc<Batch>,
         proof: &VerifiedProof,
         result: Arc<LaneState>,
+        history: Option<Arc<HistoryEntry>>,
     ) {
         let BatchRef { height, id } = result.header.get_batch_ref();
         if self.slots.pop_front_if(|slot| slot.batch.id == id).is_none() {
@@ -325,8 +360,8 @@ impl Finality {
         certificates.finalize_height(certificate.clone());
         let (parent, proof) = (std::mem::replace(&mut self.tip, result), proof.signed().clone());
         let outcomes = proof.value.outcomes.clone();
-        let batch =
-            Arc::new(FinalizedBatch::new(certificate.into_inner(), batch, outcomes, &parent));
+        let batch = FinalizedBatch::new(certificate.into_inner(), batch, outcomes, &parent);
+        let batch = Arc::new(FinalizedBatch { history, ..batch });
         self.outputs.push_back(Output::Store(Record::Finalized { batch, proof }));
         self.link_proofs();
     }
@@ -350,6 +385,15 @@ impl Finality {
             }
         }
     }
+}
+
+/// Returns the history entry and the history root of the height of `proof`, if its circuit has them.
+fn append_history(
+    parent: Option<&HistoryEntry>,
+    proof: &VerifiedProof,
+) -> Result<(Option<Arc<HistoryEntry>>, Option<Digest>), PathError> {
+    let appended = proof.history_leaf().map(|leaf| append_leaf(parent, leaf)).transpose()?;
+    Ok(appended.map(|(entry, root)| (Arc::new(entry), root)).unzip())
 }
 
 impl FinalityError {

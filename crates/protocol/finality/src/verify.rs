@@ -3,27 +3,41 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    Batch, Committee, Digest, FinalityCertificate, FinalizedBatch, MemberOperation, Outcome,
-    ReceiptTree, SignedProof, Transition, VerificationError, Verified,
+    Batch, BatchProof, Committee, Digest, Epoch, FinalityCertificate, FinalizedBatch, HistoryLeaf,
+    MemberOperation, ReceiptTree, SignedProof, Transition, VerificationError, Verified,
 };
 
 /// The batch circuit, as the protocol sees it. The simulator substitutes a cheap one.
 pub trait ProofSystem: Send + Sync {
+    /// Checks `claim` under the circuit and the members of `epoch`. Returns the batch's leaf if that
+    /// circuit has a history accumulator.
     fn verify_batch(
         &self,
-        transition: &Transition,
-        operations: &[MemberOperation],
-        outcomes: &[Outcome],
-        stark: &[u8],
-    ) -> Result<(), String>;
+        epoch: Epoch,
+        batch: &Batch,
+        claim: &BatchProof,
+    ) -> Result<Option<HistoryLeaf>, String>;
 
-    /// The *work* of a batch: the time that the reference prover needs for `operations`, beyond the
-    /// fixed cost of any proof.
-    fn estimate_work_ms(&self, operations: &[MemberOperation]) -> u64;
+    /// What a proof of `operations` costs under the current circuit.
+    fn estimate_cost(&self, operations: &[MemberOperation]) -> BatchCost;
+
+    /// The cost of the largest class that [`Self::choose_batch_length`] fills.
+    fn get_max_cost(&self) -> BatchCost;
 
     /// How many of a backlog's `operations` the leader should put in one batch, so that it fills a
     /// size class whose work is at most `max_work_ms`.
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize;
+}
+
+/// The cost and the capacity of a size class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchCost {
+    /// A class with a higher index costs more.
+    pub size_class: u8,
+    /// The *work*: the time that the reference prover needs, beyond the fixed cost of any proof.
+    pub work_ms: u64,
+    /// Operations on scattered accounts fill the class earlier.
+    pub max_operation_count: usize,
 }
 
 /// A proof that holds for the batch and the roots that it names.
@@ -31,6 +45,7 @@ pub trait ProofSystem: Send + Sync {
 pub struct VerifiedProof {
     proof: Arc<SignedProof>,
     receipts: Arc<ReceiptTree>,
+    history_leaf: Option<Arc<HistoryLeaf>>,
 }
 
 /// A height whose certificate, batch, outcomes and proof all verify and agree.
@@ -71,10 +86,9 @@ impl VerifiedProof {
         }
         let receipts = ReceiptTree::new(committee.genesis_root(), batch, &claim.outcomes)
             .ok_or_else(|| ProofError::Unsound("it needs one outcome per operation".into()))?;
-        let operations = batch.collect_operations();
-        (system.verify_batch(&claim.transition, &operations, &claim.outcomes, &claim.stark))
-            .map_err(ProofError::Unsound)?;
-        Ok(Self { receipts: Arc::new(receipts), proof })
+        let history_leaf =
+            system.verify_batch(committee.epoch(), batch, claim).map_err(ProofError::Unsound)?;
+        Ok(Self { receipts: Arc::new(receipts), proof, history_leaf: history_leaf.map(Arc::new) })
     }
 
     pub fn signed(&self) -> &Arc<SignedProof> {
@@ -83,6 +97,10 @@ impl VerifiedProof {
 
     pub fn transition(&self) -> &Transition {
         &self.proof.value.transition
+    }
+
+    pub(crate) fn history_leaf(&self) -> Option<HistoryLeaf> {
+        self.history_leaf.as_deref().copied()
     }
 
     pub fn receipt_root(&self) -> Digest {

@@ -72,7 +72,8 @@ impl Fixture {
         certificate.statement.height = appended.height;
         certificate.statement.timestamp_ms = appended.timestamp_ms;
         let (batch, outcomes) = (appended.batch.clone(), Vec::new());
-        let finalized = FinalizedBatch { certificate, batch, outcomes, checkpoint: None };
+        let finalized =
+            FinalizedBatch { certificate, batch, outcomes, checkpoint: None, history: None };
         self.mempool.handle_chain_event(&ChainEvent::Finalized(Arc::new(finalized)));
     }
 

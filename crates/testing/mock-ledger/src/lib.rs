@@ -197,6 +197,7 @@ impl MockLedger {
             outcomes,
             state_root: records.state.root(),
             receipt_root: tree.root(),
+            history_root: None,
         };
         let mut owners = self.genesis_state.accounts().iter().map(|it| it.owner).collect();
         let (parent, _) = records.lanes.last().unwrap();

@@ -212,6 +212,7 @@ impl Simulation<'_> {
             outcomes: &last.outcomes,
             state_root: StateRoot([7; 32]),
             receipt_root: receipts.expect("finalized outcomes match their batch").root(),
+            history_root: None,
         };
         let next =
             lanes.and_then(|lanes| lanes.derive_next(HeaderVersion::V2, proved, &mut state.owners));

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use silverbrook_circuit::{SizeClass, verify_batch};
 use silverbrook_recursion::{check_keys, get_proof_parameters};
-use silverbrook_replica::{Evidence, ProofSystem};
-use silverbrook_types::{Committee, GenesisDescriptor, MemberOperation, Outcome, Transition};
+use silverbrook_replica::{BatchCost, Evidence, ProofSystem};
+use silverbrook_types::{
+    Batch, BatchProof, Committee, Epoch, GenesisDescriptor, HistoryLeaf, MemberOperation,
+};
 
 use crate::metrics::Metrics;
 use crate::{NodeError, ThreadConfig};
@@ -29,17 +31,25 @@ impl StarkProofSystem {
 impl ProofSystem for StarkProofSystem {
     fn verify_batch(
         &self,
-        transition: &Transition,
-        operations: &[MemberOperation],
-        outcomes: &[Outcome],
-        stark: &[u8],
-    ) -> Result<(), String> {
+        _: Epoch,
+        batch: &Batch,
+        claim: &BatchProof,
+    ) -> Result<Option<HistoryLeaf>, String> {
+        let (BatchProof { transition, outcomes, stark, .. }, operations) =
+            (claim, &batch.collect_operations());
         let verify = || verify_batch(transition, operations, outcomes, stark);
-        self.metrics.measure_stage("verification", verify).map_err(|error| error.to_string())
+        self.metrics
+            .measure_stage("verification", verify)
+            .map(|()| None)
+            .map_err(|error| error.to_string())
     }
 
-    fn estimate_work_ms(&self, operations: &[MemberOperation]) -> u64 {
-        get_work_ms(SizeClass::estimate(operations, self.account_count))
+    fn estimate_cost(&self, operations: &[MemberOperation]) -> BatchCost {
+        get_cost(SizeClass::estimate(operations, self.account_count))
+    }
+
+    fn get_max_cost(&self) -> BatchCost {
+        get_cost(SizeClass::LARGEST_CHOSEN)
     }
 
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize {
@@ -48,6 +58,14 @@ impl ProofSystem for StarkProofSystem {
         let class = fitting.fold(SizeClass::ALL[1], SizeClass::max);
         let length = class.count_fitting_operations(operations, self.account_count);
         SizeClass::choose_batch_length(&operations[..length], self.account_count)
+    }
+}
+
+fn get_cost(class: SizeClass) -> BatchCost {
+    BatchCost {
+        size_class: class.index() as u8,
+        work_ms: get_work_ms(class),
+        max_operation_count: class.max_operations(),
     }
 }
 

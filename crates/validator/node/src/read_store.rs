@@ -221,7 +221,7 @@ pub(crate) fn apply_finalized_batch(
     finalized: &FinalizedBatch,
 ) -> Result<(), NodeError> {
     let height = finalized.header().height;
-    let result = state.apply_outcomes(&finalized.batch.collect_operations(), &finalized.outcomes);
+    let result = state.apply_batch(&finalized.batch.collect_input(), &finalized.outcomes);
     result.map(drop).map_err(|error| NodeError::State { height, reason: error.to_string() })
 }
 

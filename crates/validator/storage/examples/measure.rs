@@ -139,6 +139,7 @@ fn create_records(height: u64, request_length: u64) -> (Record, Record) {
         lanes: None,
         epoch: Default::default(),
         is_seal: false,
+        history_root: None,
     });
     let proof = Arc::new(sign(BatchProof {
         batch_id,
@@ -147,7 +148,8 @@ fn create_records(height: u64, request_length: u64) -> (Record, Record) {
         outcomes: outcomes.clone(),
         stark: vec![1; PROOF_BYTES],
     }));
-    let batch = Arc::new(FinalizedBatch { certificate, batch, outcomes, checkpoint: None });
+    let batch =
+        Arc::new(FinalizedBatch { certificate, batch, outcomes, checkpoint: None, history: None });
     (Record::Batch(ordered), Record::Finalized { batch, proof })
 }
 

@@ -121,6 +121,7 @@ fn fill_storage(storage: &Storage, mut owners: AccountOwners, last_height: Heigh
             outcomes: &outcomes,
             state_root,
             receipt_root,
+            history_root: None,
         };
         let started_at = Instant::now();
         let state = parent.derive_next(HeaderVersion::V2, proved, &mut owners)?;

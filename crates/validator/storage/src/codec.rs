@@ -8,10 +8,11 @@ use silverbrook_types::{FinalityCertificate, FinalizedBatch, append_encoding, en
 
 /// Returns `None` unless `finalized` has one outcome per operation.
 pub(crate) fn encode_batch(finalized: &FinalizedBatch) -> Option<Vec<u8>> {
-    let FinalizedBatch { certificate, batch, outcomes, checkpoint } = finalized;
+    let FinalizedBatch { certificate, batch, outcomes, checkpoint, history } = finalized;
     let mut output = encode(certificate);
     compact::encode_batch(&mut output, batch, certificate.statement.timestamp_ms, outcomes);
     checkpoint.iter().for_each(|checkpoint| append_encoding(&mut output, checkpoint));
+    history.iter().for_each(|entry| append_encoding(&mut output, entry));
     (outcomes.len() == batch.count_operations()).then_some(output)
 }
 
@@ -21,7 +22,8 @@ pub(crate) fn decode_batch(mut input: &[u8]) -> Option<FinalizedBatch> {
     let (batch, outcomes) = compact::decode_batch(input, certificate.statement.timestamp_ms)?;
     let batch = Arc::new(batch);
     let checkpoint = take_optional(input, certificate.statement.is_checkpoint()).ok()?;
-    input.is_empty().then_some(FinalizedBatch { certificate, batch, outcomes, checkpoint })
+    let history = take_optional(input, certificate.statement.history_root.is_some()).ok()?;
+    input.is_empty().then_some(FinalizedBatch { certificate, batch, outcomes, checkpoint, history })
 }
 
 pub(crate) fn decode_certificate(mut input: &[u8]) -> Option<FinalityCertificate> {

@@ -1,5 +1,6 @@
 //! Checks a batch that comes from outside: from a peer or from an archive.
 
+use silverbrook_circuit2::history::is_entry_of;
 use silverbrook_types::{Committee, FinalizedBatch, Height, ReceiptTree};
 
 use crate::{Result, StorageError, codec};
@@ -28,6 +29,9 @@ pub fn decode_certified_batch(
     }
     if !finalized.has_valid_checkpoint() {
         return Err(reject("its lane checkpoint does not match the certified header"));
+    }
+    if !is_entry_of(header, finalized.history.as_deref()) {
+        return Err(reject("its history entry does not match the certified header"));
     }
     Ok(finalized)
 }

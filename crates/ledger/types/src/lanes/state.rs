@@ -61,6 +61,7 @@ pub struct ProvedBatch<'a> {
     pub outcomes: &'a [Outcome],
     pub state_root: StateRoot,
     pub receipt_root: Digest,
+    pub history_root: Option<Digest>,
 }
 
 impl LaneState {
@@ -103,12 +104,14 @@ impl LaneState {
             state_root: proved.state_root,
             receipt_root: proved.receipt_root,
             lanes: None,
+            history_root: proved.history_root,
             epoch: proved.epoch,
             is_seal: proved.batch.seal.is_some(),
         };
         owners.record_opened(proved.batch, proved.outcomes);
         if version == HeaderVersion::V2
             || parent.lanes.is_some()
+            || proved.history_root.is_some()
             || proved.batch.requests.iter().any(|signed| signed.request.extension.is_some())
         {
             table.apply_batch(&header, proved.batch, proved.outcomes, owners)?;
@@ -167,7 +170,7 @@ impl FinalizedBatch {
         parent: &Arc<LaneState>,
     ) -> Self {
         let checkpoint = certificate.statement.is_checkpoint().then(|| parent.clone());
-        Self { certificate, batch, outcomes, checkpoint }
+        Self { certificate, batch, outcomes, checkpoint, history: None }
     }
 
     /// Whether `checkpoint` is what the header requires.

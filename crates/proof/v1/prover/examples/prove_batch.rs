@@ -109,12 +109,10 @@ fn measure_circuit_1(witness: &Witness, class: SizeClass) -> Measurement {
     Ok((proof, [trace_time, prove_time, verify_time]))
 }
 
-fn measure_circuit_2(batch: Witness) -> Measurement {
-    let witness =
-        circuit2::Witness { member_count: MEMBER_COUNT as usize, quota_changes: Vec::new(), batch };
+fn measure_circuit_2(witness: Witness) -> Measurement {
     let (_, trace_time) =
-        measure(|| circuit2::MemoryTraces::generate(&witness).complete_traces(&witness));
-    let (proof, prove_time) = measure(|| circuit2::prove_batch(&witness));
+        measure(|| silverbrook_prover2::MemoryTraces::generate(&witness).complete_traces(&witness));
+    let (proof, prove_time) = measure(|| silverbrook_prover2::prove_batch(&witness));
     let (result, verify_time) =
         measure(|| circuit2::verify_batch(&witness.get_statement(), &proof));
     result?;

@@ -2,18 +2,26 @@
 //! the public values of batch `h`.
 //!
 //! An aggregate that appends each batch that it verifies binds every state root and operations digest
-//! on its way. The path of the next height is all that a validator needs to append.
+//! on its way. The [`HistoryEntry`] of one height is all that a validator needs to append the next.
+//!
+//! `compress` is invertible, so a parent does not authenticate its children. Every check here hashes
+//! from a leaf's public values up to the root.
 
 use std::array;
 use std::iter::successors;
 use std::sync::LazyLock;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_stark::Val;
-use silverbrook_stark::hash::{Digest, compress, hash_values};
-use silverbrook_types::Height;
+use silverbrook_stark::hash::{
+    Digest, NonCanonicalLimb, compress, decode_state_root, encode_state_root, hash_values,
+};
 use silverbrook_types::limits::MAX_HEIGHT;
+use silverbrook_types::{
+    Digest as EncodedNode, FinalityHeader, Height, HistoryEntry, HistoryLeaf, StateRoot,
+};
 
-use crate::PublicValues;
+use crate::{BatchError, PublicValues};
 
 pub const HISTORY_DEPTH: usize = MAX_HEIGHT.ilog2() as usize;
 
@@ -29,6 +37,110 @@ pub struct HistoryPath {
     pub height: Height,
     /// Leaf level first.
     pub siblings: [Digest; HISTORY_DEPTH],
+}
+
+/// Shows that `leaf` is in an accumulator that ends at its height or later.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InclusionProof {
+    pub leaf: HistoryLeaf,
+    /// Leaf level first.
+    pub siblings: [EncodedNode; HISTORY_DEPTH],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PathError {
+    #[error("its leaf is malformed: {0}")]
+    Leaf(#[from] BatchError),
+    #[error("a sibling is malformed: {0}")]
+    Sibling(#[from] NonCanonicalLimb),
+    #[error("it has {actual} left siblings, expected {expected}")]
+    SiblingCount { expected: usize, actual: usize },
+    #[error("height 0 has no leaf")]
+    GenesisHeight,
+    #[error("it is for height {actual}, expected {expected}")]
+    Height { expected: Height, actual: Height },
+    #[error("it leads to the history root {actual}, expected {expected}")]
+    Root { expected: EncodedNode, actual: EncodedNode },
+    /// The path is valid, so it contradicts the header.
+    #[error(
+        "the history has the state root {proved} at this height, but the header has {certified}"
+    )]
+    StateRoot { certified: StateRoot, proved: StateRoot },
+}
+
+/// Returns the entry of `leaf` and the new root. `parent` is the entry of the previous height, or
+/// `None` at the first height of circuit 2.
+pub fn append_leaf(
+    parent: Option<&HistoryEntry>,
+    leaf: HistoryLeaf,
+) -> Result<(HistoryEntry, EncodedNode), PathError> {
+    let height = leaf.transition.height;
+    let path = match parent.map(decode_entry).transpose()? {
+        Some((path, batch)) => path.derive_next(&batch),
+        None => HistoryPath::create_first(height),
+    };
+    check_height(path.height, height)?;
+    let left_siblings = list_left_levels(height).map(|level| encode_node(path.siblings[level]));
+    let root = encode_node(path.compute_root(&PublicValues::from_leaf(&leaf)?));
+    Ok((HistoryEntry { leaf, left_siblings: left_siblings.collect() }, root))
+}
+
+/// Returns the entry's path in the accumulator that ends at its height, and its public values.
+pub fn decode_entry(entry: &HistoryEntry) -> Result<(HistoryPath, PublicValues<Val>), PathError> {
+    let mut path = HistoryPath::create_first(entry.leaf.transition.height);
+    let (expected, actual) = (list_left_levels(path.height).count(), entry.left_siblings.len());
+    if actual != expected {
+        return Err(PathError::SiblingCount { expected, actual });
+    }
+    for (level, &sibling) in list_left_levels(path.height).zip(&entry.left_siblings) {
+        path.siblings[level] = decode_node(sibling)?;
+    }
+    Ok((path, PublicValues::from_leaf(&entry.leaf)?))
+}
+
+/// Whether `entry` is the one that `header` requires.
+pub fn is_entry_of(header: &FinalityHeader, entry: Option<&HistoryEntry>) -> bool {
+    let is_valid = |(root, entry): (_, &HistoryEntry)| {
+        decode_entry(entry)
+            .and_then(|(path, _)| path.verify_header(&entry.leaf, header, root))
+            .is_ok()
+    };
+    header.history_root.is_some() == entry.is_some()
+        && header.history_root.zip(entry).is_none_or(is_valid)
+}
+
+impl InclusionProof {
+    /// Proves `height` in the accumulator that ends at `last_height`, which must not be lower. It
+    /// reads one entry for each level, and none outside those heights.
+    pub fn create<E: From<PathError>>(
+        height: Height,
+        last_height: Height,
+        mut read_entry: impl FnMut(Height) -> Result<HistoryEntry, E>,
+    ) -> Result<Self, E> {
+        let entry = read_entry(height)?;
+        let (mut path, _) = decode_entry(&entry)?;
+        // Setting the lowest clear bit gives the last height under the next right sibling.
+        let mut end = height;
+        while end < last_height {
+            end = last_height.min(Height(end.0 | (end.0 + 1)));
+            let (other, batch) = decode_entry(&read_entry(end)?)?;
+            path.update_sibling(&other, &batch);
+        }
+        Ok(Self { leaf: entry.leaf, siblings: path.siblings.map(encode_node) })
+    }
+
+    /// Checks that the accumulator with `history_root` has the state root of `header` at its height.
+    pub fn verify_header(
+        &self,
+        header: &FinalityHeader,
+        history_root: EncodedNode,
+    ) -> Result<(), PathError> {
+        let mut path = HistoryPath::create_first(self.leaf.transition.height);
+        for (sibling, &encoded) in path.siblings.iter_mut().zip(&self.siblings) {
+            *sibling = decode_node(encoded)?;
+        }
+        path.verify_header(&self.leaf, header, history_root)
+    }
 }
 
 impl HistoryPath {
@@ -58,6 +170,21 @@ impl HistoryPath {
         }
     }
 
+    fn verify_header(
+        &self,
+        leaf: &HistoryLeaf,
+        header: &FinalityHeader,
+        expected: EncodedNode,
+    ) -> Result<(), PathError> {
+        check_height(header.height, self.height)?;
+        let actual = encode_node(self.compute_root(&PublicValues::from_leaf(leaf)?));
+        if actual != expected {
+            return Err(PathError::Root { expected, actual });
+        }
+        let (certified, proved) = (header.state_root, leaf.transition.new_root);
+        (certified == proved).then_some(()).ok_or(PathError::StateRoot { certified, proved })
+    }
+
     fn compute_ancestor(&self, batch: &PublicValues<Val>, level: usize) -> Digest {
         let siblings = self.siblings[..level].iter().enumerate();
         siblings.fold(hash_values(batch.as_cells()), |node, (level, &sibling)| {
@@ -65,4 +192,26 @@ impl HistoryPath {
             if is_right { compress(sibling, node) } else { compress(node, sibling) }
         })
     }
+}
+
+/// The all-zero leaf has height 0, and a valid path at every empty position.
+fn check_height(expected: Height, actual: Height) -> Result<(), PathError> {
+    match actual {
+        Height(0) => Err(PathError::GenesisHeight),
+        _ if actual != expected => Err(PathError::Height { expected, actual }),
+        _ => Ok(()),
+    }
+}
+
+/// The levels at which the path of `height` has its sibling on the left.
+fn list_left_levels(height: Height) -> impl Iterator<Item = usize> {
+    (0..HISTORY_DEPTH).filter(move |level| height.0 >> level & 1 == 1)
+}
+
+fn encode_node(node: Digest) -> EncodedNode {
+    EncodedNode(encode_state_root(node).0)
+}
+
+fn decode_node(node: EncodedNode) -> Result<Digest, NonCanonicalLimb> {
+    decode_state_root(&StateRoot(node.0))
 }

@@ -1,27 +1,26 @@
 //! The batch proof of circuit 2: the tables of circuit 1, with quota changes and the member count,
-//! under `silverbrook-multilinear`. No ledger uses it yet. `docs/circuit-2.md` describes it.
+//! under `silverbrook-multilinear`. `docs/circuit-2.md` describes it.
 //!
 //! Invariants:
 //! - Every public value, and the size class, comes from the caller's statement and never from a proof.
 //! - [`verify_batch`] reads no balance, and no proof makes it panic.
-//! - Every witness from [`execute_batch`] is provable.
+//! - This crate links neither the executor nor the batch prover.
 
 pub mod history;
-mod prover;
 mod statement;
 pub mod tables;
-mod witness;
 
 use std::sync::OnceLock;
 
 use silverbrook_circuit::SizeClass;
 use silverbrook_multilinear::{VerifyError, VerifyingKey};
 use silverbrook_types::limits::MAX_MEMBERS;
+use silverbrook_types::{BatchStatement, HistoryLeaf};
 
-pub use self::prover::{BatchTraces, MemoryTraces, prove_batch};
-pub use self::statement::{PublicValues, QuotaChange, Statement};
+pub use self::statement::{
+    PublicValues, compute_leaf, encode_public_values, list_rows, select_class,
+};
 use self::tables::BatchTable;
-pub use self::witness::{Witness, execute_batch};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
@@ -33,9 +32,11 @@ pub enum BatchError {
     Proof(#[from] VerifyError),
 }
 
-pub fn verify_batch(statement: &Statement, proof: &[u8]) -> Result<(), BatchError> {
-    let (class, public_values) = statement.encode_public_values()?;
-    Ok(get_verifying_key(class).verify_proof(proof, public_values.as_cells())?)
+/// Returns the leaf that the history accumulator takes for `statement`.
+pub fn verify_batch(statement: &BatchStatement, proof: &[u8]) -> Result<HistoryLeaf, BatchError> {
+    let (class, leaf) = compute_leaf(statement)?;
+    get_verifying_key(class).verify_proof(proof, PublicValues::from_leaf(&leaf)?.as_cells())?;
+    Ok(leaf)
 }
 
 pub fn get_verifying_key(class: SizeClass) -> &'static VerifyingKey {

@@ -41,7 +41,7 @@ impl BatchTable {
 }
 
 impl<T: Copy> OperationRow<T> {
-    pub(crate) fn count_free_slots<E: Algebra<Val>>(&self) -> E
+    pub fn count_free_slots<E: Algebra<Val>>(&self) -> E
     where
         T: Into<E>,
     {
@@ -49,7 +49,7 @@ impl<T: Copy> OperationRow<T> {
     }
 
     /// The result is in the range table only if the row's member is below `member_count`.
-    pub(crate) fn count_later_members<E: Algebra<Val>>(&self, member_count: E) -> E
+    pub fn count_later_members<E: Algebra<Val>>(&self, member_count: E) -> E
     where
         T: Into<E>,
     {

@@ -84,7 +84,7 @@ fn f4_beyond_the_window_votes_are_dropped_and_certificates_only_raise_the_target
 fn f3_window_moves_with_the_finalized_height() {
     let (mut store, height) = (create_store(), 2 * MAX_UNFINALIZED_BATCHES);
     let genesis = LaneState { header: create_header(0), table: Default::default() };
-    let mut finality = Finality::new(Default::default(), genesis, Default::default());
+    let mut finality = Finality::new(Default::default(), genesis, None, Default::default());
     for _ in 0..height {
         let (_, history) = create_response(*finality.tip());
         finality.apply_history(&mut store, ValidatorIndex(1), history).unwrap();

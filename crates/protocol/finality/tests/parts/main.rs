@@ -38,7 +38,13 @@ fn create_response(previous: FinalityHeader) -> (HistoryResponse, VerifiedHistor
     (header.batch_id, header.batch_digest) = (proof.batch_id, proof.batch_digest);
     header.receipt_root = ReceiptTree::new(genesis_root, &batch, &[]).unwrap().root();
     let certificate = certify_by_all(&committee, header);
-    let finalized = FinalizedBatch { certificate, batch, outcomes: Vec::new(), checkpoint: None };
+    let finalized = FinalizedBatch {
+        certificate,
+        batch,
+        outcomes: Vec::new(),
+        checkpoint: None,
+        history: None,
+    };
     let proof = Arc::new(Signed::new(
         proof,
         SigningDomain::from_genesis(genesis_root),

@@ -4,9 +4,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use silverbrook_replica::{ProofSystem, ProveTask};
+use silverbrook_replica::{BatchCost, ProofSystem, ProveTask};
 use silverbrook_types::{
-    BatchProof, Digest, GenesisRoot, MemberOperation, Outcome, StateRoot, Transition,
+    Batch, BatchProof, Digest, Epoch, GenesisRoot, HistoryLeaf, MemberOperation, Outcome,
+    StateRoot, Transition,
 };
 
 use super::{CpuMeter, Ledger};
@@ -30,19 +31,24 @@ pub struct ProofOracle {
 impl ProofSystem for ProofStandIn {
     fn verify_batch(
         &self,
-        transition: &Transition,
-        operations: &[MemberOperation],
-        outcomes: &[Outcome],
-        stark: &[u8],
-    ) -> Result<(), String> {
+        _: Epoch,
+        batch: &Batch,
+        claim: &BatchProof,
+    ) -> Result<Option<HistoryLeaf>, String> {
+        let (BatchProof { transition, outcomes, stark, .. }, operations) =
+            (claim, &batch.collect_operations());
         self.meter.charge(self.model.verification_us + operations.len() as u64);
         let tag = compute_tag(transition, operations, outcomes);
         let is_valid = self.skips_check || stark.ends_with(&tag.0);
-        is_valid.then_some(()).ok_or_else(|| "the proof does not match its statement".into())
+        is_valid.then_some(None).ok_or_else(|| "the proof does not match its statement".into())
     }
 
-    fn estimate_work_ms(&self, operations: &[MemberOperation]) -> u64 {
-        self.model.compute_work_ms(operations.len())
+    fn estimate_cost(&self, operations: &[MemberOperation]) -> BatchCost {
+        self.model.compute_cost(operations.len())
+    }
+
+    fn get_max_cost(&self) -> BatchCost {
+        self.model.compute_cost(self.model.choose_batch_length(usize::MAX, u64::MAX))
     }
 
     fn choose_batch_length(&self, operations: &[MemberOperation], max_work_ms: u64) -> usize {

@@ -125,19 +125,19 @@ impl Speculation {
     }
 
     fn execute_next(&mut self, entry: &ChainBatch, needs_witness: bool) -> Result<(), NodeError> {
-        let (height, operations) = (self.get_next_height(), entry.batch.collect_operations());
+        let (height, input) = (self.get_next_height(), entry.batch.collect_input());
         let describe_error =
             |error: ExecutionError| NodeError::Proving { height, reason: error.to_string() };
         let (outcomes, witness, undo) = if needs_witness {
             self.unhashed_count = 0;
             let (witness, undo) =
-                execute_batch(self.state.rehash(), self.genesis_root, height, &operations)
+                execute_batch(self.state.rehash(), self.genesis_root, height, input)
                     .map_err(describe_error)?;
             (witness.outcomes.clone(), Some(Arc::new(witness)), undo)
         } else {
-            self.unhashed_count += operations.len() as u64;
+            self.unhashed_count += input.operations.len() as u64;
             let (outcomes, undo) =
-                execute_batch_lazily(&mut self.state, &operations).map_err(describe_error)?;
+                execute_batch_lazily(&mut self.state, &input).map_err(describe_error)?;
             (outcomes, None, undo)
         };
         let batch_digest = entry.batch_digest;
@@ -207,6 +207,7 @@ mod tests {
             lanes: None,
             epoch: Default::default(),
             is_seal: false,
+            history_root: None,
         }
     }
 
@@ -228,6 +229,7 @@ mod tests {
             batch,
             outcomes,
             checkpoint: None,
+            history: None,
         }
     }
 

@@ -96,7 +96,13 @@ impl Source {
                 stark: vec![],
             };
             records.push(Record::Finalized {
-                batch: Arc::new(FinalizedBatch { certificate, batch, outcomes, checkpoint: None }),
+                batch: Arc::new(FinalizedBatch {
+                    certificate,
+                    batch,
+                    outcomes,
+                    checkpoint: None,
+                    history: None,
+                }),
                 proof: Arc::new(Signed::new(
                     proof,
                     SigningDomain::from_genesis(genesis_root),

@@ -81,6 +81,7 @@ impl Ledger {
                 outcomes: &outcomes,
                 state_root: State::new(accounts.clone(), QUOTAS.to_vec()).unwrap().root(),
                 receipt_root: ReceiptTree::new(genesis_root, &batch, &outcomes).unwrap().root(),
+                history_root: None,
             };
             let state = parent.derive_next(HeaderVersion::V1, proved, &mut owners).unwrap();
             let certificate = Certificate {

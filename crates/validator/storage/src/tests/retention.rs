@@ -102,6 +102,7 @@ fn compact_encoding_keeps_every_outcome_and_extreme_value() {
         batch: Arc::new(Batch::new(requests)),
         outcomes,
         checkpoint: None,
+        history: None,
     };
     assert_eq!(decode_batch(&encode_batch(&finalized).unwrap()), Some(finalized));
 }

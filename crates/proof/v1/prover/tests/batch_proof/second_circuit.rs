@@ -33,7 +33,8 @@ pub fn prove_and_verify(batch: &BatchTraces) -> Result<(), BatchError> {
     let traces = [tree, Trace::new(rows.collect(), OperationRow::WIDTH), leaves, range];
     let transition = PublicValues::new(&batch.transition, &batch.operations_digest)?;
     let public_values = circuit2::PublicValues { transition, member_count };
-    let proof = circuit2::BatchTraces { class: batch.class, traces, public_values }.prove_traces();
+    let proof = silverbrook_prover2::BatchTraces { class: batch.class, traces, public_values }
+        .prove_traces();
     Ok(circuit2::get_verifying_key(batch.class).verify_proof(&proof, public_values.as_cells())?)
 }
 

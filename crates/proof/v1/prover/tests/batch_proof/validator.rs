@@ -5,13 +5,13 @@ use std::sync::Arc;
 use p3_field::PrimeCharacteristicRing;
 use silverbrook_circuit::verify_batch;
 use silverbrook_executor::collect_witness;
-use silverbrook_finality::{ProofError, ProofSystem, VerifiedHistory};
+use silverbrook_finality::{BatchCost, ProofError, ProofSystem, VerifiedHistory};
 use silverbrook_stark::Val;
 use silverbrook_types::{
-    Batch, BatchProof, Committee, Digest, FinalityCertificate, FinalityHeader, FinalizedBatch,
-    Height, Member, MemberOperation, Outcome, ReceiptTree, Request, RequestId, RequestKey,
-    Signable, Signed, SigningDomain, TransferKey, Transition, ValidatorIndex, ValidatorKeys,
-    ValidatorSigner,
+    Batch, BatchProof, Committee, Digest, Epoch, FinalityCertificate, FinalityHeader,
+    FinalizedBatch, Height, HistoryLeaf, Member, MemberOperation, Outcome, ReceiptTree, Request,
+    RequestId, RequestKey, Signable, Signed, SigningDomain, TransferKey, ValidatorIndex,
+    ValidatorKeys, ValidatorSigner,
 };
 
 use crate::fixtures::*;
@@ -20,7 +20,11 @@ use crate::forging::forge_traces;
 struct StarkVerifier;
 
 impl ProofSystem for StarkVerifier {
-    fn estimate_work_ms(&self, _: &[MemberOperation]) -> u64 {
+    fn estimate_cost(&self, _: &[MemberOperation]) -> BatchCost {
+        self.get_max_cost()
+    }
+
+    fn get_max_cost(&self) -> BatchCost {
         unreachable!("verification does not estimate work")
     }
 
@@ -30,12 +34,15 @@ impl ProofSystem for StarkVerifier {
 
     fn verify_batch(
         &self,
-        transition: &Transition,
-        operations: &[MemberOperation],
-        outcomes: &[Outcome],
-        stark: &[u8],
-    ) -> Result<(), String> {
-        verify_batch(transition, operations, outcomes, stark).map_err(|error| error.to_string())
+        _: Epoch,
+        batch: &Batch,
+        claim: &BatchProof,
+    ) -> Result<Option<HistoryLeaf>, String> {
+        let (BatchProof { transition, outcomes, stark, .. }, operations) =
+            (claim, &batch.collect_operations());
+        verify_batch(transition, operations, outcomes, stark)
+            .map(|()| None)
+            .map_err(|error| error.to_string())
     }
 }
 
@@ -95,8 +102,13 @@ fn verify_certified_height(minted_amount: u32) -> Result<VerifiedHistory, ProofE
         ValidatorIndex(0),
         &keys[0],
     ));
-    let finalized =
-        FinalizedBatch { certificate, batch: Arc::new(batch), outcomes, checkpoint: None };
+    let finalized = FinalizedBatch {
+        certificate,
+        batch: Arc::new(batch),
+        outcomes,
+        checkpoint: None,
+        history: None,
+    };
     VerifiedHistory::verify(&committee, &StarkVerifier, &finalized, proof)
 }
 

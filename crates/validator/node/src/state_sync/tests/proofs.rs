@@ -1,6 +1,6 @@
 //! Fetching lost batch proofs.
 
-use silverbrook_replica::ProofSystem;
+use silverbrook_replica::{BatchCost, ProofSystem};
 
 use super::*;
 
@@ -11,16 +11,19 @@ struct FixedVerdict {
 impl ProofSystem for FixedVerdict {
     fn verify_batch(
         &self,
-        _: &Transition,
-        _: &[MemberOperation],
-        _: &[Outcome],
-        _: &[u8],
-    ) -> Result<(), String> {
-        self.is_valid.then_some(()).ok_or("the STARK is invalid".into())
+        _: Epoch,
+        _: &Batch,
+        _: &BatchProof,
+    ) -> Result<Option<HistoryLeaf>, String> {
+        self.is_valid.then_some(None).ok_or("the STARK is invalid".into())
     }
 
-    fn estimate_work_ms(&self, _: &[MemberOperation]) -> u64 {
-        0
+    fn estimate_cost(&self, _: &[MemberOperation]) -> BatchCost {
+        self.get_max_cost()
+    }
+
+    fn get_max_cost(&self) -> BatchCost {
+        BatchCost::default()
     }
 
     fn choose_batch_length(&self, operations: &[MemberOperation], _: u64) -> usize {

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use silverbrook_circuit::SizeClass;
-use silverbrook_circuit2::{
-    BatchTraces, MemoryTraces, PublicValues, execute_batch, get_verifying_key,
-};
+use silverbrook_circuit2::{PublicValues, get_verifying_key};
+use silverbrook_executor::execute_batch;
 use silverbrook_multilinear::VerifyError;
+use silverbrook_prover2::{BatchTraces, MemoryTraces};
 use silverbrook_stark::{ProvingKey, Val};
 use silverbrook_types::{GenesisRoot, Height, MemberIndex, MemberOperation, Operation};
 
@@ -27,8 +27,7 @@ fn create_batch() -> BatchTraces {
     let operations =
         [MemberOperation { member: MemberIndex(0), operation: Operation::OpenAccount }];
     let state = &mut TestLedger::new(5, 1).state;
-    let witness =
-        execute_batch(state, GenesisRoot::default(), Height(1), &[], &operations).unwrap();
+    let witness = execute_batch(state, GenesisRoot::default(), Height(1), &operations).unwrap().0;
     MemoryTraces::generate(&witness).complete_traces(&witness)
 }
 

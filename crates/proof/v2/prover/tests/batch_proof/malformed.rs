@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use silverbrook_circuit::SizeClass;
-use silverbrook_circuit2::{BatchTraces, get_verifying_key};
+use silverbrook_circuit2::get_verifying_key;
+use silverbrook_prover2::BatchTraces;
 
 use crate::fixtures::*;
 use crate::{create_traces, create_witness};

@@ -1,6 +1,9 @@
 //! A proof holds for one statement.
 
-use silverbrook_circuit2::{BatchError, Statement, Witness, prove_batch, verify_batch};
+use silverbrook_circuit2::{BatchError, verify_batch};
+use silverbrook_executor::Witness;
+use silverbrook_prover2::prove_batch;
+use silverbrook_types::BatchStatement;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{MemberIndex, Outcome};
 
@@ -11,18 +14,18 @@ use crate::{create_change, create_witness};
 fn proof_fails_for_a_change_to_any_part_of_its_statement() {
     let witness = create_witness(&[create_change(1, 3)], &create_mixed_batch());
     let proof = prove_batch(&witness);
-    assert_eq!(verify_batch(&witness.get_statement(), &proof), Ok(()));
+    assert_eq!(verify_batch(&witness.get_statement(), &proof).err(), None);
     let edits: [fn(&mut Witness); _] = [
-        |it| it.batch.transition.genesis_root.0[31] ^= 0x80,
-        |it| it.batch.transition.height.0 += 1 << 20,
-        |it| it.batch.transition.previous_root = it.batch.transition.new_root,
-        |it| it.batch.transition.new_root = it.batch.transition.previous_root,
-        |it| it.member_count += 1,
-        |it| it.quota_changes.clear(),
-        |it| it.quota_changes[0].quota += 1,
-        |it| it.quota_changes[0].member = MemberIndex(0),
-        |it| it.batch.operations[1] = create_transfer(0, 0, 0, 2),
-        |it| it.batch.outcomes[0] = Outcome::InsufficientFunds,
+        |witness| witness.transition.genesis_root.0[31] ^= 0x80,
+        |witness| witness.transition.height.0 += 1 << 20,
+        |witness| witness.transition.previous_root = witness.transition.new_root,
+        |witness| witness.transition.new_root = witness.transition.previous_root,
+        |witness| witness.member_count += 1,
+        |witness| witness.quota_changes.clear(),
+        |witness| witness.quota_changes[0].quota += 1,
+        |witness| witness.quota_changes[0].member = MemberIndex(0),
+        |witness| witness.operations[1] = create_transfer(0, 0, 0, 2),
+        |witness| witness.outcomes[0] = Outcome::InsufficientFunds,
     ];
     for (index, edit) in edits.into_iter().enumerate() {
         let mut changed = witness.clone();
@@ -31,7 +34,8 @@ fn proof_fails_for_a_change_to_any_part_of_its_statement() {
         assert!(matches!(result, Err(BatchError::Proof(_))), "edit {index}: {result:?}");
     }
     for member_count in [0, MAX_MEMBERS + 1] {
-        let result = verify_batch(&Statement { member_count, ..witness.get_statement() }, &proof);
+        let result =
+            verify_batch(&BatchStatement { member_count, ..witness.get_statement() }, &proof);
         assert_eq!(result, Err(BatchError::MemberCount(member_count)));
     }
 }
@@ -39,6 +43,6 @@ fn proof_fails_for_a_change_to_any_part_of_its_statement() {
 #[test]
 fn proof_of_circuit_1_is_refused() {
     let witness = create_witness(&[], &create_mixed_batch());
-    let proof = silverbrook_prover::prove_batch(&witness.batch);
+    let proof = silverbrook_prover::prove_batch(&witness);
     assert!(matches!(verify_batch(&witness.get_statement(), &proof), Err(BatchError::Proof(_))));
 }

@@ -1,4 +1,6 @@
-//! Turns a witness into traces, and proves them. Nothing here checks a constraint.
+//! Turns an executed batch into the traces of circuit 2, and proves them.
+//!
+//! Invariants: every witness from the executor is provable; nothing here checks a constraint.
 
 use std::sync::OnceLock;
 
@@ -8,20 +10,18 @@ use silverbrook_circuit::tables::{LeafColumns, OperationColumns};
 use silverbrook_circuit::{
     BatchTable as TableKind, OperationsDigest, PublicValues as TransitionValues, SizeClass,
 };
-use silverbrook_executor::Leaf;
+use silverbrook_circuit2::tables::{BatchTable, OperationRow};
+use silverbrook_circuit2::{PublicValues, get_verifying_key, list_rows, select_class};
+use silverbrook_executor::{Leaf, Witness};
 use silverbrook_multilinear::ProvingKey;
 use silverbrook_prover::{fill_tables, generate_nodes, generate_range_trace};
 use silverbrook_stark::hash::encode_state_root;
 use silverbrook_stark::{Trace, Val};
 use silverbrook_types::Transition;
 
-use crate::statement::select_class;
-use crate::tables::{BatchTable, OperationRow};
-use crate::{PublicValues, Witness, get_verifying_key};
-
 const VALID_WITNESS: &str = "the executor checked the height and gave each operation an outcome";
 
-/// Returns the proof that [`crate::verify_batch`] accepts for the statement of `witness`. All work
+/// Returns the proof that [`silverbrook_circuit2::verify_batch`] accepts for the statement of `witness`. All work
 /// runs on the current Rayon pool.
 ///
 /// # Panics
@@ -47,8 +47,8 @@ pub struct BatchTraces {
 
 impl MemoryTraces {
     pub fn generate(witness: &Witness) -> Self {
-        let fields = witness.get_statement().list_rows().expect(VALID_WITNESS);
-        Self::from_rows(&fields, &witness.batch.leaves, witness.batch.account_count)
+        let fields = list_rows(&witness.get_statement()).expect(VALID_WITNESS);
+        Self::from_rows(&fields, &witness.leaves, witness.account_count)
     }
 
     /// Replays the rows with `fields` on the leaves that they access.
@@ -92,7 +92,7 @@ impl MemoryTraces {
         let generate_tree = || {
             let get_row = |index: usize| (&rows[index].common, rows[index].is_set_quota);
             let leaf_rows = LeafColumns::from_rows(&leaves.values);
-            generate_nodes(class, get_row, leaf_rows, &witness.batch.siblings)
+            generate_nodes(class, get_row, leaf_rows, &witness.siblings)
         };
         let checked_cells = rows.iter().flat_map(|row| {
             row.common.get_range_checked_cells().chain([row.count_later_members(member_count)])
@@ -101,7 +101,7 @@ impl MemoryTraces {
             rayon::join(generate_tree, || generate_range_trace(class, checked_cells));
 
         let [previous_root, new_root] = roots.state.map(encode_state_root);
-        let transition = Transition { previous_root, new_root, ..witness.batch.transition };
+        let transition = Transition { previous_root, new_root, ..witness.transition };
         let digest = OperationsDigest::from_roots(roots.operations);
         let transition = TransitionValues::new(&transition, &digest).expect(VALID_WITNESS);
         let public_values = PublicValues { transition, member_count };
@@ -111,12 +111,15 @@ impl MemoryTraces {
 
 impl BatchTraces {
     pub fn prove_traces(&self) -> Vec<u8> {
-        // Building a key starts no Rayon task, so no other proof can run under the cell's lock.
-        static KEYS: [OnceLock<ProvingKey>; SizeClass::ALL.len()] = [const { OnceLock::new() }; _];
-        KEYS[self.class.index()]
-            .get_or_init(|| ProvingKey::new(get_verifying_key(self.class)))
-            .prove_traces(&self.traces, self.public_values.as_cells())
+        get_proving_key(self.class).prove_traces(&self.traces, self.public_values.as_cells())
     }
+}
+
+/// Builds the key at the first call for `class`.
+pub fn get_proving_key(class: SizeClass) -> &'static ProvingKey<'static> {
+    // Building a key starts no Rayon task, so no other proof can run under the cell's lock.
+    static KEYS: [OnceLock<ProvingKey>; SizeClass::ALL.len()] = [const { OnceLock::new() }; _];
+    KEYS[class.index()].get_or_init(|| ProvingKey::new(get_verifying_key(class)))
 }
 
 /// Completes the flags that circuit 1 computed. `row` still has the inverse of the row before it.

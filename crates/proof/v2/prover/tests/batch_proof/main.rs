@@ -15,9 +15,11 @@ mod mutations;
 mod statement;
 
 use silverbrook_circuit2::tables::BatchTable;
-use silverbrook_circuit2::{BatchTraces, MemoryTraces, QuotaChange, Witness, execute_batch};
+use silverbrook_executor::{Witness, execute_batch};
+use silverbrook_prover2::{BatchTraces, MemoryTraces};
 use silverbrook_stark::Val;
-use silverbrook_types::{MemberIndex, MemberOperation};
+use silverbrook_types::QuotaChange;
+use silverbrook_types::{BatchInput, MemberIndex, MemberOperation};
 
 use self::fixtures::{GENESIS_ROOT, HEIGHT, create_state};
 
@@ -26,7 +28,18 @@ fn create_change(member: u16, quota: u32) -> QuotaChange {
 }
 
 fn create_witness(quota_changes: &[QuotaChange], operations: &[MemberOperation]) -> Witness {
-    execute_batch(&mut create_state(), GENESIS_ROOT, HEIGHT, quota_changes, operations).unwrap()
+    execute_batch(
+        &mut create_state(),
+        GENESIS_ROOT,
+        HEIGHT,
+        create_input(quota_changes, operations),
+    )
+    .unwrap()
+    .0
+}
+
+fn create_input(quota_changes: &[QuotaChange], operations: &[MemberOperation]) -> BatchInput {
+    BatchInput { quota_changes: quota_changes.to_vec(), ..operations.into() }
 }
 
 fn create_traces(witness: &Witness) -> BatchTraces {

@@ -1,6 +1,7 @@
 //! The accumulator binds every height.
 
 use silverbrook_circuit2::PublicValues;
+use silverbrook_circuit2::encode_public_values;
 use silverbrook_circuit2::history::HistoryPath;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::Digest;
@@ -19,10 +20,10 @@ fn accumulate_roots(
     let (mut next, mut root) = (HistoryPath::create_first(Height(first_height)), Digest::default());
     let (mut witness, mut entries) = (create_witness(&[], &[]), Vec::<(HistoryPath, _)>::new());
     for &[previous_root, new_root] in roots.array_windows() {
-        let transition = &mut witness.batch.transition;
+        let transition = &mut witness.transition;
         (transition.height, transition.previous_root, transition.new_root) =
             (next.height, previous_root, new_root);
-        let (_, batch) = witness.get_statement().encode_public_values().unwrap();
+        let (_, batch) = encode_public_values(&witness.get_statement()).unwrap();
         entries.iter_mut().for_each(|(path, _)| path.update_sibling(&next, &batch));
         entries.push((next.clone(), batch));
         (root, next) = (next.compute_root(&batch), next.derive_next(&batch));

@@ -4,9 +4,12 @@
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use silverbrook_circuit::operations_digest::{OperationFields, encode_outcome};
 use silverbrook_circuit::tables::{NodeColumns, OPERATION_LEAF_LEVEL};
-use silverbrook_circuit2::{BatchTraces, MemoryTraces, Witness, get_verifying_key};
+use silverbrook_circuit2::get_verifying_key;
+use silverbrook_circuit2::list_rows;
+use silverbrook_executor::Witness;
 use silverbrook_executor::collect_leaves;
 use silverbrook_multilinear::{Check, VerifyError};
+use silverbrook_prover2::{BatchTraces, MemoryTraces};
 use silverbrook_stark::Val;
 use silverbrook_state::layout::{EMPTY_ADDRESS, FIRST_QUOTA_ADDRESS, STATE_ROOT_LEVEL};
 use silverbrook_types::Outcome;
@@ -29,11 +32,11 @@ fn forge_rows(
     witness: &mut Witness,
     edit: impl FnOnce(&mut [OperationFields<Val>]),
 ) -> MemoryTraces {
-    let mut rows = witness.get_statement().list_rows().unwrap();
+    let mut rows = list_rows(&witness.get_statement()).unwrap();
     edit(&mut rows);
     let addresses = rows.iter().flat_map(|row| row.addresses.map(|it| it.as_canonical_u32()));
-    (witness.batch.leaves, witness.batch.siblings) = collect_leaves(&create_state(), addresses);
-    MemoryTraces::from_rows(&rows, &witness.batch.leaves, witness.batch.account_count)
+    (witness.leaves, witness.siblings) = collect_leaves(&create_state(), addresses);
+    MemoryTraces::from_rows(&rows, &witness.leaves, witness.account_count)
 }
 
 #[test]
@@ -51,7 +54,7 @@ fn quota_change_of_any_slot_but_its_members_quota_is_rejected() {
 #[test]
 fn quota_change_of_a_slot_with_an_owner_is_rejected() {
     let mut witness = create_witness(&[create_change(0, 1_000_000)], &[]);
-    witness.batch.leaves[0].slots[0].owner_tag = 1;
+    witness.leaves[0].slots[0].owner_tag = 1;
     assert_eq!(find_failed_check(&create_traces(&witness)), Some(Check::Constraints));
 }
 
@@ -97,11 +100,11 @@ fn quota_change_has_another_digest_than_a_padding_row_with_its_fields() {
 fn open_in_a_full_tree_is_provable_only_as_quota_exceeded() {
     let create_full_witness = || {
         let mut witness = create_witness(&[create_change(1, 5)], &[create_open(1)]);
-        witness.batch.account_count = MAX_ACCOUNTS;
+        witness.account_count = MAX_ACCOUNTS;
         witness
     };
     let mut witness = create_full_witness();
-    witness.batch.outcomes = vec![Outcome::QuotaExceeded];
+    witness.outcomes = vec![Outcome::QuotaExceeded];
     assert_eq!(
         find_failed_check(&forge_rows(&mut witness, |_| {}).complete_traces(&witness)),
         None
@@ -121,7 +124,7 @@ fn open_in_a_full_tree_is_provable_only_as_quota_exceeded() {
 #[test]
 fn open_refused_for_a_false_lack_of_capacity_is_rejected() {
     let mut witness = create_witness(&[], &[create_open(0)]);
-    witness.batch.outcomes = vec![Outcome::QuotaExceeded];
+    witness.outcomes = vec![Outcome::QuotaExceeded];
     let mut traces = forge_rows(&mut witness, |_| {});
     let row = &mut traces.get_rows_mut().0[0];
     (row.has_capacity, row.free_slot_count_inverse) = (Val::ZERO, Val::ZERO);
