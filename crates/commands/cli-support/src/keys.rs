@@ -6,12 +6,13 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::Context;
-pub use silverbrook_node::{KeyKind, Seed};
+pub use silverbrook_node::{KeyKind, Seed, get_pending_key_path};
 
 use crate::error::InputError;
 use crate::files::sync_parent;
 
 pub const VALIDATOR_KEY_FILE: &str = "validator.key";
+pub const ADMIN_KEY_FILE: &str = "admin.key";
 pub const TRANSFER_KEY_FILE: &str = "transfer.key";
 
 /// Fails if `path` exists: a key cannot be recomputed.

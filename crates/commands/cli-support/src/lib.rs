@@ -5,6 +5,7 @@
 
 pub mod arguments;
 pub mod cluster_directory;
+pub mod epoch_cache;
 pub mod error;
 pub mod files;
 pub mod genesis_directory;

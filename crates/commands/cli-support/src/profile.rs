@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{FormatVersion, GenesisRoot, ValidatorIndex};
 
 use crate::error::{InputError, ensure_input};
@@ -34,26 +35,30 @@ pub enum ValidatorUrls {
 }
 
 impl ValidatorUrls {
-    /// Returns one URL for each validator, which is empty if the profile has none.
+    /// Returns one URL for each validator, which is empty if the profile has none. It may name
+    /// validators that joined after the `validator_count` of genesis.
     pub fn into_list(self, validator_count: usize) -> Result<Vec<String>, InputError> {
         let urls = match self {
             Self::All(urls) => urls,
             Self::ByIndex(table) => {
-                let mut urls = vec![String::new(); validator_count];
+                let mut urls = vec![String::new(); MAX_MEMBERS];
                 for (key, url) in table {
                     let entry = key.parse().ok().and_then(|index: usize| urls.get_mut(index));
                     *entry.ok_or_else(|| {
                         InputError(format!(
                             "validator_urls has the key {key:?}, expected an index below \
-                             {validator_count}"
+                             {MAX_MEMBERS}"
                         ))
                     })? = url;
                 }
+                let count =
+                    urls.iter().rposition(|url| !url.is_empty()).map_or(0, |index| index + 1);
+                urls.truncate(count.max(validator_count));
                 urls
             }
         };
         ensure_input!(
-            urls.len() == validator_count,
+            urls.len() >= validator_count,
             "validator_urls has {} URLs, but genesis has {validator_count} validators; list all in \
              genesis order, or give some by index, as in validator_urls = {{ 0 = \"URL\" }}",
             urls.len()
@@ -76,9 +81,10 @@ mod tests {
     fn urls_are_a_complete_list_or_a_table_by_index() {
         assert_eq!(parse_urls("['a', 'b', 'c']").unwrap(), ["a", "b", "c"]);
         assert_eq!(parse_urls("{ 1 = 'b' }").unwrap(), ["", "b", ""]);
+        assert_eq!(parse_urls("{ 3 = 'd' }").unwrap(), ["", "", "", "d"]);
         for (text, expected) in [
             ("['a']", "by index"),
-            ("{ 3 = 'd' }", "below 3"),
+            ("{ 1024 = 'd' }", "below 1024"),
             ("{ x = 'a' }", "\"x\""),
             ("{}", "no URL"),
         ] {

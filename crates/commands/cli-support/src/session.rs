@@ -3,14 +3,17 @@
 use std::fs::File;
 use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use silverbrook_client::{Client, Endpoint, HistoryReader, RequestSigner};
 use silverbrook_types::{
-    AccountId, FormatVersion, GenesisDescriptor, Height, MemberIndex, TransferKey, ValidatorIndex,
+    AccountId, EpochHistory, EpochState, FormatVersion, GenesisDescriptor, Height, MemberIndex,
+    TransferKey, ValidatorIndex,
 };
 
 use crate::cluster_directory::{ClusterDirectory, ClusterManifest};
+use crate::epoch_cache::EpochCache;
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{get_parent, read_file, read_json};
 use crate::genesis_directory::GenesisDirectory;
@@ -37,6 +40,8 @@ pub struct Session {
     access_key_file: Option<(PathBuf, KeyKind)>,
     keys: KeySource,
     height_path: PathBuf,
+    epoch_cache: EpochCache,
+    epoch_refresh: Once,
     /// Where commands keep their caches: beside the profile.
     pub state_directory: PathBuf,
     pub genesis_directory: GenesisDirectory,
@@ -97,8 +102,14 @@ impl Session {
             genesis.compute_root()
         );
         let urls = profile.validator_urls.into_list(genesis.members.len())?;
-        let mut client = Client::new(genesis, &urls).blame_input(directory.display())?;
+        let epochs = EpochHistory::new(genesis).blame_input(genesis_file.display())?;
+        let (epoch_cache, addresses) = EpochCache::load(directory, &epochs);
+        let mut client = Client::with_epochs(epochs, &urls).blame_input(directory.display())?;
+        client.restore_addresses(addresses);
         if let Some(validator) = preferred_validator {
+            if validator.as_usize() >= client.endpoints().len() {
+                refresh_epochs_blocking(&client);
+            }
             client = client.prefer_validator(validator).blame_input("preferred_validator")?;
         }
         let access_key_file = (profile.reader_key_file.map(|path| (path, KeyKind::Reader)))
@@ -113,9 +124,16 @@ impl Session {
             access_key_file,
             keys,
             height_path,
+            epoch_cache,
+            epoch_refresh: Once::new(),
             state_directory,
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
         };
+        if let Some((path, KeyKind::Transfer)) = &session.access_key_file
+            && session.open_signer(path).is_ok()
+        {
+            return Ok(session);
+        }
         // A command that calls only public routes works without the key.
         match session.load_access_key() {
             Ok(key) => session.client.set_access_key(key),
@@ -125,6 +143,12 @@ impl Session {
             Err(_) => {}
         }
         Ok(session)
+    }
+
+    /// The latest epoch. The first call asks the validators for it.
+    pub fn fetch_latest_epoch(&self) -> Arc<EpochState> {
+        self.epoch_refresh.call_once(|| refresh_epochs_blocking(&self.client));
+        self.client.epochs().get_latest()
     }
 
     /// The profile's reader key, or else its transfer key. In a devnet, that of member 0.
@@ -168,10 +192,10 @@ impl Session {
 
     /// `member`, by default the one whose transfer key the profile names.
     pub fn resolve_member(&self, member: Option<MemberIndex>) -> Result<MemberIndex, InputError> {
-        let count = self.client.committee().size();
         let Some(member) = member else {
             return Ok(self.load_signer(None)?.member());
         };
+        let count = self.fetch_latest_epoch().members.member_count();
         ensure_input!(
             member.as_usize() < count,
             "--member is {member}, expected 0 to {}",
@@ -193,8 +217,14 @@ impl Session {
             }
         };
         let path = path.map_err(|message| InputError(message.to_owned()))?;
-        let key = TransferKey::from_seed(&read_key_file(&path, KeyKind::Transfer)?);
-        let signer = RequestSigner::new(&self.client, key).blame_input(path.display())?;
+        let latest = self.fetch_latest_epoch();
+        let signer = self.open_signer(&path)?;
+        if latest.descriptor.get_member(signer.member()).is_ok_and(|record| record.is_frozen) {
+            tracing::warn!(
+                "member {} is frozen, so validators refuse its requests",
+                signer.member()
+            );
+        }
         ensure_input!(
             member.is_none_or(|member| member == signer.member()),
             "--member differs from member {}, whose key is {}",
@@ -202,6 +232,17 @@ impl Session {
             path.display()
         );
         Ok(signer)
+    }
+
+    /// The signer reads `path` again when the key in it has been rotated.
+    fn open_signer(&self, path: &Path) -> Result<RequestSigner, InputError> {
+        KeyKind::Transfer.read_with_pending(path).map_err(|error| InputError(error.to_string()))?;
+        let source_path = path.to_owned();
+        let read_keys = move || {
+            let seeds = KeyKind::Transfer.read_with_pending(&source_path).unwrap_or_default();
+            seeds.iter().map(TransferKey::from_seed).collect()
+        };
+        RequestSigner::from_source(&self.client, Arc::new(read_keys)).blame_input(path.display())
     }
 
     /// Like [`Self::load_signer`], but in a devnet the default is the owner of `from`.
@@ -234,10 +275,25 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.epoch_cache.store(self.client.get_addresses());
         if self.client.get_verified_height() > Height(0) {
             exchange_height(&self.height_path, self.client.get_verified_height());
         }
     }
+}
+
+/// Runs on a thread of its own, because the caller may be inside a runtime. A refresh leaves no
+/// connection behind.
+fn refresh_epochs_blocking(client: &Client) {
+    std::thread::scope(|scope| {
+        scope.spawn(|| match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => {
+                runtime.block_on(client.refresh_epochs());
+                runtime.shutdown_background();
+            }
+            Err(error) => tracing::warn!("cannot ask for newer epochs: {error}"),
+        });
+    });
 }
 
 /// Raises the stored height to `height`, and returns it. A command still works without the file.

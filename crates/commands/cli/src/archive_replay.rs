@@ -9,9 +9,7 @@ use itertools::Itertools;
 use silverbrook_client::LedgerPoint;
 use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{self as storage, ArchiveReader, Snapshot, list_archives};
-use silverbrook_types::{
-    Account, AccountOwners, FinalityCertificate, FinalityHeader, FinalizedBatch, Height,
-};
+use silverbrook_types::{Account, AccountOwners, FinalityHeader, FinalizedBatch, Height};
 
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::session::Session;
@@ -126,7 +124,7 @@ impl<'a> ArchiveReplay<'a> {
 
 impl<'a> ArchiveSeries<'a> {
     fn open(session: &'a Session, path: &'a Path) -> Result<Self, InputError> {
-        let archives = list_archives(path, session.client.committee()).blame_input("--archive")?;
+        let archives = list_archives(path, session.client.epochs()).blame_input("--archive")?;
         let (_, first) =
             archives.first().ok_or("it holds no archive").blame_input(path.display())?;
         let (mut files, mut heights) = (Vec::new(), first.start..first.start);
@@ -147,14 +145,14 @@ impl<'a> ArchiveSeries<'a> {
 
     fn read_batches(&self) -> impl Iterator<Item = storage::Result<FinalizedBatch>> {
         let readers = self.files.iter().map(|(file, first_height)| {
-            let mut reader = ArchiveReader::open(file, self.session.client.committee())?;
+            let mut reader = ArchiveReader::open(file, self.session.client.epochs())?;
             reader.skip_below(*first_height).map(|()| reader)
         });
         readers.flatten_ok().map(Result::flatten)
     }
 
     fn get_genesis_header(&self) -> FinalityHeader {
-        FinalityCertificate::genesis(self.session.client.committee()).statement
+        self.session.client.epochs().get_genesis_certificate().statement
     }
 
     fn create_late_start_error(&self) -> InputError {

@@ -239,6 +239,7 @@ impl ClusterSettings {
             api_listen: loopback,
             peer_listen: loopback,
             peers: Vec::new(),
+            advertise: Default::default(),
             threads: Default::default(),
             replica: Default::default(),
             access: Default::default(),

@@ -1,6 +1,6 @@
 //! URL paths. A constant is the route template, and a `format_*` function fills it in.
 
-use silverbrook_types::{AccountId, Height, Lane, MemberIndex, RequestKey};
+use silverbrook_types::{AccountId, Epoch, Height, Lane, MemberIndex, RequestKey};
 
 use crate::Cursor;
 
@@ -35,6 +35,8 @@ pub const HEIGHTS: &str = "/v1/heights";
 pub const PAST_ACCOUNTS: &str = "/v1/heights/{height}/accounts";
 /// `GET` with `HeadersQuery`. Returns a Borsh `Vec<FinalityHeader>` of consecutive heights.
 pub const HEADERS: &str = "/v1/headers";
+/// `GET` with `from_epoch`. Returns the Borsh `EpochPage` that starts with that epoch's seal.
+pub const EPOCHS: &str = "/v1/epochs";
 /// `GET`. Returns the JSON `GenesisDescriptor`.
 pub const GENESIS: &str = "/v1/genesis";
 /// `GET` with `ReadQuery`. Returns the bytes of an audit bundle.
@@ -51,6 +53,10 @@ pub const METRICS: &str = "/metrics";
 pub const HEALTH: &str = "/health";
 /// `GET`. Status 200 if the validator has no critical problem, otherwise 503 with the cause.
 pub const READY: &str = "/ready";
+
+pub fn format_epochs(known_epoch: Epoch) -> String {
+    format!("{EPOCHS}?from_epoch={known_epoch}")
+}
 
 pub fn format_receipt(key: RequestKey) -> String {
     format!("{}/receipt", format_request(key))

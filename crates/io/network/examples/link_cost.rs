@@ -33,17 +33,18 @@ async fn main() -> Result<()> {
         .collect::<std::result::Result<_, _>>()?;
     let start_validator = async |members: &[u16], index: usize| -> Result<_> {
         let peers = members.iter().map(|&member| PeerConfig {
-            address: format!("127.0.0.1:{}", base_port + member),
+            address: Some(format!("127.0.0.1:{}", base_port + member)),
             identity_key: keys[usize::from(member)].get_identity_key(),
         });
         let config = NetworkConfig {
             genesis_root: GenesisRoot::default(),
             index: ValidatorIndex(index as u16),
             identity_secret: keys[usize::from(members[index])].get_identity_secret(),
-            peers: peers.collect(),
+            peers: peers.map(Some).collect(),
+            public_handler: std::sync::Arc::new(|_| Vec::new()),
             silence_timeout: DEFAULT_SILENCE_TIMEOUT,
         };
-        let listener = TcpListener::bind(&config.peers[index].address).await?;
+        let listener = TcpListener::bind(("127.0.0.1", base_port + members[index])).await?;
         Ok(Network::start(config, listener)?)
     };
     if role == "hub" {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{Ed25519PublicKey, GenesisRoot, ValidatorIndex};
 
+use crate::PublicHandler;
+
 pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -13,17 +15,19 @@ pub struct NetworkConfig {
     pub genesis_root: GenesisRoot,
     pub index: ValidatorIndex,
     pub identity_secret: [u8; 32],
-    /// Every validator by index, this one included.
-    pub peers: Vec<PeerConfig>,
+    /// Every validator by index, this one included. `None` for one that was removed.
+    pub peers: Vec<Option<PeerConfig>>,
+    pub public_handler: PublicHandler,
     /// A link that carries nothing for this long is closed. An idle link carries a keepalive every
     /// third of it, so all validators should use the same value.
     pub silence_timeout: Duration,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerConfig {
-    /// `host:port`. The host is resolved at every connection attempt.
-    pub address: String,
+    /// `host:port`. The host is resolved at every connection attempt. Without an address,
+    /// only the peer dials.
+    pub address: Option<String>,
     pub identity_key: Ed25519PublicKey,
 }
 
@@ -47,10 +51,15 @@ impl NetworkConfig {
             let parts = address.rsplit_once(':');
             parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
         };
+        let mut addresses = self
+            .peers
+            .iter()
+            .enumerate()
+            .filter_map(|(index, peer)| Some((index, peer.clone()?.address?)));
         if self.peers.len() > MAX_MEMBERS {
             Err(NetworkError::PeerCount(self.peers.len()))
-        } else if let Some(index) = self.peers.iter().position(|peer| !is_address(&peer.address)) {
-            Err(NetworkError::Address { index, address: self.peers[index].address.clone() })
+        } else if let Some((index, address)) = addresses.find(|(_, address)| !is_address(address)) {
+            Err(NetworkError::Address { index, address })
         } else if self.silence_timeout < MIN_SILENCE_TIMEOUT {
             Err(NetworkError::SilenceTimeout(self.silence_timeout))
         } else {

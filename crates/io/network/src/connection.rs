@@ -40,7 +40,8 @@ struct Connection<'a> {
 }
 
 pub(crate) fn create_rate_limiter(mesh: &Mesh) -> RateLimiter {
-    RateLimiter::new((SHARED_BYTES_PER_SECOND / mesh.peers.len()).max(MIN_PEER_BYTES_PER_SECOND))
+    let validator_count = mesh.validator_count.load(std::sync::atomic::Ordering::Relaxed);
+    RateLimiter::new((SHARED_BYTES_PER_SECOND / validator_count).max(MIN_PEER_BYTES_PER_SECOND))
 }
 
 /// Runs until the connection fails.

@@ -51,6 +51,8 @@ pub struct Inbox(pub(crate) Arc<Mutex<FairQueue>>);
 /// Start-time fair queueing: the next frame is from the peer that has been served the fewest bytes.
 pub(crate) struct FairQueue {
     peers: Vec<PeerQueue>,
+    /// The number of `peers` that share the budget.
+    pub validator_count: usize,
     /// The peers that have frames, by their `virtual_time`.
     ready_peers: BTreeSet<(u64, ValidatorIndex)>,
     virtual_time: u64,
@@ -107,6 +109,7 @@ impl FairQueue {
     pub fn new(validator_count: usize) -> Self {
         Self {
             peers: std::iter::repeat_with(PeerQueue::default).take(validator_count).collect(),
+            validator_count,
             ready_peers: BTreeSet::new(),
             virtual_time: 0,
             byte_count: 0,
@@ -191,7 +194,7 @@ impl FairQueue {
     }
 
     fn get_peer_budget(&self) -> usize {
-        (SHARED_PEER_BYTES / self.peers.len()).max(MIN_PEER_BYTES)
+        (SHARED_PEER_BYTES / self.validator_count).max(MIN_PEER_BYTES)
     }
 
     fn wake_consumer(&mut self) {

@@ -13,6 +13,7 @@ mod instances;
 mod link;
 mod network;
 mod outbox;
+mod public;
 mod rate_limiter;
 mod reassembly;
 mod tls;
@@ -23,3 +24,4 @@ pub use config::{DEFAULT_SILENCE_TIMEOUT, NetworkConfig, NetworkError, PeerConfi
 pub use counters::Counters;
 pub use inbox::{Event, Inbox, Inboxes};
 pub use network::Network;
+pub use public::{PublicHandler, call_public_handler};

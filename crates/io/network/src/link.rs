@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::PeerConfig;
 use crate::connection::{create_rate_limiter, run_connection};
 use crate::instances::InstanceId;
 use crate::network::Mesh;
@@ -41,7 +42,7 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
     let mut handshakes = VecDeque::<AbortHandle>::new();
     loop {
         rate_limiter.acquire(1).await;
-        let (socket, address) = match listener.accept().await {
+        let (mut socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a peer connection");
@@ -59,7 +60,12 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
         }
         let mesh = mesh.clone();
         handshakes.push_back(tasks.spawn(async move {
-            match perform_handshake(&mesh, socket, None).await {
+            let result = match mesh.public_server.try_serve(&mut socket).await {
+                Ok(true) => return,
+                Ok(false) => perform_handshake(&mesh, socket, None).await,
+                Err(error) => Err(error),
+            };
+            match result {
                 // A full channel already holds a connection from this peer.
                 Ok((peer, stream)) => drop(mesh.get_peer(peer).accepted_streams.try_send(stream)),
                 Err(error) => {
@@ -71,21 +77,44 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
     }
 }
 
-pub(crate) async fn maintain_link(
+/// Keeps a link for as long as `peer` has one key, and then starts over.
+pub(crate) async fn maintain_peer(
     mesh: Arc<Mesh>,
     peer: ValidatorIndex,
     mut accepted_streams: mpsc::Receiver<Box<Stream>>,
 ) {
+    let mut configs = mesh.get_peer(peer).config.subscribe();
+    let get_key = |config: &Option<PeerConfig>| config.as_ref().map(|config| config.identity_key);
+    while let Ok(key) = configs.wait_for(Option::is_some).await.map(|config| get_key(&config)) {
+        tokio::select! {
+            () = Box::pin(maintain_link(&mesh, peer, &mut accepted_streams)) => {}
+            _ = configs.wait_for(|config| get_key(config) != key) => {}
+        }
+        tracing::info!(%peer, "the peer's key is retired");
+        *mesh.get_peer(peer).muted_until.lock() = Instant::now();
+        *mesh.get_peer(peer).instances.lock() = Default::default();
+        mesh.reset_link(peer, false);
+    }
+}
+
+async fn maintain_link(
+    mesh: &Mesh,
+    peer: ValidatorIndex,
+    accepted_streams: &mut mpsc::Receiver<Box<Stream>>,
+) {
     let is_selector = mesh.index < peer;
     let mut backoff = MIN_BACKOFF;
     // A peer gains no budget by reconnecting.
-    let mut rate_limiter = create_rate_limiter(&mesh);
+    let mut rate_limiter = create_rate_limiter(mesh);
     loop {
         let mut stream = tokio::select! {
-            stream = Box::pin(dial_until_connected(&mesh, peer, &mut backoff)) => stream,
+            stream = Box::pin(dial_until_connected(mesh, peer, &mut backoff)) => stream,
             Some(stream) = accepted_streams.recv() => stream,
         };
         let error = loop {
+            if mesh.authenticator.find_peer(&stream).ok() != Some(peer) {
+                break io::Error::other("the key was retired during the handshake");
+            }
             if is_selector && let Err(error) = select_stream(&mut stream).await {
                 break error;
             }
@@ -101,7 +130,7 @@ pub(crate) async fn maintain_link(
                 }
             };
             stream = tokio::select! {
-                Err(error) = run_connection(&mesh, peer, stream, &mut rate_limiter) => {
+                Err(error) = run_connection(mesh, peer, stream, &mut rate_limiter) => {
                     if start_time.elapsed() >= MAX_BACKOFF {
                         backoff = MIN_BACKOFF;
                     }
@@ -123,13 +152,15 @@ async fn dial_until_connected(
     peer: ValidatorIndex,
     backoff: &mut Duration,
 ) -> Box<Stream> {
-    let address = &mesh.get_peer(peer).address;
     let extra_delay = if mesh.index < peer { Duration::ZERO } else { SECOND_DIALER_DELAY };
     let (start_time, mut has_warned) = (Instant::now(), false);
     loop {
         sleep(extra_delay + backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         *backoff = (2 * *backoff).min(MAX_BACKOFF);
-        match connect_to_host(address, |socket| perform_handshake(mesh, socket, Some(peer))).await {
+        let config = mesh.get_peer(peer).config.borrow().clone();
+        let Some(address) = config.and_then(|config| config.address) else { continue };
+        match connect_to_host(&address, |socket| perform_handshake(mesh, socket, Some(peer))).await
+        {
             Ok((_, stream)) => return stream,
             Err(error) if !has_warned && needs_operator(&error, start_time.elapsed()) => {
                 tracing::warn!(%peer, address, %error, "cannot connect to a peer; still retrying");

@@ -1,25 +1,27 @@
 //! The public handle, and the state that it shares with the link tasks.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use silverbrook_types::ValidatorIndex;
-use silverbrook_types::limits::MAX_MESSAGE_BYTES;
+use silverbrook_types::limits::{MAX_MEMBERS, MAX_MESSAGE_BYTES};
 use tokio::net::TcpListener;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::counters::Counter;
 use crate::inbox::FairQueue;
 use crate::instances::{InstanceHistory, InstanceId};
-use crate::link::{accept_connections, maintain_link};
+use crate::link::{accept_connections, maintain_peer};
 use crate::outbox::{OutboundFrame, Outbox};
+use crate::public::PublicServer;
 use crate::reassembly::Reassembly;
 use crate::tls::{Authenticator, Stream};
-use crate::{Counters, Inbox, Inboxes, Lane, NetworkConfig, NetworkError};
+use crate::{Counters, Inbox, Inboxes, Lane, NetworkConfig, NetworkError, PeerConfig};
 
 /// Over this, the peer with the oldest unsent frame loses its queued frames.
 const MAX_OUTBOUND_BYTES: u64 = 64 << 20;
@@ -36,7 +38,11 @@ pub(crate) struct Mesh {
     pub instance_id: InstanceId,
     pub silence_timeout: Duration,
     pub authenticator: Authenticator,
+    pub public_server: PublicServer,
+    /// One for each index that a validator can ever have.
     pub peers: Vec<Peer>,
+    /// The size of the committee, among which budgets are shared.
+    pub validator_count: AtomicUsize,
     pub reassembly: Mutex<Reassembly>,
     pub counters: Arc<Counters<Counter>>,
     /// For the replica, aggregation, state sync and health reports.
@@ -44,7 +50,8 @@ pub(crate) struct Mesh {
 }
 
 pub(crate) struct Peer {
-    pub address: String,
+    /// `None` while the index is not in the committee.
+    pub config: watch::Sender<Option<PeerConfig>>,
     /// `None` while the link is down.
     pub outbox: Mutex<Option<Outbox>>,
     pub writer_wakeup: Notify,
@@ -63,13 +70,13 @@ impl Network {
         config.validate()?;
         let authenticator = Authenticator::new(&config)?;
         let start_time = Instant::now();
-        let create_peer = |address| {
+        let create_peer = |_| {
             let (accepted_streams, receiver) = mpsc::channel(1);
             let (outbox, writer_wakeup, mute_changed, instances) = Default::default();
             let muted_until = Mutex::new(start_time);
             (
                 Peer {
-                    address,
+                    config: watch::Sender::new(None),
                     outbox,
                     writer_wakeup,
                     muted_until,
@@ -80,13 +87,14 @@ impl Network {
                 receiver,
             )
         };
-        let (peers, receivers): (Vec<_>, Vec<_>) =
-            config.peers.into_iter().map(|peer| create_peer(peer.address)).unzip();
+        let (peers, receivers): (Vec<_>, Vec<_>) = (0..MAX_MEMBERS).map(create_peer).unzip();
         let mesh = Arc::new(Mesh {
             index: config.index,
             instance_id: rand::random(),
             silence_timeout: config.silence_timeout,
             authenticator,
+            public_server: PublicServer::new(config.public_handler),
+            validator_count: AtomicUsize::new(1),
             inboxes: std::array::from_fn(|_| Arc::new(Mutex::new(FairQueue::new(peers.len())))),
             peers,
             reassembly: Mutex::default(),
@@ -97,14 +105,26 @@ impl Network {
         tasks.spawn(accept_connections(mesh.clone(), listener));
         for (receiver, peer) in receivers.into_iter().zip((0..).map(ValidatorIndex)) {
             if peer != mesh.index {
-                tasks.spawn(maintain_link(mesh.clone(), peer, receiver));
+                tasks.spawn(maintain_peer(mesh.clone(), peer, receiver));
             }
         }
         let [replica, aggregation, state_sync, health] = mesh.inboxes.clone().map(Inbox);
-        Ok((
-            Self { mesh, _tasks: Arc::new(tasks) },
-            Inboxes { replica, aggregation, state_sync, health },
-        ))
+        let network = Self { mesh, _tasks: Arc::new(tasks) };
+        network.set_peers(config.peers);
+        Ok((network, Inboxes { replica, aggregation, state_sync, health }))
+    }
+
+    /// Replaces [`NetworkConfig::peers`]. A link closes only if its key is no longer that peer's.
+    pub fn set_peers(&self, peers: Vec<Option<PeerConfig>>) {
+        let validator_count = peers.iter().flatten().count().max(1);
+        self.mesh.validator_count.store(validator_count, Ordering::Relaxed);
+        self.mesh.inboxes.iter().for_each(|inbox| inbox.lock().validator_count = validator_count);
+        self.mesh.authenticator.set_peers(&peers);
+        for (peer, new) in
+            self.mesh.peers.iter().zip(peers.into_iter().chain(std::iter::repeat(None)))
+        {
+            peer.config.send_if_modified(|config| std::mem::replace(config, new) != *config);
+        }
     }
 
     /// Queues `frame` for each of `to` without copying it. Never blocks, on any thread. The frame

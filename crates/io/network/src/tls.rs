@@ -1,4 +1,4 @@
-//! Mutual TLS 1.3 authentication with raw Ed25519 public keys (RFC 7250) from genesis.
+//! Mutual TLS 1.3 authentication with raw Ed25519 public keys (RFC 7250) of the latest epoch.
 //!
 //! The ALPN protocol name holds the genesis root, and both sides sign the transcript that contains
 //! it. The identity key otherwise signs only 32-byte digests, which no TLS signature input equals.
@@ -8,6 +8,7 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -24,7 +25,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
-use crate::{NetworkConfig, NetworkError};
+use crate::{NetworkConfig, NetworkError, PeerConfig};
 
 /// The version of the handshake, the chunks and the messages in them.
 const PROTOCOL_VERSION: u16 = 2;
@@ -47,7 +48,7 @@ pub(crate) struct Authenticator {
 
 #[derive(Debug)]
 struct PinnedKeys {
-    validators: HashMap<Vec<u8>, ValidatorIndex>,
+    validators: RwLock<HashMap<Vec<u8>, ValidatorIndex>>,
     provider: Arc<CryptoProvider>,
 }
 
@@ -61,10 +62,8 @@ impl Authenticator {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..aws_lc_rs::default_provider()
         });
-        let validators = config.peers.iter().zip(0..).map(|(peer, index)| {
-            ([PUBLIC_KEY_PREFIX, &peer.identity_key.0].concat(), ValidatorIndex(index))
-        });
-        let keys = PinnedKeys { validators: validators.collect(), provider: provider.clone() };
+        let keys = PinnedKeys { validators: RwLock::default(), provider: provider.clone() };
+        keys.set_peers(&config.peers);
         let keys = Arc::new(keys);
 
         let secret =
@@ -72,7 +71,7 @@ impl Authenticator {
         let signing_key = provider.key_provider.load_private_key(secret.into())?;
         let public_key = signing_key.public_key().map(|key| key.to_vec());
         let public_key = public_key
-            .filter(|key| keys.validators.get(key) == Some(&config.index))
+            .filter(|key| keys.validators.read().get(key) == Some(&config.index))
             .ok_or(NetworkError::IdentityKey(config.index))?;
         let identity = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
         let protocol = format!("silverbrook/{version}/{}", config.genesis_root);
@@ -93,6 +92,17 @@ impl Authenticator {
         server.alpn_protocols = vec![protocol.clone().into_bytes()];
         server.send_tls13_tickets = 0;
         Ok(Self { connector: Arc::new(client).into(), server: Arc::new(server), keys, protocol })
+    }
+
+    pub fn set_peers(&self, peers: &[Option<PeerConfig>]) {
+        self.keys.set_peers(peers);
+    }
+
+    /// Fails if the key with which `stream` was authenticated has since been retired.
+    pub fn find_peer(&self, stream: &Stream) -> io::Result<ValidatorIndex> {
+        let key = stream.get_ref().1.peer_certificates().and_then(|keys| keys.first());
+        let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
+        self.keys.find_validator(key).map_err(io::Error::other)
     }
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<(ValidatorIndex, Stream)> {
@@ -132,15 +142,23 @@ impl Authenticator {
         if session.alpn_protocol() != Some(self.protocol.as_bytes()) {
             return Err(io::Error::other("the peer did not name this ledger's genesis root"));
         }
-        let key = session.peer_certificates().and_then(|keys| keys.first());
-        let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
-        Ok((self.keys.find_validator(key).map_err(io::Error::other)?, stream))
+        Ok((self.find_peer(&stream)?, stream))
     }
 }
 
 impl PinnedKeys {
+    fn set_peers(&self, peers: &[Option<PeerConfig>]) {
+        let validators = peers.iter().zip(0..).filter_map(|(peer, index)| {
+            Some((
+                [PUBLIC_KEY_PREFIX, &peer.as_ref()?.identity_key.0].concat(),
+                ValidatorIndex(index),
+            ))
+        });
+        *self.validators.write() = validators.collect();
+    }
+
     fn find_validator(&self, key: &CertificateDer) -> Result<ValidatorIndex, Error> {
-        let validator = self.validators.get(key.as_ref()).copied();
+        let validator = self.validators.read().get(key.as_ref()).copied();
         validator.ok_or(CertificateError::UnknownIssuer.into())
     }
 }
@@ -220,7 +238,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::{DEFAULT_SILENCE_TIMEOUT, PeerConfig};
+    use crate::DEFAULT_SILENCE_TIMEOUT;
 
     #[tokio::test]
     async fn peer_of_an_unknown_version_is_refused_by_name() {
@@ -229,10 +247,8 @@ mod tests {
             genesis_root: GenesisRoot([1; 32]),
             index: ValidatorIndex(0),
             identity_secret: keys.get_identity_secret(),
-            peers: vec![PeerConfig {
-                address: String::new(),
-                identity_key: keys.get_identity_key(),
-            }],
+            peers: vec![Some(PeerConfig { address: None, identity_key: keys.get_identity_key() })],
+            public_handler: Arc::new(|_| Vec::new()),
             silence_timeout: DEFAULT_SILENCE_TIMEOUT,
         };
         let server = Authenticator::new(&config).unwrap();

@@ -26,7 +26,10 @@ async fn create_configs(size: u8) -> Vec<(NetworkConfig, TcpListener)> {
     for keys in &keys {
         let listener = bind_listener().await;
         let address = format!("localhost:{}", listener.local_addr().unwrap().port());
-        peers.push(PeerConfig { address, identity_key: keys.get_identity_key() });
+        peers.push(Some(PeerConfig {
+            address: Some(address),
+            identity_key: keys.get_identity_key(),
+        }));
         listeners.push(listener);
     }
     let configs = keys.iter().zip(0..).map(|(keys, index)| NetworkConfig {
@@ -34,6 +37,7 @@ async fn create_configs(size: u8) -> Vec<(NetworkConfig, TcpListener)> {
         index: ValidatorIndex(index),
         identity_secret: keys.get_identity_secret(),
         peers: peers.clone(),
+        public_handler: std::sync::Arc::new(|request| request.repeat(2)),
         silence_timeout: TIMEOUT,
     });
     configs.zip(listeners).collect()
@@ -275,7 +279,7 @@ async fn peer_with_another_key_or_ledger_gets_no_link() {
         |config| {
             let keys = ValidatorKeys::from_seed(&[99; 32]);
             config.identity_secret = keys.get_identity_secret();
-            config.peers[1].identity_key = keys.get_identity_key();
+            config.peers[1].as_mut().unwrap().identity_key = keys.get_identity_key();
         },
     ];
     for alter_config in alterations {
@@ -291,7 +295,8 @@ async fn peer_with_another_key_or_ledger_gets_no_link() {
 async fn validator_at_the_address_of_another_is_not_mistaken_for_it() {
     let mut configs = create_configs(3).await;
     let _unserved_listener = configs.remove(1);
-    configs[0].0.peers[1].address = configs[0].0.peers[2].address.clone();
+    configs[0].0.peers[1].as_mut().unwrap().address =
+        configs[0].0.peers[2].clone().unwrap().address;
     let nodes = start_nodes(configs);
     wait_until(|| nodes[1].0.get_counters().failed_handshakes >= 3).await;
     wait_until(|| nodes[0].0.is_connected(THIRD)).await;
@@ -324,7 +329,36 @@ async fn invalid_configuration_names_the_value() {
     let error = get_error(NetworkConfig { index: SECOND, ..config.clone() }).await;
     assert!(error.contains("not that of validator 1"), "{error}");
     let mut peers = config.peers.clone();
-    peers[1].address = "localhost".into();
+    peers[1].as_mut().unwrap().address = Some("localhost".into());
     let error = get_error(NetworkConfig { peers, ..config }).await;
     assert!(error.contains("\"localhost\" of validator 1"), "{error}");
+}
+
+#[tokio::test]
+async fn new_peer_list_closes_only_the_links_of_retired_keys() {
+    let mut configs = create_configs(4).await;
+    let (mut joining_config, joining_listener) = configs.pop().unwrap();
+    configs.iter_mut().for_each(|(config, _)| config.peers.truncate(3));
+    let nodes = start_nodes(configs);
+    wait_until(|| nodes[0].0.list_connected_peers() == [SECOND, THIRD]).await;
+
+    joining_config.peers[1] = None;
+    joining_config.peers[3].as_mut().unwrap().address = None;
+    nodes[0].0.set_peers(joining_config.peers.clone());
+    let _joining = Network::start(joining_config, joining_listener).unwrap();
+    wait_until(|| {
+        assert!(nodes[0].0.is_connected(THIRD));
+        nodes[0].0.list_connected_peers() == [THIRD, ValidatorIndex(3)]
+            && nodes[0].0.get_counters().failed_handshakes >= 2
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn public_handler_answers_a_caller_without_a_key() {
+    let configs = create_configs(1).await;
+    let address = configs[0].1.local_addr().unwrap().to_string();
+    let _nodes = start_nodes(configs);
+    let response = silverbrook_network::call_public_handler(&address, b"abc", 5).await;
+    assert_eq!(response.unwrap(), b"abcab");
 }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::{
     ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
-    SignatureScheme, ValidatorIndex, ValidatorSigner,
+    SignatureScheme, ValidatorIndex, ValidatorPublicKey, ValidatorSigner,
 };
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -46,6 +46,13 @@ impl ValidatorKeys {
 
     pub fn get_identity_key(&self) -> Ed25519PublicKey {
         Ed25519PublicKey(self.identity_key.verification_key().into())
+    }
+
+    pub fn get_public_key(&self) -> ValidatorPublicKey {
+        ValidatorPublicKey {
+            identity_key: self.get_identity_key(),
+            voting_key: self.get_voting_key(),
+        }
     }
 
     /// The Ed25519 secret of the identity key, for TLS.

@@ -71,6 +71,7 @@ pub struct AbsenceStatement {
 
 impl Signable for AbsenceStatement {
     const NAMESPACE: &'static str = "absence";
+    const IS_BOUND_TO_EPOCH: bool = false;
 }
 
 impl Receipt {

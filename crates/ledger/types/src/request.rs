@@ -70,7 +70,10 @@ pub enum RequestError {
     TextReference(usize),
     #[error("member {0} does not exist")]
     UnknownMember(MemberIndex),
-    #[error("the signature does not match the transfer key of member {0} and this genesis root")]
+    #[error(
+        "the signature does not match the transfer key of member {0} and this genesis root; the key \
+         may have been rotated or revoked, or the member frozen"
+    )]
     Signature(MemberIndex),
     #[error("request expired at {expiry_ms}; the time is {now_ms}")]
     Expired { expiry_ms: u64, now_ms: u64 },

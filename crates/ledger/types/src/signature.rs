@@ -28,10 +28,13 @@ pub struct SigningDomain {
 /// A value that a validator can sign. No two types share a `NAMESPACE`.
 pub trait Signable: BorshSerialize + Sized {
     const NAMESPACE: &'static str;
+    /// If false, a signature is valid for as long as its key is.
+    const IS_BOUND_TO_EPOCH: bool = true;
 
     /// The digest that a signature of `self` covers.
     fn get_signing_digest(&self, domain: SigningDomain) -> Digest {
-        domain.compute_digest(Self::NAMESPACE, self)
+        let epoch = if Self::IS_BOUND_TO_EPOCH { domain.epoch } else { Epoch(0) };
+        SigningDomain { epoch, ..domain }.compute_digest(Self::NAMESPACE, self)
     }
 }
 

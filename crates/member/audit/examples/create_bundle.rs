@@ -31,6 +31,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let certificate = Some(ledger.certify(ledger.height, ledger.state.root(), MEMBER_COUNT));
     println!("{}", ledger.descriptor.compute_root());
-    let bundle = Bundle { descriptor: ledger.descriptor, aggregate: proof, certificate };
+    let bundle = Bundle {
+        descriptor: ledger.descriptor,
+        aggregate: proof,
+        certificate,
+        seals: Default::default(),
+    };
     Ok(std::fs::write(output_path, bundle.encode())?)
 }

@@ -3,7 +3,7 @@
 use silverbrook_recursion::{Checkpoint, RangeError};
 use silverbrook_state::StateError;
 use silverbrook_types::{
-    Digest, FormatError, GenesisError, GenesisRoot, Height, StateRoot, VerificationError,
+    Digest, FormatError, GenesisError, GenesisRoot, Height, SealError, StateRoot, VerificationError,
 };
 
 use crate::MAX_BUNDLE_BYTES;
@@ -21,6 +21,9 @@ pub enum AuditError {
          ledger's, or its genesis descriptor is damaged"
     )]
     GenesisRoot { expected: GenesisRoot, actual: GenesisRoot },
+    #[display("epoch chain: {_0}")]
+    #[from]
+    EpochChain(SealError),
     #[display("genesis descriptor: {_0}")]
     #[from]
     Descriptor(GenesisError),

@@ -8,13 +8,14 @@ use silverbrook_mempool::{KeyWindow, OrderedRequests};
 use silverbrook_state::State;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
-    AccountOwners, BatchError, BatchKeys, FinalityHeader, FinalizedBatch, HeaderVersion, Height,
-    LaneError, LaneState, LaneTable, MemberRegistry, Outcome, ProvedBatch, RequestKey, StateRoot,
+    AccountOwners, BatchError, BatchKeys, EpochHistory, FinalityHeader, FinalizedBatch,
+    HeaderVersion, Height, LaneError, LaneState, LaneTable, Outcome, ProvedBatch, RequestKey,
+    StateRoot,
 };
 
 /// Takes consecutive batches whose certificates, batch digests and receipt roots are verified.
 pub struct HistoryVerifier {
-    members: MemberRegistry,
+    epochs: EpochHistory,
     /// `None` before the first batch of a history that starts after genesis.
     parent: Option<FinalityHeader>,
     first_header: Option<FinalityHeader>,
@@ -61,21 +62,21 @@ pub enum RuleViolation {
 impl HistoryVerifier {
     /// Checks and replays the batches from height 1. Returns `None` if `genesis_state` does not have
     /// the state root of genesis.
-    pub fn with_replay(members: MemberRegistry, genesis_state: State) -> Option<Self> {
-        let header = FinalityHeader::genesis(members.ledger());
+    pub fn with_replay(epochs: EpochHistory, genesis_state: State) -> Option<Self> {
+        let header = FinalityHeader::genesis(epochs.ledger());
         let replay = (genesis_state.root() == header.state_root).then(|| Replay {
             lanes: LaneState { header, table: LaneTable::default() },
             owners: genesis_state.accounts().iter().map(|account| account.owner).collect(),
             state: genesis_state,
         })?;
-        Some(Self { parent: Some(header), replay: Some(replay), ..Self::without_replay(members) })
+        Some(Self { parent: Some(header), replay: Some(replay), ..Self::without_replay(epochs) })
     }
 
     /// Checks the requests from any height, but no outcome, no state root and no repetition of a
     /// request from below that height.
-    pub fn without_replay(members: MemberRegistry) -> Self {
+    pub fn without_replay(epochs: EpochHistory) -> Self {
         Self {
-            members,
+            epochs,
             parent: None,
             first_header: None,
             ordered_requests: OrderedRequests::default(),
@@ -105,8 +106,9 @@ impl HistoryVerifier {
         let header = finalized.header();
         self.parent.iter().try_for_each(|parent| check_parent(header, parent))?;
         self.check_duplicates(finalized)?;
+        let epoch = self.epochs.get_epoch_at(header.height);
         let (request_result, replay_result) = rayon::join(
-            || finalized.batch.check(&self.members, header.timestamp_ms),
+            || finalized.batch.check(&epoch.members, header.timestamp_ms),
             || self.replay.iter_mut().try_for_each(|replay| replay.apply_batch(finalized)),
         );
         request_result?;

@@ -16,27 +16,30 @@ use serde::Serialize;
 pub use silverbrook_recursion::get_proof_parameters;
 use silverbrook_recursion::{Checkpoint, RangeProof, verify_range};
 use silverbrook_state::compute_state_root;
+use silverbrook_types::limits::MAX_SEAL_CHAIN_BYTES;
 use silverbrook_types::{
-    Amount, BinaryFormat, Committee, Digest, FinalityCertificate, GenesisDescriptor, GenesisRoot,
-    Height, StateRoot,
+    Amount, BinaryFormat, Digest, EpochHistory, FinalityCertificate, GenesisDescriptor,
+    GenesisRoot, Height, SealChain, StateRoot,
 };
 
 pub use self::error::AuditError;
 pub use self::follower::{AuditedHeader, FollowError, Follower, HistoryViolation};
 pub use self::history::{HistoryError, HistoryVerifier, RuleViolation};
 
-pub const MAX_BUNDLE_BYTES: usize = 1_000_000;
+pub const MAX_BUNDLE_BYTES: usize = 1_000_000 + MAX_SEAL_CHAIN_BYTES;
 const FORMAT: BinaryFormat =
     BinaryFormat { name: "an audit bundle; create one with `export-proof`", magic: b"SBKAUDIT" };
 
 /// Everything that an auditor needs besides the genesis root.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Bundle {
     pub descriptor: GenesisDescriptor,
     /// Shows that some sequence of valid batches leads from genesis to its end.
     pub aggregate: RangeProof,
     /// The certificate of the aggregate's last height. Height 0 needs none.
     pub certificate: Option<FinalityCertificate>,
+    /// Leads to the epoch of `certificate`.
+    pub seals: SealChain,
 }
 
 /// What a valid bundle establishes.
@@ -56,7 +59,27 @@ pub fn verify_bundle(genesis_root: GenesisRoot, bytes: &[u8]) -> Result<AuditRep
     Bundle::decode(bytes)?.verify(genesis_root)
 }
 
+impl BorshDeserialize for Bundle {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (descriptor, aggregate, certificate) =
+            <(_, _, Option<FinalityCertificate>)>::deserialize_reader(reader)?;
+        let epoch = certificate.as_ref().map(|certificate| certificate.statement.epoch);
+        let seals = SealChain::read_to(reader, epoch.unwrap_or_default())?;
+        Ok(Self { descriptor, aggregate, certificate, seals })
+    }
+}
+
 impl Bundle {
+    pub fn new(
+        epochs: &EpochHistory,
+        aggregate: RangeProof,
+        certificate: Option<FinalityCertificate>,
+    ) -> Self {
+        let epoch = certificate.as_ref().map(|certificate| certificate.statement.epoch);
+        let seals = epochs.get_chain_to(epoch.unwrap_or_default());
+        Self { descriptor: epochs.genesis().clone(), aggregate, certificate, seals }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         FORMAT.encode_file(self)
     }
@@ -69,19 +92,38 @@ impl Bundle {
         Ok(FORMAT.decode_file(bytes)?)
     }
 
-    /// Runs on one thread, because the work is too short to repay starting one per core.
     pub fn verify(&self, genesis_root: GenesisRoot) -> Result<AuditReport, AuditError> {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
-        pool.map_err(|error| AuditError::Thread(error.to_string()))?
-            .install(|| self.run_checks(genesis_root))
+        self.verify_with(&self.start_history(genesis_root)?)
     }
 
-    fn run_checks(&self, genesis_root: GenesisRoot) -> Result<AuditReport, AuditError> {
-        let committee = self.verify_descriptor(genesis_root)?;
-        let (height, state_root) = self.verify_aggregate(genesis_root)?;
+    /// Epoch 0 of the ledger `genesis_root`.
+    pub fn start_history(&self, genesis_root: GenesisRoot) -> Result<EpochHistory, AuditError> {
+        let actual = self.descriptor.compute_root();
+        if actual != genesis_root {
+            return Err(AuditError::GenesisRoot { expected: genesis_root, actual });
+        }
+        Ok(EpochHistory::new(self.descriptor.clone())?)
+    }
+
+    /// Verifies only the seals that `epochs` lacks, and appends them to it.
+    pub fn verify_with(&self, epochs: &EpochHistory) -> Result<AuditReport, AuditError> {
+        if self.descriptor != *epochs.genesis() {
+            let (expected, actual) = (epochs.genesis_root(), self.descriptor.compute_root());
+            return Err(AuditError::GenesisRoot { expected, actual });
+        }
+        epochs.append_seals(&self.seals.0)?;
+        // The rest is too short to repay starting one thread per core.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+        pool.map_err(|error| AuditError::Thread(error.to_string()))?
+            .install(|| self.run_checks(epochs))
+    }
+
+    fn run_checks(&self, epochs: &EpochHistory) -> Result<AuditReport, AuditError> {
+        self.verify_descriptor()?;
+        let (height, state_root) = self.verify_aggregate(epochs.genesis_root())?;
         let certificate = match &self.certificate {
-            Some(certificate) => certificate.clone().verify(&committee)?,
-            None if height == Height(0) => FinalityCertificate::genesis(&committee),
+            Some(certificate) => epochs.verify_certificate(certificate.clone())?,
+            None if height == Height(0) => epochs.get_genesis_certificate(),
             None => return Err(AuditError::MissingCertificate(height)),
         };
         let header = certificate.statement;
@@ -103,13 +145,8 @@ impl Bundle {
         })
     }
 
-    fn verify_descriptor(&self, genesis_root: GenesisRoot) -> Result<Committee, AuditError> {
+    fn verify_descriptor(&self) -> Result<(), AuditError> {
         let descriptor = &self.descriptor;
-        let actual = descriptor.compute_root();
-        if actual != genesis_root {
-            return Err(AuditError::GenesisRoot { expected: genesis_root, actual });
-        }
-        let committee = Committee::new(descriptor)?;
         let (expected, actual) = (get_proof_parameters(), descriptor.proof_parameters);
         if actual != expected {
             return Err(AuditError::ProofParameters { expected, actual });
@@ -123,7 +160,7 @@ impl Bundle {
         if descriptor.state_root != expected {
             return Err(AuditError::GenesisStateRoot { expected, actual: descriptor.state_root });
         }
-        Ok(committee)
+        Ok(())
     }
 
     /// Returns the proved height and state root.

@@ -41,6 +41,7 @@ fn certify(height: u64, state_root: StateRoot, signer_count: u16) -> Option<Fina
 
 fn create_bundle() -> Bundle {
     Bundle {
+        seals: Default::default(),
         descriptor: FIXTURE.ledger.descriptor.clone(),
         aggregate: FIXTURE.aggregate.clone(),
         certificate: certify(2, FIXTURE.ledger.state.root(), QUORUM),

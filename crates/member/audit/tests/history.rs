@@ -8,9 +8,9 @@ use silverbrook_state::State;
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
     Account, AccountId, AccountOwners, Amount, Batch, BatchError, CallHeader, Committee, Digest,
-    FinalityCertificate, FinalizedBatch, HeaderVersion, Height, KeyDigest, Lane, LaneError,
-    LaneState, LaneTable, Member, MemberIndex, MemberRegistry, Operation, Outcome, ProvedBatch,
-    Request, RequestError, RequestExtension, RequestId, RequestKey, Salt, SignedRequest, StateRoot,
+    EpochHistory, FinalityCertificate, FinalizedBatch, HeaderVersion, Height, KeyDigest, Lane,
+    LaneError, LaneState, LaneTable, Member, MemberIndex, Operation, Outcome, ProvedBatch, Request,
+    RequestError, RequestExtension, RequestId, RequestKey, Salt, SignedRequest, StateRoot,
     Transfer, TransferKey, ValidatorKeys,
 };
 
@@ -19,7 +19,7 @@ const EXPIRY_MS: u64 = 5_000;
 /// Member `i` owns account `i`. The certificates have no signatures: the archive reader checks those.
 struct History {
     committee: Committee,
-    members: MemberRegistry,
+    epochs: EpochHistory,
     state: State,
     lanes: Arc<LaneState>,
     batches: Vec<FinalizedBatch>,
@@ -47,7 +47,7 @@ impl History {
         let lanes = Arc::new(LaneState { header, table: LaneTable::default() });
         Self {
             committee,
-            members: MemberRegistry::new(&genesis),
+            epochs: EpochHistory::new(genesis.clone()).unwrap(),
             state,
             lanes,
             batches: Vec::new(),
@@ -108,7 +108,7 @@ impl History {
     }
 
     fn verify_batches(&self) -> Result<Option<StateRoot>, HistoryError> {
-        let verifier = HistoryVerifier::with_replay(self.members.clone(), Self::new().state);
+        let verifier = HistoryVerifier::with_replay(self.epochs.clone(), Self::new().state);
         let verifier =
             self.batches.iter().try_fold(verifier.unwrap(), HistoryVerifier::verify_batch);
         Ok(verifier?.get_replayed_root())
@@ -150,7 +150,7 @@ fn debit_that_the_owner_did_not_sign_is_detected_with_and_without_replay() {
     let request = history.sign_transfer(1, 30, EXPIRY_MS).request;
     history.append_batch(100, vec![request.sign(history.committee.genesis_root(), &create_key(1))]);
     history.expect_violation(1, BatchError::from(RequestError::Signature(MemberIndex(0))));
-    let verifier = HistoryVerifier::without_replay(history.members.clone());
+    let verifier = HistoryVerifier::without_replay(history.epochs.clone());
     assert_eq!(verifier.verify_batch(&history.batches[0]).err(), history.verify_batches().err());
 }
 
@@ -210,7 +210,7 @@ fn header_of_another_branch_is_detected() {
 #[test]
 fn accounts_of_another_genesis_are_refused() {
     let state = create_state([101, 99]);
-    assert!(HistoryVerifier::with_replay(History::new().members, state).is_none());
+    assert!(HistoryVerifier::with_replay(History::new().epochs, state).is_none());
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn later_part_of_a_history_is_held_to_the_key_rule_once_it_spans_the_window() {
     history.append_keyed_request(300, 0);
     history.append_batch(201 + KEY_WINDOW_MS, Vec::new());
     let key = history.append_keyed_request(202 + KEY_WINDOW_MS, 2);
-    let verifier = HistoryVerifier::without_replay(history.members.clone());
+    let verifier = HistoryVerifier::without_replay(history.epochs.clone());
     let result = history.batches[1..].iter().try_fold(verifier, HistoryVerifier::verify_batch);
     assert_eq!(result.err().map(|error| error.violation), Some(RuleViolation::IdempotencyKey(key)));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use silverbrook_types::{Committee, FinalityCertificate, FinalityHeader, Height, Verified};
+use silverbrook_types::{EpochHistory, FinalityCertificate, FinalityHeader, Height, Verified};
 
 use crate::ProofError;
 
@@ -26,7 +26,7 @@ impl CertificateCache {
     pub(crate) async fn verify_certificate(
         &self,
         certificate: FinalityCertificate,
-        committee: &Committee,
+        epochs: &EpochHistory,
     ) -> Result<SharedCertificate, ProofError> {
         if let Some(cached) = self.find_certificate(&certificate.statement) {
             return Ok(cached);
@@ -35,7 +35,7 @@ impl CertificateCache {
         if let Some(cached) = self.find_certificate(&certificate.statement) {
             return Ok(cached);
         }
-        let certificate = Arc::new(certificate.verify(committee)?);
+        let certificate = Arc::new(epochs.verify_certificate(certificate)?);
         let height = certificate.statement.height;
         let mut verified = self.verified.lock();
         if verified.contains_key(&height) {
@@ -52,6 +52,14 @@ impl CertificateCache {
 
     pub(crate) fn get_highest_height(&self) -> Height {
         Height(self.highest_height.load(Ordering::SeqCst))
+    }
+
+    pub(crate) fn get_highest_timestamp_ms(&self) -> u64 {
+        self.verified
+            .lock()
+            .values()
+            .next_back()
+            .map_or(0, |highest| highest.statement.timestamp_ms)
     }
 
     pub(crate) fn raise_height(&self, height: Height) {

@@ -3,18 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    Committee, FinalityCertificate, GenesisDescriptor, Height, ValidatorIndex,
+    AddressBook, Committee, EpochHistory, FinalityCertificate, GenesisDescriptor, Height,
+    ValidatorIndex,
 };
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::certificates::{CertificateCache, SharedCertificate};
+use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
 use crate::routing::{Route, Suspensions};
-use crate::{ClientError, Endpoint, ProofError};
+use crate::{CallError, ClientError, Endpoint};
 
 /// Bound on expired requests that are being resolved at once. Each one calls every validator.
 const MAX_CONCURRENT_RESOLUTIONS: usize = 64;
@@ -28,10 +31,18 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
-    genesis: GenesisDescriptor,
-    committee: Committee,
+    epochs: EpochHistory,
+    pub(crate) keyring: RwLock<Keyring>,
+    pub(crate) addresses: Mutex<AddressBook>,
+    /// Whether no URL was left empty, so that a new validator is called too.
+    pub(crate) calls_all_validators: bool,
+    /// When the last refresh of `epochs` from a sample, and from all, started. Held during one.
+    pub(crate) epochs_refreshed_at: tokio::sync::Mutex<Option<Instant>>,
+    pub(crate) epochs_confirmed_at: tokio::sync::Mutex<Option<Instant>>,
+    pub(crate) background_refresh_due_at: Mutex<Instant>,
+    /// One for each index that a validator can ever have.
     endpoints: Vec<Endpoint>,
-    certificates: CertificateCache,
+    pub(crate) certificates: CertificateCache,
     pub(crate) suspensions: Suspensions,
     pub(crate) probes: Probes,
     /// Moving average of the time from a batch's timestamp to its verified receipt.
@@ -47,24 +58,36 @@ impl Client {
     /// an empty string for one that is not to be called. The client prefers a random validator, and
     /// connects on first use.
     pub fn new(genesis: GenesisDescriptor, urls: &[String]) -> Result<Self, ClientError> {
-        let committee = Committee::new(&genesis)?;
-        if urls.len() != committee.size() {
-            return Err(ClientError::UrlCount { actual: urls.len(), expected: committee.size() });
+        Self::with_epochs(EpochHistory::new(genesis)?, urls)
+    }
+
+    /// Like [`Self::new`], from epochs that are already verified. `urls` may lack the validators
+    /// that joined after genesis.
+    pub fn with_epochs(epochs: EpochHistory, urls: &[String]) -> Result<Self, ClientError> {
+        let (committee, expected) =
+            (epochs.get_latest().committee.clone(), epochs.genesis().members.len());
+        if !(expected..=MAX_MEMBERS).contains(&urls.len()) {
+            return Err(ClientError::UrlCount { actual: urls.len(), expected });
         }
-        let preferred = ValidatorIndex(rand::random_range(0..committee.size() as u16));
-        let endpoints = Endpoint::create_all(urls, &genesis)?;
-        let route = Arc::new(Route::with_failover(preferred, &endpoints));
+        let preferred = committee.get_validator(rand::random_range(0..committee.size()));
+        let endpoints = Endpoint::create_all(urls, &epochs)?;
+        let route = Arc::new(Route::with_failover(preferred.unwrap_or_default(), &endpoints));
         let shared = Shared {
             endpoints,
             certificates: CertificateCache::default(),
-            suspensions: Suspensions::new(committee.size()),
+            suspensions: Suspensions::new(MAX_MEMBERS),
             probes: Probes::default(),
             finality_delay: Mutex::default(),
             linger: Mutex::new(LingerEstimator::new(committee.size())),
             resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
             heights_sampled_at: tokio::sync::Mutex::default(),
-            genesis,
-            committee,
+            keyring: RwLock::default(),
+            addresses: Mutex::default(),
+            calls_all_validators: urls.iter().all(|url| !url.is_empty()),
+            epochs_refreshed_at: tokio::sync::Mutex::default(),
+            epochs_confirmed_at: tokio::sync::Mutex::default(),
+            background_refresh_due_at: Mutex::new(Instant::now()),
+            epochs,
         };
         Ok(Self { shared: Arc::new(shared), route })
     }
@@ -83,16 +106,22 @@ impl Client {
     }
 
     pub fn genesis(&self) -> &GenesisDescriptor {
-        &self.shared.genesis
+        self.epochs().genesis()
     }
 
-    pub fn committee(&self) -> &Committee {
-        &self.shared.committee
+    /// The epochs that the client has verified so far.
+    pub fn epochs(&self) -> &EpochHistory {
+        &self.shared.epochs
+    }
+
+    /// The committee of the latest epoch that the client knows.
+    pub fn committee(&self) -> Committee {
+        self.epochs().get_latest().committee.clone()
     }
 
     /// Each validator's API, by index, for calls whose results carry no proof.
     pub fn endpoints(&self) -> &[Endpoint] {
-        &self.shared.endpoints
+        &self.shared.endpoints[..self.epochs().get_latest().members.member_count()]
     }
 
     /// No later read returns a lower height. Store it, and restore it with
@@ -119,13 +148,19 @@ impl Client {
     pub(crate) async fn verify_certificate(
         &self,
         certificate: FinalityCertificate,
-    ) -> Result<SharedCertificate, ProofError> {
-        let verified = self.shared.certificates.verify_certificate(certificate, self.committee());
-        verified.await.inspect(|it| self.shared.suspensions.observe_certificate(it))
+    ) -> Result<SharedCertificate, CallError> {
+        let epoch = certificate.statement.epoch;
+        if self.epochs().get_epoch(epoch).is_err() {
+            self.wait_for_epoch(epoch).await?;
+        }
+        let verified = self.shared.certificates.verify_certificate(certificate, self.epochs());
+        Ok(verified
+            .await
+            .inspect(|verified| self.shared.suspensions.observe_certificate(verified))?)
     }
 
     fn check_validator(&self, index: ValidatorIndex) -> Result<(), ClientError> {
-        let count = self.committee().size();
+        let count = self.endpoints().len();
         (index.as_usize() < count)
             .then_some(())
             .ok_or(ClientError::UnknownValidator { index, count })

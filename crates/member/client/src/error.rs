@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_types::{
-    AccountId, GenesisError, GenesisRoot, Height, LaneError, RequestError, ValidatorIndex,
-    VerificationError,
+    AccountId, Epoch, GenesisError, GenesisRoot, Height, LaneError, RequestError, SealError,
+    ValidatorIndex, VerificationError,
 };
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -16,10 +16,13 @@ pub enum ClientError {
     UrlCount { actual: usize, expected: usize },
     #[error("{0:?} is not a URL of the form http://HOST:PORT or https://HOST")]
     Url(String),
-    #[error("validator {index} is not in genesis, which has {count} validators")]
+    #[error("validator {index} does not exist: the ledger has {count} validators")]
     UnknownValidator { index: ValidatorIndex, count: usize },
-    #[error("no member in genesis has this transfer key; check the key file and the genesis file")]
-    UnknownKey,
+    #[error(
+        "no member has this transfer key in epoch {0}: it was rotated or revoked, or belongs to \
+         another ledger"
+    )]
+    UnknownKey(Epoch),
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]
@@ -65,6 +68,8 @@ pub enum ProofError {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Signature(#[from] VerificationError),
+    #[error("invalid epoch chain: {0}")]
+    EpochChain(#[from] SealError),
     #[error("two different headers are certified at height {0}: the ledger has forked")]
     Fork(Height),
     #[error("height {actual} is below the requested minimum {minimum}")]

@@ -207,6 +207,7 @@ impl Client {
         call: impl Fn(Client, ValidatorIndex) -> F,
     ) -> Result<T, CallError> {
         loop {
+            let rotation_count = self.shared.keyring.read().rotation_count;
             let error = match call(self.clone(), validator).await {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => {
@@ -217,6 +218,14 @@ impl Client {
             };
             tracing::debug!(%validator, %error, "call failed");
             *last_error.lock() = Some((validator, error.clone()));
+            if let CallError::Transport(_) = error {
+                self.refresh_epochs_in_background();
+            } else if let CallError::Refused(problem) = &error
+                && matches!(problem.code, ErrorCode::InvalidSignature | ErrorCode::Unauthorized)
+                && self.detect_key_rotation(rotation_count).await
+            {
+                continue;
+            }
             let suspensions = &self.shared.suspensions;
             match &error {
                 CallError::Refused(problem) if let Some(delay) = get_retry_delay(problem) => {

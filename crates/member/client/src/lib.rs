@@ -42,11 +42,13 @@
 mod batcher;
 mod certificates;
 mod client;
+mod epochs;
 mod error;
 mod failover;
 mod freshness;
 mod grouping;
 mod history;
+mod keyring;
 mod lane;
 mod linger;
 mod liveness;
@@ -66,6 +68,7 @@ pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 pub use history::{
     Day, HistoryReader, LedgerPoint, Period, PeriodError, PeriodHeights, Rfc3339Time, Zone,
 };
+pub use keyring::KeySource;
 pub use lane::{LaneReader, VerifiedKeyPage};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_state::AccountProof;
+use silverbrook_types::limits::MAX_SEAL_CHAIN_BYTES;
 use silverbrook_types::{
-    AccountId, BinaryFormat, CallReceipt, Committee, Digest, FinalityCertificate, FinalizedBatch,
-    GenesisDescriptor, GenesisRoot, KeyDigest, Receipt, ReceiptTree, Request, encode,
+    AccountId, BinaryFormat, CallReceipt, Digest, EpochHistory, FinalityCertificate,
+    FinalizedBatch, GenesisDescriptor, GenesisRoot, KeyDigest, Receipt, ReceiptTree, Request,
+    SealChain, encode,
 };
 
 use crate::certificates::{MAX_CACHED_HEIGHTS, SharedCertificate};
@@ -16,18 +18,21 @@ use crate::{ProofError, VerifiedAccount, VerifiedCall, VerifiedReceipt};
 const FORMAT: BinaryFormat =
     BinaryFormat { name: "a receipt or balance proof file", magic: b"silverbrook proof\n" };
 
-/// One claim, with its finality certificate and the genesis descriptor that holds the signers' keys.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// One claim, with its finality certificate and the path from genesis to the signers' keys.
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct ProofFile {
     genesis: GenesisDescriptor,
     certificate: FinalityCertificate,
     claim: Claim,
+    seals: SealChain,
 }
 
 /// Verifies many files of one ledger. A certificate's signature is most of a file's cost, and is
 /// checked once for all files that hold the same certificate, so pass files in order of height.
 pub struct ProofVerifier {
     genesis_root: GenesisRoot,
+    /// The epochs of the files so far.
+    epochs: Option<EpochHistory>,
     /// By digest of the whole certificate. With the header alone as the key, a file with an invalid
     /// signature would pass here and fail for whoever checks it next.
     certificates: HashMap<Digest, SharedCertificate>,
@@ -47,47 +52,58 @@ enum Claim {
     Call(CallReceipt),
 }
 
-impl ProofFile {
-    /// Bound on an encoding: 1,024 members and a full request need under half of it.
-    pub const MAX_BYTES: usize = 1 << 20;
+impl BorshDeserialize for ProofFile {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (genesis, certificate, claim) =
+            <(_, FinalityCertificate, _)>::deserialize_reader(reader)?;
+        let seals = SealChain::read_to(reader, certificate.statement.epoch)?;
+        Ok(Self { genesis, certificate, claim, seals })
+    }
+}
 
-    pub fn from_receipt(genesis: &GenesisDescriptor, receipt: &VerifiedReceipt) -> Self {
+impl ProofFile {
+    /// Bound without the seals: 1,024 members and a full request need under half of it.
+    pub const MAX_CLAIM_BYTES: usize = 1 << 20;
+    pub const MAX_BYTES: usize = Self::MAX_CLAIM_BYTES + MAX_SEAL_CHAIN_BYTES;
+
+    fn new(epochs: &EpochHistory, certificate: &FinalityCertificate, claim: Claim) -> Self {
+        let seals = epochs.get_chain_to(certificate.statement.epoch);
+        Self { genesis: epochs.genesis().clone(), certificate: certificate.clone(), claim, seals }
+    }
+
+    pub fn from_receipt(epochs: &EpochHistory, receipt: &VerifiedReceipt) -> Self {
         let claim = match receipt.extract_own_call() {
             Some(call) => Claim::Call(call),
             None => Claim::Receipt(receipt.request().clone(), receipt.receipt().clone()),
         };
-        Self { genesis: genesis.clone(), certificate: receipt.certificate().clone(), claim }
+        Self::new(epochs, receipt.certificate(), claim)
     }
 
-    pub fn from_call(genesis: &GenesisDescriptor, call: &VerifiedCall) -> Self {
+    pub fn from_call(epochs: &EpochHistory, call: &VerifiedCall) -> Self {
         let claim = Claim::Call(call.receipt().clone());
-        Self { genesis: genesis.clone(), certificate: call.certificate().clone(), claim }
+        Self::new(epochs, call.certificate(), claim)
     }
 
     /// The receipts of the request at `request_index` of an archived batch: one for each call, or one
     /// for a request without calls. They are not verified yet.
     pub fn from_batch(
-        genesis: &GenesisDescriptor,
+        epochs: &EpochHistory,
         finalized: &FinalizedBatch,
         request_index: usize,
     ) -> Option<impl Iterator<Item = Self>> {
-        let tree = ReceiptTree::new(genesis.compute_root(), &finalized.batch, &finalized.outcomes)?;
+        let tree = ReceiptTree::new(epochs.genesis_root(), &finalized.batch, &finalized.outcomes)?;
         let receipt = tree.get_receipt(finalized.header().height, request_index)?;
         let request = &finalized.batch.requests[request_index].request;
         let claims = match receipt.split_into_calls(request) {
             calls if calls.is_empty() => vec![Claim::Receipt(request.clone(), receipt)],
             calls => calls.into_iter().map(Claim::Call).collect(),
         };
-        Some(claims.into_iter().map(|claim| Self {
-            genesis: genesis.clone(),
-            certificate: finalized.certificate.clone(),
-            claim,
-        }))
+        Some(claims.into_iter().map(|claim| Self::new(epochs, &finalized.certificate, claim)))
     }
 
-    pub fn from_account(genesis: &GenesisDescriptor, account: &VerifiedAccount) -> Self {
+    pub fn from_account(epochs: &EpochHistory, account: &VerifiedAccount) -> Self {
         let claim = Claim::Account(account.id(), Box::new(account.proof.clone()));
-        Self { genesis: genesis.clone(), certificate: account.certificate().clone(), claim }
+        Self::new(epochs, account.certificate(), claim)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -126,7 +142,7 @@ impl ProofFile {
 impl ProofVerifier {
     /// Trusts only `genesis_root`.
     pub fn new(genesis_root: GenesisRoot) -> Self {
-        Self { genesis_root, certificates: HashMap::new() }
+        Self { genesis_root, epochs: None, certificates: HashMap::new() }
     }
 
     pub fn verify_file(&mut self, file: ProofFile) -> Result<VerifiedClaim, ProofError> {
@@ -134,7 +150,9 @@ impl ProofVerifier {
         if actual != genesis_root {
             return Err(ProofError::GenesisRoot { actual, expected: genesis_root });
         }
-        let certificate = self.verify_certificate(file.certificate, &file.genesis)?;
+        let epochs = self.epochs.clone().map_or_else(|| EpochHistory::new(file.genesis), Ok)?;
+        self.epochs.insert(epochs.clone()).append_seals(&file.seals.0)?;
+        let certificate = self.verify_certificate(file.certificate, &epochs)?;
         Ok(match file.claim {
             Claim::Receipt(request, receipt) => {
                 let digest = request.get_signing_digest(genesis_root);
@@ -154,13 +172,13 @@ impl ProofVerifier {
     fn verify_certificate(
         &mut self,
         certificate: FinalityCertificate,
-        genesis: &GenesisDescriptor,
+        epochs: &EpochHistory,
     ) -> Result<SharedCertificate, ProofError> {
         let digest = Digest::compute("cached certificate", &certificate);
         if let Some(verified) = self.certificates.get(&digest) {
             return Ok(verified.clone());
         }
-        let verified = Arc::new(certificate.verify(&Committee::new(genesis)?)?);
+        let verified = Arc::new(epochs.verify_certificate(certificate)?);
         if self.certificates.len() == MAX_CACHED_HEIGHTS {
             self.certificates.clear();
         }

@@ -1,14 +1,15 @@
 //! Turns operations into a signed request.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    Call, Height, Lane, MemberIndex, MemberRegistry, Operation, Request, RequestId, RequestKey,
-    Salt, SignedRequest, TransferKey,
+    Call, Height, Lane, MemberIndex, Operation, Request, RequestId, RequestKey, Salt,
+    SignedRequest, TransferKey,
 };
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, KeySource};
 
 /// Half the protocol's limit, which tolerates a clock error of about a minute either way.
 pub const DEFAULT_EXPIRY: Duration = Duration::from_millis(MAX_EXPIRY_MS / 2);
@@ -16,19 +17,20 @@ pub const DEFAULT_EXPIRY: Duration = Duration::from_millis(MAX_EXPIRY_MS / 2);
 /// Signs one member's requests. Cheap to clone.
 #[derive(Clone)]
 pub struct RequestSigner {
-    members: MemberRegistry,
+    client: Client,
     member: MemberIndex,
-    key: TransferKey,
 }
 
 impl RequestSigner {
-    /// Finds the member whose transfer key in genesis is `key`, and authenticates `client` with it.
+    /// Finds the member whose transfer key is `key`, and authenticates `client` with it. For a key
+    /// that is not in genesis, call [`Client::refresh_epochs`] first.
     pub fn new(client: &Client, key: TransferKey) -> Result<Self, ClientError> {
-        let public_key = key.get_public_key();
-        let index = client.genesis().members.iter().position(|m| m.transfer_key == public_key);
-        let member = MemberIndex(index.ok_or(ClientError::UnknownKey)? as u16);
-        client.set_access_key(key.clone());
-        Ok(Self { members: MemberRegistry::new(client.genesis()), member, key })
+        Self::from_source(client, Arc::new(move || vec![key.clone()]))
+    }
+
+    /// Like [`Self::new`], and calls `source` again whenever the member's key has been rotated.
+    pub fn from_source(client: &Client, source: KeySource) -> Result<Self, ClientError> {
+        Ok(Self { member: client.add_key_source(source)?, client: client.clone() })
     }
 
     pub fn member(&self) -> MemberIndex {
@@ -84,8 +86,9 @@ impl RequestSigner {
     }
 
     fn sign_checked(&self, request: Request) -> Result<SignedRequest, ClientError> {
-        request.check_form(&self.members)?;
-        Ok(request.sign(self.members.genesis_root(), &self.key))
+        request.check_form(&self.client.epochs().get_latest().members)?;
+        Ok(request
+            .sign(self.client.epochs().genesis_root(), &self.client.get_signing_key(self.member)))
     }
 
     /// Checks that `operations` can form a request, and so can be concatenated with others that can.
@@ -95,7 +98,7 @@ impl RequestSigner {
     ) -> Result<Vec<Operation>, ClientError> {
         let key = RequestKey { member: self.member, id: RequestId::default() };
         let request = Request::new(key, 0, operations);
-        request.check_form(&self.members)?;
+        request.check_form(&self.client.epochs().get_latest().members)?;
         Ok(request.operations)
     }
 }

@@ -1,6 +1,6 @@
 //! Drives one signed request to a verified receipt, or to a proof that it expired.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -10,8 +10,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use silverbrook_api::{Certified, Cursor, ErrorCode, RequestStatus, paths};
 use silverbrook_types::{
-    CallLeaf, CallReceipt, Digest, FinalityHeader, MemberIndex, Receipt, Request, SignedRequest,
-    ValidatorIndex, encode,
+    AbsenceStatement, CallLeaf, CallReceipt, Digest, FinalityHeader, MemberIndex, Receipt, Request,
+    Signed, SignedRequest, ValidatorIndex, encode,
 };
 use tokio::time::{Instant, sleep};
 
@@ -37,8 +37,8 @@ struct Submission {
 /// One validator's verified response.
 enum Response {
     Saved(Box<VerifiedReceipt>),
-    /// A valid statement of absence by this signer.
-    Absent(ValidatorIndex),
+    /// A statement of absence that was valid when it arrived.
+    Absent(Signed<AbsenceStatement>),
 }
 
 impl Client {
@@ -89,7 +89,7 @@ impl Client {
     ) -> Result<VerifiedCall, ClientError> {
         let call = move |client: Client, validator| async move {
             let path = paths::format_call_receipt(member, position);
-            let read = client.get_endpoint(validator).get_borsh(&path, ProofFile::MAX_BYTES);
+            let read = client.get_endpoint(validator).get_borsh(&path, ProofFile::MAX_CLAIM_BYTES);
             let Certified::<CallReceipt> { certificate, value } = read.await?;
             let CallLeaf { request, first_index, outcomes, .. } = &value.leaf;
             let offset = position.index.checked_sub(*first_index);
@@ -175,11 +175,13 @@ impl Client {
         let validators = self.route.validators();
         let mut responses: FuturesUnordered<_> =
             validators.iter().map(|&validator| ask_validator(validator, Duration::ZERO)).collect();
-        let mut signers = HashSet::new();
-        while signers.len() <= self.committee().max_faulty() {
+        let mut statements = HashMap::new();
+        while !self.is_absence_proved(&statements).await {
             match responses.next().await {
                 Some((_, Ok(Response::Saved(receipt)))) => return Ok(Some(*receipt)),
-                Some((_, Ok(Response::Absent(signer)))) => _ = signers.insert(signer),
+                Some((_, Ok(Response::Absent(statement)))) => {
+                    _ = statements.insert(statement.signer, statement)
+                }
                 Some((validator, Err(error))) => {
                     failures.insert_error(validator, error);
                     if failures.count_validators() == validators.len() {
@@ -194,6 +196,22 @@ impl Client {
         Ok(None)
     }
 
+    /// Retired keys are not guarded, so only signers in the latest committee count. Their holders
+    /// would hide the seal that retired them, so other validators are asked for it first.
+    async fn is_absence_proved(
+        &self,
+        statements: &HashMap<ValidatorIndex, Signed<AbsenceStatement>>,
+    ) -> bool {
+        if statements.len() <= self.committee().max_faulty() {
+            return false;
+        }
+        self.confirm_latest_epoch().await;
+        let committee = self.committee();
+        let valid =
+            statements.values().filter(|statement| statement.verify_signature(&committee).is_ok());
+        valid.count() > committee.max_faulty()
+    }
+
     async fn post_request(
         &self,
         validator: ValidatorIndex,
@@ -201,10 +219,10 @@ impl Client {
     ) -> Result<Option<Response>, CallError> {
         let Submission { signed, digest, body, was_sent } = submission;
         let is_retry = was_sent.swap(true, Ordering::Relaxed);
-        let response = self
-            .get_endpoint(validator)
-            .post_attempt(paths::REQUESTS, body.clone(), is_retry)
-            .await;
+        let body =
+            self.renew_signature(signed).map_or(body.clone(), |renewed| encode(&renewed).into());
+        let response =
+            self.get_endpoint(validator).post_attempt(paths::REQUESTS, body, is_retry).await;
         if let Err(CallError::Refused(problem)) = &response
             && matches!(problem.code, ErrorCode::KeyConflict | ErrorCode::StaleCheckedHeight)
         {
@@ -226,8 +244,24 @@ impl Client {
                 {
                     return Err(ProofError::Absence.into());
                 }
-                statement.verify_signature(self.committee()).map_err(ProofError::from)?;
-                Ok(Some(Response::Absent(statement.signer)))
+                // A quorum must attest that the epoch lasted until then, which `f + 1` keys cannot.
+                let is_certified = || {
+                    self.shared.certificates.get_highest_timestamp_ms() > signed.request.expiry_ms
+                };
+                if !is_certified() {
+                    self.read_validator_height(validator).await?;
+                    if !is_certified() {
+                        return Err(CallError::Transport(
+                            "has no certificate past the expiry".into(),
+                        ));
+                    }
+                }
+                // The signer may have a key of an epoch that this client has yet to learn.
+                if statement.verify_signature(&self.committee()).is_err() {
+                    self.fetch_epochs(validator).await.ok();
+                    statement.verify_signature(&self.committee()).map_err(ProofError::from)?;
+                }
+                Ok(Some(Response::Absent(statement)))
             }
         }
     }
@@ -237,9 +271,9 @@ impl Client {
         request: Request,
         digest: Digest,
         receipt: Certified<Receipt>,
-    ) -> Result<VerifiedReceipt, ProofError> {
+    ) -> Result<VerifiedReceipt, CallError> {
         let certificate = self.verify_certificate(receipt.certificate).await?;
-        VerifiedReceipt::new(request, digest, receipt.value, certificate)
+        Ok(VerifiedReceipt::new(request, digest, receipt.value, certificate)?)
     }
 
     /// Hedges later on a ledger whose finality is slow, so that it does not get each request twice.

@@ -109,7 +109,7 @@ pub async fn get_receipt(
             let request = store.read_request(saved.request_id)?.request;
             token.check_debits(&request.operations)?;
             let receipt = client.get_receipt(request, READ_TIMEOUT).await;
-            ProofFile::from_receipt(client.genesis(), &receipt.map_err(describe_client_error)?)
+            ProofFile::from_receipt(client.epochs(), &receipt.map_err(describe_client_error)?)
         }
         None => {
             let index = saved.results.first().map_or(0, |result| result.index);
@@ -117,7 +117,7 @@ pub async fn get_receipt(
             let call = client.get_call_receipt(gateway.member, position, READ_TIMEOUT).await;
             let call = call.map_err(describe_client_error)?;
             token.check_debits(&call.receipt().leaf.call.operations)?;
-            ProofFile::from_call(client.genesis(), &call)
+            ProofFile::from_call(client.epochs(), &call)
         }
     };
     Ok(file.encode())

@@ -1,5 +1,7 @@
 //! Decides which validators can vote, from this validator's observations and its peers' reports.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use silverbrook_api::{
     ClockStatus, ImpairedValidator, NodeStatus, ValidatorFault, ValidatorHealth,
@@ -15,10 +17,10 @@ use crate::{Message, ReportExchange, ReportedState, VotingPhase};
 const MAX_VOTER_LAG: u64 = silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 
 /// What this validator knows without its peers' reports, beyond its status.
-pub struct Observations<'a> {
+pub struct Observations {
     pub now: Time,
-    /// The members' names, by validator index.
-    pub names: Vec<&'a str>,
+    /// The names of the members that run a validator.
+    pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,
     pub state: ReportedState,
     /// Includes the muted peers, whose reports are not read.
@@ -28,7 +30,7 @@ pub struct Observations<'a> {
 }
 
 pub(crate) struct Assessment<'a> {
-    pub observations: &'a Observations<'a>,
+    pub observations: &'a Observations,
     pub exchange: &'a ReportExchange,
 }
 
@@ -73,7 +75,7 @@ impl Assessment<'_> {
     }
 
     fn list_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        (0..).map(ValidatorIndex).take(self.observations.names.len())
+        self.observations.names.keys().copied()
     }
 
     fn list_reports(&self) -> impl Iterator<Item = (ValidatorIndex, ReceivedReport)> {
@@ -168,7 +170,7 @@ impl Assessment<'_> {
         let FaultList { faults, descriptions } = faults;
         (!faults.is_empty()).then(|| ImpairedValidator {
             validator,
-            name: names[validator.as_usize()].to_owned(),
+            name: names[&validator].clone(),
             can_vote: !faults.iter().any(|fault| fault.prevents_voting()),
             faults,
             description: descriptions.join(", "),

@@ -302,8 +302,8 @@ impl<'a> Diagnoser<'a> {
     }
 
     fn name_validator(&self, validator: ValidatorIndex) -> String {
-        let name = self.assessment.observations.names.get(validator.as_usize());
-        format!("{} (validator {validator})", name.unwrap_or(&""))
+        let name = self.assessment.observations.names.get(&validator);
+        format!("{} (validator {validator})", name.map_or("", String::as_str))
     }
 
     fn add_critical(&mut self, kind: DiagnosisKind, message: impl Into<String>) {

@@ -152,7 +152,10 @@ impl MockLedger {
         let checked_height =
             request.extension.as_ref().map_or(0, |it| it.checked_height.0 as usize);
         let records = self.records.lock();
-        let mut used = records.executed[checked_height..].iter().flat_map(Request::iterate_keys);
+        let is_unchecked = |executed: &&Request| {
+            records.receipts[&executed.key].value.height.0 as usize > checked_height
+        };
+        let mut used = records.executed.iter().filter(is_unchecked).flat_map(Request::iterate_keys);
         used.any(|used| request.iterate_keys().any(|key| key == used))
     }
 
@@ -177,6 +180,18 @@ impl MockLedger {
         receipt
     }
 
+    /// Finalizes an empty batch, as an idle ledger does before it signs an absence.
+    fn advance_time_past(&self, time_ms: u64) {
+        let mut records = self.records.lock();
+        let last = records.certificate.statement;
+        if last.timestamp_ms <= time_ms {
+            let (certificate, _, lanes) =
+                self.certify_header(&records, &Batch::default(), last.height.next(), &[], 3);
+            records.lanes.push((lanes, None));
+            records.certificate = certificate;
+        }
+    }
+
     fn certify_batch(
         &self,
         records: &Records,
@@ -185,6 +200,19 @@ impl MockLedger {
         outcomes: &[Outcome],
         signer_count: usize,
     ) -> (Certified<Receipt>, LaneState) {
+        let (certificate, tree, lanes) =
+            self.certify_header(records, batch, height, outcomes, signer_count);
+        (Certified { certificate, value: tree.get_receipt(height, 0).unwrap() }, lanes)
+    }
+
+    fn certify_header(
+        &self,
+        records: &Records,
+        batch: &Batch,
+        height: Height,
+        outcomes: &[Outcome],
+        signer_count: usize,
+    ) -> (FinalityCertificate, ReceiptTree, LaneState) {
         let root = self.committee.genesis_root();
         let tree = ReceiptTree::new(root, batch, outcomes).unwrap();
         let proved = ProvedBatch {
@@ -207,8 +235,7 @@ impl MockLedger {
         let votes: Vec<_> = (0..signer_count).map(|i| derive_keys(i).sign_vote(digest)).collect();
         let signature = self.committee.scheme().aggregate_votes(&votes).unwrap();
         let signers = (0..3).map(ValidatorIndex).collect();
-        let value = tree.get_receipt(height, 0).unwrap();
-        (Certified { certificate: Certificate { statement, signers, signature }, value }, lanes)
+        (Certificate { statement, signers, signature }, tree, lanes)
     }
 
     fn sign_absence(&self, request: &Request, signer: usize) -> RequestStatus {
@@ -279,6 +306,7 @@ async fn handle_submission(
         }
         Behaviour::RelaysAbsence => return Ok(encode(&ledger.sign_absence(&signed.request, 0))),
         _ if is_expired && !is_saved => {
+            ledger.advance_time_past(signed.request.expiry_ms);
             return Ok(encode(&ledger.sign_absence(&signed.request, index)));
         }
         Behaviour::Halted => return Ok(encode(&RequestStatus::Pending)),

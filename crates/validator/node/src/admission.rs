@@ -10,7 +10,7 @@ use silverbrook_replica::SubmitError;
 use silverbrook_storage::{RequestLookup, Storage};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    AbsenceStatement, MemberRegistry, Request, RequestError, SignedRequest, Verified,
+    AbsenceStatement, Height, MemberRegistry, Request, RequestError, SignedRequest, Verified,
 };
 use tokio::sync::watch;
 
@@ -32,7 +32,7 @@ const CONFLICT_WINDOW_MS: u64 = 600_000;
 
 impl RequestSummary {
     fn is_for(self, request: &Request, handles: &Handles) -> bool {
-        request.get_signing_digest(handles.identity.members.genesis_root()) == self.digest
+        request.get_signing_digest(handles.identity.epochs.genesis_root()) == self.digest
     }
 }
 
@@ -51,11 +51,12 @@ pub(crate) fn create_request_filter(head: FinalizedHead) -> RequestFilter {
 }
 
 pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, Reply)>) {
+    let genesis_members = handles.identity.epochs.get_epoch_at(Height(0)).members.clone();
     while let Some(first) = handles.supervisor.receive(queue) {
         let group = std::iter::once(first).chain(queue.try_iter()).take(MAX_GROUP_REQUESTS);
         let (requests, replies): (_, Vec<_>) = group.unzip();
         let is_full = replies.len() == MAX_GROUP_REQUESTS;
-        let (metrics, members) = (&handles.metrics, &handles.identity.members);
+        let (metrics, members) = (&handles.metrics, &handles.identity.epochs.get_latest().members);
         let results =
             metrics.measure_stage("request_signatures", || verify_each(requests, members));
         let mut submissions = Vec::new();
@@ -67,6 +68,12 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
                     submissions.push(Submission { request, reply, accepted });
                 }
                 Ok((_, admission)) => reply.send(admission),
+                Err(RequestError::Signature(member))
+                    if !members.has_same_key(&genesis_members, member) =>
+                {
+                    let admission = look_up_retired_request(handles, reply.summary);
+                    reply.send(admission);
+                }
                 Err(error) => reply.send(Admission::Refused(SubmitError::Invalid(error))),
             }
         }
@@ -96,6 +103,16 @@ pub(crate) fn look_up_request(handles: &Handles, summary: RequestSummary) -> Adm
         // The replica deduplicates unexpired requests without the history.
         Err(_) => Admission::Unsearched,
         Ok(RequestLookup::Absent { .. }) => Admission::Undecided,
+    }
+}
+
+/// A retired key orders nothing, but its requests must not stay unknown for ever.
+fn look_up_retired_request(handles: &Handles, summary: RequestSummary) -> Admission {
+    match look_up_request(handles, summary) {
+        Admission::Undecided | Admission::Unsearched if summary.expiry_ms >= get_unix_ms() => {
+            Admission::Refused(SubmitError::Invalid(RequestError::Signature(summary.key.member)))
+        }
+        admission => admission,
     }
 }
 

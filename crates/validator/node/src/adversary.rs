@@ -47,7 +47,7 @@ pub(crate) fn is_active(kind: Kind, index: ValidatorIndex) -> bool {
 pub(crate) fn create_colluder(identity: &Identity) -> Option<Colluder> {
     let attack = ATTACK.get()?;
     let strategy = attack.get_aggregation_strategy(identity.index, get_unix_ms())?;
-    let peers = identity.committee.validators();
+    let peers = identity.epochs.get_latest().committee.validators();
     let is_honest =
         |&peer: &_| peer != identity.index && !attack.coalition.validators.contains(peer);
     Some(Colluder::new(strategy, peers.filter(is_honest).collect()))

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
+use axum::http::uri::{Authority, Uri};
 use serde::{Deserialize, Serialize};
-use silverbrook_types::{Ed25519PublicKey, FormatVersion};
+use silverbrook_types::{AddressRecord, Ed25519PublicKey, FormatVersion};
 
 use crate::{NodeError, ReplicaConfig, StorageConfig};
 
@@ -25,8 +26,11 @@ pub struct NodeConfig {
     pub accounts_file: PathBuf,
     pub api_listen: SocketAddr,
     pub peer_listen: SocketAddr,
-    /// `host:port` of every validator in genesis order, this one included.
+    /// `host:port` of every validator in genesis order, this one included. An address that a
+    /// validator has published takes precedence.
     pub peers: Vec<String>,
+    #[serde(default)]
+    pub advertise: AdvertiseConfig,
     #[serde(default)]
     pub access: AccessConfig,
     #[serde(default)]
@@ -37,6 +41,14 @@ pub struct NodeConfig {
     pub limits: ApiLimits,
     #[serde(default)]
     pub storage: StorageConfig,
+}
+
+/// The addresses that this validator publishes, in place of those that others have configured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdvertiseConfig {
+    pub peer_address: Option<String>,
+    pub api_url: Option<String>,
 }
 
 /// Who may read balances and history, beyond the members.
@@ -104,12 +116,36 @@ impl NodeConfig {
             *entry = directory.join(&*entry);
         }
         config.storage.validate()?;
+        config.advertise.validate()?;
         Ok(config)
     }
 
     /// Fails if a path is not valid UTF-8.
     pub fn to_toml(&self) -> Result<String, NodeError> {
         toml::to_string(self).map_err(|error| NodeError::Config(error.to_string()))
+    }
+}
+
+impl AdvertiseConfig {
+    pub(crate) fn create_record(&self, sequence: u64) -> AddressRecord {
+        let Self { peer_address, api_url } = self.clone();
+        AddressRecord { sequence, peer_address, api_url }
+    }
+
+    fn validate(&self) -> Result<(), NodeError> {
+        let has_port = |address: &String| {
+            address.parse::<Authority>().is_ok_and(|authority| authority.port().is_some())
+        };
+        let is_url = |url: &String| {
+            url.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
+        };
+        if self.peer_address.iter().all(has_port)
+            && self.api_url.iter().all(is_url)
+            && self.create_record(0).is_well_formed()
+        {
+            return Ok(());
+        }
+        Err(NodeError::Config("in [advertise], expected peer_address = \"HOST:PORT\" and api_url = \"https://HOST:PORT\"".into()))
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use silverbrook_storage::StorageError;
-use silverbrook_types::{Digest, GenesisError, Height, StateRoot};
+use silverbrook_types::{Digest, Epoch, GenesisError, Height, StateRoot};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -22,6 +22,11 @@ pub enum NodeError {
     ProofParameters { expected: Digest, actual: Digest },
     #[error(transparent)]
     StaleKeys(#[from] silverbrook_recursion::StaleKeysError),
+    #[error(
+        "no validator has the keys of {} in epoch {epoch}: they were rotated, the member was removed \
+         or has not been added yet, or they belong to another ledger", key_file.display()
+    )]
+    NotValidator { key_file: PathBuf, epoch: Epoch },
     #[error("cannot listen on {address}: {reason}")]
     Listen { address: SocketAddr, reason: io::Error },
     #[error(transparent)]

@@ -4,45 +4,58 @@ use std::path::Path;
 use std::sync::Arc;
 
 use silverbrook_types::{
-    Account, Committee, GenesisDescriptor, MemberRegistry, ValidatorIndex, ValidatorKeys,
+    Account, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
     decode_accounts_file,
 };
 
 use crate::{KeyKind, NodeConfig, NodeError};
 
+/// The node starts again when its key changes, so `keys` are those of the latest epoch or retired.
 pub(crate) struct Identity {
-    pub genesis: GenesisDescriptor,
-    pub committee: Committee,
-    pub members: MemberRegistry,
+    pub epochs: EpochHistory,
     pub index: ValidatorIndex,
     pub keys: Arc<ValidatorKeys>,
 }
 
 impl Identity {
-    pub fn load(config: &NodeConfig) -> Result<Self, NodeError> {
-        let path = &config.genesis_file;
-        let genesis: GenesisDescriptor = serde_json::from_slice(&read_file(path)?)
-            .map_err(|error| NodeError::from_file(path, error))?;
-        let committee = Committee::new(&genesis)?;
-        if config.peers.len() != committee.size() {
-            return Err(NodeError::Config(format!(
-                "peers has {} addresses, but genesis has {} validators; list all in genesis order",
-                config.peers.len(),
-                committee.size()
-            )));
-        }
-        let keys = ValidatorKeys::from_seed(&KeyKind::Validator.read_file(&config.key_file)?);
-        let public_keys = (keys.get_identity_key(), keys.get_voting_key());
-        let mut validators = committee.validators().zip(&genesis.members);
-        let Some((index, _)) =
-            validators.find(|(_, member)| (member.identity_key, member.voting_key) == public_keys)
-        else {
-            let reason = format!("no validator in {} has these keys", path.display());
-            return Err(NodeError::from_file(&config.key_file, reason));
-        };
-        let members = MemberRegistry::new(&genesis);
-        Ok(Self { genesis, committee, members, index, keys: Arc::new(keys) })
+    /// Finds the one of `candidates` that is a validator's key in the latest epoch.
+    pub fn find(epochs: &EpochHistory, candidates: &[Arc<ValidatorKeys>]) -> Option<Self> {
+        let latest = epochs.get_latest();
+        candidates.iter().find_map(|keys| {
+            let public_key = keys.get_public_key();
+            let (index, _) =
+                latest.descriptor.iterate_validators().find(|(_, key)| **key == public_key)?;
+            Some(Self { epochs: epochs.clone(), index, keys: keys.clone() })
+        })
     }
+
+    pub fn has_key_in(&self, epoch: &EpochState) -> bool {
+        let record = epoch.descriptor.get_member(self.index.into());
+        record.is_ok_and(|record| record.validator_key == Some(self.keys.get_public_key()))
+    }
+}
+
+/// Epoch 0.
+pub(crate) fn read_genesis(config: &NodeConfig) -> Result<EpochHistory, NodeError> {
+    let path = &config.genesis_file;
+    let genesis: GenesisDescriptor = serde_json::from_slice(&read_file(path)?)
+        .map_err(|error| NodeError::from_file(path, error))?;
+    let (expected, epochs) = (genesis.members.len(), EpochHistory::new(genesis)?);
+    if config.peers.len() < expected {
+        return Err(NodeError::Config(format!(
+            "peers has {} addresses, but genesis has {expected} validators; list all in genesis order",
+            config.peers.len(),
+        )));
+    }
+    Ok(epochs)
+}
+
+/// The key in `key_file`, and the one that is about to replace it.
+pub(crate) fn read_validator_keys(
+    config: &NodeConfig,
+) -> Result<Vec<Arc<ValidatorKeys>>, NodeError> {
+    let seeds = KeyKind::Validator.read_with_pending(&config.key_file)?;
+    Ok(seeds.iter().map(|seed| Arc::new(ValidatorKeys::from_seed(seed))).collect())
 }
 
 pub(crate) fn read_genesis_accounts(path: &Path) -> Result<Vec<Account>, NodeError> {

@@ -4,7 +4,7 @@
 //! used as another. No error quotes the file's digits.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use hex::FromHex;
 use silverbrook_types::FormatVersion;
@@ -18,10 +18,17 @@ pub type Seed = [u8; 32];
 pub enum KeyKind {
     Validator,
     Transfer,
+    /// Approves changes, and stays offline.
+    Admin,
     /// Signs access tokens, and nothing else.
     Reader,
     /// Has no header line, because callers send the file's contents as their bearer token.
     GatewayToken,
+}
+
+/// Where a rotation keeps the new key until the ledger has accepted it.
+pub fn get_pending_key_path(path: &Path) -> PathBuf {
+    path.with_added_extension("new")
 }
 
 impl KeyKind {
@@ -36,6 +43,15 @@ impl KeyKind {
             .map_err(|reason| NodeError::from_file(path, reason))?;
         let text = std::fs::read_to_string(path).map_err(|e| NodeError::from_file(path, e))?;
         self.parse_text(&text).map_err(|reason| NodeError::from_file(path, reason))
+    }
+
+    /// The key in `path`, and the pending one beside it. Fails only if it can read neither.
+    pub fn read_with_pending(self, path: &Path) -> Result<Vec<Seed>, NodeError> {
+        // In this order, a concurrent rename of the pending key to `path` cannot hide it.
+        match (self.read_file(&get_pending_key_path(path)), self.read_file(path)) {
+            (Err(_), Err(error)) => Err(error),
+            (pending, current) => Ok(current.into_iter().chain(pending).collect()),
+        }
     }
 
     fn parse_text(self, text: &str) -> Result<Seed, String> {
@@ -60,6 +76,7 @@ impl KeyKind {
         match self {
             Self::Validator => Some("silverbrook validator key"),
             Self::Transfer => Some("silverbrook transfer key"),
+            Self::Admin => Some("silverbrook admin key"),
             Self::Reader => Some("silverbrook reader key"),
             Self::GatewayToken => None,
         }

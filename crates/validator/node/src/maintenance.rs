@@ -86,12 +86,12 @@ fn scan_storage(storage: &Storage, supervisor: &Supervisor) -> Result<(), Storag
 }
 
 fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), StorageError> {
-    let (config, committee) = (&handles.config, &handles.identity.committee);
+    let (config, epochs) = (&handles.config, &handles.identity.epochs);
     let progress = |_| check_stop(&handles.supervisor);
     // What earlier runs archived may be pruned even if this export fails.
-    let exported = extend_archives(&config.data_dir, committee, archive_directory, &progress);
+    let exported = extend_archives(&config.data_dir, epochs, archive_directory, &progress);
     let policy = config.storage.create_prune_policy();
-    let pruned = prune_history(&config.data_dir, committee, archive_directory, policy, &progress);
+    let pruned = prune_history(&config.data_dir, epochs, archive_directory, policy, &progress);
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, "archived the history");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silverbrook_http_server::fit_connection_limit;
-use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig, PeerConfig};
+use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig};
 use silverbrook_replica::{Context, Replica};
 use silverbrook_storage::{Options, Storage};
 use tokio::net::TcpListener;
@@ -15,9 +15,10 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::clock::get_time;
+use crate::epochs::{Membership, fetch_epochs_until};
 use crate::finalized::get_finalized_head;
 use crate::http::AccessControl;
-use crate::identity::Identity;
+use crate::identity::{Identity, read_genesis, read_validator_keys};
 use crate::metrics::Metrics;
 use crate::proof_system::{StarkProofSystem, check_packing_width, check_proof_parameters};
 use crate::read_store::CertifiedState;
@@ -34,6 +35,8 @@ pub struct Node {
     supervisor: Supervisor,
     api_address: SocketAddr,
     access: Arc<AccessControl>,
+    identity: Arc<Identity>,
+    membership: Arc<Membership>,
     /// The runtimes of the peer links and of the HTTP API.
     runtimes: Vec<Runtime>,
 }
@@ -43,57 +46,77 @@ pub struct Node {
 /// Never call it for a validator that has run before: it could contradict its earlier votes. On an
 /// empty `data_dir` that was not initialized, a validator recovers safely from its peers.
 pub fn init_data_dir(config: &NodeConfig) -> Result<(), NodeError> {
-    let identity = Identity::load(config)?;
-    Ok(Storage::init(&config.data_dir, identity.committee.genesis_root())?)
+    Ok(Storage::init(&config.data_dir, read_genesis(config)?.genesis_root())?)
 }
 
 /// Runs a validator until SIGINT or SIGTERM, or until a fatal error, which it returns. SIGHUP
-/// reloads the readers from `config_path`.
-pub fn run_node(config: NodeConfig, config_path: &Path) -> Result<(), NodeError> {
+/// reloads the readers and the published addresses from `config_path`. When the validator's key is
+/// replaced, it starts again with the new one.
+pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeError> {
     let describe_error = |error: std::io::Error| NodeError::from_system("handle signals", error);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build();
     let runtime = runtime.map_err(describe_error)?;
     // Before the start, which can take seconds, because the default action ends the process.
     let hangup = runtime.block_on(async { signal(SignalKind::hangup()) });
     let mut hangup = hangup.map_err(describe_error)?;
-    let node = Node::start(config)?;
+    let mut node = Node::start(config)?;
     crate::memory::configure_allocator();
-    let wait_for_signal = async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        // With a handler, a write past the file size limit returns an error that names the file.
-        let _file_size = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    // With a handler, a write past the file size limit returns an error that names the file.
+    let file_size = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
+    let handle_signal = |kind| runtime.block_on(async { signal(kind) }).map_err(describe_error);
+    let mut interrupt = handle_signal(SignalKind::interrupt())?;
+    let (mut terminate, _file_size) =
+        (handle_signal(SignalKind::terminate())?, handle_signal(file_size)?);
+    loop {
         let reload_on_hangup = async {
             while hangup.recv().await.is_some() {
-                node.reload_readers(config_path);
+                node.reload_config(config_path);
             }
         };
-        tokio::select! {
-            () = reload_on_hangup => {}
-            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
-            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
-            () = node.supervisor.wait_for_stop() => {}
+        let signal_name = runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = interrupt.recv() => Some("SIGINT"),
+                _ = terminate.recv() => Some("SIGTERM"),
+                () = node.supervisor.wait_for_stop() => None,
+                () = reload_on_hangup => None,
+            }
+        });
+        signal_name.inspect(|name| tracing::info!("stopping on {name}"));
+        let is_key_retired = !node.identity.has_key_in(&node.identity.epochs.get_latest());
+        node.stop()?;
+        if signal_name.is_some() || !is_key_retired {
+            return Ok(());
         }
-        Ok(())
-    };
-    runtime.block_on(wait_for_signal).map_err(describe_error)?;
-    node.stop()
+        config = NodeConfig::load(config_path)?;
+        node = Node::start(config)?;
+    }
 }
 
 impl Node {
     /// Returns once the accounts are restored and the HTTP API accepts connections.
     pub fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
         let started_at = Instant::now();
-        let identity = Identity::load(&config)?;
+        let (epochs, keys) = (read_genesis(&config)?, read_validator_keys(&config)?);
         check_packing_width(config.threads)?;
-        check_proof_parameters(&identity.genesis)?;
+        check_proof_parameters(epochs.genesis())?;
         fit_descriptor_limit(&mut config)?;
-        let access = Arc::new(AccessControl::new(&config, &identity)?);
         let (supervisor, threads) = (Supervisor::new(), config.threads);
-        let genesis_root = identity.committee.genesis_root();
+        let genesis_root = epochs.genesis_root();
 
         let options = Options { proof_margin: config.storage.proof_margin, ..Options::default() };
         let (storage, mut recovered) = Storage::open(&config.data_dir, genesis_root, options)?;
+        let membership = Arc::new(Membership::load(epochs.clone(), &storage)?);
+        let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;
+        let find_identity = || Identity::find(&epochs, &keys);
+        api_runtime
+            .block_on(fetch_epochs_until(&membership, &config, || find_identity().is_some()));
+        let identity = Arc::new(find_identity().ok_or_else(|| NodeError::NotValidator {
+            key_file: config.key_file.clone(),
+            epoch: epochs.get_latest().epoch(),
+        })?);
+        membership.publish_addresses(&identity, &config.advertise);
+        let access = Arc::new(AccessControl::new(&config, &identity)?);
         let head = get_finalized_head(&recovered.state);
         let jobs = supervisor.build_pool("job", Priority::Voting, threads.get_job_count())?;
         let accounts = jobs.install(|| {
@@ -103,9 +126,10 @@ impl Node {
         let metrics = Arc::new(Metrics::new());
         let account_count = accounts.state.account_count();
         let proof_system = jobs.install(|| StarkProofSystem::new(metrics.clone(), account_count));
+        let epoch = epochs.get_epoch_at(head.height.next());
         let context = Context {
-            committee: identity.committee.clone(),
-            members: identity.members.clone(),
+            committee: epoch.committee.clone(),
+            members: epoch.members.clone(),
             index: identity.index,
             signer: identity.keys.clone(),
             proof_system: Arc::new(proof_system),
@@ -116,18 +140,25 @@ impl Node {
             Replica::new(context.clone(), config.replica.clone(), recovered.state, seed, now)?;
 
         let peer_runtime = build_runtime("peer", Priority::Voting, threads.get_io_count())?;
-        let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;
         let (api_listener, api_address) = bind_listener(config.api_listen, &api_runtime)?;
-        let (network, inboxes) = start_network(&config, &identity, &peer_runtime)?;
+        let (network, inboxes) = start_network(&config, &identity, &membership, &peer_runtime)?;
         let (peer_handle, api_handle) =
             (peer_runtime.handle().clone(), api_runtime.handle().clone());
         let runtimes = vec![peer_runtime, api_runtime];
-        let node = Self { supervisor: supervisor.clone(), api_address, access, runtimes };
+        let node = Self {
+            supervisor: supervisor.clone(),
+            api_address,
+            access,
+            identity: identity.clone(),
+            membership: membership.clone(),
+            runtimes,
+        };
 
         let validator = identity.index;
         start_services(Resources {
             config: Arc::new(config),
-            identity: Arc::new(identity),
+            identity,
+            membership,
             supervisor,
             metrics,
             storage,
@@ -165,14 +196,15 @@ impl Node {
         self.shut_down()
     }
 
-    fn reload_readers(&self, config_path: &Path) {
+    fn reload_config(&self, config_path: &Path) {
         match NodeConfig::load(config_path) {
             Ok(config) => {
                 self.access.set_readers(config.access.readers.clone());
+                self.membership.publish_addresses(&self.identity, &config.advertise);
                 let readers = config.access.readers.keys();
                 tracing::info!(
                     ?readers,
-                    "reloaded the readers on SIGHUP; other keys need a restart"
+                    "reloaded the readers and [advertise] on SIGHUP; other keys need a restart"
                 );
             }
             Err(error) => tracing::error!(%error, "SIGHUP left the readers unchanged"),
@@ -221,16 +253,16 @@ fn bind_listener(
 fn start_network(
     config: &NodeConfig,
     identity: &Identity,
+    membership: &Arc<Membership>,
     runtime: &Runtime,
 ) -> Result<(Network, Inboxes), NodeError> {
-    let peers = config.peers.iter().zip(&identity.genesis.members).map(|(address, member)| {
-        PeerConfig { address: address.clone(), identity_key: member.identity_key }
-    });
+    let server = membership.clone();
     let network_config = NetworkConfig {
-        genesis_root: identity.committee.genesis_root(),
+        genesis_root: identity.epochs.genesis_root(),
         index: identity.index,
         identity_secret: identity.keys.get_identity_secret(),
-        peers: peers.collect(),
+        peers: membership.list_peers(config),
+        public_handler: Arc::new(move |query| server.answer_query(query)),
         silence_timeout: DEFAULT_SILENCE_TIMEOUT,
     };
     let (listener, _) = bind_listener(config.peer_listen, runtime)?;

@@ -158,7 +158,7 @@ impl CertifiedState {
         let start = match snapshot {
             None => genesis()?,
             Some(snapshot) if snapshot.height == Height(0) => {
-                Self::new(snapshot, FinalityCertificate::genesis(&identity.committee).into_inner())?
+                Self::new(snapshot, identity.epochs.get_genesis_certificate().into_inner())?
             }
             Some(snapshot) => {
                 let certificate = storage.read_certificate(snapshot.height)?;
@@ -171,8 +171,9 @@ impl CertifiedState {
     /// Fails unless the accounts file matches the genesis descriptor.
     pub fn load_genesis(config: &NodeConfig, identity: &Identity) -> Result<Self, NodeError> {
         let path = &config.accounts_file;
-        let (accounts, quotas) = (read_genesis_accounts(path)?, identity.genesis.get_quotas());
-        let certificate = FinalityCertificate::genesis(&identity.committee).into_inner();
+        let (accounts, quotas) =
+            (read_genesis_accounts(path)?, identity.epochs.genesis().get_quotas());
+        let certificate = identity.epochs.get_genesis_certificate().into_inner();
         Self::new(Snapshot { height: Height(0), accounts, quotas }, certificate).map_err(|_| {
             let genesis_file = config.genesis_file.display();
             NodeError::from_file(path, format!("these are not the accounts of {genesis_file}"))

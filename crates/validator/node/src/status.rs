@@ -10,7 +10,7 @@ use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhas
 use silverbrook_network::Network;
 use silverbrook_replica::{Phase, Status};
 use silverbrook_storage::Storage;
-use silverbrook_types::Height;
+use silverbrook_types::{Height, ValidatorIndex};
 use tokio::sync::watch;
 
 use crate::NodeConfig;
@@ -83,7 +83,7 @@ pub(crate) fn build_status(handles: &Handles) -> NodeStatus {
     let applied = handles.read_store.get_applied_height();
     let mut node_status = NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
-        genesis_root: handles.identity.committee.genesis_root(),
+        genesis_root: handles.identity.epochs.genesis_root(),
         validator: handles.identity.index,
         is_ready: view.ready_height.is_some_and(|height| applied >= height),
         is_warming_up: view.is_warming_up,
@@ -119,9 +119,10 @@ pub(crate) fn build_status(handles: &Handles) -> NodeStatus {
     node_status
 }
 
-pub(crate) fn collect_observations(handles: &Handles) -> Observations<'_> {
+pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     let view = handles.replica_view.read().clone();
-    let (quorum, disk) = (handles.identity.committee.quorum(), read_disk_usage(handles));
+    let latest = handles.identity.epochs.get_latest();
+    let (quorum, disk) = (latest.committee.quorum(), read_disk_usage(handles));
     let is_blocked = |since: Instant| since.elapsed() >= BLOCKED_THRESHOLD;
     let is_isolated = handles.report_exchange.lock().count_connected() < quorum;
     let state = ReportedState {
@@ -137,10 +138,13 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations<'_> {
         has_history_gap: find_history_gap(handles).is_some(),
         is_disk_low: disk.available_bytes < disk.total_bytes / 100 * LOW_DISK_PERCENT,
     };
+    let get_name = |validator: ValidatorIndex| {
+        (validator, latest.descriptor.members[validator.as_usize()].name.clone())
+    };
     let muted = handles.network.list_muted_peers();
     Observations {
         now: get_time(handles.started_at),
-        names: handles.identity.genesis.members.iter().map(|member| &*member.name).collect(),
+        names: latest.committee.validators().map(get_name).collect(),
         quorum,
         state,
         banned: muted.into_iter().chain(view.status.banned_validators).sorted().dedup().collect(),

@@ -11,6 +11,7 @@ use silverbrook_network::{Inboxes, Network};
 use silverbrook_replica::{Context, Replica};
 use silverbrook_storage::Storage;
 use silverbrook_types::Height;
+use silverbrook_types::limits::MAX_MEMBERS;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
@@ -19,6 +20,7 @@ use crate::admission::{self, create_request_filter};
 use crate::aggregation::{self, AggregationHandle, run_aggregation};
 use crate::driver::{self, Driver, Workers};
 use crate::driver_handle::DriverHandle;
+use crate::epochs::{self, Membership, start_epoch_service};
 use crate::finalized::{FINALIZED_EVENT_CAPACITY, FinalizedHead};
 use crate::health::{self, HealthHandle, start_health};
 use crate::http::{self, AccessControl};
@@ -39,6 +41,7 @@ use crate::{NodeConfig, NodeError};
 pub(crate) struct Resources {
     pub config: Arc<NodeConfig>,
     pub identity: Arc<Identity>,
+    pub membership: Arc<Membership>,
     pub supervisor: Supervisor,
     pub metrics: Arc<Metrics>,
     pub storage: Storage,
@@ -61,7 +64,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let Resources { head, inboxes, replica, jobs, api_runtime, started_at, .. } = resources;
     let (driver, driver_channels) = DriverHandle::new(replica.peers().clone());
     let read_store = Arc::new(ReadStore::new(resources.accounts));
-    let receipts = Arc::new(Receipts::new(identity.committee.genesis_root()));
+    let receipts = Arc::new(Receipts::new(identity.epochs.genesis_root()));
     let request_filter = Arc::new(RwLock::new(create_request_filter(head)));
     let replica_view = Arc::new(RwLock::new(ReplicaView::default()));
     let finalized_events = broadcast::Sender::new(FINALIZED_EVENT_CAPACITY);
@@ -70,8 +73,19 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         watch::Sender::new(storage.read_aggregate()?.map_or(Height(0), |(height, _)| height));
     let aggregation = Arc::new(AggregationHandle::default());
     let health = Arc::new(HealthHandle::default());
-    let report_exchange = Arc::new(Mutex::new(ReportExchange::new(identity.committee.size())));
+    let report_exchange = Arc::new(Mutex::new(ReportExchange::new(MAX_MEMBERS)));
     let write_monitor = Arc::new(WriteMonitor::default());
+
+    let membership = resources.membership;
+    let handles = Arc::new(epochs::Handles {
+        config: config.clone(),
+        identity: identity.clone(),
+        supervisor: supervisor.clone(),
+        storage: storage.clone(),
+        network: network.clone(),
+        membership: membership.clone(),
+    });
+    start_epoch_service(&handles, &api_runtime);
 
     let notify =
         run_notifier(receipts.clone(), request_filter.clone(), finalized_events.subscribe());
@@ -209,6 +223,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let handles = Arc::new(http::Handles {
         config,
         identity,
+        membership,
         supervisor,
         metrics,
         storage,

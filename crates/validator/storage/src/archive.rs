@@ -4,10 +4,13 @@ use std::fs::File;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use rayon::prelude::*;
 use serde::Serialize;
 use silverbrook_types::limits::MAX_HEIGHT;
-use silverbrook_types::{Committee, Digest, FinalizedBatch, Height, encode};
+use silverbrook_types::{
+    CertifiedSeal, Digest, EpochHistory, FinalizedBatch, Height, SealChain, encode,
+};
 
 use crate::codec::decode_certificate;
 use crate::disk::Directory;
@@ -50,7 +53,7 @@ pub enum ArchiveDefect {
 /// It ends after its first error.
 pub struct ArchiveReader<'a> {
     path: PathBuf,
-    committee: &'a Committee,
+    epochs: &'a EpochHistory,
     frames: FrameReader,
     /// `operation_count` and `bytes` cover what was read so far.
     summary: ArchiveSummary,
@@ -63,13 +66,12 @@ pub struct ArchiveReader<'a> {
 /// file `archive`.
 pub fn export_archive(
     data_directory: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     (first_height, last_height): (Option<Height>, Option<Height>),
     archive: &Path,
     progress: Progress,
 ) -> Result<ArchiveSummary> {
-    let history =
-        History::open_read_only(&Directory::new(data_directory, committee.genesis_root()))?;
+    let history = History::open_read_only(&Directory::new(data_directory, epochs.genesis_root()))?;
     let first_height = first_height.unwrap_or(history.find_first_unpruned());
     let last_height = last_height.unwrap_or(history.get_finalized_height());
     history.check_retained(first_height)?;
@@ -78,23 +80,23 @@ pub fn export_archive(
         let message = format!("first height {first_height} is above last height {last_height}");
         return Err(StorageError::InvalidQuery(message));
     }
-    write_archive(&history, committee, first_height.0..last_height.next().0, archive, progress)
+    write_archive(&history, epochs, first_height.0..last_height.next().0, archive, progress)
 }
 
 /// Checks that `archive` holds consecutive certified batches of this ledger, and passes each to
 /// `visit` once it is checked.
 pub fn verify_archive(
     archive: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     mut visit: impl FnMut(&FinalizedBatch),
 ) -> Result<ArchiveSummary> {
-    let mut reader = ArchiveReader::open(archive, committee)?;
+    let mut reader = ArchiveReader::open(archive, epochs)?;
     reader.try_for_each(|finalized| finalized.map(|finalized| visit(&finalized)))?;
     Ok(reader.summary)
 }
 
 impl<'a> ArchiveReader<'a> {
-    pub fn open(path: &Path, committee: &'a Committee) -> Result<Self> {
+    pub fn open(path: &Path, epochs: &'a EpochHistory) -> Result<Self> {
         let reject = |defect| StorageError::Archive { path: path.to_owned(), defect };
         let explain_damage = |error| match error {
             StorageError::Damaged { .. } => reject(ArchiveDefect::Header),
@@ -103,16 +105,17 @@ impl<'a> ArchiveReader<'a> {
         if !has_magic(path).context("read", path)? {
             return Err(reject(ArchiveDefect::Format));
         }
-        let (directory, name) = split_path(path, committee)?;
+        let (directory, name) = split_path(path, epochs)?;
         let frames = FrameReader::open(&directory, name).map_err(explain_damage)?;
         let (payload, bytes) = frames.read_frame(FILE_HEADER_BYTES).map_err(explain_damage)?;
         let is_valid = |&(first, last): &_| 1 <= first && first <= last && last < MAX_HEIGHT;
-        let heights = borsh::from_slice::<(u64, u64)>(&payload).ok().filter(is_valid);
-        let (first, last) = heights.ok_or_else(|| reject(ArchiveDefect::Format))?;
+        let header = decode_header(&payload).filter(|(heights, _)| is_valid(heights));
+        let ((first, last), seals) = header.ok_or_else(|| reject(ArchiveDefect::Format))?;
+        epochs.append_seals(&seals)?;
         let (first_height, last_height) = (Height(first), Height(last));
         Ok(Self {
             path: path.to_owned(),
-            committee,
+            epochs,
             frames,
             summary: ArchiveSummary { first_height, last_height, operation_count: 0, bytes },
             unread: first..last + 1,
@@ -143,7 +146,7 @@ impl<'a> ArchiveReader<'a> {
 
     /// A copy that another program made may not be durable yet.
     pub(crate) fn sync_file(&self) -> Result<()> {
-        let (directory, _) = split_path(&self.path, self.committee)?;
+        let (directory, _) = split_path(&self.path, self.epochs)?;
         File::open(&self.path).and_then(|file| file.sync_all()).context("sync", &self.path)?;
         directory.sync()
     }
@@ -153,7 +156,7 @@ impl<'a> ArchiveReader<'a> {
         let frames = heights.into_iter().map(Height).map(|at| Ok((at, self.read_frame(at)?)));
         let frames = frames.collect::<Result<Vec<_>>>()?.into_par_iter();
         let decoded =
-            frames.map(|(height, bytes)| decode_certified_batch(self.committee, height, &bytes));
+            frames.map(|(height, bytes)| decode_certified_batch(self.epochs, height, &bytes));
         let group = decoded.collect::<Vec<_>>().into_iter().collect::<Result<Vec<_>>>()?;
         for finalized in &group {
             let header = finalized.header();
@@ -213,7 +216,7 @@ impl Iterator for ArchiveReader<'_> {
 /// The file gets its name only after it was read back and verified.
 pub(crate) fn write_archive(
     history: &History,
-    committee: &Committee,
+    epochs: &EpochHistory,
     heights: Range<u64>,
     archive: &Path,
     progress: Progress,
@@ -223,27 +226,37 @@ pub(crate) fn write_archive(
         Err(_) => Ok(()),
     };
     check_unused()?;
-    let (directory, name) = split_path(archive, committee)?;
+    let (directory, name) = split_path(archive, epochs)?;
     history.root.check_outside(&directory.path)?;
     let mut writer = FrameWriter::create(&directory)?;
-    writer.append_frame(&encode(&(heights.start, heights.end - 1)))?;
+    history.load_epochs(epochs)?;
+    let chain = epochs.get_chain_to(epochs.get_epoch_at(Height(heights.end - 1)).epoch());
+    writer.append_frame(&encode(&(heights.start, heights.end - 1, chain)))?;
     for height in heights.map(Height) {
         report_progress(progress, height)?;
         writer.append_frame(&history.read_encoded(height)?)?;
     }
-    let summary = ArchiveReader::open(writer.get_path(), committee)?.verify_all(progress)?;
+    let summary = ArchiveReader::open(writer.get_path(), epochs)?.verify_all(progress)?;
     check_unused()?;
     writer.publish(name).map(|()| summary)
+}
+
+/// The first and last height, and the seals that lead to the last one's epoch.
+fn decode_header(mut payload: &[u8]) -> Option<((u64, u64), Vec<CertifiedSeal>)> {
+    Some((
+        BorshDeserialize::deserialize(&mut payload).ok()?,
+        SealChain::decode_all(payload).ok()?.0,
+    ))
 }
 
 pub(crate) fn report_progress(progress: Progress, height: Height) -> Result<()> {
     progress(height).continue_value().ok_or(StorageError::Interrupted)
 }
 
-fn split_path<'a>(path: &'a Path, committee: &Committee) -> Result<(Directory, &'a str)> {
+fn split_path<'a>(path: &'a Path, epochs: &EpochHistory) -> Result<(Directory, &'a str)> {
     let name = path.file_name().and_then(|name| name.to_str()).ok_or_else(|| {
         StorageError::InvalidQuery(format!("{} does not end in a UTF-8 file name", path.display()))
     })?;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    Ok((Directory::new(parent.unwrap_or(Path::new(".")), committee.genesis_root()), name))
+    Ok((Directory::new(parent.unwrap_or(Path::new(".")), epochs.genesis_root()), name))
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{Committee, FinalizedBatch, Height};
+use silverbrook_types::{EpochHistory, FinalizedBatch, Height};
 
 use crate::archive::{report_progress, write_archive};
 use crate::backup::check_not_backup;
@@ -34,21 +34,20 @@ pub struct ImportSummary {
 /// fails afterwards if a height is missing from both.
 pub fn extend_archives(
     data_directory: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     archive_directory: &Path,
     progress: Progress,
 ) -> Result<ExportSummary> {
-    let history =
-        History::open_read_only(&Directory::new(data_directory, committee.genesis_root()))?;
+    let history = History::open_read_only(&Directory::new(data_directory, epochs.genesis_root()))?;
     history.root.check_outside(archive_directory)?;
-    Directory::new(archive_directory, committee.genesis_root()).create()?;
-    let archives = list_archives(archive_directory, committee)?.into_iter();
+    Directory::new(archive_directory, epochs.genesis_root()).create()?;
+    let archives = list_archives(archive_directory, epochs)?.into_iter();
     let archived: RangeSet<_> = archives.map(|(_, range)| range.start.0..range.end.0).collect();
     let mut summary = ExportSummary::default();
     for mut unarchived in archived.gaps(&history.get_retained()) {
         while let Some(heights) = take_file_heights(&history, &mut unarchived)? {
             let path = archive_directory.join(format_range_name(&heights, EXTENSION));
-            summary.archives.push(write_archive(&history, committee, heights, &path, progress)?);
+            summary.archives.push(write_archive(&history, epochs, heights, &path, progress)?);
         }
     }
     match history.list_gaps().iter().find_map(|gap| archived.gaps(gap).next()) {
@@ -59,15 +58,15 @@ pub fn extend_archives(
 
 /// The file `path`, or the `*.archive` files of that directory, each with its heights and sorted by
 /// them. They may overlap or leave gaps.
-pub fn list_archives(path: &Path, committee: &Committee) -> Result<Vec<(PathBuf, Range<Height>)>> {
+pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf, Range<Height>)>> {
     let mut paths = vec![path.to_owned()];
     if path.is_dir() {
-        let names = Directory::new(path, committee.genesis_root()).list()?;
+        let names = Directory::new(path, epochs.genesis_root()).list()?;
         paths = names.iter().map(|name| path.join(name)).collect();
         paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
     }
     let read_heights = |path: PathBuf| {
-        ArchiveReader::open(&path, committee).map(|reader| (path, reader.get_heights()))
+        ArchiveReader::open(&path, epochs).map(|reader| (path, reader.get_heights()))
     };
     let mut archives = paths.into_iter().map(read_heights).collect::<Result<Vec<_>>>()?;
     archives.sort_by_key(|(_, heights)| (heights.start, heights.end));
@@ -78,14 +77,14 @@ pub fn list_archives(path: &Path, committee: &Committee) -> Result<Vec<(PathBuf,
 /// `height`, it considers only that batch.
 pub fn search_archives<T>(
     archives: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     height: Option<Height>,
     select: impl Fn(&FinalizedBatch) -> Option<T>,
 ) -> Result<Option<(FinalizedBatch, T)>> {
-    let mut candidates = list_archives(archives, committee)?;
+    let mut candidates = list_archives(archives, epochs)?;
     candidates.retain(|(_, heights)| height.is_none_or(|height| heights.contains(&height)));
     for (path, _) in candidates {
-        let mut reader = ArchiveReader::open(&path, committee)?;
+        let mut reader = ArchiveReader::open(&path, epochs)?;
         reader.skip_below(height.unwrap_or_default())?;
         for finalized in reader.take(height.map_or(usize::MAX, |_| 1)) {
             let finalized = finalized?;
@@ -102,20 +101,20 @@ pub fn search_archives<T>(
 /// It adds none above that history, because a certificate without a proof finalizes nothing.
 pub fn import_archives(
     data_directory: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     archives: &Path,
     progress: Progress,
 ) -> Result<ImportSummary> {
-    let root = Directory::new(data_directory, committee.genesis_root());
+    let root = Directory::new(data_directory, epochs.genesis_root());
     check_not_backup(&root)?;
     History::open_read_only(&root)?;
     let _lock = root.lock()?;
     let history = History::open_read_only(&root)?;
     let (mut first_height, mut imported_heights) = (history.get_first_height(), 0);
-    for (path, heights) in list_archives(archives, committee)? {
+    for (path, heights) in list_archives(archives, epochs)? {
         let mut copier = history.log.start_copy();
         let count = history.get_finalized_height().0.saturating_sub(heights.start.0);
-        for finalized in ArchiveReader::open(&path, committee)?.take(count as usize) {
+        for finalized in ArchiveReader::open(&path, epochs)?.take(count as usize) {
             let finalized = finalized?;
             let height = finalized.header().height;
             report_progress(progress, height)?;

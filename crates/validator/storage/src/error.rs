@@ -16,6 +16,8 @@ pub type Result<T> = std::result::Result<T, StorageError>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
+    #[error("invalid epoch chain: {0}")]
+    EpochChain(#[from] silverbrook_types::SealError),
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("an earlier write failed; free disk space or repair the disk, then restart")]

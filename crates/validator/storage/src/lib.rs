@@ -17,6 +17,7 @@ mod batch_cache;
 mod blobs;
 mod codec;
 mod disk;
+mod epochs;
 mod error;
 mod frame;
 mod gaps;

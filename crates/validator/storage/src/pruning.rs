@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde::Serialize;
-use silverbrook_types::{Committee, Height};
+use silverbrook_types::{EpochHistory, Height};
 
 use crate::backup::check_not_backup;
 use crate::blobs::read_aggregate;
@@ -57,12 +57,12 @@ pub enum PruneLimit {
 /// deduplication window of the newest snapshot under the aggregate.
 pub fn prune_history(
     data_directory: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     archives: &Path,
     policy: PrunePolicy,
     progress: Progress,
 ) -> Result<PruneSummary> {
-    let root = Directory::new(data_directory, committee.genesis_root());
+    let root = Directory::new(data_directory, epochs.genesis_root());
     check_not_backup(&root)?;
     let history = History::open_read_only(&root)?;
     let (previous_height, first_unpruned) =
@@ -88,14 +88,14 @@ pub fn prune_history(
         limits.into_iter().min_by_key(|&(height, _)| height).expect("the array is not empty");
 
     let mut archived_end = previous_height;
-    for (path, heights) in list_archives(archives, committee)? {
+    for (path, heights) in list_archives(archives, epochs)? {
         let is_useful = archived_end < limit.min(heights.end) && heights.start < limit;
         // A single file is always checked, because the caller may rely on the result.
         if !is_useful && archives.is_dir() {
             continue;
         }
         root.check_outside(&path)?;
-        let reader = ArchiveReader::open(&path, committee)?;
+        let reader = ArchiveReader::open(&path, epochs)?;
         reader.sync_file()?;
         reader.verify_all(progress)?;
         let skipped = archived_end.0..heights.start.0;

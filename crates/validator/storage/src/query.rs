@@ -7,7 +7,7 @@ use silverbrook_api::{self as api, Cursor};
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     AccountId, AccountOwners, Amount, ChainIndex, ExecutedRequest, FeedTransfer, FinalizedBatch,
-    Height, Member, MemberIndex, Outcome, Reference, Request, RequestKey, Transfer,
+    Height, MemberIndex, MemberRecord, Outcome, Reference, Request, RequestKey, Transfer,
 };
 
 use crate::index::{
@@ -281,7 +281,7 @@ impl Storage {
 
 impl StatementEntry {
     /// The entry as the API shows it, with its counterparty's name from `members`.
-    pub fn describe_entry(&self, members: &[Member]) -> api::StatementEntry {
+    pub fn describe_entry(&self, members: &[Arc<MemberRecord>]) -> api::StatementEntry {
         let Self { ref record, counterparty, balance } = *self;
         let record = api::TransferRecord {
             height: record.position.height,

@@ -1,14 +1,14 @@
 //! Checks a batch that comes from outside: from a peer or from an archive.
 
 use silverbrook_circuit2::history::is_entry_of;
-use silverbrook_types::{Committee, FinalizedBatch, Height, ReceiptTree};
+use silverbrook_types::{EpochHistory, FinalizedBatch, Height, ReceiptTree};
 
 use crate::{Result, StorageError, codec};
 
 /// Decodes the compact encoding of the batch at `height`, and checks that a quorum certified exactly
 /// these requests and outcomes for that height.
 pub fn decode_certified_batch(
-    committee: &Committee,
+    epochs: &EpochHistory,
     height: Height,
     bytes: &[u8],
 ) -> Result<FinalizedBatch> {
@@ -18,12 +18,13 @@ pub fn decode_certified_batch(
     if header.height != height {
         return Err(reject(&format!("its certificate is for height {}", header.height)));
     }
-    finalized.certificate.clone().verify(committee).map_err(|error| reject(&error.to_string()))?;
+    epochs
+        .verify_certificate(finalized.certificate.clone())
+        .map_err(|error| reject(&error.to_string()))?;
     if finalized.batch.compute_digest() != header.batch_digest {
         return Err(reject("its requests do not match the certified batch digest"));
     }
-    let receipts =
-        ReceiptTree::new(committee.genesis_root(), &finalized.batch, &finalized.outcomes);
+    let receipts = ReceiptTree::new(epochs.genesis_root(), &finalized.batch, &finalized.outcomes);
     if receipts.map(|receipts| receipts.root()) != Some(header.receipt_root) {
         return Err(reject("its outcomes do not match the certified receipt root"));
     }

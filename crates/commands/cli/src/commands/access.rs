@@ -11,7 +11,9 @@ use silverbrook_cli_support::genesis_directory::DESCRIPTOR_FILE;
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_cli_support::profile::{PROFILE_FILE, Profile, ValidatorUrls};
 use silverbrook_client::{Endpoint, get_unix_time_ms};
-use silverbrook_types::{FormatVersion, GenesisDescriptor, GenesisRoot, ValidatorIndex};
+use silverbrook_types::{
+    EpochHistory, FormatVersion, GenesisDescriptor, GenesisRoot, ValidatorIndex,
+};
 
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, ensure_input};
@@ -91,7 +93,8 @@ impl TokenArguments {
     fn print_token(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let (validator, endpoint) = session.select_endpoint(self.validator)?;
-        let audience = KeyDirectory::from_genesis(session.client.genesis()).get_audience(validator);
+        let audience = KeyDirectory::new(session.client.epochs()).get_audience(validator);
+        let audience = audience.ok_or("it was removed").blame_input("--validator")?;
         let expiry_ms = get_unix_time_ms() + u64::from(self.days) * DAY_MS;
         let token = AccessToken::sign(&session.load_access_key()?, audience, expiry_ms).to_string();
         print_json(&json!({ "token": token, "url": endpoint.url(), "expiry_ms": expiry_ms }))
@@ -123,7 +126,11 @@ impl ReaderArguments {
             let status: NodeStatus = self.fetch_json(url, paths::STATUS).await?;
             self.check_root(url, status.genesis_root)?;
             let index = status.validator;
-            let member = genesis.members.get(index.as_usize());
+            let epochs = EpochHistory::new(genesis.clone())?;
+            if index.as_usize() >= genesis.members.len() {
+                Endpoint::new(url)?.fetch_epochs(&epochs).await?;
+            }
+            let member = epochs.get_latest().descriptor.members.get(index.as_usize()).cloned();
             let member = member.ok_or("it is not a validator of this ledger").blame_input(url)?;
             tracing::info!("{url} is validator {index}, of the member {:?}", member.name);
             preferred_validator.get_or_insert(index);

@@ -46,7 +46,7 @@ impl Arguments {
                 client.get_account(self.account, min_height, timeout).await?
             };
         if let Some(path) = &self.proof {
-            let proof = ProofFile::from_account(client.genesis(), &verified);
+            let proof = ProofFile::from_account(client.epochs(), &verified);
             OutputFile::create(path, |bytes| ProofFile::holds_balance(bytes, self.account))?
                 .commit_bytes(&proof.encode())?;
         }

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
+use borsh::BorshDeserialize;
 use serde_json::json;
 use silverbrook_node::{Evidence, verify_evidence};
 use silverbrook_storage::read_evidence_file;
-use silverbrook_types::{Committee, GenesisDescriptor};
+use silverbrook_types::{EpochHistory, GenesisDescriptor, SealChain};
 
 use crate::error::InputContext;
 use crate::files::{print_json, read_json};
@@ -22,12 +23,16 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let genesis: GenesisDescriptor = read_json(&self.genesis_file)?;
-        let committee = Committee::new(&genesis).blame_input(self.genesis_file.display())?;
+        let epochs = EpochHistory::new(genesis).blame_input(self.genesis_file.display())?;
         let (_, bytes) =
-            read_evidence_file(&self.file, committee.genesis_root()).blame_input("FILE")?;
-        let evidence: Evidence = borsh::from_slice(&bytes).blame_input(self.file.display())?;
+            read_evidence_file(&self.file, epochs.genesis_root()).blame_input("FILE")?;
+        let mut bytes = &bytes[..];
+        let evidence = Evidence::deserialize(&mut bytes).blame_input(self.file.display())?;
+        let seals = SealChain::decode_all(bytes).blame_input(self.file.display())?;
+        epochs.append_seals(&seals.0).blame_input(self.file.display())?;
+        let epoch = epochs.get_latest();
         let offender = evidence.get_offender();
-        let is_valid = verify_evidence(&evidence, &genesis, &committee)?;
+        let is_valid = verify_evidence(&evidence, epochs.genesis(), &epoch.committee)?;
         print_json(&json!({
             "valid": is_valid,
             "kind": match evidence {
@@ -35,7 +40,7 @@ impl Arguments {
                 Evidence::UnsoundProof { .. } => "unsound_proof",
             },
             "validator": offender,
-            "name": genesis.members.get(offender.as_usize()).map(|member| &member.name),
+            "name": epoch.descriptor.members.get(offender.as_usize()).map(|member| &member.name),
         }))?;
         anyhow::ensure!(is_valid, "the file does not show that validator {offender} misbehaved");
         Ok(())

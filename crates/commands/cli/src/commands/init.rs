@@ -174,6 +174,7 @@ impl Arguments {
             peer_listen: self.peer_listen.unwrap_or(select_listen_address(peer_host, peer_port)),
             peers: declarations.iter().map(|d| d.peer_address.clone()).collect(),
             access: AccessConfig { tls_names: vec![api_host.to_owned()], ..Default::default() },
+            advertise: Default::default(),
             threads: Default::default(),
             replica: Default::default(),
             limits: Default::default(),

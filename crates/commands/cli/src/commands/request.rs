@@ -10,8 +10,7 @@ use silverbrook_client::{
 };
 use silverbrook_storage::search_archives;
 use silverbrook_types::{
-    Height, MemberIndex, MemberRegistry, Operation, Request, RequestId, RequestKey, SignedRequest,
-    Transfer,
+    Height, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest, Transfer,
 };
 
 use super::transfer::find_pending_commands;
@@ -61,10 +60,10 @@ impl Arguments {
             (None, Some(position)) => Proof::Calls(vec![self.fetch_call(&source, position).await?]),
             (None, None) => self.look_up_request(&source).await?,
         };
-        let genesis = source.session.client.genesis();
+        let epochs = source.session.client.epochs();
         let (mut output, file) = match &proof {
             Proof::Request(receipt) => {
-                (describe_receipt(receipt), ProofFile::from_receipt(genesis, receipt))
+                (describe_receipt(receipt), ProofFile::from_receipt(epochs, receipt))
             }
             Proof::Calls(calls) => {
                 ensure_input!(
@@ -72,7 +71,7 @@ impl Arguments {
                     "the request has {} calls, each with a receipt of its own; give --position",
                     calls.len()
                 );
-                (describe_calls(calls), ProofFile::from_call(genesis, &calls[0]))
+                (describe_calls(calls), ProofFile::from_call(epochs, &calls[0]))
             }
         };
         if let Some(path) = &self.receipt {
@@ -89,7 +88,7 @@ impl Arguments {
         let key = RequestKey { member, id: self.id.unwrap_or_default() };
         let height = self.position.map(|position| position.height);
         // Selects a request's index and a range of its calls.
-        let found = search_archives(archives, client.committee(), height, |finalized| {
+        let found = search_archives(archives, client.epochs(), height, |finalized| {
             let Some(position) = self.position else {
                 let mut requests = finalized.batch.requests.iter();
                 return Some((requests.position(|it| it.request.key == key)?, 0..usize::MAX));
@@ -101,7 +100,7 @@ impl Arguments {
             print_json(&json!({ "status": "unknown" }))?;
             bail!("{} holds no such request of member {member}", archives.display());
         };
-        let files = ProofFile::from_batch(client.genesis(), &finalized, request_index);
+        let files = ProofFile::from_batch(client.epochs(), &finalized, request_index);
         let mut verifier = ProofVerifier::new(client.committee().genesis_root());
         let mut calls = Vec::new();
         for file in
@@ -152,10 +151,9 @@ impl Arguments {
         source: &HistorySource,
         signed: SignedRequest,
     ) -> anyhow::Result<VerifiedReceipt> {
-        let signed = signed
-            .verify(&MemberRegistry::new(source.session.client.genesis()))
-            .blame_input("--resubmit")?
-            .into_inner();
+        source.session.fetch_latest_epoch();
+        let signed =
+            source.session.client.epochs().verify_past_request(signed).blame_input("--resubmit")?;
         let client = source.session.get_member_client(signed.request.key.member)?;
         let commands = find_pending_commands(&source.session, &signed.request);
         let pending = commands.claim_file(|stored: &SignedRequest| *stored == signed)?;

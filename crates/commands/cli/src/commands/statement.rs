@@ -230,7 +230,8 @@ impl Arguments {
         if self.has_start() {
             replay.check_start(period.after)?;
         }
-        let (account, members) = (self.account, &session.client.genesis().members);
+        let (account, members) =
+            (self.account, &session.client.epochs().get_latest().descriptor.members);
         let omitted_height = replay.get_omitted_height();
         let mut from_height = omitted_height.map_or(Height(0), Height::next);
         let (state, header) =

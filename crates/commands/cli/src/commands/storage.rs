@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressFinish};
 use serde::Serialize;
 use silverbrook_node::NodeConfig;
 use silverbrook_storage::{self as storage, PrunePolicy, StorageError};
-use silverbrook_types::{Committee, GenesisDescriptor, Height};
+use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
 
 use super::verify_history;
 use crate::error::{InputContext, InputError, ensure_input};
@@ -87,11 +87,11 @@ impl HistoryArguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Export { validator, output, from_height, to_height } => {
-                let (NodeConfig { data_dir, .. }, committee) = validator.load()?;
+                let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
                 let heights = (from_height, to_height);
                 if !output.is_dir() && !output.to_string_lossy().ends_with('/') {
                     return run_operation(|progress| {
-                        storage::export_archive(&data_dir, &committee, heights, &output, progress)
+                        storage::export_archive(&data_dir, &epochs, heights, &output, progress)
                     });
                 }
                 ensure_input!(
@@ -99,11 +99,11 @@ impl HistoryArguments {
                     "--from-height and --to-height need a file as --output, not a directory"
                 );
                 run_operation(|progress| {
-                    storage::extend_archives(&data_dir, &committee, &output, progress)
+                    storage::extend_archives(&data_dir, &epochs, &output, progress)
                 })
             }
             Self::Prune { validator, archive, min_age_days } => {
-                let (config, committee) = validator.load()?;
+                let (config, epochs) = validator.load()?;
                 let configured = config.storage.create_prune_policy();
                 let policy = PrunePolicy {
                     min_age_days: min_age_days.unwrap_or(configured.min_age_days),
@@ -111,13 +111,13 @@ impl HistoryArguments {
                     ..configured
                 };
                 run_operation(|progress| {
-                    storage::prune_history(&config.data_dir, &committee, &archive, policy, progress)
+                    storage::prune_history(&config.data_dir, &epochs, &archive, policy, progress)
                 })
             }
             Self::Import { validator, archive } => {
-                let (config, committee) = validator.load()?;
+                let (config, epochs) = validator.load()?;
                 run_operation(|progress| {
-                    storage::import_archives(&config.data_dir, &committee, &archive, progress)
+                    storage::import_archives(&config.data_dir, &epochs, &archive, progress)
                 })
             }
             Self::Verify(arguments) => arguments.run(),
@@ -130,25 +130,25 @@ impl BackupArguments {
         let (Self::Create { validator, .. }
         | Self::Verify { validator, .. }
         | Self::Restore { validator, .. }) = &self;
-        let (NodeConfig { data_dir, .. }, committee) = validator.load()?;
-        let root = committee.genesis_root();
+        let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
+        let root = epochs.genesis_root();
         run_operation(|progress| match &self {
             Self::Create { output, .. } => storage::create_backup(&data_dir, root, output),
-            Self::Verify { backup, .. } => storage::verify_backup(backup, &committee, progress),
+            Self::Verify { backup, .. } => storage::verify_backup(backup, &epochs, progress),
             Self::Restore { backup, .. } => storage::restore_backup(backup, root, &data_dir),
         })
     }
 }
 
 impl Validator {
-    fn load(&self) -> Result<(NodeConfig, Committee), InputError> {
+    fn load(&self) -> Result<(NodeConfig, EpochHistory), InputError> {
         let config = NodeConfig::load(&self.config).blame_input("--config")?;
-        read_committee(&config.genesis_file).map(|committee| (config, committee))
+        read_epochs(&config.genesis_file).map(|epochs| (config, epochs))
     }
 }
 
-fn read_committee(genesis_file: &Path) -> Result<Committee, InputError> {
-    Committee::new(&read_json::<GenesisDescriptor>(genesis_file)?)
+fn read_epochs(genesis_file: &Path) -> Result<EpochHistory, InputError> {
+    EpochHistory::new(read_json::<GenesisDescriptor>(genesis_file)?)
         .blame_input(genesis_file.display())
 }
 

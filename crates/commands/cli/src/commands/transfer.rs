@@ -9,8 +9,8 @@ use silverbrook_api::Cursor;
 use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, ProofFile, RequestSigner};
 use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{
-    AccountId, Amount, Call, Lane, MemberIndex, MemberRegistry, Operation, Outcome, Reference,
-    Request, RequestId, SignedRequest, Transfer, encode,
+    AccountId, Amount, Call, Lane, MemberIndex, Operation, Outcome, Reference, Request, RequestId,
+    SignedRequest, Transfer, encode,
 };
 
 use crate::arguments::parse_seconds;
@@ -219,10 +219,11 @@ impl SubmissionArguments {
                     Some((file, signed)) => {
                         tracing::warn!("resolving an identical command that was interrupted");
                         // A damaged request would be proved absent, and then paid again.
-                        let verified = signed
-                            .verify(&MemberRegistry::new(client.genesis()))
+                        let verified = client
+                            .epochs()
+                            .verify_past_request(signed)
                             .blame_input(file.path().display())?;
-                        (Some(file), verified.into_inner(), true)
+                        (Some(file), verified, true)
                     }
                     None => (commands.create_file(&new_request), new_request, false),
                 };
@@ -235,9 +236,7 @@ impl SubmissionArguments {
                     position: Cursor { height: saved.height(), index: saved.first_index() },
                     outcomes: saved.outcomes().to_vec(),
                     is_saved_earlier: is_resumed,
-                    receipt: Some(
-                        ProofFile::from_receipt(client.genesis(), saved.receipt()).into(),
-                    ),
+                    receipt: Some(ProofFile::from_receipt(client.epochs(), saved.receipt()).into()),
                 }),
                 Completion::Expired if is_resumed => {
                     pending_file.into_iter().try_for_each(PendingFile::remove)?;
@@ -279,7 +278,7 @@ impl SubmissionArguments {
             Some(receipt) => *receipt,
             None => {
                 let call = client.get_call_receipt(member, saved.position, self.timeout).await?;
-                ProofFile::from_call(client.genesis(), &call)
+                ProofFile::from_call(client.epochs(), &call)
             }
         };
         file.commit_bytes(&receipt.encode())

@@ -13,8 +13,8 @@ use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_state::State;
 use silverbrook_storage::{self as storage, TransferRecord};
 use silverbrook_types::{
-    AccountId, Amount, Committee, Digest, FinalityHeader, FinalizedBatch, GenesisDescriptor,
-    GenesisRoot, Height, MemberIndex, MemberRegistry, RequestId, StateRoot, decode_accounts_file,
+    AccountId, Amount, Digest, EpochHistory, FinalityHeader, FinalizedBatch, GenesisDescriptor,
+    GenesisRoot, Height, MemberIndex, RequestId, StateRoot, decode_accounts_file,
 };
 
 use crate::error::{InputContext, InputError, ensure_input};
@@ -71,12 +71,12 @@ struct TransferRow {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let descriptor: GenesisDescriptor = read_json(&self.genesis_file)?;
-        let committee = Committee::new(&descriptor).blame_input(self.genesis_file.display())?;
+        let epochs = EpochHistory::new(descriptor).blame_input(self.genesis_file.display())?;
         ensure_input!(
-            committee.genesis_root() == self.genesis_root,
+            epochs.genesis_root() == self.genesis_root,
             "{} has the genesis root {}, but --genesis-root is {}",
             self.genesis_file.display(),
-            committee.genesis_root(),
+            epochs.genesis_root(),
             self.genesis_root
         );
         let create_output =
@@ -89,7 +89,7 @@ impl Arguments {
             let height = batch.header().height;
             let current = match verifier.take() {
                 Some(current) => current,
-                None => self.create_verifier(&descriptor, height)?,
+                None => self.create_verifier(&epochs, height)?,
             };
             check_adjacent(&current, height)?;
             verifier = Some(current.verify_batch(batch)?);
@@ -100,10 +100,10 @@ impl Arguments {
         };
 
         let mut report = Report::default();
-        let archives = self.archive.iter().map(|path| storage::list_archives(path, &committee));
+        let archives = self.archive.iter().map(|path| storage::list_archives(path, &epochs));
         for archive in archives.flatten_ok() {
             let mut result = Ok(());
-            let summary = storage::verify_archive(&archive?.0, &committee, |batch| {
+            let summary = storage::verify_archive(&archive?.0, &epochs, |batch| {
                 if result.is_ok() {
                     result = verify_batch(batch);
                 }
@@ -129,10 +129,9 @@ impl Arguments {
 
     fn create_verifier(
         &self,
-        descriptor: &GenesisDescriptor,
+        epochs: &EpochHistory,
         first_height: Height,
     ) -> Result<HistoryVerifier, InputError> {
-        let members = MemberRegistry::new(descriptor);
         let default_path = self.genesis_file.with_file_name(ACCOUNTS_FILE);
         let path = self.genesis_accounts.as_ref().unwrap_or(&default_path);
         let missing_input = if first_height != Height(1) {
@@ -143,11 +142,12 @@ impl Arguments {
         if let Some(input) = missing_input {
             ensure_input!(self.genesis_accounts.is_none(), "a replay needs {input}");
             tracing::warn!("outcomes and state roots are not checked: a replay needs {input}");
-            return Ok(HistoryVerifier::without_replay(members));
+            return Ok(HistoryVerifier::without_replay(epochs.clone()));
         }
         let accounts = decode_accounts_file(&read_file(path)?).blame_input(path.display())?;
-        let state = State::new(accounts, descriptor.get_quotas()).blame_input(path.display())?;
-        HistoryVerifier::with_replay(members, state).ok_or_else(|| {
+        let state =
+            State::new(accounts, epochs.genesis().get_quotas()).blame_input(path.display())?;
+        HistoryVerifier::with_replay(epochs.clone(), state).ok_or_else(|| {
             InputError(format!("{} holds the accounts of another genesis", path.display()))
         })
     }

@@ -9,8 +9,8 @@ use crate::keys::EpochKeys;
 use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
     CertifiedSeal, Committee, Epoch, EpochDescriptor, FinalityCertificate, GenesisDescriptor,
-    GenesisError, GenesisRoot, Height, LedgerId, MemberRegistry, SealError, VerificationError,
-    Verified,
+    GenesisError, GenesisRoot, Height, LedgerId, MemberRegistry, RequestError, SealChain,
+    SealError, SignedRequest, VerificationError, Verified,
 };
 
 const SEALS_PER_CHUNK: usize = 64;
@@ -64,6 +64,10 @@ impl EpochHistory {
         state.ok_or(VerificationError::UnknownEpoch(epoch))
     }
 
+    pub fn get_genesis_certificate(&self) -> Verified<FinalityCertificate> {
+        FinalityCertificate::genesis(&self.get_epoch_at(Height(0)).committee)
+    }
+
     /// The epoch that orders `height`, if no later seal is missing. Height 0 is in epoch 0.
     pub fn get_epoch_at(&self, height: Height) -> Arc<EpochState> {
         let epochs = self.0.epochs.read();
@@ -88,11 +92,31 @@ impl EpochHistory {
         certificate.verify(&state.committee)
     }
 
+    /// Accepts a stored request whose signature was valid in any epoch, so that it is intact.
+    pub fn verify_past_request(
+        &self,
+        signed: SignedRequest,
+    ) -> Result<SignedRequest, RequestError> {
+        let (member, mut epochs) = (signed.request.key.member, self.0.epochs.read().clone());
+        epochs.dedup_by(|later, earlier| later.members.has_same_key(&earlier.members, member));
+        let results = epochs.iter().map(|state| signed.clone().verify(&state.members));
+        results.reduce(Result::or).expect("epoch 0 always exists").map(Verified::into_inner)
+    }
+
     /// The seals that lead from epoch `first` to epoch `last`, as far as they are known.
     pub fn list_seals(&self, first: Epoch, last: Epoch) -> Vec<CertifiedSeal> {
         let epochs = self.0.epochs.read();
         let states = epochs.iter().take(last.as_usize() + 1).skip(first.as_usize() + 1);
         states.filter_map(|state| state.previous_seal.clone()).collect()
+    }
+
+    pub fn list_all_seals(&self) -> Vec<CertifiedSeal> {
+        self.list_seals(Epoch(0), Epoch(u32::MAX))
+    }
+
+    /// The seals that a reader with only genesis needs for a certificate of `epoch`.
+    pub fn get_chain_to(&self, epoch: Epoch) -> SealChain {
+        SealChain(self.list_seals(Epoch(0), epoch))
     }
 
     /// The seals from that of epoch `first` on: one, and as many more as fit in a page.
@@ -157,6 +181,17 @@ impl EpochHistory {
         }
         epochs.extend(states.into_iter().skip(1));
         Ok(())
+    }
+}
+
+impl std::fmt::Debug for EpochHistory {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "EpochHistory({}, epoch {})",
+            self.genesis_root(),
+            self.get_latest().epoch()
+        )
     }
 }
 

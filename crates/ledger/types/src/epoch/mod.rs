@@ -4,6 +4,7 @@
 //! an epoch, and yields the next [`EpochDescriptor`]. An [`EpochHistory`] follows the certified seals
 //! from genesis, so it knows which keys may sign for each height.
 
+mod addresses;
 mod authorization;
 mod change;
 mod descriptor;
@@ -11,6 +12,7 @@ mod error;
 mod history;
 mod seal;
 
+pub use addresses::*;
 pub use change::*;
 pub use descriptor::*;
 pub use error::*;

@@ -29,6 +29,34 @@ pub struct CertifiedSeal {
     pub seal: Arc<Seal>,
 }
 
+/// The seals from genesis on, as the last field of a file. An empty chain takes no bytes, so a file of
+/// epoch 0 is the same as before there were epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SealChain(pub Vec<CertifiedSeal>);
+
+impl BorshSerialize for SealChain {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|seal| seal.serialize(writer))
+    }
+}
+
+impl SealChain {
+    pub fn decode_all(mut bytes: &[u8]) -> io::Result<Self> {
+        let seals = std::iter::from_fn(|| {
+            (!bytes.is_empty()).then(|| CertifiedSeal::deserialize(&mut bytes))
+        });
+        seals.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Reads the chain that leads to `epoch`.
+    pub fn read_to(reader: &mut impl io::Read, epoch: Epoch) -> io::Result<Self> {
+        (0..epoch.0)
+            .map(|_| CertifiedSeal::deserialize_reader(reader))
+            .collect::<Result<_, _>>()
+            .map(Self)
+    }
+}
+
 impl Seal {
     /// What the proof of the seal's batch applies to the state, in order.
     pub fn list_quota_changes(&self) -> Vec<QuotaChange> {

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
-use silverbrook_access::{AccessKey, AccessToken, KeyDirectory};
-use silverbrook_types::ValidatorIndex;
+use silverbrook_access::{AccessKey, AccessToken, Audience, KeyDirectory};
+use silverbrook_types::Ed25519PublicKey;
 
 const HOUR_MS: u64 = 3_600_000;
 /// Long enough that a clock that is days wrong does not stop reads. Only the validator for which a
@@ -21,7 +21,7 @@ struct TokenSigner {
     key: AccessKey,
     /// The expiry of all tokens in `headers`.
     expiry_ms: u64,
-    headers: HashMap<ValidatorIndex, HeaderValue>,
+    headers: HashMap<Ed25519PublicKey, HeaderValue>,
 }
 
 impl Credentials {
@@ -33,17 +33,21 @@ impl Credentials {
         *self.signer.lock() = Some(TokenSigner { key, expiry_ms: 0, headers: HashMap::new() });
     }
 
-    /// The `Authorization` header for `validator`. It changes once an hour, so that the validator
+    pub fn get_public_key(&self) -> Option<Ed25519PublicKey> {
+        self.signer.lock().as_ref().map(|signer| signer.key.get_public_key())
+    }
+
+    /// The `Authorization` header for `audience`. It changes once an hour, so that the validator
     /// rarely verifies a signature.
-    pub fn get_header(&self, validator: ValidatorIndex, now_ms: u64) -> Option<HeaderValue> {
+    pub fn get_header(&self, audience: Audience, now_ms: u64) -> Option<HeaderValue> {
         let mut signer = self.signer.lock();
         let TokenSigner { key, expiry_ms, headers } = signer.as_mut()?;
         let new_expiry_ms = now_ms.next_multiple_of(HOUR_MS) + TOKEN_LIFETIME_MS;
         if std::mem::replace(expiry_ms, new_expiry_ms) != new_expiry_ms {
             headers.clear();
         }
-        let header = headers.entry(validator).or_insert_with(|| {
-            let token = AccessToken::sign(key, self.directory.get_audience(validator), *expiry_ms);
+        let header = headers.entry(audience.identity_key).or_insert_with(|| {
+            let token = AccessToken::sign(key, audience, *expiry_ms);
             let mut header =
                 HeaderValue::try_from(format!("Bearer {token}")).expect("a token is hexadecimal");
             header.set_sensitive(true);

@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use silverbrook_access::{AccessKey, KeyDirectory};
 use silverbrook_api::{BORSH_CONTENT_TYPE, Problem};
-use silverbrook_types::{GenesisDescriptor, ValidatorIndex};
+use silverbrook_types::limits::MAX_MEMBERS;
+use silverbrook_types::{Ed25519PublicKey, EpochHistory, ValidatorIndex};
 use tokio::time::Instant;
 
 use self::credentials::Credentials;
@@ -41,10 +42,11 @@ pub struct Endpoint(Arc<EndpointState>);
 
 struct EndpointState {
     /// Empty if the client has no URL for the validator.
-    base_url: String,
+    base_url: Mutex<String>,
     /// `None` for an anonymous endpoint.
     identity: Option<(ValidatorIndex, Arc<Credentials>)>,
-    pool: ConnectionPool,
+    /// Created on first use, and again when the identity key that it checks is replaced.
+    pool: Mutex<Option<(Option<Ed25519PublicKey>, Arc<ConnectionPool>)>>,
     last_received_at: Mutex<Instant>,
 }
 
@@ -52,10 +54,18 @@ impl Client {
     /// Authenticates all later calls of this client and its clones with `key`: a member's transfer
     /// key, or the key of a reader. [`RequestSigner::new`](crate::RequestSigner::new) calls it.
     pub fn set_access_key(&self, key: AccessKey) {
-        // All endpoints share their credentials.
-        if let Some((_, credentials)) = &self.endpoints()[0].0.identity {
-            credentials.set_key(key);
+        self.get_credentials().set_key(key);
+    }
+
+    pub(crate) fn replace_access_key(&self, old_key: Ed25519PublicKey, key: AccessKey) {
+        if self.get_credentials().get_public_key() == Some(old_key) {
+            self.set_access_key(key);
         }
+    }
+
+    fn get_credentials(&self) -> &Credentials {
+        let identity = self.endpoints()[0].0.identity.as_ref();
+        &identity.expect("the endpoints of a client share its credentials").1
     }
 }
 
@@ -66,37 +76,46 @@ impl Endpoint {
         Ok(Self::from_parts(Some(parse_api_url(url)?), None))
     }
 
-    /// One endpoint for each validator, which checks that validator's identity key. An empty URL
+    /// One endpoint for each possible validator, which checks that validator's identity key. An empty URL
     /// gives an endpoint whose calls fail.
     pub(crate) fn create_all(
         urls: &[String],
-        genesis: &GenesisDescriptor,
+        epochs: &EpochHistory,
     ) -> Result<Vec<Self>, ClientError> {
-        let credentials = Arc::new(Credentials::new(KeyDirectory::from_genesis(genesis)));
-        let create_endpoint = |(url, index): (&String, u16)| {
+        let credentials = Arc::new(Credentials::new(KeyDirectory::new(epochs)));
+        let create_endpoint = |(url, index): (&str, u16)| {
             let url = (!url.is_empty()).then(|| parse_api_url(url).map(upgrade_url)).transpose()?;
             Ok(Self::from_parts(url, Some((ValidatorIndex(index), credentials.clone()))))
         };
-        urls.iter().zip(0..).map(create_endpoint).collect()
+        let urls = urls.iter().map(String::as_str).chain(std::iter::repeat(""));
+        urls.zip(0..MAX_MEMBERS as u16).map(create_endpoint).collect()
     }
 
     fn from_parts(url: Option<Url>, identity: Option<(ValidatorIndex, Arc<Credentials>)>) -> Self {
-        let audience = identity.as_ref().map(|(index, it)| it.directory.get_audience(*index));
         Self(Arc::new(EndpointState {
-            base_url: url.as_ref().map_or("", Url::as_str).trim_end_matches('/').to_owned(),
+            base_url: Mutex::new(url.as_ref().map(format_base_url).unwrap_or_default()),
             identity,
-            pool: ConnectionPool::new(audience.map(|audience| audience.identity_key)),
+            pool: Mutex::default(),
             last_received_at: Mutex::new(Instant::now()),
         }))
     }
 
     /// The URL that is called, without a trailing slash.
-    pub fn url(&self) -> &str {
-        &self.0.base_url
+    pub fn url(&self) -> String {
+        self.0.base_url.lock().clone()
+    }
+
+    /// Takes a URL that the validator has published. Only TLS shows that the server there is its own.
+    pub(crate) fn set_url(&self, url: &str) -> Result<(), ClientError> {
+        let mut url = parse_api_url(url)?;
+        let port = url.port_or_known_default();
+        url.set_scheme("https").and_then(|()| url.set_port(port)).expect("the URL has a host");
+        *self.0.base_url.lock() = format_base_url(&url);
+        Ok(())
     }
 
     pub fn has_url(&self) -> bool {
-        !self.url().is_empty()
+        !self.0.base_url.lock().is_empty()
     }
 
     /// `path` may include a query.
@@ -149,18 +168,23 @@ impl Endpoint {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, CallError> {
+        let mut identity_key = None;
         if let Some((validator, credentials)) = &self.0.identity {
+            let audience = credentials.directory.get_audience(*validator).ok_or_else(|| {
+                CallError::Transport(format!("validator {validator} is not in the committee"))
+            })?;
+            identity_key = Some(audience.identity_key);
             if !self.has_url() {
                 return Err(CallError::Transport(format!(
                     "no URL is given for validator {validator}"
                 )));
             }
-            if let Some(header) = credentials.get_header(*validator, get_unix_time_ms()) {
+            if let Some(header) = credentials.get_header(audience, get_unix_time_ms()) {
                 call = call.header(AUTHORIZATION, header);
             }
         }
         let request = call.body(body.into()).map_err(|error| self.convert_error(&error))?;
-        let response = self.0.pool.send_request(request).await;
+        let response = self.get_pool(identity_key).send_request(request).await;
         let mut response = response.map_err(|error| self.convert_error(&error))?;
         *self.0.last_received_at.lock() = Instant::now();
         let status = response.status();
@@ -185,6 +209,14 @@ impl Endpoint {
         Err(Problem { detail: detail.take(MAX_DETAIL_CHARACTERS).collect(), ..problem }.into())
     }
 
+    fn get_pool(&self, identity_key: Option<Ed25519PublicKey>) -> Arc<ConnectionPool> {
+        let mut pool = self.0.pool.lock();
+        pool.take_if(|(key, _)| *key != identity_key);
+        pool.get_or_insert_with(|| (identity_key, Arc::new(ConnectionPool::new(identity_key))))
+            .1
+            .clone()
+    }
+
     fn convert_error(&self, error: &dyn Error) -> CallError {
         let root_cause = std::iter::successors(Some(error), |&error| error.source()).last();
         CallError::Transport(format!(
@@ -199,6 +231,10 @@ impl fmt::Debug for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("Endpoint").field(&self.url()).finish()
     }
+}
+
+fn format_base_url(url: &Url) -> String {
+    url.as_str().trim_end_matches('/').to_owned()
 }
 
 pub(crate) fn decode_borsh<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, ProofError> {

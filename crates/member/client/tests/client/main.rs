@@ -215,10 +215,10 @@ async fn proof_files_verify_offline_and_no_altered_byte_changes_their_claim() {
         })
     };
     for (file, expected) in [
-        (ProofFile::from_receipt(&ledger.genesis, saved.receipt()), "[Applied]"),
-        (ProofFile::from_account(&ledger.genesis, &account), "Amount(1000005)"),
+        (ProofFile::from_receipt(client.epochs(), saved.receipt()), "[Applied]"),
+        (ProofFile::from_account(client.epochs(), &account), "Amount(1000005)"),
         (
-            ProofFile::from_receipt(&ledger.genesis, shared.receipt()),
+            ProofFile::from_receipt(client.epochs(), shared.receipt()),
             &format!("{:?}", [create_transfer(7, false)]),
         ),
     ] {

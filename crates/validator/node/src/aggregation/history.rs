@@ -43,12 +43,12 @@ impl History {
         accounts_file: PathBuf,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let descriptor = identity.genesis.clone();
+        let descriptor = identity.epochs.genesis().clone();
         Self {
             storage: Arc::downgrade(storage),
             accounts_file,
             metrics,
-            genesis_root: identity.committee.genesis_root(),
+            genesis_root: identity.epochs.genesis_root(),
             genesis_end: GenesisPlan::count_units(&descriptor) as u64 * LEAF_LENGTH,
             descriptor,
             unit_starts: OnceLock::new(),

@@ -46,6 +46,7 @@ fn classify_public_path(path: &str) -> Option<CallClass> {
         paths::ACTIVITY
         | paths::AUDIT_BUNDLE
         | paths::HEADERS
+        | paths::EPOCHS
         | paths::GENESIS
         | paths::TLS_CERTIFICATE
         | paths::OPENAPI => Some(CallClass::Anonymous),
@@ -78,8 +79,10 @@ pub(super) fn describe_access(document: &mut utoipa::openapi::OpenApi) {
 
 impl AccessControl {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Result<Self, NodeError> {
-        let peer_address = &config.peers[identity.index.as_usize()];
-        let (peer_host, _) = peer_address.rsplit_once(':').unwrap_or_default();
+        let peer_address =
+            config.advertise.peer_address.as_ref().or(config.peers.get(identity.index.as_usize()));
+        let (peer_host, _) =
+            peer_address.and_then(|address| address.rsplit_once(':')).unwrap_or(("localhost", ""));
         let listen_address = Some(config.api_listen.ip()).filter(|it| !it.is_unspecified());
         let names = [peer_host, "localhost", "127.0.0.1", "::1"].map(String::from).into_iter();
         let names = names.chain(listen_address.map(|it| it.to_string()));
@@ -87,7 +90,7 @@ impl AccessControl {
         let names = names.map(|name| remove_brackets(&name).to_owned()).sorted().dedup().collect();
         let certificate = ApiCertificate::new(&identity.keys, names);
         Ok(Self {
-            directory: KeyDirectory::from_genesis(&identity.genesis),
+            directory: KeyDirectory::new(&identity.epochs),
             readers: RwLock::new(config.access.readers.clone()),
             is_loopback_trusted: config.access.trust_loopback,
             verified_tokens: Cache::new(MAX_VERIFIED_TOKENS),
@@ -150,6 +153,7 @@ impl Api {
         if access.verified_tokens.get(&token).is_none() {
             self.limits.rate.acquire(peer.address, VERIFICATION_COST)?;
             let audience = access.directory.get_audience(self.handles.identity.index);
+            let audience = audience.ok_or_else(|| create_refusal("this validator was removed"))?;
             token.verify_signature(audience).map_err(create_refusal)?;
             if access.is_admitted(token.key) {
                 access.verified_tokens.insert(token, ());

@@ -91,7 +91,7 @@ async fn read_statement_page(
         let range = storage::StatementQuery { account, from_height, to_height, cursor, limit };
         let anchor = BalanceAnchor { height: record.height, balance: record.balance };
         let page = handles.storage.read_statement(&range, anchor)?;
-        let members = &handles.identity.genesis.members;
+        let members = &handles.identity.epochs.get_latest().descriptor.members;
         Ok(StatementPage {
             account,
             from_height,
@@ -231,11 +231,8 @@ fn read_audit_bundle(handles: &Handles) -> Result<Vec<u8>, ApiError> {
     let stored = handles.storage.read_aggregate()?;
     let (height, bytes) = stored.ok_or_else(|| ApiError::new_internal("the aggregate is gone"))?;
     let certificate = (height > Height(0)).then(|| handles.storage.read_certificate(height));
-    let bundle = Bundle {
-        descriptor: handles.identity.genesis.clone(),
-        aggregate: borsh::from_slice(&bytes).map_err(ApiError::new_internal)?,
-        certificate: certificate.transpose()?,
-    };
+    let aggregate = borsh::from_slice(&bytes).map_err(ApiError::new_internal)?;
+    let bundle = Bundle::new(&handles.identity.epochs, aggregate, certificate.transpose()?);
     Ok(bundle.encode())
 }
 
@@ -245,7 +242,7 @@ pub(super) fn read_certificate(
     height: Height,
 ) -> Result<FinalityCertificate, ApiError> {
     match height {
-        Height(0) => Ok(FinalityCertificate::genesis(&handles.identity.committee).into_inner()),
+        Height(0) => Ok(handles.identity.epochs.get_genesis_certificate().into_inner()),
         _ => Ok(handles.storage.read_certificate(height)?),
     }
 }

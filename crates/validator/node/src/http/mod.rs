@@ -2,6 +2,7 @@
 
 mod access;
 mod accounts;
+mod epochs;
 mod export;
 mod history;
 mod lanes;
@@ -36,6 +37,7 @@ use self::limits::Limits;
 use crate::admission::run_admission;
 use crate::aggregation::AggregationHandle;
 use crate::driver_handle::DriverHandle;
+use crate::epochs::Membership;
 use crate::finalized::{FinalizedEvent, FinalizedHead};
 use crate::health::HealthHandle;
 use crate::identity::Identity;
@@ -53,6 +55,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Handles {
     pub config: Arc<NodeConfig>,
     pub identity: Arc<Identity>,
+    pub membership: Arc<Membership>,
     pub supervisor: Supervisor,
     pub metrics: Arc<Metrics>,
     pub storage: Storage,
@@ -161,6 +164,7 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(lanes::get_transfer_page))
         .routes(routes!(lanes::get_call_receipt))
         .routes(routes!(history::get_audit_bundle))
+        .routes(routes!(epochs::get_epochs))
         .routes(routes!(operator::get_genesis))
         .routes(routes!(operator::get_status))
         .routes(routes!(operator::get_activity))

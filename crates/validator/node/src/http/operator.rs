@@ -48,7 +48,7 @@ pub(super) fn build_asset_routes() -> Router<Arc<Api>> {
 #[utoipa::path(get, path = paths::GENESIS, tag = "ledger",
     responses(ProblemResponse, (status = 200, description = "The descriptor", body = Object)))]
 pub(super) async fn get_genesis(State(api): ApiState) -> Json<GenesisDescriptor> {
-    Json(api.handles.identity.genesis.clone())
+    Json(api.handles.identity.epochs.genesis().clone())
 }
 
 /// Read the validator's status, with the diagnosis of any stall

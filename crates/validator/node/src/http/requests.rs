@@ -13,8 +13,8 @@ use silverbrook_api::{
 use silverbrook_replica::{KeyError, SubmitError};
 use silverbrook_storage::RequestLookup;
 use silverbrook_types::{
-    FinalizedBatch, MemberIndex, Receipt, RequestError, RequestId, RequestKey, Signed,
-    SignedRequest,
+    FinalizedBatch, MemberIndex, MemberRegistry, Receipt, RequestError, RequestId, RequestKey,
+    Signed, SignedRequest,
 };
 use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
@@ -48,7 +48,7 @@ pub(super) async fn submit_request(
     let (arrived_at, deadline) = (std::time::Instant::now(), compute_deadline(query.wait_ms));
     let permit = api.limits.unverified_requests.try_acquire()?;
     let request = decode_request(body)?;
-    let members = &api.handles.identity.members;
+    let members = &api.handles.identity.epochs.get_latest().members.clone();
     request.request.check_form(members)?;
     let summary = RequestSummary {
         key: request.request.key,
@@ -78,6 +78,9 @@ pub(super) async fn submit_request(
             receipt = waiter.wait_for_receipt() => receipt,
             error = conflict.wait_for_conflict() => return Err(error.into()),
             () = api.wait_for_timestamp(summary.expiry_ms) => None,
+            () = api.wait_for_key_change(members, summary.key.member) => {
+                return Err(RequestError::Signature(summary.key.member).into());
+            }
             () = sleep_until(deadline) => break,
             // No event announces a batch that fills a gap in the history.
             () = sleep(SEARCH_INTERVAL), if matches!(admission, Admission::Unsearched) => {
@@ -139,9 +142,9 @@ fn decode_request(body: Bytes) -> Result<SignedRequest, ApiError> {
 
 impl Api {
     pub(super) fn check_member(&self, member: MemberIndex) -> Result<(), ApiError> {
-        let member_count = self.handles.identity.members.member_count();
+        let member_count = self.handles.identity.epochs.get_latest().members.member_count();
         if member.as_usize() >= member_count {
-            let detail = format!("member {member} does not exist: genesis has {member_count}");
+            let detail = format!("member {member} does not exist: the ledger has {member_count}");
             return Err(ApiError::new(ErrorCode::UnknownMember, detail));
         }
         Ok(())
@@ -176,6 +179,13 @@ impl Api {
         build.await
     }
 
+    /// Returns once a request of `member` that is valid in `members` no longer is.
+    async fn wait_for_key_change(&self, members: &MemberRegistry, member: MemberIndex) {
+        let mut epochs = self.handles.membership.subscribe_epoch();
+        let get_latest = || self.handles.identity.epochs.get_latest();
+        epochs.wait_for(|_| !get_latest().members.has_same_key(members, member)).await.ok();
+    }
+
     /// Returns once a finalized timestamp is past `time_ms`. An idle ledger finalizes an empty batch.
     pub(super) async fn wait_for_timestamp(&self, time_ms: u64) {
         sleep(Duration::from_millis(time_ms.saturating_sub(get_unix_ms()))).await;
@@ -198,7 +208,7 @@ impl Api {
                 Ok(RequestStatus::Saved(Box::new(self.build_receipt(batch, request_index).await?)))
             }
             Admission::Absent(statement) => {
-                let domain = identity.committee.domain();
+                let domain = identity.epochs.get_latest().committee.domain();
                 Ok(RequestStatus::Absent(Signed::new(
                     statement,
                     domain,

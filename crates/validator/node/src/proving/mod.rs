@@ -222,7 +222,8 @@ impl Scheduler {
         self.ensure_state_copy(Height(0))?;
         if self.idle_pools.is_empty() && !self.warm_up.is_finished() {
             let pool = self.take_pool()?;
-            self.warm_up.start(self.handles.identity.genesis.account_count as usize, &pool);
+            self.warm_up
+                .start(self.handles.identity.epochs.genesis().account_count as usize, &pool);
             self.idle_pools.push(pool);
         }
         Ok(())
@@ -288,7 +289,7 @@ impl Scheduler {
         let Some(copy) = read_store.read().map(|current| current.clone()) else { return Ok(None) };
         match copy.replay_history(storage, min_height) {
             Ok(copy) => {
-                let genesis_root = identity.committee.genesis_root();
+                let genesis_root = identity.epochs.genesis_root();
                 Ok(Some(Speculation::new(genesis_root, copy.state, copy.certificate.statement)))
             }
             Err(NodeError::Storage(error)) => {

@@ -108,9 +108,9 @@ impl Client<'_> {
         first_height: Height,
         batches: &[Vec<u8>],
     ) -> Result<Vec<FinalizedBatch>, StorageError> {
-        let committee = self.committee;
+        let epochs = self.epochs;
         let verified = batches.par_iter().enumerate().map(|(index, bytes)| {
-            decode_certified_batch(committee, first_height + index as u64, bytes)
+            decode_certified_batch(epochs, first_height + index as u64, bytes)
         });
         self.verification_pool.install(|| verified.collect())
     }

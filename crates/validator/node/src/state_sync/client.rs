@@ -10,7 +10,9 @@ use rand::seq::IndexedRandom;
 use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{StagedHistory, Storage};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Committee, FinalityCertificate, FinalityHeader, Height, ValidatorIndex};
+use silverbrook_types::{
+    EpochHistory, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
+};
 
 use super::protocol::{Offer, Request, Response, SyncError, Transport};
 use crate::NodeError;
@@ -28,7 +30,7 @@ pub(super) type VerifyAggregate<'a> = &'a dyn Fn(&[u8], &FinalityCertificate) ->
 pub(super) struct Client<'a> {
     pub transport: &'a dyn Transport,
     pub storage: &'a Storage,
-    pub committee: &'a Committee,
+    pub epochs: &'a EpochHistory,
     pub verify_aggregate: VerifyAggregate<'a>,
     pub verification_pool: &'a rayon::ThreadPool,
     /// For one response.
@@ -118,7 +120,9 @@ impl Client<'_> {
             return Err("the deduplication window does not start at its boundary".into());
         }
         for certificate in offer.window_boundary.iter().chain([&offer.snapshot]) {
-            certificate.clone().verify(self.committee).map_err(|error| error.to_string())?;
+            self.epochs
+                .verify_certificate(certificate.clone())
+                .map_err(|error| error.to_string())?;
         }
         (self.verify_aggregate)(&offer.aggregate, &offer.certificate)
     }

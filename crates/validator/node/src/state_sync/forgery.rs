@@ -2,13 +2,13 @@
 //! feature. Each answer decodes, so that only the requester's verification can refuse it.
 
 use silverbrook_storage::Storage;
-use silverbrook_types::Committee;
+use silverbrook_types::EpochHistory;
 
 use super::protocol::{Request, Response};
 use super::server::answer_request;
 
-pub(super) fn forge_answer(storage: &Storage, committee: &Committee, request: Request) -> Response {
-    let mut response = answer_request(storage, committee, request);
+pub(super) fn forge_answer(storage: &Storage, epochs: &EpochHistory, request: Request) -> Response {
+    let mut response = answer_request(storage, epochs, request);
     match &mut response {
         // A valid offer with the newest possible snapshot, which the requester tries first.
         Response::Offer(offer) if rand::random() => offer.snapshot = offer.certificate.clone(),

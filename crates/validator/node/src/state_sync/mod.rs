@@ -162,7 +162,7 @@ impl Shared {
                     true => forgery::forge_answer,
                     false => answer_request,
                 };
-                let response = answer_request(storage, &identity.committee, request);
+                let response = answer_request(storage, &identity.epochs, request);
                 let byte_count = self.send_message(peer, &Message::Response(response));
                 let now_ms = self.handles.started_at.elapsed().as_millis() as u64;
                 budget
@@ -261,7 +261,7 @@ impl Shared {
         let (started_at, had_gaps) = (Instant::now(), !storage.list_gaps().is_empty());
         let is_interrupted =
             || !sync_signals.is_empty() || started_at.elapsed() > BACKFILL_ROUND_TIMEOUT;
-        let max_faulty = identity.committee.max_faulty();
+        let max_faulty = identity.epochs.get_latest().committee.max_faulty();
         self.run_with_client(1, |client| {
             let repaired = client.repair_proofs(&*self.handles.proof_system, &is_interrupted);
             client.backfill_history(max_faulty, &is_interrupted).and(repaired)
@@ -282,12 +282,9 @@ impl Shared {
     ) -> Result<T, SyncError> {
         let Handles { identity, storage, read_store, .. } = &*self.handles;
         let verify_aggregate = |aggregate: &[u8], certificate: &FinalityCertificate| {
-            let bundle = Bundle {
-                descriptor: identity.genesis.clone(),
-                aggregate: borsh::from_slice(aggregate).map_err(|error| error.to_string())?,
-                certificate: Some(certificate.clone()),
-            };
-            let report = bundle.verify(identity.committee.genesis_root());
+            let aggregate = borsh::from_slice(aggregate).map_err(|error| error.to_string())?;
+            let bundle = Bundle::new(&identity.epochs, aggregate, Some(certificate.clone()));
+            let report = bundle.verify_with(&identity.epochs);
             report.map(drop).map_err(|error| error.to_string())
         };
         let own_count = read_store.read().ok_or(SyncError::Stopped)?.state.account_count();
@@ -298,7 +295,7 @@ impl Shared {
             verification_pool: &pool.map_err(SyncError::Threads)?,
             transport: self,
             storage,
-            committee: &identity.committee,
+            epochs: &identity.epochs,
             verify_aggregate: &verify_aggregate,
             timeout: RESPONSE_TIMEOUT * retry_factor.isqrt(),
             max_account_count: (2 * own_count + (1 << 20)).saturating_mul(retry_factor),

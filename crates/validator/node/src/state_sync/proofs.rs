@@ -45,7 +45,12 @@ impl Client<'_> {
                     Response::Refusal(refused) if refused == request => break,
                     _ => continue,
                 };
-                match VerifiedHistory::verify(self.committee, system, &finalized, proof.clone()) {
+                match VerifiedHistory::verify(
+                    &self.epochs.get_epoch_at(height).committee,
+                    system,
+                    &finalized,
+                    proof.clone(),
+                ) {
                     Ok(_) => {
                         return Ok(self.storage.install_proof(height, &proof).map(|()| true)?);
                     }

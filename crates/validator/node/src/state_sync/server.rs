@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use silverbrook_peers::TokenBucket;
 use silverbrook_storage::{Storage, StorageError};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Committee, FinalityCertificate, Height, ValidatorIndex};
+use silverbrook_types::{EpochHistory, Height, ValidatorIndex};
 
 use super::protocol::{
     Inventory, MAX_INVENTORY_RANGES, MAX_RESPONSE_BATCHES, Offer, RESPONSE_BYTES, Request, Response,
@@ -53,11 +53,11 @@ impl RequestQueue {
 /// A failed read becomes a refusal, so that no peer can stop the node.
 pub(super) fn answer_request(
     storage: &Storage,
-    committee: &Committee,
+    epochs: &EpochHistory,
     request: Request,
 ) -> Response {
     let response = match request {
-        Request::Offer => build_offer(storage, committee),
+        Request::Offer => build_offer(storage, epochs),
         Request::Chunk { height, index } => storage
             .read_snapshot_chunk(height, index)
             .map(|chunk| chunk.map(|chunk| Response::Chunk { height, index, chunk })),
@@ -69,10 +69,10 @@ pub(super) fn answer_request(
     response.ok().flatten().unwrap_or(Response::Refusal(request))
 }
 
-fn build_offer(storage: &Storage, committee: &Committee) -> Result<Option<Response>, StorageError> {
+fn build_offer(storage: &Storage, epochs: &EpochHistory) -> Result<Option<Response>, StorageError> {
     let Some((height, aggregate)) = storage.read_aggregate()? else { return Ok(None) };
     let read_certificate = |height| match height {
-        Height(0) => Ok(FinalityCertificate::genesis(committee).into_inner()),
+        Height(0) => Ok(epochs.get_genesis_certificate().into_inner()),
         height => storage.read_certificate(height),
     };
     let certificate = read_certificate(height)?;

@@ -109,7 +109,8 @@ impl Download {
             return Progress::Failed;
         };
         // The state root does not fix the number of trailing zero quotas.
-        if chunk.quotas.len() != client.committee.size()
+        if chunk.quotas.len()
+            != client.epochs.get_epoch_at(self.header.height.next()).members.member_count()
             || chunk.account_count > client.max_account_count
             || chunk.accounts.len() != remaining_count.min(SNAPSHOT_CHUNK_ACCOUNTS)
         {

@@ -35,7 +35,7 @@ const SILENT: Behaviour = |_, _| None;
 
 /// A validator with a complete history.
 struct Source {
-    committee: Committee,
+    epochs: EpochHistory,
     genesis_state: State,
     records: Vec<Record>,
     storage: Storage,
@@ -54,10 +54,10 @@ impl Source {
         let keys = ValidatorKeys::from_seed(&[1; 32]);
         let account = Account { owner: MemberIndex(0), balance: Amount(100) };
         let mut state = State::new(vec![account; ACCOUNT_COUNT as usize], vec![1000]).unwrap();
-        let (genesis_state, committee) = (state.clone(), create_committee(&keys, &state));
-        let genesis_root = committee.genesis_root();
-        let (_directory, storage) = open_storage(&committee);
-        let mut header = FinalityCertificate::genesis(&committee).statement;
+        let (genesis_state, epochs) = (state.clone(), create_committee(&keys, &state));
+        let genesis_root = epochs.genesis_root();
+        let (_directory, storage) = open_storage(&epochs);
+        let mut header = epochs.get_genesis_certificate().statement;
         let mut records = Vec::new();
         for height in (1..=LAST_HEIGHT).map(Height) {
             let timestamp_ms = 1_000_000 + height.0 * 1000;
@@ -117,7 +117,7 @@ impl Source {
             }
         }
         storage.append(&records).unwrap();
-        let source = Self { committee, genesis_state, records, storage, _directory };
+        let source = Self { epochs, genesis_state, records, storage, _directory };
         let proved_root = source.get_certificate(AGGREGATE_HEIGHT).statement.state_root;
         source.storage.write_aggregate(Height(AGGREGATE_HEIGHT), &proved_root.0).unwrap();
         source
@@ -135,14 +135,16 @@ impl Source {
         action: impl FnOnce(&Client) -> T,
     ) -> T {
         let verify_aggregate = |aggregate: &[u8], certificate: &FinalityCertificate| {
-            certificate.clone().verify(&self.committee).map_err(|error| error.to_string())?;
+            self.epochs
+                .verify_certificate(certificate.clone())
+                .map_err(|error| error.to_string())?;
             let is_proved = aggregate == certificate.statement.state_root.0;
             is_proved.then_some(()).ok_or("the aggregate is for another root".to_owned())
         };
         action(&Client {
             transport: &MockPeers { source: self, behaviours, responses: RefCell::default() },
             storage,
-            committee: &self.committee,
+            epochs: &self.epochs,
             verify_aggregate: &verify_aggregate,
             verification_pool: &rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap(),
             timeout: Duration::from_secs(2),
@@ -151,7 +153,7 @@ impl Source {
     }
 
     fn sync(&self, storage: &Storage, peers: &[Behaviour]) -> Result<Option<Offer>, SyncError> {
-        let genesis = FinalityCertificate::genesis(&self.committee).statement;
+        let genesis = self.epochs.get_genesis_certificate().statement;
         let get_own_state = || Some((self.genesis_state.clone(), genesis));
         self.run_client(storage, peers, |client| client.sync_state(get_own_state))
     }
@@ -177,7 +179,7 @@ impl Transport for MockPeers<'_> {
     }
 
     fn send_request(&self, peer: ValidatorIndex, request: Request) {
-        let honest = answer_request(&self.source.storage, &self.source.committee, request);
+        let honest = answer_request(&self.source.storage, &self.source.epochs, request);
         let response = self.behaviours[peer.as_usize()](self.source, honest);
         self.responses.borrow_mut().extend(response.map(|response| (peer, response)));
     }
@@ -195,10 +197,10 @@ impl Transport for MockPeers<'_> {
     }
 }
 
-fn create_committee(keys: &ValidatorKeys, state: &State) -> Committee {
+fn create_committee(keys: &ValidatorKeys, state: &State) -> EpochHistory {
     let member = Member::new("member", 1000, keys, &TransferKey::from_seed(&[2; 32]));
     let genesis = state.describe_genesis(vec![member], Digest::default());
-    Committee::new(&genesis).unwrap()
+    EpochHistory::new(genesis).unwrap()
 }
 
 fn create_batch(Height(height): Height, expiry_ms: u64) -> Batch {
@@ -211,9 +213,9 @@ fn create_batch(Height(height): Height, expiry_ms: u64) -> Batch {
     Batch::new(vec![SignedRequest { request, signature: Default::default() }])
 }
 
-fn open_storage(committee: &Committee) -> (TempDir, Storage) {
+fn open_storage(epochs: &EpochHistory) -> (TempDir, Storage) {
     let directory = TempDir::new().unwrap();
-    let opened = Storage::open(directory.path(), committee.genesis_root(), Options::default());
+    let opened = Storage::open(directory.path(), epochs.genesis_root(), Options::default());
     (directory, opened.unwrap().0)
 }
 
@@ -257,7 +259,7 @@ const LIARS: [Behaviour; 6] = [
 #[test]
 fn lagging_validator_keeps_its_records_and_ends_with_the_whole_history() {
     let source = Source::generate(250, None);
-    let (_directory, storage) = open_storage(&source.committee);
+    let (_directory, storage) = open_storage(&source.epochs);
     let safety = SafetyRecord { last_voted_round: Round(9), ..SafetyRecord::default() };
     storage.append(&[Record::Safety(Box::new(safety.clone()))]).unwrap();
     storage.append(&source.records[..20]).unwrap();
@@ -281,7 +283,7 @@ fn sync_works_wherever_the_snapshot_is() {
     // Genesis only, before the window, at the aggregate, and above it.
     for snapshot_height in [0, 100, AGGREGATE_HEIGHT, 295] {
         let source = Source::generate(snapshot_height, None);
-        let (_directory, storage) = open_storage(&source.committee);
+        let (_directory, storage) = open_storage(&source.epochs);
         source.sync(&storage, &[HONEST]).unwrap();
         source.check_synced(&storage);
     }
@@ -303,7 +305,7 @@ fn one_honest_peer_is_enough_among_liars_and_slow_peers() {
         _ => None,
     };
     for others in [&LIARS[..], &[SILENT, trickling, offering_only]] {
-        let (_directory, storage) = open_storage(&source.committee);
+        let (_directory, storage) = open_storage(&source.epochs);
         source.sync(&storage, &[others, &[HONEST]].concat()).unwrap();
         source.check_synced(&storage);
     }
@@ -357,9 +359,8 @@ impl Transport for SlowLiar<'_> {
 #[test]
 fn honest_snapshot_is_taken_before_a_slow_false_one_ends() {
     let source = Source::generate(250, None);
-    let (_directory, storage) = open_storage(&source.committee);
-    let Response::Offer(honest) =
-        answer_request(&source.storage, &source.committee, Request::Offer)
+    let (_directory, storage) = open_storage(&source.epochs);
+    let Response::Offer(honest) = answer_request(&source.storage, &source.epochs, Request::Offer)
     else {
         panic!("expected an offer")
     };
@@ -379,7 +380,7 @@ fn honest_snapshot_is_taken_before_a_slow_false_one_ends() {
 fn no_lie_gets_anything_installed() {
     let source = Source::generate(250, None);
     for liar in LIARS.into_iter().chain([SILENT]) {
-        let (_directory, storage) = open_storage(&source.committee);
+        let (_directory, storage) = open_storage(&source.epochs);
         assert!(matches!(
             source.sync(&storage, &[liar]),
             Err(SyncError::Unavailable(_) | SyncError::MissingBatch(_))
@@ -394,7 +395,7 @@ fn no_lie_gets_anything_installed() {
 #[test]
 fn certified_history_that_mints_a_credit_is_not_installed() {
     let source = Source::generate(250, Some(270));
-    let (_directory, storage) = open_storage(&source.committee);
+    let (_directory, storage) = open_storage(&source.epochs);
     assert!(matches!(source.sync(&storage, &[HONEST]), Err(SyncError::Contradiction(_))));
     assert!(storage.recover().unwrap().state.finalized.is_none());
 }
@@ -409,7 +410,7 @@ fn out_of_range_requests_are_refused() {
         ]
     });
     for request in requests {
-        let response = answer_request(&source.storage, &source.committee, request);
+        let response = answer_request(&source.storage, &source.epochs, request);
         assert!(matches!(response, Response::Refusal(refused) if refused == request));
     }
 }
@@ -427,7 +428,7 @@ fn greedy_peer_is_served_last() {
 #[test]
 fn snapshot_with_the_certified_root_and_another_quota_count_is_refused() {
     let source = Source::generate(250, None);
-    let (_directory, storage) = open_storage(&source.committee);
+    let (_directory, storage) = open_storage(&source.epochs);
     let append_zero_quota: Behaviour = |_, mut response| {
         if let Response::Chunk { chunk, .. } = &mut response {
             chunk.quotas.push(0);

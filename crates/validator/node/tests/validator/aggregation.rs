@@ -79,14 +79,15 @@ fn valid_proof_of_another_height_is_not_stored_and_its_sender_is_banned() {
     let proof = RangeProof { span, bytes: Arc::new(encode(&bundle.aggregate)) };
     let peers = cluster.configs[0].peers.iter().zip(&bundle.descriptor.members);
     let peers = peers.map(|(address, member)| PeerConfig {
-        address: address.clone(),
+        address: Some(address.clone()),
         identity_key: member.identity_key,
     });
     let config = NetworkConfig {
         genesis_root: cluster.committee.genesis_root(),
         index: ValidatorIndex(3),
         identity_secret: ValidatorKeys::from_seed(&[3; 32]).get_identity_secret(),
-        peers: peers.collect(),
+        peers: peers.map(Some).collect(),
+        public_handler: std::sync::Arc::new(|_| Vec::new()),
         silence_timeout: silverbrook_network::DEFAULT_SILENCE_TIMEOUT,
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();

@@ -71,6 +71,7 @@ impl Cluster {
                 api_listen: "127.0.0.1:0".parse().unwrap(),
                 peer_listen: peers[usize::from(index)],
                 peers: peers.iter().map(SocketAddr::to_string).collect(),
+                advertise: Default::default(),
                 threads: ThreadConfig { prover, job, io, ..Default::default() },
                 replica: Default::default(),
                 access: silverbrook_node::AccessConfig {

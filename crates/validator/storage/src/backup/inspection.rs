@@ -7,12 +7,13 @@ use itertools::Itertools;
 use rangemap::RangeSet;
 use rayon::prelude::*;
 use silverbrook_state::State;
-use silverbrook_types::{Committee, Height, LedgerId};
+use silverbrook_types::{EpochHistory, Height, LedgerId};
 
 use super::{BACKUP_NAME, BackupSummary, HEIGHTS_NAME};
 use crate::archive::{VERIFICATION_GROUP_SIZE, report_progress};
 use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME, list_evidence_files, read_aggregate_height};
 use crate::disk::{Directory, format_range_name};
+use crate::epochs::EPOCHS_NAME;
 use crate::error::tolerate_loss;
 use crate::frame::{is_value_intact, read_value, write_value};
 use crate::height_log::HeightLog;
@@ -64,14 +65,17 @@ impl Inspection {
     /// Also reads every file, and checks the contents against the certificates.
     pub fn verify_contents(
         root: &Directory,
-        committee: &Committee,
+        epochs: &EpochHistory,
         progress: Progress,
     ) -> Result<Self> {
-        let batches = HeightLog::open_read_only(root.get_child(HISTORY_NAME))?;
+        let history = History::new(root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
+        history.load_epochs(epochs)?;
+        let batches = &history.log;
         let proofs = HeightLog::open_read_only(root.get_child(PROOFS_NAME))?;
-        let markers = [BACKUP_NAME, MARKER_NAME, HEIGHTS_NAME, RETENTION_NAME, PRUNED_GAPS_NAME];
+        let markers =
+            [BACKUP_NAME, MARKER_NAME, HEIGHTS_NAME, RETENTION_NAME, PRUNED_GAPS_NAME, EPOCHS_NAME];
         let mut damaged_files = list_damaged_values(root, &markers)?;
-        for log in [&batches, &proofs] {
+        for log in [batches, &proofs] {
             for heights in log.find_damaged_segments()? {
                 let name = format_range_name(&heights, segment::EXTENSION);
                 damaged_files.push(log.directory.path.join(name));
@@ -81,13 +85,13 @@ impl Inspection {
             let heights = heights.map(Height).collect_vec();
             report_progress(progress, heights[0])?;
             heights.into_par_iter().try_for_each(|height| match batches.read(height.0)? {
-                Some(bytes) => decode_certified_batch(committee, height, &bytes).map(drop),
+                Some(bytes) => decode_certified_batch(epochs, height, &bytes).map(drop),
                 None => Ok(()),
             })?;
         }
-        let mut inspection = Self::new(History::new(root, batches)?)?;
+        let mut inspection = Self::new(history)?;
         inspection.damaged_files.extend(damaged_files);
-        inspection.verify_snapshots(committee.ledger())?;
+        inspection.verify_snapshots(epochs.ledger())?;
         Ok(inspection)
     }
 

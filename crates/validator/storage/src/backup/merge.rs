@@ -9,6 +9,7 @@ use silverbrook_types::Height;
 
 use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME, list_evidence_files, read_aggregate_height};
 use crate::disk::{Directory, format_range_name, mutate};
+use crate::epochs::{EPOCHS_NAME, read_seals};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
@@ -34,6 +35,9 @@ pub(super) fn merge_state(source: &Directory, target: &Directory) -> Result<(His
     copied_bytes += merge_evidence(source, target)?;
     copied_bytes += merge_proofs(source, target)?;
     let (history, history_bytes) = merge_history(source, target)?;
+    if read_seals(source)?.len() > read_seals(target)?.len() {
+        copied_bytes += copy_file(source, target, EPOCHS_NAME)?;
+    }
     Ok((history, copied_bytes + history_bytes))
 }
 

@@ -12,7 +12,7 @@ mod merge;
 use std::path::Path;
 
 use serde::Serialize;
-use silverbrook_types::{Committee, GenesisRoot, Height};
+use silverbrook_types::{EpochHistory, GenesisRoot, Height};
 
 pub use self::inspection::BackupDefect;
 use self::inspection::Inspection;
@@ -74,11 +74,11 @@ pub fn create_backup(
 /// a validator would start against its certified root. It changes nothing.
 pub fn verify_backup(
     backup_directory: &Path,
-    committee: &Committee,
+    epochs: &EpochHistory,
     progress: Progress,
 ) -> Result<BackupSummary> {
-    let backup = open_backup(backup_directory, committee.genesis_root())?;
-    let inspection = Inspection::verify_contents(&backup, committee, progress)?;
+    let backup = open_backup(backup_directory, epochs.genesis_root())?;
+    let inspection = Inspection::verify_contents(&backup, epochs, progress)?;
     inspection.check_defects().map(|()| inspection.summarize(0))
 }
 

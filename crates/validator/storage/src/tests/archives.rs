@@ -21,16 +21,15 @@ fn pruning_follows_an_archive_and_keeps_what_state_sync_needs() {
     finish_maintenance(&storage);
     let export = |name, first_height: Option<u64>| {
         let (path, heights) = (output.path().join(name), (first_height.map(Height), None));
-        export_archive(directory.path(), &ledger.committee, heights, &path, IGNORE_PROGRESS)
+        export_archive(directory.path(), &ledger.epochs, heights, &path, IGNORE_PROGRESS)
             .map(|_| path)
     };
     let prune =
-        |path| prune_history(directory.path(), &ledger.committee, path, PRUNE_ALL, IGNORE_PROGRESS);
+        |path| prune_history(directory.path(), &ledger.epochs, path, PRUNE_ALL, IGNORE_PROGRESS);
     let (whole, late) = (export("whole", None).unwrap(), export("late", Some(2)).unwrap());
     assert!(matches!(export("whole", None), Err(StorageError::ArchiveExists { .. })));
     let mut batches = Vec::new();
-    verify_archive(&whole, &ledger.committee, |batch| batches.push(Arc::new(batch.clone())))
-        .unwrap();
+    verify_archive(&whole, &ledger.epochs, |batch| batches.push(Arc::new(batch.clone()))).unwrap();
     assert_eq!(batches, ledger.batches);
 
     [60, 90].into_iter().for_each(|height| ledger.write_snapshot(&storage, height).unwrap());
@@ -103,11 +102,11 @@ fn series_continues_after_a_prune_and_an_import_restores_the_pruned_heights() {
     assert_eq!(validator.archive_and_prune(PRUNE_ALL).first_height, Height(77));
     assert_eq!(validator.archive_and_prune(PRUNE_ALL).pruned_heights, 0);
     let Validator { storage, directory, archives, .. } = validator;
-    let listed = list_archives(archives.path(), &ledger.committee).unwrap();
+    let listed = list_archives(archives.path(), &ledger.epochs).unwrap();
     let heights: Vec<_> = listed.iter().map(|(_, range)| range.start.0..range.end.0).collect();
     assert_eq!(heights, [1..61, 61..101]);
 
-    let import = |path| import_archives(directory.path(), &ledger.committee, path, IGNORE_PROGRESS);
+    let import = |path| import_archives(directory.path(), &ledger.epochs, path, IGNORE_PROGRESS);
     assert!(matches!(import(&listed[0].0), Err(StorageError::Locked { .. })));
     drop(storage);
     assert_eq!(import(&listed[0].0).unwrap().imported_heights, 60);
@@ -126,7 +125,7 @@ fn series_holds_the_heights_around_a_gap_and_gains_the_gap_later() {
     let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 30..61, 60);
     ledger.install(&storage, 1..10);
     let extend =
-        || extend_archives(directory.path(), &ledger.committee, archives.path(), IGNORE_PROGRESS);
+        || extend_archives(directory.path(), &ledger.epochs, archives.path(), IGNORE_PROGRESS);
     assert!(matches!(extend(), Err(StorageError::Missing { height: Height(10) })));
     assert_eq!(list_files(archives.path()).len(), 2);
     ledger.install(&storage, 10..30);
@@ -138,9 +137,8 @@ fn series_holds_the_heights_around_a_gap_and_gains_the_gap_later() {
 fn archive_inside_the_data_directory_is_refused() {
     let ledger = Ledger::generate(5, 1);
     let validator = Validator::new(&ledger, 1..6, 5);
-    let (data, committee) = (validator.directory.path(), &ledger.committee);
-    let result =
-        export_archive(data, committee, (None, None), &data.join("index/a"), IGNORE_PROGRESS);
+    let (data, epochs) = (validator.directory.path(), &ledger.epochs);
+    let result = export_archive(data, epochs, (None, None), &data.join("index/a"), IGNORE_PROGRESS);
     assert!(matches!(result, Err(StorageError::InsideDataDirectory { .. })));
 }
 
@@ -167,7 +165,7 @@ fn error_says_what_is_wrong_with_an_archive() {
         ([&intact[..], b"x"].concat(), "other data follows its last height 9"),
     ] {
         fs::write(&path, bytes).unwrap();
-        let message = verify_archive(&path, &ledger.committee, |_| {}).unwrap_err().to_string();
+        let message = verify_archive(&path, &ledger.epochs, |_| {}).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
 }

@@ -85,7 +85,7 @@ fn damage_to_any_file_of_a_backup_is_found_and_then_repaired() {
     let files = list_files(intact.path()).into_iter().filter(|file| !file.ends_with("lock"));
     for (file, is_erased) in itertools::iproduct!(files, [false, true]) {
         let backup = copy_directory(intact.path());
-        let verify = || verify_backup(backup.path(), &ledger.committee, IGNORE_PROGRESS);
+        let verify = || verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS);
         edit_file(&backup.path().join(&file), |bytes| match bytes.len() / 2 {
             _ if is_erased => bytes.fill(0),
             middle => bytes[middle] ^= 1,
@@ -121,7 +121,7 @@ fn snapshot_with_valid_checksums_and_another_state_root_fails_verification() {
     let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..11, 10));
     source.storage.write_snapshot(Height(10), &QUOTAS, ledger.states[2].iter().copied()).unwrap();
     update_backup(&ledger, &source, backup.path()).unwrap();
-    let error = verify_backup(backup.path(), &ledger.committee, IGNORE_PROGRESS).unwrap_err();
+    let error = verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap_err();
     assert!(error.to_string().contains("10.snapshot is damaged"), "{error}");
 }
 
@@ -165,5 +165,5 @@ fn update_repairs_a_deleted_marker_and_damage_to_files_that_the_validator_no_lon
     }
     fs::remove_file(backup.path().join("backup")).unwrap();
     update_backup(&ledger, &Validator::new(&ledger, 1..41, 25), backup.path()).unwrap();
-    verify_backup(backup.path(), &ledger.committee, IGNORE_PROGRESS).unwrap();
+    verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap();
 }

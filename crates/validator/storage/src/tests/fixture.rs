@@ -27,7 +27,7 @@ pub const LAST_ROWS_HEIGHT: u64 = 10;
 pub const IGNORE_PROGRESS: crate::Progress = &|_| std::ops::ControlFlow::Continue(());
 
 pub struct Ledger {
-    pub committee: Committee,
+    pub epochs: EpochHistory,
     /// The batch at height `index + 1`.
     pub batches: Vec<Arc<FinalizedBatch>>,
     /// The accounts at each height, from 0.
@@ -45,13 +45,13 @@ impl Ledger {
         interval_ms: u64,
     ) -> Self {
         let keys = ValidatorKeys::from_seed(&[1; 32]);
-        let committee = Committee::new(&create_genesis(&keys)).unwrap();
+        let epochs = EpochHistory::new(create_genesis(&keys)).unwrap();
         let create_account =
             |id| Account { owner: get_owner(AccountId(id)), balance: Amount(1000) };
         let mut accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
-        let mut ledger = Self { committee, batches: Vec::new(), states: vec![accounts.clone()] };
+        let mut ledger = Self { epochs, batches: Vec::new(), states: vec![accounts.clone()] };
         let mut rng = StdRng::seed_from_u64(1);
-        let header = FinalityCertificate::genesis(&ledger.committee).statement;
+        let header = ledger.epochs.get_genesis_certificate().statement;
         let mut parent = Arc::new(LaneState { header, table: LaneTable::default() });
         let mut owners = accounts.iter().map(|account| account.owner).collect();
         for height in 1..=height_count {
@@ -70,7 +70,7 @@ impl Ledger {
                     .requests
                     .push(SignedRequest { request, signature: Ed25519Signature([7; 64]) });
             }
-            let genesis_root = ledger.committee.genesis_root();
+            let genesis_root = ledger.epochs.genesis_root();
             let proved = ProvedBatch {
                 epoch: Default::default(),
                 batch_id: header.batch_id,
@@ -100,7 +100,7 @@ impl Ledger {
     }
 
     pub fn get_root(&self) -> GenesisRoot {
-        self.committee.genesis_root()
+        self.epochs.genesis_root()
     }
 
     pub fn get_batch(&self, height: u64) -> &Arc<FinalizedBatch> {

@@ -15,7 +15,7 @@ use crate::*;
 fn fuzzed_batch_is_refused_or_unchanged() {
     let ledger = Ledger::generate(1, 10);
     fuzz_claim(&encode_batch(ledger.get_batch(1)).unwrap(), 2000, |bytes| {
-        decode_certified_batch(&ledger.committee, Height(1), bytes).ok()
+        decode_certified_batch(&ledger.epochs, Height(1), bytes).ok()
     });
 }
 
@@ -39,11 +39,10 @@ fn fuzzed_archive_is_refused() {
     let (directory, path) = (ledger.init(), output.path().join("archive"));
     let (storage, _) = ledger.open(directory.path());
     ledger.finalize(&storage, 1..=3);
-    export_archive(directory.path(), &ledger.committee, (None, None), &path, IGNORE_PROGRESS)
-        .unwrap();
+    export_archive(directory.path(), &ledger.epochs, (None, None), &path, IGNORE_PROGRESS).unwrap();
     fuzz_verifier(&std::fs::read(&path).unwrap(), 2000, |bytes| {
         std::fs::write(&path, bytes).unwrap();
-        verify_archive(&path, &ledger.committee, |_| {}).is_ok()
+        verify_archive(&path, &ledger.epochs, |_| {}).is_ok()
     });
 }
 
@@ -69,6 +68,6 @@ fn archive_with_fuzzed_heights_and_frame_length_under_valid_checksums_is_refused
             archive.extend(encode(&header).iter().chain(payload));
         }
         std::fs::write(&path, archive).unwrap();
-        verify_archive(&path, &ledger.committee, |_| {}).is_ok()
+        verify_archive(&path, &ledger.epochs, |_| {}).is_ok()
     });
 }

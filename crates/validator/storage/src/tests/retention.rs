@@ -111,9 +111,9 @@ fn compact_encoding_keeps_every_outcome_and_extreme_value() {
 fn no_change_to_a_certified_batch_passes_verification() {
     let ledger = Ledger::generate(1, 2);
     let bytes = encode_batch(ledger.get_batch(1)).unwrap();
-    let decode = |bytes: &[u8]| decode_certified_batch(&ledger.committee, Height(1), bytes).ok();
+    let decode = |bytes: &[u8]| decode_certified_batch(&ledger.epochs, Height(1), bytes).ok();
     assert_eq!(decode(&bytes).as_ref(), Some(&**ledger.get_batch(1)));
-    assert!(decode_certified_batch(&ledger.committee, Height(2), &bytes).is_err());
+    assert!(decode_certified_batch(&ledger.epochs, Height(2), &bytes).is_err());
     for offset in 0..bytes.len() {
         let mut changed = bytes.clone();
         changed[offset] ^= 1;

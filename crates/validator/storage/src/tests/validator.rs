@@ -41,7 +41,7 @@ impl<'a> Validator<'a> {
 
     pub fn archive_and_prune(&self, policy: PrunePolicy) -> PruneSummary {
         let (data, archives) = (self.directory.path(), self.archives.path());
-        extend_archives(data, &self.ledger.committee, archives, IGNORE_PROGRESS).unwrap();
-        prune_history(data, &self.ledger.committee, archives, policy, IGNORE_PROGRESS).unwrap()
+        extend_archives(data, &self.ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
+        prune_history(data, &self.ledger.epochs, archives, policy, IGNORE_PROGRESS).unwrap()
     }
 }

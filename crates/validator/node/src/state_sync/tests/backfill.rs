@@ -22,7 +22,7 @@ fn create_inventory(first_unpruned: Height, first_stored: Height) -> Option<Resp
 
 /// A validator that lacks the heights below `WINDOW_BOUNDARY`.
 fn sync_storage(source: &Source) -> (TempDir, Storage) {
-    let (directory, storage) = open_storage(&source.committee);
+    let (directory, storage) = open_storage(&source.epochs);
     source.sync(&storage, &[HONEST]).unwrap();
     storage.recover().unwrap();
     (directory, storage)
@@ -39,8 +39,7 @@ fn one_round_fetches_all_unpruned_heights_and_a_later_one_what_a_new_peer_has() 
     run_backfill(&source, &storage, &[PRUNED, PRUNED, FALSE_HOLDER]);
     drop(storage);
     let (storage, _) =
-        Storage::open(directory.path(), source.committee.genesis_root(), Options::default())
-            .unwrap();
+        Storage::open(directory.path(), source.epochs.genesis_root(), Options::default()).unwrap();
     assert_eq!(storage.list_gaps(), []);
     assert_eq!(storage.list_stored(), [PRUNED_END..Height(AGGREGATE_HEIGHT + 1)]);
     let error = storage.read_batch(Height(60)).unwrap_err();
@@ -65,7 +64,7 @@ fn gap_stays_a_gap_if_only_a_faulty_minority_says_that_it_was_pruned() {
 #[test]
 fn own_history_below_what_peers_pruned_stays_readable() {
     let source = Source::generate(250, None);
-    let (_directory, storage) = open_storage(&source.committee);
+    let (_directory, storage) = open_storage(&source.epochs);
     storage.append(&source.records[..20]).unwrap();
     source.sync(&storage, &[HONEST]).unwrap();
     storage.recover().unwrap();

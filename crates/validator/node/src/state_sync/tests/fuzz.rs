@@ -23,7 +23,7 @@ fn fuzzed_requests_get_an_answer_of_bounded_size() {
     for request in SAMPLE_REQUESTS {
         for message in fuzz_decoder(&encode(&Message::Request(request)), 300) {
             let Message::Request(request) = message else { continue };
-            let response = answer_request(&source.storage, &source.committee, request);
+            let response = answer_request(&source.storage, &source.epochs, request);
             assert!(encode(&response).len() <= limits::MAX_MESSAGE_BYTES, "{request:?}");
         }
     }
@@ -32,7 +32,7 @@ fn fuzzed_requests_get_an_answer_of_bounded_size() {
 #[test]
 fn fuzzed_responses_decode_within_the_heap_limit() {
     let source = Source::generate(250, None);
-    let answers = SAMPLE_REQUESTS.map(|it| answer_request(&source.storage, &source.committee, it));
+    let answers = SAMPLE_REQUESTS.map(|it| answer_request(&source.storage, &source.epochs, it));
     assert!(!answers.iter().any(|answer| matches!(answer, Response::Refusal(_))));
     for response in answers.into_iter().chain(SAMPLE_REQUESTS.map(Response::Refusal)) {
         assert!(!fuzz_decoder::<Message>(&encode(&Message::Response(response)), 2000).is_empty());
@@ -56,7 +56,7 @@ fn sync_among_peers_with_fuzzed_responses_installs_only_the_true_state() {
     let source = Source::generate(250, None);
     let peers = [&[fuzzing; 6][..], &[HONEST]].concat();
     for _ in 0..scale_count(5) {
-        let (_directory, storage) = open_storage(&source.committee);
+        let (_directory, storage) = open_storage(&source.epochs);
         source.sync(&storage, &peers).unwrap();
         source.check_synced(&storage);
     }

@@ -34,7 +34,7 @@ impl ProofSystem for FixedVerdict {
 #[test]
 fn lost_proofs_above_the_aggregate_are_fetched_only_if_they_verify() {
     let source = Source::generate(250, None);
-    let (_directory, storage) = open_storage(&source.committee);
+    let (_directory, storage) = open_storage(&source.epochs);
     source.sync(&storage, &[HONEST]).unwrap();
     storage.recover().unwrap();
     storage.write_aggregate(Height(285), b"").unwrap();

@@ -1,0 +1,77 @@
+//! One plain request and response on the peer port, for data that authenticates itself.
+//!
+//! A validator that has missed a change of keys can complete no handshake, so it learns of the change
+//! here.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silverbrook_tcp::connect_to_host;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::rate_limiter::RateLimiter;
+
+/// No TLS record starts with this byte.
+const REQUEST_MARKER: u8 = b'S';
+const MAX_REQUEST_BYTES: usize = 1024;
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_SERVED_BYTES_PER_SECOND: usize = 8 << 20;
+
+/// Maps a request from anyone to its response. It must not block.
+pub type PublicHandler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+
+pub(crate) struct PublicServer {
+    handler: PublicHandler,
+    rate_limiter: Mutex<RateLimiter>,
+}
+
+/// Calls the [`PublicHandler`] of the validator at `address`. A longer response is cut at `max_bytes`.
+pub async fn call_public_handler(
+    address: &str,
+    request: &[u8],
+    max_bytes: usize,
+) -> io::Result<Vec<u8>> {
+    let exchange = async {
+        let mut socket = connect_to_host(address, |socket| async { Ok(socket) }).await?;
+        socket.write_all(&[&[REQUEST_MARKER], request].concat()).await?;
+        socket.shutdown().await?;
+        read_limited(&mut socket, max_bytes).await
+    };
+    timeout(EXCHANGE_TIMEOUT, exchange).await?
+}
+
+impl PublicServer {
+    pub fn new(handler: PublicHandler) -> Self {
+        Self { handler, rate_limiter: Mutex::new(RateLimiter::new(MAX_SERVED_BYTES_PER_SECOND)) }
+    }
+
+    /// Returns false, with nothing read, if `socket` does not start with a public request.
+    pub async fn try_serve(&self, socket: &mut TcpStream) -> io::Result<bool> {
+        let serve = async {
+            let mut marker = [0];
+            socket.peek(&mut marker).await?;
+            if marker != [REQUEST_MARKER] {
+                return Ok(false);
+            }
+            socket.read_u8().await?;
+            let request = read_limited(socket, MAX_REQUEST_BYTES).await?;
+            let mut rate_limiter = self.rate_limiter.lock().await;
+            // A caller that was aborted has not waited for its overdraft.
+            rate_limiter.acquire(0).await;
+            let response = (self.handler)(&request);
+            rate_limiter.acquire(response.len()).await;
+            drop(rate_limiter);
+            socket.write_all(&response).await.map(|()| true)
+        };
+        timeout(EXCHANGE_TIMEOUT, serve).await?
+    }
+}
+
+async fn read_limited(socket: &mut TcpStream, max_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    socket.take(max_bytes as u64).read_to_end(&mut bytes).await.map(|_| bytes)
+}

@@ -1,0 +1,155 @@
+//! Follows the epoch chain and the validators' published addresses.
+//!
+//! Both authenticate themselves, so they are fetched without checking the server's identity key,
+//! which may be one of the things that have changed.
+
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use silverbrook_api::paths;
+use silverbrook_types::limits::MAX_MEMBERS;
+use silverbrook_types::{
+    AddressBook, AddressRecord, Epoch, EpochHistory, EpochPage, Signed, ValidatorIndex,
+    compute_quorum,
+};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{CallError, Client, Endpoint, ProofError};
+
+/// The validators that one refresh asks.
+const SAMPLE_SIZE: usize = 16;
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// While some validator is unreachable.
+const BACKGROUND_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Endpoint {
+    /// Verifies and appends the seals that this validator has beyond `epochs`. Returns its unverified
+    /// address records.
+    pub async fn fetch_epochs(
+        &self,
+        epochs: &EpochHistory,
+    ) -> Result<Vec<Signed<AddressRecord>>, CallError> {
+        loop {
+            let known_epoch = epochs.get_latest().epoch();
+            let path = paths::format_epochs(known_epoch);
+            let page: EpochPage = self.get_borsh(&path, EpochPage::MAX_BYTES).await?;
+            epochs.append_seals(&page.seals).map_err(ProofError::from)?;
+            let epoch = epochs.get_latest().epoch();
+            if epoch >= page.latest_epoch || epoch == known_epoch {
+                return Ok(page.addresses);
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Asks several validators for newer epochs and addresses, until more than half of them have answered
+    /// or 2 s have elapsed. A client does so by itself when a response or an error calls for it.
+    pub async fn refresh_epochs(&self) {
+        self.run_refresh(&self.shared.epochs_refreshed_at, SAMPLE_SIZE, |count| count / 2 + 1)
+            .await;
+    }
+
+    /// Like [`Self::refresh_epochs`], but asks all validators and waits for a quorum.
+    pub(crate) async fn confirm_latest_epoch(&self) {
+        self.run_refresh(&self.shared.epochs_confirmed_at, MAX_MEMBERS, compute_quorum).await;
+    }
+
+    /// One refresh serves all callers that were waiting when it started.
+    async fn run_refresh(
+        &self,
+        last_start: &Mutex<Option<Instant>>,
+        sample_size: usize,
+        count_required: fn(usize) -> usize,
+    ) {
+        let called_at = Instant::now();
+        let mut refreshed_at = last_start.lock().await;
+        match *refreshed_at {
+            Some(time) if time > called_at => return,
+            Some(time) => tokio::time::sleep_until(time + MIN_REFRESH_INTERVAL).await,
+            None => {}
+        }
+        let started_at = Instant::now();
+        let sample = self.sample_validators(sample_size).into_iter();
+        let responses: FuturesUnordered<_> =
+            sample.map(|validator| self.fetch_epochs(validator)).collect();
+        let required_count = count_required(responses.len());
+        let answers = responses.filter(|result| std::future::ready(result.is_ok()));
+        _ = timeout(REFRESH_TIMEOUT, answers.take(required_count).count()).await;
+        *refreshed_at = Some(started_at);
+    }
+
+    /// Returns as soon as any validator has supplied the seals that lead to `epoch`.
+    pub(crate) async fn wait_for_epoch(&self, epoch: Epoch) -> Result<(), CallError> {
+        let is_known = || self.epochs().get_epoch(epoch).is_ok();
+        let wait_until_known = async {
+            while !is_known() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        // The refresh runs on if a first answer suffices, so that concurrent callers need no other.
+        let client = self.clone();
+        let refresh = tokio::spawn(async move { client.refresh_epochs().await });
+        tokio::select! {
+            _ = refresh => {}
+            () = wait_until_known => {}
+        }
+        self.epochs()
+            .get_epoch(epoch)
+            .map(drop)
+            .map_err(|error| CallError::Transport(error.to_string()))
+    }
+
+    pub fn get_addresses(&self) -> AddressBook {
+        self.shared.addresses.lock().clone()
+    }
+
+    /// Takes an address book that an earlier client of this ledger has verified.
+    pub fn restore_addresses(&self, addresses: AddressBook) {
+        *self.shared.addresses.lock() = addresses;
+        self.merge_addresses(Vec::new());
+    }
+
+    /// An unreachable validator may have a new key or address.
+    pub(crate) fn refresh_epochs_in_background(&self) {
+        let mut due_at = self.shared.background_refresh_due_at.lock();
+        if *due_at <= Instant::now() {
+            *due_at = Instant::now() + BACKGROUND_REFRESH_INTERVAL;
+            let client = self.clone();
+            tokio::spawn(async move { client.refresh_epochs().await });
+        }
+    }
+
+    pub(crate) async fn fetch_epochs(&self, validator: ValidatorIndex) -> Result<(), CallError> {
+        let endpoint = Endpoint::new(&self.get_endpoint(validator).url());
+        let endpoint = endpoint.map_err(|error| CallError::Transport(error.to_string()))?;
+        self.merge_addresses(endpoint.fetch_epochs(self.epochs()).await?);
+        self.reload_retired_keys();
+        Ok(())
+    }
+
+    fn sample_validators(&self, count: usize) -> Vec<ValidatorIndex> {
+        let callable = self
+            .committee()
+            .validators()
+            .filter(|&validator| self.get_endpoint(validator).has_url());
+        rand::seq::IteratorRandom::sample(callable, &mut rand::rng(), count)
+    }
+
+    fn merge_addresses(&self, records: Vec<Signed<AddressRecord>>) {
+        let mut addresses = self.shared.addresses.lock();
+        addresses.merge_records(&self.epochs().get_latest(), records);
+        for Signed { value, signer, .. } in addresses.list_records() {
+            let endpoint = self.get_endpoint(signer);
+            if let Some(url) = value.api_url
+                && (endpoint.has_url() || self.shared.calls_all_validators)
+                && let Err(error) = endpoint.set_url(&url)
+            {
+                tracing::debug!(validator = %signer, %error, "ignoring a published address");
+            }
+        }
+    }
+}
