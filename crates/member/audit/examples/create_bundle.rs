@@ -7,7 +7,7 @@ use std::iter::once;
 
 use silverbrook_audit::Bundle;
 use silverbrook_recursion::testing::{ProvedBatch, TestLedger};
-use silverbrook_recursion::{Child, MAX_STEP_BATCHES, aggregate};
+use silverbrook_recursion::{Child, KEY_SET, MAX_STEP_BATCHES};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let step_length = (batch_count - ledger.height.0).min(MAX_STEP_BATCHES as u64 - 1);
         let batches: Vec<_> = (0..step_length).map(|_| ledger.prove_next_batch(0)).collect();
         let children = once(Child::Range(&proof)).chain(batches.iter().map(ProvedBatch::as_child));
-        proof = aggregate(&children.collect::<Vec<_>>())?;
+        proof = KEY_SET.aggregate(&children.collect::<Vec<_>>())?;
     }
     let certificate = Some(ledger.certify(ledger.height, ledger.state.root(), MEMBER_COUNT));
     println!("{}", ledger.descriptor.compute_root());

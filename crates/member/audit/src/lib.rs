@@ -13,8 +13,7 @@ mod history;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-pub use silverbrook_recursion::get_proof_parameters;
-use silverbrook_recursion::{Checkpoint, RangeProof, verify_range};
+use silverbrook_recursion::{Checkpoint, KEY_SET, RangeProof};
 use silverbrook_state::compute_state_root;
 use silverbrook_types::limits::MAX_SEAL_CHAIN_BYTES;
 use silverbrook_types::{
@@ -52,6 +51,11 @@ pub struct AuditReport {
     pub total_supply: Amount,
     /// Identifies the history: two valid bundles of one height with different digests show a fork.
     pub header_digest: Digest,
+}
+
+/// Returns the digest that a genesis descriptor records as `proof_parameters`.
+pub fn get_proof_parameters() -> Digest {
+    KEY_SET.get_proof_parameters()
 }
 
 /// Decodes and verifies a bundle of the ledger `genesis_root`.
@@ -181,7 +185,7 @@ impl Bundle {
         let Checkpoint::State { height, root } = statement.end else {
             return Err(AuditError::IncompleteGenesis);
         };
-        verify_range(&self.aggregate)?;
+        KEY_SET.verify_range(&self.aggregate)?;
         Ok((height, root))
     }
 }

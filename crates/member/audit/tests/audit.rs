@@ -6,9 +6,7 @@ use silverbrook_audit::{AuditError, AuditReport, Bundle, MAX_BUNDLE_BYTES, verif
 use silverbrook_circuit::verify_transition;
 use silverbrook_fuzz::fuzz_verifier;
 use silverbrook_recursion::testing::TestLedger;
-use silverbrook_recursion::{
-    Checkpoint, Child, GenesisProgress, RangeProof, aggregate, verify_range,
-};
+use silverbrook_recursion::{Checkpoint, Child, GenesisProgress, KEY_SET, RangeProof};
 use silverbrook_state::State;
 use silverbrook_types::{
     Digest, FinalityCertificate, FormatError, GenesisDescriptor, GenesisRoot, Height, StateRoot,
@@ -30,8 +28,9 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let mut ledger = TestLedger::new(50, MEMBER_COUNT);
     let genesis_proof = ledger.prove_genesis();
     let [first, second] = [0; 2].map(|class_index| ledger.prove_next_batch(class_index));
-    let aggregate =
-        aggregate(&[Child::Range(&genesis_proof), first.as_child(), second.as_child()]).unwrap();
+    let aggregate = KEY_SET
+        .aggregate(&[Child::Range(&genesis_proof), first.as_child(), second.as_child()])
+        .unwrap();
     Fixture { genesis_root: ledger.descriptor.compute_root(), ledger, genesis_proof, aggregate }
 });
 
@@ -209,7 +208,7 @@ fn fuzzed_bundle_is_refused() {
 #[test]
 fn fuzzed_range_proof_is_refused() {
     fuzz_on_one_thread(&silverbrook_types::encode(&FIXTURE.aggregate), |bytes| {
-        borsh::from_slice(bytes).is_ok_and(|proof| verify_range(&proof).is_ok())
+        borsh::from_slice(bytes).is_ok_and(|proof| KEY_SET.verify_range(&proof).is_ok())
     });
 }
 

@@ -20,6 +20,12 @@ pub trait Element:
         self * factor + addend
     }
 
+    /// Returns `self * (high - low) + low`, which is one gate in a circuit.
+    #[inline(always)]
+    fn select_value(self, high: Self, low: Self) -> Self {
+        self.mul_add(high - low, low)
+    }
+
     fn zero() -> Self {
         Val::ZERO.into()
     }
@@ -52,7 +58,7 @@ pub(crate) fn list_powers<E: Element>(base: E, count: usize) -> Vec<E> {
 
 /// Returns the value at `point` of the line through `(0, low)` and `(1, high)`.
 pub(crate) fn interpolate_line<E: Element>(low: E, high: E, point: E) -> E {
-    point.mul_add(high - low, low)
+    point.select_value(high, low)
 }
 
 /// Adds two fractions, each a numerator and a denominator.

@@ -5,15 +5,24 @@ use silverbrook_stark::commitment::list_point_factors;
 use silverbrook_stark::config::EXTENSION_DEGREE;
 
 use crate::element::{Element, interpolate_line};
-use crate::security::choose_query_count;
 
 /// The logarithm of the inverse rate of each oracle. A later one is shorter, so a lower rate costs
 /// the prover little and saves queries.
-const LOG_BLOWUPS: [usize; 5] = [2, 3, 5, 6, 6];
-const MAX_FOLDED_VARIABLE_COUNT: usize = 4;
+const LOG_BLOWUPS: [usize; 4] = [2, 3, 5, 6];
 /// A message of at most this many variables is sent instead of being committed.
 const FINAL_VARIABLE_COUNT: usize = 8;
 const GRINDING_BITS: usize = 15;
+/// The query count of each oracle, by the largest `log_length` of the first. A key whose counts
+/// yield too few bits is refused.
+const QUERY_COUNTS: [(usize, &[usize]); 6] = [
+    (12, &[89, 59]),
+    (13, &[90, 59, 36]),
+    (15, &[91, 59, 36]),
+    (16, &[92, 60, 36]),
+    (17, &[93, 60, 36, 30]),
+    (MAX_LOG_HEIGHT, &[94, 61, 36, 30]),
+];
+pub(crate) const MAX_LOG_HEIGHT: usize = 19;
 
 /// A committed matrix whose columns are Reed-Solomon codewords.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +57,9 @@ impl Oracle {
 /// one before, split into columns by its highest variables.
 pub(crate) fn list_oracles(mut log_length: usize, first_width: usize) -> Vec<Oracle> {
     let count_excess = |log_length: usize| log_length.saturating_sub(FINAL_VARIABLE_COUNT);
-    let oracle_count = 1 + count_excess(log_length).div_ceil(MAX_FOLDED_VARIABLE_COUNT);
+    let row_index = QUERY_COUNTS.partition_point(|&(limit, _)| limit < log_length);
+    let query_counts = QUERY_COUNTS[row_index].1;
+    let oracle_count = query_counts.len();
     let create_oracle = |index: usize| {
         let (mut width, mut value_width) = (first_width, 1);
         if index > 0 {
@@ -57,9 +68,8 @@ pub(crate) fn list_oracles(mut log_length: usize, first_width: usize) -> Vec<Ora
             (width, value_width) = (EXTENSION_DEGREE << folded_count, EXTENSION_DEGREE);
         }
         let (log_blowup, grinding_bits) = (LOG_BLOWUPS[index], GRINDING_BITS);
-        let oracle =
-            Oracle { log_length, log_blowup, width, value_width, query_count: 0, grinding_bits };
-        Oracle { query_count: choose_query_count(oracle, oracle_count), ..oracle }
+        let query_count = query_counts[index];
+        Oracle { log_length, log_blowup, width, value_width, query_count, grinding_bits }
     };
     (0..oracle_count).map(create_oracle).collect()
 }

@@ -6,34 +6,33 @@
 use p3_field::PrimeField32;
 use silverbrook_stark::config::EXTENSION_DEGREE;
 use silverbrook_stark::hash::{DIGEST_LENGTH, WIDTH};
-use silverbrook_stark::{MIN_SECURITY_BITS, Val};
+use silverbrook_stark::{Val, count_bad_challenges};
 
 use crate::poseidon2::ROUND_COUNT;
 use crate::table::MAX_DEGREE;
 use crate::{Oracle, VerifyingKey};
 
-/// The oracles share the error that this margin leaves, and all other terms fit in the margin.
-const MARGIN_BITS: f64 = 0.05;
 /// The Guruswami-Sudan multiplicities that the analysis tries. The verifier does not depend on one.
 const MULTIPLICITIES: std::ops::RangeInclusive<u32> = 3..=64;
-/// Reached only if no query count is enough, and then the key is refused.
-const MAX_QUERY_COUNT: usize = 200;
-
-pub fn choose_query_count(oracle: Oracle, oracle_count: usize) -> usize {
-    let budget = (-MIN_SECURITY_BITS - MARGIN_BITS).exp2() / oracle_count as f64;
-    let is_too_low = |&query_count: &_| compute_error(Oracle { query_count, ..oracle }) > budget;
-    Vec::from_iter(0..MAX_QUERY_COUNT).partition_point(is_too_low)
-}
 
 pub fn compute_total_error(key: &VerifyingKey) -> f64 {
+    list_error_terms(key).iter().sum()
+}
+
+/// Returns the errors of the oracles, the out-of-domain samples, the other challenges and collisions.
+pub fn list_error_terms(key: &VerifyingKey) -> [f64; 4] {
     let field_size = get_size(EXTENSION_DEGREE);
     let list_size = key.oracles.iter().map(get_max_list_size).fold(0.0, f64::max);
-    // Two codewords of one list agree at the out-of-domain point.
-    let sample_error = |it: &Oracle| list_size.powi(2) * (it.log_length as f64).exp2() / field_size;
-    key.oracles.iter().copied().map(compute_error).sum::<f64>()
-        + key.oracles[1..].iter().map(sample_error).sum::<f64>()
-        + list_size * sum_challenge_degrees(key) as f64 / field_size
-        + get_size(DIGEST_LENGTH).sqrt().recip()
+    // Two codewords of an oracle's list agree at its out-of-domain point. That sample evaluates the
+    // whole message, which has the length of a column of the previous oracle.
+    let previous_oracles = &key.oracles[..key.oracles.len() - 1];
+    let sample_degree: usize = previous_oracles.iter().map(|oracle| 1 << oracle.log_length).sum();
+    [
+        key.oracles.iter().copied().map(compute_error).sum(),
+        list_size.powi(2) * sample_degree as f64 / field_size,
+        list_size * sum_challenge_degrees(key) as f64 / field_size,
+        get_size(DIGEST_LENGTH).sqrt().recip(),
+    ]
 }
 
 /// Bounds the sum, over all challenges, of the degree of the polynomial that each must not be a root
@@ -56,7 +55,7 @@ fn sum_challenge_degrees(key: &VerifyingKey) -> usize {
 
 /// The error of combining the columns of `oracle` and of querying it, at the best multiplicity.
 fn compute_error(oracle: Oracle) -> f64 {
-    let compute_at = |multiplicity| {
+    let compute_at = |multiplicity: u32| {
         let agreement = get_rate(&oracle).sqrt() * (1.0 + 1.0 / f64::from(multiplicity));
         // The low bits of a field element are uniform but for one value.
         let pass_probability = agreement + get_size(1).recip();
@@ -64,18 +63,11 @@ fn compute_error(oracle: Oracle) -> f64 {
             * (-(oracle.grinding_bits as f64)).exp2();
         // Powers of one challenge and a tree of pairs both cost one line per further column.
         let line_count = (oracle.width / oracle.value_width - 1) as f64;
-        let bad_count = count_bad_challenges(&oracle, multiplicity, 1.0 - agreement);
+        let bad_count =
+            count_bad_challenges(oracle.log_length, oracle.log_blowup, multiplicity as usize);
         query_error + line_count * bad_count / get_size(EXTENSION_DEGREE)
     };
     MULTIPLICITIES.map(compute_at).fold(1.0, f64::min)
-}
-
-/// The theorem's bound on the points of one line that break mutual correlated agreement.
-fn count_bad_challenges(oracle: &Oracle, multiplicity: u32, distance: f64) -> f64 {
-    let domain_size = (oracle.get_depth() as f64).exp2();
-    let (rate, t) = (get_rate(oracle) - domain_size.recip(), f64::from(multiplicity) + 0.5);
-    (2.0 * t.powi(5) + 3.0 * t * distance * rate) / (3.0 * rate.powf(1.5)) * domain_size
-        + t / rate.sqrt()
 }
 
 /// The Johnson bound `1 / (2 * slack * sqrt(rate))` at the least slack, `sqrt(rate) / multiplicity`.

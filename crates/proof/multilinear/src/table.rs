@@ -6,12 +6,13 @@ use p3_air::symbolic::{AirLayout, BaseEntry};
 use p3_air::{Air, BaseAir};
 use p3_field::PrimeCharacteristicRing;
 use p3_lookup::InteractionSymbolicBuilder;
-use silverbrook_stark::config::{MAX_LOG_HEIGHT, MIN_LOG_HEIGHT};
+use silverbrook_stark::config::MIN_LOG_HEIGHT;
 use silverbrook_stark::hash::{DIGEST_LENGTH, WIDTH};
 use silverbrook_stark::program::{Instruction, Program, RowSelector};
 use silverbrook_stark::{Challenge, Val};
 
 use crate::element::Element;
+use crate::parameters::MAX_LOG_HEIGHT;
 use crate::point::GROUP_VARIABLE_COUNT;
 
 pub const MAX_DEGREE: usize = 3;

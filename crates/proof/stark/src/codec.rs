@@ -12,8 +12,7 @@ use p3_lookup::LookupTerminal;
 use p3_merkle_tree::PrunedMerklePaths;
 
 use crate::config::{
-    BATCH_GRINDING_BITS, COMMIT_GRINDING_BITS, Challenge, Commitment, EXTENSION_DEGREE,
-    LOG_FINAL_POLYNOMIAL_LENGTH, Proof, QUERY_COUNT, Val,
+    Challenge, Commitment, EXTENSION_DEGREE, LOG_FINAL_POLYNOMIAL_LENGTH, Proof, QUERY_COUNT, Val,
 };
 use crate::error::VerifyError;
 use crate::hash::DIGEST_LENGTH;
@@ -23,10 +22,7 @@ use crate::shape::{Shape, get_tree_depth};
 const FORMAT_VERSION: usize = 1;
 const WORD_SIZE: usize = 4;
 
-// Only the query phase grinds. The other witnesses are zero and are not encoded.
-const _: () = assert!(BATCH_GRINDING_BITS == 0 && COMMIT_GRINDING_BITS == 0);
-
-pub(crate) fn encode_proof(proof: &Proof) -> Vec<u8> {
+pub(crate) fn encode_proof(shape: &Shape, proof: &Proof) -> Vec<u8> {
     let mut writer = Writer(Vec::new());
     writer.write_values(&[Val::from_usize(FORMAT_VERSION)]);
     let (commitments, fri) = (&proof.commitments, &proof.opening_proof);
@@ -54,6 +50,12 @@ pub(crate) fn encode_proof(proof: &Proof) -> Vec<u8> {
 
     writer.write_challenges(&fri.final_poly);
     writer.write_values(&[fri.query_pow_witness]);
+    if shape.parameters.batch_grinding_bits > 0 {
+        writer.write_values(&[fri.batch_pow_witness]);
+    }
+    if shape.parameters.commit_grinding_bits > 0 {
+        writer.write_values(&fri.commit_pow_witnesses);
+    }
     for opening in &fri.input_openings {
         opening.opened_values.iter().flatten().for_each(|row| writer.write_values(row));
         writer.write_siblings(&opening.opening_proof);
@@ -92,7 +94,9 @@ pub(crate) fn compute_size_range(shape: &Shape) -> (usize, usize) {
     let commitment_count = 2 + usize::from(shape.has_lookups()) + shape.log_arities.len();
     let mut challenge_count = (1 << LOG_FINAL_POLYNOMIAL_LENGTH)
         + shape.tables.iter().filter(|table| !table.lookups.is_empty()).count();
-    let mut word_count = 2 + commitment_count * DIGEST_LENGTH;
+    let mut word_count = 2
+        + commitment_count * DIGEST_LENGTH
+        + usize::from(shape.parameters.batch_grinding_bits > 0);
     let mut sibling_count = 0;
     for matrices in &shape.trees {
         for matrix in matrices {
@@ -104,7 +108,7 @@ pub(crate) fn compute_size_range(shape: &Shape) -> (usize, usize) {
     }
     for (log_arity, depth) in shape.list_fri_rounds() {
         challenge_count += QUERY_COUNT * ((1 << log_arity) - 1);
-        word_count += 1;
+        word_count += 1 + usize::from(shape.parameters.commit_grinding_bits > 0);
         sibling_count += get_max_sibling_count(depth);
     }
     let minimum = WORD_SIZE * (word_count + EXTENSION_DEGREE * challenge_count);
@@ -161,6 +165,10 @@ impl<'a> Reader<'a> {
         })?;
         let final_poly = self.read_challenges(1 << LOG_FINAL_POLYNOMIAL_LENGTH)?;
         let query_pow_witness = self.read_values(1)?[0];
+        let batch_pow_witness = self.read_work_witness(shape.parameters.batch_grinding_bits)?;
+        let commit_pow_witnesses = try_map(&shape.log_arities, |_| {
+            self.read_work_witness(shape.parameters.commit_grinding_bits)
+        })?;
         let input_openings = try_map(&shape.trees, |matrices| {
             let opened_values = try_map(0..QUERY_COUNT, |_| {
                 try_map(matrices, |matrix| Ok(self.read_values(matrix.width)?.to_vec()))
@@ -176,9 +184,9 @@ impl<'a> Reader<'a> {
             commitments,
             opened_values: shape.group_by_table(evaluations),
             opening_proof: FriProof {
-                batch_pow_witness: Val::ZERO,
+                batch_pow_witness,
                 commit_phase_commits,
-                commit_pow_witnesses: vec![Val::ZERO; shape.log_arities.len()],
+                commit_pow_witnesses,
                 input_openings,
                 commit_phase_openings,
                 final_poly,
@@ -196,6 +204,11 @@ impl<'a> Reader<'a> {
         self.0.split_off(..count).ok_or_else(|| {
             VerifyError::Malformed(format!("{remaining} words remain, expected at least {count}"))
         })
+    }
+
+    /// Without grinding, the witness is zero and is not encoded.
+    fn read_work_witness(&mut self, grinding_bits: usize) -> Result<Val, VerifyError> {
+        Ok(if grinding_bits > 0 { self.read_values(1)?[0] } else { Val::ZERO })
     }
 
     fn read_integer(&mut self) -> Result<usize, VerifyError> {

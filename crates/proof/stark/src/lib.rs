@@ -2,7 +2,7 @@
 //! with LogUp buses over KoalaBear, committed with Poseidon2 and FRI.
 //!
 //! Invariants:
-//! - There is one parameter set, in [`config`]. A proof cannot select parameters or table heights.
+//! - The key fixes the parameters and the table heights. A proof cannot select either.
 //! - The verifier takes public values from its caller, never from the proof.
 //! - No byte string makes the verifier panic, and a proof has exactly one accepted encoding.
 
@@ -22,10 +22,9 @@ mod table;
 pub mod testing;
 mod verifier;
 
-pub use config::{Challenge, PackedVal, Proof, Val, get_packing_width};
+pub use config::{Challenge, PackedVal, Parameters, Proof, Val, get_packing_width};
 pub use error::{KeyError, ProveError, VerifyError};
-pub use mmcs::TreeOpening;
 pub use prover::{PackedTrace, ProvingKey, commitment};
-pub use security::MIN_SECURITY_BITS;
+pub use security::{MIN_SECURITY_BITS, count_bad_challenges};
 pub use table::{Table, TableBuilder, Trace};
 pub use verifier::VerifyingKey;

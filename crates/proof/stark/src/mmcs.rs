@@ -4,14 +4,11 @@
 //! hash, a shorter matrix is compressed into the level of its height, and an opening lists only
 //! the siblings that no other query yields: leaf level first, left to right.
 
-use std::sync::Arc;
-
 use p3_commit::{BatchOpening, BatchOpeningRef, Mmcs};
 use p3_koala_bear::Poseidon2KoalaBear;
 use p3_matrix::{Dimensions, Matrix};
 use p3_merkle_tree::{MerkleTreeMmcs, PrunedMerklePaths};
 use p3_symmetric::{PaddingFreeSponge, TruncatedPermutation};
-use parking_lot::Mutex;
 
 use crate::config::{PackedVal, Val};
 use crate::hash::{
@@ -30,17 +27,6 @@ type Root = <LibraryMmcs as Mmcs<Val>>::Commitment;
 #[derive(Clone, Debug)]
 pub struct PackedMmcs {
     library: LibraryMmcs,
-    /// If set, receives the full paths of each verified opening.
-    recorder: Option<Arc<Mutex<Vec<TreeOpening>>>>,
-}
-
-/// The full authentication paths of one tree.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TreeOpening {
-    /// The leaf index of each query.
-    pub indices: Vec<usize>,
-    /// The siblings of each query, leaf level first.
-    pub paths: Vec<Vec<Digest>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +45,8 @@ pub fn create_library_mmcs() -> LibraryMmcs {
 }
 
 impl PackedMmcs {
-    pub(crate) fn new(recorder: Option<Arc<Mutex<Vec<TreeOpening>>>>) -> Self {
-        Self { library: create_library_mmcs(), recorder }
+    pub(crate) fn new() -> Self {
+        Self { library: create_library_mmcs() }
     }
 }
 
@@ -125,7 +111,6 @@ impl Mmcs<Val> for PackedMmcs {
         nodes.dedup();
         let mut digests = hash_level(0)?;
         let mut supplied = siblings.sibling_hashes.iter().copied();
-        let mut paths = self.recorder.as_ref().map(|_| vec![Vec::new(); indices.len()]);
         for level in 1..=leaf_count.ilog2() {
             let mut known = digests.iter().copied();
             let mut pairs = Vec::with_capacity(nodes.len());
@@ -139,10 +124,6 @@ impl Mmcs<Val> for PackedMmcs {
             }
             nodes.iter_mut().for_each(|node| *node /= 2);
             nodes.dedup();
-            for (path, index) in paths.iter_mut().flatten().zip(indices) {
-                let pair = &pairs[nodes.partition_point(|&node| node < index >> level)];
-                path.push(pair.as_chunks().0[!index >> (level - 1) & 1]);
-            }
             digests = permute_and_truncate(pairs);
             if dimensions.iter().any(|matrix| matrix.height == leaf_count >> level) {
                 let pairs = digests.iter().zip(hash_level(level)?);
@@ -154,9 +135,6 @@ impl Mmcs<Val> for PackedMmcs {
         }
         if root.roots() != digests {
             return Err(OpeningError::RootMismatch);
-        }
-        if let Some((recorder, paths)) = self.recorder.as_ref().zip(paths) {
-            recorder.lock().push(TreeOpening { indices: indices.to_vec(), paths });
         }
         Ok(())
     }

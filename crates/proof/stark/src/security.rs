@@ -1,8 +1,8 @@
 //! Proven soundness of a circuit in the list-decoding regime, up to the Johnson bound.
 //!
-//! The error formulas are the library's. Its own report takes the largest error of any round for
-//! one table; this module adds the errors of all rounds and all tables. Poseidon2 is modelled as
-//! an ideal permutation.
+//! Apart from [`count_bad_challenges`], the error formulas are the library's. Its own report takes
+//! the largest error of any round for one table; this module adds the errors of all rounds and all
+//! tables. Poseidon2 is modelled as an ideal permutation.
 
 use p3_field::PrimeField32;
 use p3_security::assumption::SecurityAssumption;
@@ -13,8 +13,7 @@ use p3_security::shape::{InstanceShape, StarkAirParams};
 use p3_security::{air, deep, fri};
 
 use crate::config::{
-    BATCH_GRINDING_BITS, EXTENSION_DEGREE, LOG_BLOWUP, QUERY_COUNT, QUERY_GRINDING_BITS, Val,
-    create_fri_parameters,
+    EXTENSION_DEGREE, LOG_BLOWUP, ProximityBound, QUERY_COUNT, QUERY_GRINDING_BITS, Val,
 };
 use crate::hash::DIGEST_LENGTH;
 use crate::shape::{Shape, TableShape};
@@ -35,6 +34,17 @@ pub(crate) fn compute_security_bits(shape: &Shape) -> f64 {
         .fold(0.0, f64::max)
 }
 
+/// [`ProximityBound::Quintic`]: the number of points on one line that break mutual correlated
+/// agreement, at the agreement `sqrt(rate) * (1 + 1 / inverse_slack)`.
+pub fn count_bad_challenges(log_length: usize, log_blowup: usize, inverse_slack: usize) -> f64 {
+    let domain_size = ((log_length + log_blowup) as f64).exp2();
+    let (nominal_rate, multiplicity) = ((-(log_blowup as f64)).exp2(), inverse_slack as f64);
+    let distance = 1.0 - nominal_rate.sqrt() * (1.0 + multiplicity.recip());
+    let (rate, t) = (nominal_rate - domain_size.recip(), multiplicity + 0.5);
+    (2.0 * t.powi(5) + 3.0 * t * distance * rate) / (3.0 * rate.powf(1.5)) * domain_size
+        + t / rate.sqrt()
+}
+
 fn list_errors(shape: &Shape, multiplicity: usize) -> Vec<ErrorBits> {
     let element_bits = f64::from(Val::ORDER_U32).log2();
     let modulus_bits = (element_bits * EXTENSION_DEGREE as f64) as usize;
@@ -49,7 +59,12 @@ fn list_errors(shape: &Shape, multiplicity: usize) -> Vec<ErrorBits> {
 
     // A shorter column f is queried as f(x^(2^k)), a word of the same rate on the largest domain.
     // All columns thus form one interleaved word, and the prover picks from one list.
-    let list_size = list_size_ldr_m(LOG_BLOWUP, multiplicity);
+    let (parameters, inverse_slack) = (shape.parameters, 2 * multiplicity);
+    let list_size = match parameters.proximity_bound {
+        ProximityBound::Cubic => list_size_ldr_m(LOG_BLOWUP, multiplicity),
+        // The Johnson bound.
+        ProximityBound::Quintic => (inverse_slack << LOG_BLOWUP) as f64 / 2.0,
+    };
     let max_message_width = shape
         .tables
         .iter()
@@ -69,25 +84,41 @@ fn list_errors(shape: &Shape, multiplicity: usize) -> Vec<ErrorBits> {
         }
     }
 
+    // The error of a challenge whose powers combine `line_count + 1` words of `2^log_height` values.
+    let compute_proximity_error = |log_height, line_count: usize, grinding_bits: usize| {
+        let bits = match parameters.proximity_bound {
+            ProximityBound::Cubic => SecurityAssumption::prox_gaps_error_jb_at_m(
+                log_height,
+                LOG_BLOWUP,
+                modulus_bits,
+                line_count + 1,
+                multiplicity,
+            ),
+            ProximityBound::Quintic => {
+                let bad_count = count_bad_challenges(log_height, LOG_BLOWUP, inverse_slack);
+                modulus_bits as f64 - (line_count as f64 * bad_count).log2()
+            }
+        };
+        ErrorBits(bits + grinding_bits as f64)
+    };
     // One challenge combines the openings of each height. Summing per matrix bounds that error.
     for matrix in shape.trees.iter().flatten() {
-        let bits = SecurityAssumption::prox_gaps_error_jb_at_m(
+        let line_count = matrix.width * matrix.point_count;
+        errors.push(compute_proximity_error(
             matrix.log_height,
-            LOG_BLOWUP,
-            modulus_bits,
-            matrix.width * matrix.point_count + 1,
-            multiplicity,
-        );
-        errors.push(ErrorBits(bits + BATCH_GRINDING_BITS as f64));
+            line_count,
+            parameters.batch_grinding_bits,
+        ));
     }
-
     // A round that adds a shorter input has one more power of its challenge than a plain fold, so
     // each round is charged for twice its arity.
-    let mut regime = create_fri_parameters(()).security_regime();
     for (log_arity, depth) in shape.list_fri_rounds() {
-        regime.max_log_arity = log_arity + 1;
-        let instance = describe(depth + log_arity - LOG_BLOWUP);
-        errors.extend(fri::commit_phase_error_ldr_m(&regime, &instance, multiplicity));
+        let (log_height, line_count) = (depth + log_arity - LOG_BLOWUP, (2 << log_arity) - 1);
+        errors.push(compute_proximity_error(
+            log_height,
+            line_count,
+            parameters.commit_grinding_bits,
+        ));
     }
 
     let agreement = alpha_ldr_m(LOG_BLOWUP, multiplicity);

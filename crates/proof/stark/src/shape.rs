@@ -9,13 +9,14 @@ use p3_uni_stark::PreprocessedOpenedValues;
 
 use crate::config::{
     Challenge, EXTENSION_DEGREE, LOG_BLOWUP, LOG_FINAL_POLYNOMIAL_LENGTH, MAX_LOG_ARITY,
-    MAX_LOG_HEIGHT, MIN_LOG_HEIGHT, Val,
+    MAX_LOG_HEIGHT, MIN_LOG_HEIGHT, Parameters, Val,
 };
 use crate::error::KeyError;
 use crate::program::{Program, Reads};
 use crate::table::Table;
 
 pub(crate) struct Shape {
+    pub parameters: Parameters,
     pub tables: Vec<TableShape>,
     /// The committed matrices of each input tree, in the order of the opening argument: main,
     /// quotient, preprocessed and permutation. A tree without matrices is omitted.
@@ -53,7 +54,11 @@ pub(crate) struct MatrixShape {
 pub(crate) type Evaluations = p3_commit::OpenedValues<Challenge>;
 
 impl Shape {
-    pub fn new<A: Table>(tables: &[A], log_heights: &[usize]) -> Result<Self, KeyError> {
+    pub fn new<A: Table>(
+        tables: &[A],
+        log_heights: &[usize],
+        parameters: Parameters,
+    ) -> Result<Self, KeyError> {
         if tables.is_empty() || tables.len() != log_heights.len() {
             return Err(KeyError(format!(
                 "{} tables and {} log_heights, expected the same non-zero count",
@@ -88,7 +93,7 @@ impl Shape {
             LOG_FINAL_POLYNOMIAL_LENGTH,
             MAX_LOG_ARITY,
         );
-        Ok(Self { tables: shapes, trees, log_arities })
+        Ok(Self { parameters, tables: shapes, trees, log_arities })
     }
 
     pub fn has_lookups(&self) -> bool {

@@ -1,20 +1,17 @@
 //! The verifying key. Plonky3's verifier decides whether a proof holds.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 
 use p3_air::{Air, BaseAir};
 use p3_batch_stark::common::{GlobalPreprocessed, PreprocessedInstanceMeta};
 use p3_batch_stark::folder::VerifierConstraintFolderWithLookups;
 use p3_batch_stark::{CommonData, verify_batch};
 use p3_lookup::InteractionSymbolicBuilder;
-use parking_lot::Mutex;
 
 use crate::codec;
-use crate::config::{Challenge, Commitment, Config, Proof, Val, create_config, create_config_with};
+use crate::config::{Challenge, Commitment, Config, Parameters, Proof, Val};
 use crate::error::{KeyError, VerifyError};
 use crate::hash::Digest;
-use crate::mmcs::{PackedMmcs, TreeOpening};
 use crate::prover::ProvingKey;
 use crate::security::{MIN_SECURITY_BITS, compute_security_bits};
 use crate::shape::{Shape, TableShape};
@@ -31,11 +28,15 @@ pub struct VerifyingKey<A> {
 
 impl<A: Table> VerifyingKey<A> {
     /// Builds and commits to the preprocessed columns.
-    pub fn new(tables: Vec<A>, log_heights: &[usize]) -> Result<Self, KeyError> {
+    pub fn new(
+        tables: Vec<A>,
+        log_heights: &[usize],
+        parameters: Parameters,
+    ) -> Result<Self, KeyError> {
         if tables.iter().all(|table| table.preprocessed_width() == 0) {
-            return Self::with_preprocessed_root(tables, log_heights, None);
+            return Self::with_preprocessed_root(tables, log_heights, parameters, None);
         }
-        Ok(ProvingKey::new(tables, log_heights)?.verifying_key)
+        Ok(ProvingKey::new(tables, log_heights, parameters)?.verifying_key)
     }
 
     /// Takes the commitment to the preprocessed columns from the caller instead of computing it.
@@ -43,9 +44,10 @@ impl<A: Table> VerifyingKey<A> {
     pub fn with_preprocessed_root(
         tables: Vec<A>,
         log_heights: &[usize],
+        parameters: Parameters,
         root: Option<Digest>,
     ) -> Result<Self, KeyError> {
-        let shape = Shape::new(&tables, log_heights)?;
+        let shape = Shape::new(&tables, log_heights, parameters)?;
         Self::from_shape(tables, shape, root)
     }
 
@@ -59,24 +61,25 @@ impl<A: Table> VerifyingKey<A> {
     }
 
     pub fn verify(&self, proof: &Proof, public_values: &[Vec<Val>]) -> Result<(), VerifyError> {
-        self.verify_with(&self.config, proof, public_values)
-    }
-
-    /// Verifies `proof` and returns the full Merkle paths of each tree: main, quotient,
-    /// preprocessed (if any), permutation (if any), then each FRI round.
-    pub fn expand_openings(
-        &self,
-        proof: &Proof,
-        public_values: &[Vec<Val>],
-    ) -> Result<Vec<TreeOpening>, VerifyError> {
-        let recorder = Arc::new(Mutex::new(Vec::new()));
-        let config = create_config_with(PackedMmcs::new(Some(recorder.clone())));
-        self.verify_with(&config, proof, public_values)?;
-        Ok(std::mem::take(&mut *recorder.lock()))
+        // The library takes the heights from the proof.
+        if proof.degree_bits != self.log_heights {
+            return Err(VerifyError::Malformed(format!(
+                "log_heights are {:?}, expected {:?}",
+                proof.degree_bits, self.log_heights
+            )));
+        }
+        let tables = self.tables.iter().zip(&self.shape.tables);
+        let tables: Vec<_> = tables.map(|(table, shape)| AnalyzedTable { table, shape }).collect();
+        // The library documents that a malformed proof can make it panic.
+        catch_unwind(AssertUnwindSafe(|| {
+            verify_batch(&self.config, &tables, proof, public_values, &self.common)
+        }))
+        .map_err(|_| VerifyError::Malformed("the verifier panicked".into()))?
+        .map_err(|error| VerifyError::Rejected(format!("{error:?}")))
     }
 
     pub fn encode_proof(&self, proof: &Proof) -> Vec<u8> {
-        codec::encode_proof(proof)
+        codec::encode_proof(&self.shape, proof)
     }
 
     /// Checks the size and the encoding of a proof, and does no cryptographic work.
@@ -92,6 +95,10 @@ impl<A: Table> VerifyingKey<A> {
     /// Returns the proven security level. No key exists below [`MIN_SECURITY_BITS`].
     pub fn compute_security_bits(&self) -> f64 {
         compute_security_bits(&self.shape)
+    }
+
+    pub fn parameters(&self) -> Parameters {
+        self.shape.parameters
     }
 
     pub fn tables(&self) -> &[A] {
@@ -133,32 +140,9 @@ impl<A: Table> VerifyingKey<A> {
             tables,
             log_heights: shape.tables.iter().map(|table| table.log_height).collect(),
             common: CommonData::new(root.map(|root| describe_preprocessed(&shape, root)), lookups),
+            config: shape.parameters.create_config(),
             shape,
-            config: create_config(),
         })
-    }
-
-    fn verify_with(
-        &self,
-        config: &Config,
-        proof: &Proof,
-        public_values: &[Vec<Val>],
-    ) -> Result<(), VerifyError> {
-        // The library takes the heights from the proof.
-        if proof.degree_bits != self.log_heights {
-            return Err(VerifyError::Malformed(format!(
-                "log_heights are {:?}, expected {:?}",
-                proof.degree_bits, self.log_heights
-            )));
-        }
-        let tables = self.tables.iter().zip(&self.shape.tables);
-        let tables: Vec<_> = tables.map(|(table, shape)| AnalyzedTable { table, shape }).collect();
-        // The library documents that a malformed proof can make it panic.
-        catch_unwind(AssertUnwindSafe(|| {
-            verify_batch(config, &tables, proof, public_values, &self.common)
-        }))
-        .map_err(|_| VerifyError::Malformed("the verifier panicked".into()))?
-        .map_err(|error| VerifyError::Rejected(format!("{error:?}")))
     }
 }
 

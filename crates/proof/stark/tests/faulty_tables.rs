@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use p3_air::{Air, BaseAir, WindowAccess};
 use p3_field::PrimeCharacteristicRing;
 use p3_lookup::Count;
-use silverbrook_stark::{ProvingKey, TableBuilder, Trace, Val, VerifyError};
+use silverbrook_stark::{Parameters, ProvingKey, TableBuilder, Trace, Val, VerifyError};
 
 #[derive(Clone)]
 enum FaultyTable {
@@ -51,7 +51,10 @@ impl<AB: TableBuilder> Air<AB> for FaultyTable {
 }
 
 fn describe_key_error(tables: &[FaultyTable]) -> String {
-    ProvingKey::new(tables.to_vec(), &vec![6; tables.len()]).err().unwrap().to_string()
+    ProvingKey::new(tables.to_vec(), &vec![6; tables.len()], Parameters::CIRCUIT_2)
+        .err()
+        .unwrap()
+        .to_string()
 }
 
 #[test]
@@ -77,7 +80,8 @@ fn counts_that_can_wrap_around_get_no_key() {
 
 #[test]
 fn panic_during_verification_becomes_an_error() {
-    let key = ProvingKey::new(vec![FaultyTable::PanicsOnceEnabled], &[6]).unwrap();
+    let key =
+        ProvingKey::new(vec![FaultyTable::PanicsOnceEnabled], &[6], Parameters::CIRCUIT_2).unwrap();
     let public_values = [Vec::new()];
     let proof = key.prove(&[Trace::new_col(Val::zero_vec(64))], &public_values).unwrap();
     key.verifying_key().verify(&proof, &public_values).unwrap();

@@ -3,16 +3,15 @@
 mod support;
 
 use p3_batch_stark::{BatchProof, ProverData, StarkInstance, prove_batch, verify_batch};
-use p3_commit::{BatchOpeningRef, ExtensionMmcs, Mmcs};
+use p3_commit::ExtensionMmcs;
 use p3_dft::Radix2DitParallel;
 use p3_field::PrimeCharacteristicRing;
 use p3_fri::TwoAdicFriPcs;
 use p3_koala_bear::{Poseidon2KoalaBear, default_koalabear_poseidon2_16};
-use p3_matrix::Dimensions;
 use p3_uni_stark::StarkConfig;
-use silverbrook_stark::config::{LOG_BLOWUP, QUERY_COUNT, create_fri_parameters};
+use silverbrook_stark::config::ProximityBound;
 use silverbrook_stark::mmcs::{LibraryMmcs, create_library_mmcs};
-use silverbrook_stark::{Challenge, ProvingKey, Val, VerifyError, VerifyingKey};
+use silverbrook_stark::{Challenge, Parameters, ProvingKey, Val, VerifyError, VerifyingKey};
 use support::{Circuit, TestTable};
 
 type LibraryChallenger = p3_challenger::DuplexChallenger<Val, Poseidon2KoalaBear<16>, 16, 8>;
@@ -24,14 +23,14 @@ type LibraryPcs = TwoAdicFriPcs<
 >;
 type LibraryConfig = StarkConfig<LibraryPcs, Challenge, LibraryChallenger>;
 
-fn create_library_config() -> LibraryConfig {
-    let parameters = create_fri_parameters(ExtensionMmcs::new(create_library_mmcs()));
+fn create_library_config(parameters: Parameters) -> LibraryConfig {
+    let parameters = parameters.create_fri_parameters(ExtensionMmcs::new(create_library_mmcs()));
     let pcs = LibraryPcs::new(Radix2DitParallel::default(), create_library_mmcs(), parameters);
     LibraryConfig::new(pcs, LibraryChallenger::new(default_koalabear_poseidon2_16()))
 }
 
 fn assert_matches_library(circuit: &Circuit) {
-    let (key, config) = (circuit.create_key(), create_library_config());
+    let (key, config) = (circuit.create_key(), create_library_config(circuit.parameters));
     let data =
         ProverData::from_airs_and_degrees(&config, &circuit.tables, &circuit.log_heights).unwrap();
     let traces: Vec<_> = circuit.traces.iter().collect();
@@ -60,8 +59,10 @@ fn proof_equals_library_proof_for_equal_heights() {
 
 #[test]
 fn proof_equals_library_proof_for_mixed_heights() {
-    assert_matches_library(&Circuit::new(10, 7));
-    assert_matches_library(&Circuit::new(7, 13));
+    for parameters in [Parameters::CIRCUIT_1, Parameters::CIRCUIT_2] {
+        assert_matches_library(&Circuit { parameters, ..Circuit::new(10, 7) });
+        assert_matches_library(&Circuit { parameters, ..Circuit::new(7, 13) });
+    }
 }
 
 #[test]
@@ -101,7 +102,10 @@ fn witness_with_wrong_dimensions_is_refused() {
 #[test]
 fn unsupported_circuits_get_no_key() {
     let describe_error = |tables: &[TestTable], log_heights: &[usize]| {
-        ProvingKey::new(tables.to_vec(), log_heights).err().unwrap().to_string()
+        ProvingKey::new(tables.to_vec(), log_heights, Parameters::CIRCUIT_2)
+            .err()
+            .unwrap()
+            .to_string()
     };
     let power = |exponent| [TestTable::Power { exponent }];
     assert!(describe_error(&[], &[]).contains("0 tables"));
@@ -109,7 +113,15 @@ fn unsupported_circuits_get_no_key() {
     assert!(describe_error(&power(2), &[23]).contains("log_height is 23"));
     assert!(describe_error(&power(6), &[6]).contains("degree exceeds 5"));
     assert!(describe_error(&[TestTable::Range], &[7]).contains("preprocessed"));
-    assert!(VerifyingKey::with_preprocessed_root(vec![TestTable::Range], &[6], None).is_err());
+    assert!(
+        VerifyingKey::with_preprocessed_root(
+            vec![TestTable::Range],
+            &[6],
+            Parameters::CIRCUIT_2,
+            None
+        )
+        .is_err()
+    );
 }
 
 #[test]
@@ -117,7 +129,12 @@ fn key_requires_one_hundred_proven_bits() {
     let create_key = |table_count: usize, log_height: usize| {
         let tables = vec![TestTable::Hash { log_height }; table_count];
         let root = Some(Default::default());
-        VerifyingKey::with_preprocessed_root(tables, &vec![log_height; table_count], root)
+        VerifyingKey::with_preprocessed_root(
+            tables,
+            &vec![log_height; table_count],
+            Parameters::CIRCUIT_1,
+            root,
+        )
     };
     let bits = [10, 17, 22].map(|height| create_key(1, height).unwrap().compute_security_bits());
     // The query phase alone gives less than one bit per query, plus the grinding bits.
@@ -126,19 +143,13 @@ fn key_requires_one_hundred_proven_bits() {
 }
 
 #[test]
-fn expanded_paths_verify_one_by_one_with_the_library() {
-    let circuit = Circuit::new(9, 7);
-    let key = circuit.create_key();
-    let proof = key.prove(&circuit.traces, &circuit.public_values).unwrap();
-    let trees = key.verifying_key().expand_openings(&proof, &circuit.public_values).unwrap();
-    assert_eq!(trees.len(), 4 + proof.opening_proof.commit_phase_commits.len());
-    let dimensions: Vec<_> = (circuit.traces.iter().zip(&circuit.log_heights))
-        .map(|(trace, log)| Dimensions { width: trace.width, height: 1 << (log + LOG_BLOWUP) })
-        .collect();
-    for query in 0..QUERY_COUNT {
-        let rows = &proof.opening_proof.input_openings[0].opened_values[query];
-        let opening = BatchOpeningRef::new(rows, &trees[0].paths[query]);
-        let (root, index) = (&proof.commitments.main, trees[0].indices[query]);
-        create_library_mmcs().verify_batch(root, &dimensions, index, opening).unwrap();
-    }
+fn quintic_bound_needs_both_kinds_of_grinding() {
+    let create_key = |parameters| {
+        let tables = vec![TestTable::Hash { log_height: 20 }];
+        VerifyingKey::with_preprocessed_root(tables, &[20], parameters, Some(Default::default()))
+    };
+    assert_eq!(Parameters::CIRCUIT_2.proximity_bound, ProximityBound::Quintic);
+    assert!(create_key(Parameters::CIRCUIT_2).is_ok());
+    assert!(create_key(Parameters { batch_grinding_bits: 0, ..Parameters::CIRCUIT_2 }).is_err());
+    assert!(create_key(Parameters { commit_grinding_bits: 0, ..Parameters::CIRCUIT_2 }).is_err());
 }

@@ -25,7 +25,8 @@ struct Fixture {
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let circuit = Circuit::new(10, 7);
     let proof = circuit.create_key().prove(&circuit.traces, &circuit.public_values).unwrap();
-    let key = VerifyingKey::new(circuit.tables.clone(), &circuit.log_heights).unwrap();
+    let key = VerifyingKey::new(circuit.tables.clone(), &circuit.log_heights, circuit.parameters)
+        .unwrap();
     let bytes = key.encode_proof(&proof);
     key.verify_bytes(&bytes, &circuit.public_values).unwrap();
     Fixture { circuit, key, bytes }
@@ -154,7 +155,12 @@ fn every_public_value_is_bound_by_the_transcript() {
 fn proof_holds_only_for_its_own_key() {
     let Fixture { circuit, key, bytes } = &*FIXTURE;
     let verify = |log_heights: &[usize], root| {
-        let key = VerifyingKey::with_preprocessed_root(circuit.tables.clone(), log_heights, root);
+        let key = VerifyingKey::with_preprocessed_root(
+            circuit.tables.clone(),
+            log_heights,
+            circuit.parameters,
+            root,
+        );
         key.unwrap().verify_bytes(bytes, &circuit.public_values)
     };
     verify(&circuit.log_heights, key.preprocessed_root()).unwrap();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use silverbrook_circuit::{SizeClass, verify_batch};
-use silverbrook_recursion::{check_keys, get_proof_parameters};
+use silverbrook_recursion::KEY_SET;
 use silverbrook_replica::{BatchCost, Evidence, ProofSystem};
 use silverbrook_types::{
     Batch, BatchProof, Committee, Epoch, GenesisDescriptor, HistoryLeaf, MemberOperation,
@@ -77,8 +77,8 @@ fn get_work_ms(class: SizeClass) -> u64 {
 
 /// With other circuits than its peers, a validator would reject their proofs and ban them.
 pub(crate) fn check_proof_parameters(genesis: &GenesisDescriptor) -> Result<(), NodeError> {
-    check_keys()?;
-    let (expected, actual) = (genesis.proof_parameters, get_proof_parameters());
+    KEY_SET.check_keys()?;
+    let (expected, actual) = (genesis.proof_parameters, KEY_SET.get_proof_parameters());
     (expected == actual).then_some(()).ok_or(NodeError::ProofParameters { expected, actual })
 }
 

@@ -126,6 +126,17 @@ pub fn split_genesis_root(root: &GenesisRoot) -> [Val; GENESIS_ROOT_LIMB_COUNT] 
     limbs.map(Val::from_u32)
 }
 
+/// Inverts [`split_genesis_root`].
+pub fn join_genesis_root(limbs: [Val; GENESIS_ROOT_LIMB_COUNT]) -> GenesisRoot {
+    let get_bit = |index: usize| {
+        limbs[index / GENESIS_ROOT_LIMB_BITS].as_canonical_u32() >> (index % GENESIS_ROOT_LIMB_BITS)
+            & 1
+    };
+    GenesisRoot(array::from_fn(|byte| {
+        (0..8).map(|bit| (get_bit(8 * byte + bit) as u8) << bit).sum()
+    }))
+}
+
 pub(crate) fn concatenate<T: Copy>(left: Digest<T>, right: Digest<T>) -> [T; WIDTH] {
     let mut state = [left[0]; WIDTH];
     state.copy_from_slice([left, right].as_flattened());

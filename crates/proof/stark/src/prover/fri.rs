@@ -13,7 +13,7 @@ use super::domain::Extension;
 use super::tree::{CommittedMatrices, MatrixView, Tree, locate_node};
 use crate::config::{
     Challenge, Challenger, Config, EXTENSION_DEGREE, LOG_BLOWUP, LOG_FINAL_POLYNOMIAL_LENGTH,
-    MAX_LOG_ARITY, PackedChallenge, PackedVal, Val, create_fri_parameters,
+    MAX_LOG_ARITY, PackedChallenge, PackedVal, Val,
 };
 use crate::lanes::LANE_COUNT;
 use crate::shape::Shape;
@@ -28,8 +28,11 @@ pub fn prove_low_degree(
     challenger: &mut Challenger,
 ) -> p3_batch_stark::PcsProof<Config> {
     let max_depth = shape.get_max_depth();
-    let fri_shape =
-        FriShape::with_schedule(&create_fri_parameters(()), shape.log_arities.clone(), max_depth);
+    let fri_shape = FriShape::with_schedule(
+        &shape.parameters.create_fri_parameters(()),
+        shape.log_arities.clone(),
+        max_depth,
+    );
     let mut transcript = ProverTranscript::<_, Val, Challenge>::new(challenger, fri_shape);
 
     let mut codewords = codewords.into_iter().peekable();

@@ -34,7 +34,7 @@ pub(crate) use self::quotient::ConstraintCollector;
 use self::quotient::QuotientInput;
 use self::tree::CommittedMatrices;
 use crate::config::{
-    Challenge, Challenger, Commitment, Config, Proof, Val, create_challenger, create_fri_parameters,
+    Challenge, Challenger, Commitment, Config, Parameters, Proof, Val, create_challenger,
 };
 use crate::error::{KeyError, ProveError};
 use crate::shape::{Evaluations, MatrixShape, Shape};
@@ -51,8 +51,12 @@ pub struct ProvingKey<A> {
 
 impl<A: Table> ProvingKey<A> {
     /// Builds the key for `tables`, where table `i` has `2^log_heights[i]` rows.
-    pub fn new(tables: Vec<A>, log_heights: &[usize]) -> Result<Self, KeyError> {
-        let shape = Shape::new(&tables, log_heights)?;
+    pub fn new(
+        tables: Vec<A>,
+        log_heights: &[usize],
+        parameters: Parameters,
+    ) -> Result<Self, KeyError> {
+        let shape = Shape::new(&tables, log_heights, parameters)?;
         let mut domains = BTreeMap::new();
         for &log_height in log_heights {
             domains.entry(log_height).or_insert_with(|| Domain::new(log_height));
@@ -222,7 +226,8 @@ impl<A: Table> ProvingKey<A> {
             })
             .collect();
 
-        let pcs_shape = PcsShape::from_opened_values(&create_fri_parameters(()), &evaluations);
+        let pcs_shape =
+            PcsShape::from_opened_values(&shape.parameters.create_fri_parameters(()), &evaluations);
         let mut transcript = PcsProverTranscript::<_, Val, Challenge>::new(challenger, pcs_shape);
         transcript.claimed_openings(&evaluations);
         let (alpha, witness) = transcript.batch_phase();

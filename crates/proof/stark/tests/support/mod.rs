@@ -9,7 +9,7 @@ use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use p3_lookup::Count;
 use silverbrook_stark::hash::{Digest, permute_many};
 use silverbrook_stark::poseidon2::{Poseidon2Columns, eval_permutation, fill_permutations};
-use silverbrook_stark::{ProvingKey, TableBuilder, Trace, Val, impl_columns};
+use silverbrook_stark::{Parameters, ProvingKey, TableBuilder, Trace, Val, impl_columns};
 
 pub const LOG_RANGE: usize = 6;
 const LIMB_COUNT: usize = 8;
@@ -180,6 +180,7 @@ fn eval_leaves<AB: TableBuilder>(
 }
 
 pub struct Circuit {
+    pub parameters: Parameters,
     pub tables: Vec<TestTable>,
     pub log_heights: Vec<usize>,
     pub traces: Vec<Trace>,
@@ -193,6 +194,7 @@ impl Circuit {
         let (leaves, range) = generate_leaf_traces(log_leaf_height);
         let last_index = Val::from_usize((1 << log_leaf_height) - 1);
         Self {
+            parameters: Parameters::CIRCUIT_2,
             tables: vec![
                 TestTable::Leaves,
                 TestTable::Hash { log_height: log_hash_height },
@@ -205,7 +207,13 @@ impl Circuit {
     }
 
     pub fn empty() -> Self {
-        Self { tables: vec![], log_heights: vec![], traces: vec![], public_values: vec![] }
+        Self {
+            parameters: Parameters::CIRCUIT_2,
+            tables: vec![],
+            log_heights: vec![],
+            traces: vec![],
+            public_values: vec![],
+        }
     }
 
     pub fn add_power_table(mut self, exponent: u64, log_height: usize) -> Self {
@@ -218,7 +226,8 @@ impl Circuit {
     }
 
     pub fn create_key(&self) -> ProvingKey<TestTable> {
-        ProvingKey::new(self.tables.clone(), &self.log_heights).expect("the circuit is valid")
+        ProvingKey::new(self.tables.clone(), &self.log_heights, self.parameters)
+            .expect("the circuit is valid")
     }
 }
 

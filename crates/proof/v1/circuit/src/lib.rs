@@ -16,7 +16,7 @@ use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
 use silverbrook_types::{Height, MemberOperation, Outcome, Transition};
 
 pub use operations_digest::OperationsDigest;
-pub use public_values::{HEIGHT_LIMB_BITS, PublicValues};
+pub use public_values::{HEIGHT_LIMB_BITS, PublicValues, split_height};
 pub use size_class::SizeClass;
 pub use tables::BatchTable;
 

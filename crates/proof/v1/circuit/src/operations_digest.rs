@@ -74,7 +74,7 @@ impl OperationsDigest {
         Self(array::from_fn(|index| bytes.as_flattened()[index]))
     }
 
-    pub(crate) fn decode_roots(&self) -> Result<[Digest; 2], NonCanonicalLimb> {
+    pub fn decode_roots(&self) -> Result<[Digest; 2], NonCanonicalLimb> {
         let (halves, _) = self.0.as_chunks();
         Ok([decode_state_root(&StateRoot(halves[0]))?, decode_state_root(&StateRoot(halves[1]))?])
     }

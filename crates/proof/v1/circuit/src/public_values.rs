@@ -5,8 +5,8 @@ use silverbrook_stark::hash::{
     Digest, GENESIS_ROOT_LIMB_COUNT, decode_state_root, split_genesis_root,
 };
 use silverbrook_stark::{Val, impl_columns};
-use silverbrook_types::Transition;
 use silverbrook_types::limits::MAX_HEIGHT;
+use silverbrook_types::{Height, Transition};
 
 use crate::{BatchError, BatchTable, OperationsDigest};
 
@@ -29,13 +29,9 @@ impl_columns!(PublicValues);
 impl PublicValues<Val> {
     pub fn new(transition: &Transition, digest: &OperationsDigest) -> Result<Self, BatchError> {
         let height = transition.height;
-        if height.0 >= MAX_HEIGHT {
-            return Err(BatchError::HeightTooLarge { height });
-        }
         Ok(Self {
             genesis_root: split_genesis_root(&transition.genesis_root),
-            height: [height.0 % (1 << HEIGHT_LIMB_BITS), height.0 >> HEIGHT_LIMB_BITS]
-                .map(Val::from_u64),
+            height: split_height(height).ok_or(BatchError::HeightTooLarge { height })?,
             previous_root: decode_state_root(&transition.previous_root)?,
             new_root: decode_state_root(&transition.new_root)?,
             operations_digest: digest.decode_roots()?,
@@ -50,4 +46,10 @@ impl PublicValues<Val> {
         };
         BatchTable::ALL.map(get_values).into()
     }
+}
+
+/// Returns the limbs of `height`, least significant first, or `None` from [`MAX_HEIGHT`] on.
+pub fn split_height(Height(height): Height) -> Option<[Val; 2]> {
+    let limbs = [height % (1 << HEIGHT_LIMB_BITS), height >> HEIGHT_LIMB_BITS];
+    (height < MAX_HEIGHT).then(|| limbs.map(Val::from_u64))
 }

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use silverbrook_stark::VerifyingKey;
+use silverbrook_stark::{Parameters, VerifyingKey};
 use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, SLOTS_PER_LEAF, STATE_ROOT_LEVEL, get_addresses,
 };
@@ -107,8 +107,13 @@ impl SizeClass {
         static KEYS: [OnceLock<VerifyingKey<BatchTable>>; CLASS_COUNT] =
             [const { OnceLock::new() }; CLASS_COUNT];
         KEYS[self.0].get_or_init(|| {
-            VerifyingKey::with_preprocessed_root(BatchTable::ALL.into(), &self.log_heights(), None)
-                .expect("the tables and heights are constants that a test checks")
+            VerifyingKey::with_preprocessed_root(
+                BatchTable::ALL.into(),
+                &self.log_heights(),
+                Parameters::CIRCUIT_1,
+                None,
+            )
+            .expect("the tables and heights are constants that a test checks")
         })
     }
 }

@@ -15,7 +15,7 @@ use silverbrook_circuit::tables::{LeafColumns, OperationColumns, RangeColumns};
 use silverbrook_circuit::{BatchTable, OperationsDigest, PublicValues, SizeClass, join_proof};
 use silverbrook_executor::Witness;
 use silverbrook_stark::hash::{Digest, encode_state_root};
-use silverbrook_stark::{PackedTrace, ProvingKey, Trace, Val};
+use silverbrook_stark::{PackedTrace, Parameters, ProvingKey, Trace, Val};
 use silverbrook_types::Transition;
 
 pub use self::memory::fill_tables;
@@ -149,8 +149,9 @@ pub fn get_proving_key(class: SizeClass) -> &'static ProvingKey<BatchTable> {
     cell.get().unwrap_or_else(|| {
         // Built outside the cell's lock: a rayon worker that waits in key generation can steal
         // another proof of the same class, which would deadlock on that lock.
-        let key = ProvingKey::new(BatchTable::ALL.into(), &class.log_heights())
-            .expect("the tables and heights are constants that a test checks");
+        let key =
+            ProvingKey::new(BatchTable::ALL.into(), &class.log_heights(), Parameters::CIRCUIT_1)
+                .expect("the tables and heights are constants that a test checks");
         cell.get_or_init(|| key)
     })
 }

@@ -1,37 +1,36 @@
-//! Aggregates the genesis proof and any number of batch proofs into one constant-size proof.
+//! Aggregates the batch proofs of circuit 1, with the steps of `silverbrook-step`.
 //!
-//! A [`RangeProof`] states that the ledger's rules lead from one [`Checkpoint`] to another. It is a
-//! STARK of a *step*: a circuit that verifies several child proofs and chains their statements.
-//!
-//! Invariants:
-//! - Every step circuit has the same tables and heights, so any step can verify any step.
-//! - A range proof is accepted only under a key from this binary's key set. Each step passes the
-//!   key set's root down to its children, which closes the cycle.
-//! - No input makes a public function panic.
+//! **Frozen.** Existing ledgers name these keys in their genesis descriptors, so no tool regenerates
+//! `keys.txt` or `fingerprint.txt`. Tests rebuild every key from the source, and a validator checks
+//! the fingerprint at start-up.
 
-mod aggregation;
-mod builder;
-mod error;
-mod fingerprint;
-mod genesis;
-mod hashing;
-mod keys;
-mod recipe;
-mod statement;
-mod step;
-mod tables;
+mod batch;
+mod layouts;
 #[cfg(feature = "testing")]
 pub mod testing;
 #[cfg(test)]
 mod tests;
-mod verifier;
 
-pub use aggregation::{Child, aggregate, verify_range};
-pub use error::{AggregationError, RangeError, StaleKeysError};
-pub use fingerprint::{check_keys, compute_fingerprint};
-pub use genesis::GenesisPlan;
-pub use keys::{
-    MAX_RANGE_PROOF_BYTES, clear_proving_keys, generate_key_file, get_proof_parameters,
+use std::sync::LazyLock;
+
+use silverbrook_stark::Parameters;
+use silverbrook_step::Slot;
+pub use silverbrook_step::{
+    AggregationError, Checkpoint, GenesisPlan, GenesisProgress, KeySet, MAX_RANGE_PROOF_BYTES,
+    RangeError, RangeProof, RangeStatement, StaleKeysError, clear_proving_keys,
 };
-pub use recipe::{MAX_STEP_BATCHES, MAX_STEP_RANGES};
-pub use statement::{Checkpoint, GenesisProgress, RangeProof, RangeStatement};
+
+pub use self::batch::Child;
+pub use self::layouts::{MAX_STEP_BATCHES, MAX_STEP_RANGES};
+
+pub static KEY_SET: LazyLock<KeySet> = LazyLock::new(|| KeySet::new(&layouts::STEPS, |_| true));
+
+/// Proves one unit of `plan`, on the current rayon pool. The last ends at a [`Checkpoint::State`].
+pub fn prove_genesis_unit(
+    plan: &GenesisPlan,
+    unit_index: usize,
+) -> Result<RangeProof, AggregationError> {
+    let chunks = plan.prove_chunks(unit_index, Parameters::CIRCUIT_1)?;
+    let slots: Vec<_> = chunks.iter().map(|chunk| chunk as &dyn Slot).collect();
+    KEY_SET.prove_step(plan.get_statement(unit_index)?, &slots)
+}

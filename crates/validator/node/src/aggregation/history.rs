@@ -68,7 +68,10 @@ impl History {
         if job.ranges.is_empty() && job.span.start < self.genesis_end {
             let accounts = self.read_genesis_accounts()?;
             let plan = GenesisPlan::new(&self.descriptor, &accounts)?;
-            return Ok(encode(&plan.prove_unit((job.span.start / LEAF_LENGTH) as usize)?));
+            return Ok(encode(&recursion::prove_genesis_unit(
+                &plan,
+                (job.span.start / LEAF_LENGTH) as usize,
+            )?));
         }
         let (mut inputs, mut position) = (Vec::new(), job.span.start);
         while position < job.span.end {
@@ -81,14 +84,14 @@ impl History {
             }
         }
         let children: Vec<_> = inputs.iter().map(Input::as_child).collect();
-        Ok(encode(&recursion::aggregate(&children)?))
+        Ok(encode(&recursion::KEY_SET.aggregate(&children)?))
     }
 
     /// An error is this validator's own.
     fn is_valid(&self, range: &RangeProof) -> Result<bool> {
         let Ok(proof) = borsh::from_slice(&range.bytes) else { return Ok(false) };
         // First, so that only a valid proof can make this validator hash the genesis accounts.
-        if recursion::verify_range(&proof).is_err() {
+        if recursion::KEY_SET.verify_range(&proof).is_err() {
             return Ok(false);
         }
         let expected = RangeStatement {

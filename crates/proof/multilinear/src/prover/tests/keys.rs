@@ -126,3 +126,24 @@ fn hash_of_a_digest_column_an_odd_hash_count_or_a_preprocessed_column_is_refused
         assert!(matches!(VerifyingKey::new(&[(shape, 6)]), Err(KeyError::Table { .. })));
     }
 }
+
+#[test]
+fn key_below_100_bits_is_refused() {
+    assert!(VerifyingKey::new(&[(Shape(37, 0, &[]), 19)]).is_ok());
+    let result = VerifyingKey::new(&[(Shape(4000, 0, &[]), 19)]);
+    assert!(matches!(result, Err(KeyError::SecurityLevel(bits)) if bits < 100.0));
+}
+
+/// The total hides these terms. The list size is 2^11, and the field has 2^154.94 elements.
+#[test]
+fn small_error_terms_have_their_recomputed_values() {
+    let key = VerifyingKey::new(&[(Shape(37, 0, &[]), 19)]).unwrap();
+    let [_, terms @ ..] = crate::security::list_error_terms(&key);
+    // The sampled messages have 2^19, 2^16 and 2^12 values.
+    let sample_bits = 154.94 - 22.0 - 593_920_f64.log2();
+    // The degrees of the bus layers, the table, the openings and the query weights.
+    let challenge_bits = 154.94 - 11.0 - f64::from(19 * 41 + 4 * 19 + 98 + 225).log2();
+    for (term, expected) in terms.into_iter().zip([sample_bits, challenge_bits, 123.95]) {
+        assert!((term.log2() + expected).abs() < 0.01, "{} against {expected}", term.log2());
+    }
+}

@@ -1,50 +1,37 @@
 //! Real proofs of false statements, through the native verifier, the step circuit and a real step.
 
-use std::collections::BTreeSet;
-
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use rayon::prelude::*;
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns, join_pieces};
+use silverbrook_circuit::tables::{LeafColumns, OperationColumns};
 use silverbrook_circuit::{HEIGHT_LIMB_BITS, SizeClass, verify_transition};
 use silverbrook_executor::execute_batch;
 use silverbrook_prover::MemoryTraces;
 use silverbrook_stark::Val;
+use silverbrook_step::StepInput;
+use silverbrook_step::builder::Builder;
+use silverbrook_step::testing::{
+    Forgery, MINT_IN_LEAF, MINT_IN_TRANSFER, collect_failed_checks, create_transfer,
+};
 use silverbrook_types::{
     AccountId, Amount, Height, MemberIndex, MemberOperation, Operation, Transfer,
 };
 
 use super::HISTORY;
-use super::step::build_chain;
-use crate::aggregation::{assign_slots, create_witness};
-use crate::builder::Builder;
-use crate::keys::{STEP_LOG_HEIGHTS, get_proving_key};
-use crate::step::{Claim, build_step};
-use crate::tables::distribute_public_block;
+use crate::batch::BatchSlot;
 use crate::testing::{ProvedBatch, TestLedger};
-use crate::{RangeError, RangeProof, verify_range};
+use crate::{KEY_SET, RangeError};
 
 /// A prime, so that the sampled hints do not repeat one offset in each query.
 const SAMPLE_STRIDE: usize = 53;
 
-type Forgery = fn(&mut OperationColumns<Val>, &mut LeafColumns<Val>);
-
-/// Adds a credit to the stored leaf only, which unbalances the memory bus.
-const MINT_IN_LEAF: Forgery = |_, leaf| leaf.final_slots[1].committed[0] += Val::ONE;
-
-/// Credits one more than it debits, which violates one constraint and balances every bus.
-const MINT_IN_TRANSFER: Forgery = |row, leaf| {
-    row.to.result[0][0] += Val::ONE;
-    row.to.new_committed = row.to.result.map(join_pieces);
-    leaf.final_slots[1].committed = row.to.new_committed;
-    leaf.final_slots[1].tentative = row.to.new_committed;
-};
+fn create_slot(batch: &ProvedBatch) -> BatchSlot {
+    BatchSlot::new(&batch.as_child().get_statement(), &batch.operations_digest, &batch.proof)
+        .unwrap()
+}
 
 /// Proves a forged transfer from account 0 to account 1, as the batch after [`HISTORY`].
 fn prove_forged_batch(forge: Forgery) -> ProvedBatch {
     let mut ledger = HISTORY.0.clone();
-    let transfer = Transfer { to: AccountId(1), amount: Amount(1), ..Default::default() };
-    let operations =
-        [MemberOperation { member: MemberIndex(0), operation: Operation::Transfer(transfer) }];
+    let operations = [create_transfer(0, 1, 1)];
     let (genesis_root, height) = (ledger.descriptor.compute_root(), ledger.height.next());
     let (witness, _) = execute_batch(&mut ledger.state, genesis_root, height, &operations).unwrap();
     let mut traces = MemoryTraces::generate(&witness, SizeClass::ALL[0]);
@@ -66,9 +53,14 @@ fn minting_batch_is_rejected_by_both_verifiers_even_in_an_unused_slot() {
         assert!(
             verify_transition(&batch.transition, &batch.operations_digest, &batch.proof).is_err()
         );
-        let slots = [HISTORY.1[3].as_child(), batch.as_child()].map(create_witness);
+        let slots = [&HISTORY.1[3], &batch].map(create_slot);
         for order in [&[0, 1][..], &[0]] {
-            let circuit = build_chain(Builder::new(), batch.transition.genesis_root, &slots, order);
+            let circuit = KEY_SET.build_chain(
+                Builder::new(),
+                batch.transition.genesis_root,
+                &[&slots[0], &slots[1]],
+                order,
+            );
             assert_eq!(circuit.get_failed_checks(), [expected], "order {order:?}");
         }
     }
@@ -78,15 +70,8 @@ fn minting_batch_is_rejected_by_both_verifiers_even_in_an_unused_slot() {
 #[test]
 fn step_over_a_minting_batch_yields_a_rejected_proof() {
     let batch = prove_forged_batch(MINT_IN_TRANSFER);
-    let (statement, children) =
-        (batch.as_child().get_statement(), [create_witness(batch.as_child())]);
-    let (recipe_index, witness) = assign_slots(&statement.genesis_root, &children);
-    let circuit = build_step(Builder::new(), &witness).pad(STEP_LOG_HEIGHTS);
-    let key = get_proving_key(recipe_index, &circuit).unwrap();
-    let public_values = distribute_public_block(circuit.get_public_block());
-    let stark = key.prove(&circuit.create_traces(), &public_values).unwrap();
-    let proof = [vec![recipe_index as u8], key.verifying_key().encode_proof(&stark)].concat();
-    let result = verify_range(&RangeProof { statement, proof });
+    let proof = KEY_SET.forge_step(batch.as_child().get_statement(), &[&create_slot(&batch)]);
+    let result = KEY_SET.verify_range(&proof);
     assert!(matches!(result, Err(RangeError::Stark(_))), "{result:?}");
 }
 
@@ -96,10 +81,10 @@ fn height_carry_that_wraps_the_field_is_refused() {
     let carry = Val::ORDER_U32 >> HEIGHT_LIMB_BITS;
     let height = Height((u64::from(carry) << HEIGHT_LIMB_BITS) + 1);
     let batch = TestLedger { height, ..HISTORY.0.clone() }.prove_next_batch(0);
-    let mut child = create_witness(batch.as_child());
-    let Claim::Batch { span, .. } = &mut child.claim else { unreachable!() };
-    span[0].height = [Val::ZERO; 2];
-    let circuit = build_chain(Builder::new(), batch.transition.genesis_root, &[child], &[0]);
+    let mut child = create_slot(&batch);
+    child.span[0].height = [Val::ZERO; 2];
+    let circuit =
+        KEY_SET.build_chain(Builder::new(), batch.transition.genesis_root, &[&child], &[0]);
     assert_eq!(circuit.get_failed_checks(), ["height increment"]);
 }
 
@@ -107,17 +92,11 @@ fn height_carry_that_wraps_the_field_is_refused() {
 /// "folded value", for example, no FRI round would be tied to the round before it.
 #[test]
 fn every_check_of_a_batch_slot_can_fail() {
-    let slots = [create_witness(HISTORY.1[0].as_child())];
-    let build = |mutated_hint| {
-        let mut builder = Builder::new();
-        builder.mutated_hint = mutated_hint;
-        build_chain(builder, HISTORY.1[0].transition.genesis_root, &slots, &[0])
-    };
-    let hint_count = build(None).get_hint_count();
+    let (slot, genesis_root) = (create_slot(&HISTORY.1[0]), HISTORY.1[0].transition.genesis_root);
+    let build = |builder| KEY_SET.build_chain(builder, genesis_root, &[&slot], &[0]);
+    let hint_count = build(Builder::new()).get_hint_count();
     let indices = (0..hint_count).step_by(SAMPLE_STRIDE).chain(hint_count - 20..hint_count);
-    let failed_checks: BTreeSet<_> = (indices.collect::<Vec<_>>().into_par_iter())
-        .flat_map_iter(|index| build(Some(index)).get_failed_checks())
-        .collect();
+    let failed_checks = collect_failed_checks(indices, build);
     for check in [
         "Merkle root",
         "adjacency",
@@ -170,7 +149,7 @@ fn circuit_1_aggregates_a_mint_from_a_genesis_whose_quotas_exceed_the_tree() {
     let (transition, operations_digest) = (traces.transition, traces.operations_digest);
     let batch = ProvedBatch { transition, operations_digest, proof: traces.prove() };
     assert_eq!(verify_transition(&transition, &operations_digest, &batch.proof), Ok(()));
-    assert_eq!(verify_range(&crate::aggregate(&[batch.as_child()]).unwrap()), Ok(()));
+    assert_eq!(KEY_SET.verify_range(&KEY_SET.aggregate(&[batch.as_child()]).unwrap()), Ok(()));
     assert!(compute_state_root([0; 32], MAX_ACCOUNTS, &[0]).is_ok());
     assert!(compute_state_root([0; 32], MAX_ACCOUNTS, &quotas).is_err());
 }
