@@ -21,7 +21,11 @@ pub fn assemble_descriptor(
     let nonces =
         declarations.iter().filter_map(|declaration| declaration.launch_nonce).collect_vec();
     let launch_nonce = (!nonces.is_empty()).then(|| Digest::compute("launch nonce", &nonces));
-    Ok(GenesisDescriptor { launch_nonce, ..create_descriptor(members, accounts)? })
+    let mut admin_keys = declarations.iter().map(|declaration| declaration.admin_key).collect_vec();
+    if admin_keys.iter().all(Option::is_none) {
+        admin_keys.clear();
+    }
+    Ok(GenesisDescriptor { launch_nonce, admin_keys, ..create_descriptor(members, accounts)? })
 }
 
 /// Returns the sum of the quotas. A member declares its own quota, but every validator provides the

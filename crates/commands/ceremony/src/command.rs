@@ -9,10 +9,10 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{print_json, read_json, write_json};
 use silverbrook_cli_support::genesis_directory::GenesisDirectory;
 use silverbrook_cli_support::keys::{
-    KeyKind, Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file, write_key_file,
+    ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, load_or_generate_key,
 };
 use silverbrook_cli_support::table::accounts::read_accounts;
-use silverbrook_types::{Digest, Member, MemberIndex, TransferKey, ValidatorKeys};
+use silverbrook_types::{AdminKey, Digest, Member, MemberIndex, TransferKey, ValidatorKeys};
 
 use crate::assembly::{
     DEFAULT_ACCOUNT_QUOTA, assemble_descriptor, check_total_quota, describe_largest_quotas,
@@ -33,7 +33,7 @@ pub enum Arguments {
 
 #[derive(clap::Args)]
 pub struct ContributeArguments {
-    /// The member's private directory, which receives validator.key, transfer.key and contribution.json
+    /// The member's private directory, which receives validator.key, transfer.key, admin.key and contribution.json
     #[arg(long)]
     dir: PathBuf,
     /// The member's agreed number, from 0, as in the accounts CSV
@@ -99,17 +99,27 @@ impl ContributeArguments {
         let transfer_key =
             TransferKey::from_seed(&load_or_generate_key(&transfer_path, KeyKind::Transfer)?);
         let member = Member::new(name, account_quota, &keys, &transfer_key);
+        let admin_key =
+            AdminKey::from_seed(&load_or_generate_key(&dir.join(ADMIN_KEY_FILE), KeyKind::Admin)?);
         let launch_nonce = Some(Digest(rand::random()));
         let contribution = Contribution::new(
-            Declaration { index, member, api_url, peer_address, launch_nonce },
+            Declaration {
+                index,
+                member,
+                api_url,
+                peer_address,
+                launch_nonce,
+                admin_key: Some(admin_key.get_public_key()),
+            },
             &keys,
             &transfer_key,
-        );
+        )
+        .with_admin_signature(&admin_key);
         contribution.verify()?;
         FirstStartMarker::new(&dir).add_declaration(&contribution.declaration)?;
         write_json(&path, &contribution)?;
         tracing::info!(
-            "publish {}; back up the two key files and keep them secret",
+            "publish {}; back up the three key files, keep them secret, and move {ADMIN_KEY_FILE} offline",
             path.display()
         );
         print_json(
@@ -154,13 +164,6 @@ impl AssembleArguments {
             "account_quotas": genesis.get_quotas(),
         }))
     }
-}
-
-fn load_or_generate_key(path: &Path, kind: KeyKind) -> anyhow::Result<Seed> {
-    if !path.exists() {
-        write_key_file(path, kind, &rand::random())?;
-    }
-    Ok(read_key_file(path, kind)?)
 }
 
 fn list_contribution_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {

@@ -3,15 +3,14 @@
 use std::collections::HashMap;
 
 use borsh::BorshSerialize;
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_client::parse_api_url;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, FormatVersion, Member, MemberIndex,
-    TransferKey, ValidatorKeys, ValidatorSigner,
+    AdminKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, FormatVersion, Member,
+    MemberIndex, TransferKey, ValidatorKeys, ValidatorSigner,
 };
 
 const MAX_TEXT_BYTES: usize = 128;
@@ -25,6 +24,8 @@ pub struct Contribution {
     pub possession_proof: BlsSignature,
     pub identity_signature: Ed25519Signature,
     pub transfer_signature: Ed25519Signature,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admin_signature: Option<Ed25519Signature>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
@@ -39,6 +40,10 @@ pub struct Declaration {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub launch_nonce: Option<Digest>,
+    /// Absent from the contributions of releases without epochs.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admin_key: Option<Ed25519PublicKey>,
 }
 
 /// Verifies each contribution and their consistency, and returns them in index order.
@@ -65,7 +70,10 @@ pub fn check_contributions(
             ("voting key", member.voting_key.0.to_vec()),
             ("API URL", api_url.clone().into_bytes()),
             ("peer address", peer_address.clone().into_bytes()),
-        ] {
+        ]
+        .into_iter()
+        .chain(declaration.admin_key.map(|key| ("admin key", key.0.to_vec())))
+        {
             if let Some((other, other_field)) = first_users.insert(value, (declaration, field)) {
                 let (label, other_label) = (declaration.get_label(), other.get_label());
                 return Err(InputError(format!(
@@ -91,7 +99,13 @@ impl Contribution {
             possession_proof: keys.prove_possession(),
             identity_signature: keys.sign_identity(digest),
             transfer_signature: transfer_key.sign_digest(digest),
+            admin_signature: None,
         }
+    }
+
+    /// `key` is the declaration's admin key.
+    pub fn with_admin_signature(self, key: &AdminKey) -> Self {
+        Self { admin_signature: Some(key.sign_digest(self.declaration.compute_digest())), ..self }
     }
 
     pub fn verify(&self) -> Result<(), InputError> {
@@ -115,12 +129,16 @@ impl Contribution {
             "the peer address is {peer_address:?}, expected HOST:PORT"
         );
         let digest = self.declaration.compute_digest();
+        let admin_signature = self.admin_signature.unwrap_or_default();
         for (field, key, signature) in [
             ("identity key", member.identity_key, &self.identity_signature),
             ("transfer key", member.transfer_key, &self.transfer_signature),
-        ] {
+        ]
+        .into_iter()
+        .chain(self.declaration.admin_key.map(|key| ("admin key", key, &admin_signature)))
+        {
             ensure_input!(
-                has_prime_order(key),
+                key.has_prime_order(),
                 "the {field} is not an Ed25519 point of prime order; anyone can sign for a small-order key"
             );
             ensure_input!(
@@ -140,6 +158,9 @@ impl Declaration {
     fn compute_digest(&self) -> Digest {
         const DOMAIN: &str = "genesis contribution";
         match self.launch_nonce {
+            nonce if let Some(key) = self.admin_key => {
+                Digest::compute(DOMAIN, &(FormatVersion, self, nonce, key))
+            }
             Some(nonce) => Digest::compute(DOMAIN, &(FormatVersion, self, nonce)),
             None => Digest::compute(DOMAIN, &(FormatVersion, self)),
         }
@@ -154,14 +175,6 @@ impl Declaration {
 pub fn parse_port(address: &str) -> Option<u16> {
     let (host, port) = address.rsplit_once(':')?;
     port.parse().ok().filter(|&port| port != 0 && !host.is_empty() && !host.contains('/'))
-}
-
-/// Also refuses a non-canonical encoding and a key with a torsion component, either of which would
-/// let one secret pass the duplicate check twice.
-fn has_prime_order(key: Ed25519PublicKey) -> bool {
-    CompressedEdwardsY(key.0).decompress().is_some_and(|point| {
-        !point.is_small_order() && point.is_torsion_free() && point.compress().0 == key.0
-    })
 }
 
 #[cfg(test)]
@@ -187,6 +200,7 @@ mod tests {
             api_url: format!("http://127.0.0.1:1{validator_seed}{transfer_seed}"),
             peer_address: format!("127.0.0.1:2{validator_seed}{transfer_seed}"),
             launch_nonce: Some(Digest([validator_seed; 32])),
+            admin_key: None,
         };
         edit(&mut declaration);
         Contribution::new(declaration, &keys, &transfer_key)

@@ -29,3 +29,10 @@ pub fn write_key_file(path: &Path, kind: KeyKind, seed: &Seed) -> anyhow::Result
 pub fn read_key_file(path: &Path, kind: KeyKind) -> Result<Seed, InputError> {
     kind.read_file(path).map_err(|error| InputError(error.to_string()))
 }
+
+pub fn load_or_generate_key(path: &Path, kind: KeyKind) -> anyhow::Result<Seed> {
+    if !path.exists() {
+        write_key_file(path, kind, &rand::random())?;
+    }
+    Ok(read_key_file(path, kind)?)
+}

@@ -12,14 +12,14 @@ use silverbrook_cli_support::genesis_directory::{
     ACCOUNTS_FILE, DESCRIPTOR_FILE, create_descriptor,
 };
 use silverbrook_cli_support::keys::{
-    KeyKind, Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, write_key_file,
+    ADMIN_KEY_FILE, KeyKind, Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, write_key_file,
 };
 use silverbrook_cli_support::table::accounts::read_accounts;
 use silverbrook_node::NodeConfig;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use silverbrook_types::{
-    Account, Amount, Committee, Digest, FormatVersion, GenesisDescriptor, Member, MemberIndex,
-    TransferKey, ValidatorKeys,
+    Account, AdminKey, Amount, Committee, Digest, FormatVersion, GenesisDescriptor, Member,
+    MemberIndex, TransferKey, ValidatorKeys,
 };
 
 use crate::sizing::{Hardware, SizingOverrides};
@@ -154,6 +154,9 @@ impl ClusterSettings {
             Member::new(format!("member-{index}"), self.account_quota, &keys, &transfer_key)
         });
         let mut genesis = create_descriptor(members.collect(), &accounts)?;
+        let derive_admin_key =
+            |index| AdminKey::from_seed(&derive_seed(ADMIN_KEY_FILE, index)).get_public_key();
+        genesis.admin_keys = (0..count).map(derive_admin_key).map(Some).collect();
         let nonces = (0..MAX_NONCE_COUNT).map(|index| Digest(derive_seed("launch nonce", index)));
         first_leaders.select_nonce(&mut genesis, nonces)?;
 
@@ -171,9 +174,11 @@ impl ClusterSettings {
             std::fs::create_dir_all(directory.get_member_path(index, ""))?;
             write_file(&directory.get_first_start_marker(index), "")?;
             write_file(&directory.get_member_path(index, CONFIG_FILE), config.to_toml()?)?;
-            for (file, kind) in
-                [(VALIDATOR_KEY_FILE, KeyKind::Validator), (TRANSFER_KEY_FILE, KeyKind::Transfer)]
-            {
+            for (file, kind) in [
+                (VALIDATOR_KEY_FILE, KeyKind::Validator),
+                (TRANSFER_KEY_FILE, KeyKind::Transfer),
+                (ADMIN_KEY_FILE, KeyKind::Admin),
+            ] {
                 let path = directory.get_member_path(index, file);
                 // An interrupted generation may have left a key, which never signed anything.
                 if path.exists() {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use blst::{BLST_ERROR, MultiPoint, min_sig};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rayon::prelude::*;
 
@@ -97,6 +98,14 @@ impl TransferKey {
 }
 
 impl Ed25519PublicKey {
+    /// Anyone can sign for a key of small order. This also refuses a non-canonical encoding and a
+    /// torsion component, either of which would let one secret pass a duplicate check twice.
+    pub fn has_prime_order(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| {
+            !point.is_small_order() && point.is_torsion_free() && point.compress().0 == self.0
+        })
+    }
+
     pub fn verify_signature(&self, message: Digest, signature: &Ed25519Signature) -> bool {
         VerificationKey::try_from(self.0)
             .is_ok_and(|key| key.verify(&signature.0.into(), &message.0).is_ok())

@@ -89,6 +89,8 @@ pub enum Action {
     SetRulesVersion {
         version: u16,
     },
+    /// Circuit 2 proves the heights after the seal. There is no way back.
+    SwitchCircuit,
     /// Ends the epoch of a halted ledger at a finalized header. No batch holds this action.
     Restart {
         height: Height,
@@ -209,6 +211,7 @@ impl Action {
             Self::AddMember(_)
             | Self::SetSetting { .. }
             | Self::SetRulesVersion { .. }
+            | Self::SwitchCircuit
             | Self::Restart { .. } => None,
         }
     }
@@ -242,7 +245,8 @@ impl NewKey {
     }
 
     pub(super) fn verify_possession(&self, message: Digest) -> bool {
-        self.public_key.verify_signature(message, &self.possession_proof)
+        self.public_key.has_prime_order()
+            && self.public_key.verify_signature(message, &self.possession_proof)
     }
 }
 

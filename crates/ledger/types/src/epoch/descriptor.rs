@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use crate::limits::{CIRCUIT_1_PARAMETERS, MAX_CHANGE_ACTIONS, MAX_MEMBERS, MAX_NAME_BYTES};
+use crate::limits::{
+    BRIDGED_PARAMETERS, CIRCUIT_1_PARAMETERS, MAX_CHANGE_ACTIONS, MAX_MEMBERS, MAX_NAME_BYTES,
+};
 use crate::{
     Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
     GenesisDescriptor, MemberIndex, NewKey, NewMember, NewValidatorKey, Setting, ValidatorIndex,
@@ -130,6 +132,10 @@ impl EpochDescriptor {
             return Err(ChangeError::Sequence { authority, actual: sequence, expected });
         } else if expiry_ms < now_ms {
             return Err(ChangeError::Expired { expiry_ms, now_ms });
+        } else if self.proof_parameters == CIRCUIT_1_PARAMETERS
+            && actions.iter().any(|action| matches!(action, Action::SetQuota(_)))
+        {
+            return Err(ChangeError::QuotaNeedsCircuit2);
         }
         let mut next = self.clone();
         match authority {
@@ -200,9 +206,6 @@ impl EpochDescriptor {
             Action::SetFrozen { member, is_frozen } => {
                 self.get_member_mut(member)?.is_frozen = is_frozen;
             }
-            Action::SetQuota(_) if self.proof_parameters == CIRCUIT_1_PARAMETERS => {
-                return Err(ChangeError::QuotaNeedsCircuit2);
-            }
             Action::SetQuota(change) => change.check(self.members.len())?,
             Action::SetSetting { setting, value } => {
                 if !setting.get_range().contains(&value) {
@@ -214,6 +217,13 @@ impl EpochDescriptor {
                 let current = std::mem::replace(&mut self.rules_version, version);
                 if version <= current {
                     return Err(ChangeError::RulesVersion { actual: version, current });
+                }
+            }
+            Action::SwitchCircuit => {
+                if std::mem::replace(&mut self.proof_parameters, BRIDGED_PARAMETERS)
+                    != CIRCUIT_1_PARAMETERS
+                {
+                    return Err(ChangeError::AlreadyOnCircuit2);
                 }
             }
             Action::Restart { .. } => {}

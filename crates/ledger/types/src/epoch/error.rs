@@ -56,6 +56,8 @@ pub enum ChangeError {
     Quota(u32),
     #[error("this ledger runs circuit 1, which cannot change a quota")]
     QuotaNeedsCircuit2,
+    #[error("this ledger already runs circuit 2")]
+    AlreadyOnCircuit2,
     #[error("{setting} is {value}, expected {} to {}", setting.get_range().start(), setting.get_range().end())]
     Setting { setting: Setting, value: u64 },
     #[error("rules version {actual} is not above the present version {current}")]
