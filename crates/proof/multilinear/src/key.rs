@@ -147,8 +147,14 @@ impl VerifyingKey {
                 positions.iter().map(|position| position.bus_index).collect(),
             ]);
         }
-        lists.extend(self.oracles.iter().map(|it| {
-            vec![it.log_length, it.log_blowup, it.width, it.query_count, it.grinding_bits]
+        lists.extend(self.oracles.iter().map(|oracle| {
+            vec![
+                oracle.log_length,
+                oracle.log_blowup,
+                oracle.width,
+                oracle.query_count,
+                oracle.grinding_bits,
+            ]
         }));
         let integers = lists.into_iter().flat_map(|list| [list.len()].into_iter().chain(list));
         hash_values(&integers.map(Val::from_usize).collect::<Vec<_>>())

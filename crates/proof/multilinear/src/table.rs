@@ -146,7 +146,7 @@ impl CompiledTable {
         match instruction {
             Instruction::Load(BaseEntry::Main { offset: 0 }, column) => get_input(column),
             Instruction::Load(BaseEntry::Main { .. }, column) => {
-                let offset = self.next_columns.iter().take_while(|&&it| it != column).count();
+                let offset = self.next_columns.iter().take_while(|&&other| other != column).count();
                 get_input(self.width + offset)
             }
             Instruction::Load(_, index) => get_public_value(index),
@@ -173,11 +173,13 @@ pub fn run_program<T: Element>(
             Instruction::Add(a, b) => registers[a] + registers[b],
             Instruction::Subtract(a, b) => registers[a] - registers[b],
             Instruction::Negate(a) => T::zero() - registers[a],
-            Instruction::Multiply(a, b) => match [a, b].map(|it| program.instructions[it]) {
-                [Instruction::Constant(factor), _] => registers[b] * factor,
-                [_, Instruction::Constant(factor)] => registers[a] * factor,
-                _ => registers[a] * registers[b],
-            },
+            Instruction::Multiply(a, b) => {
+                match [a, b].map(|register| program.instructions[register]) {
+                    [Instruction::Constant(factor), _] => registers[b] * factor,
+                    [_, Instruction::Constant(factor)] => registers[a] * factor,
+                    _ => registers[a] * registers[b],
+                }
+            }
         });
     }
 }

@@ -67,7 +67,9 @@ impl Program {
     }
 
     pub fn has_selectors(&self) -> bool {
-        self.instructions.iter().any(|it| matches!(it, Instruction::RowSelector(_)))
+        self.instructions
+            .iter()
+            .any(|instruction| matches!(instruction, Instruction::RowSelector(_)))
     }
 
     pub fn list_reads(&self) -> Reads {

@@ -1,6 +1,5 @@
 //! Errors of verification and aggregation.
 
-use silverbrook_circuit::BatchError;
 use silverbrook_stark::VerifyError;
 use silverbrook_stark::hash::NonCanonicalLimb;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_HEIGHT, MAX_MEMBERS};
@@ -38,14 +37,6 @@ pub struct StaleKeysError {
     pub actual: Digest,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Error)]
-pub enum BatchProofError {
-    #[error(transparent)]
-    Circuit1(#[from] BatchError),
-    #[error(transparent)]
-    Circuit2(#[from] silverbrook_multilinear::VerifyError),
-}
-
 /// Why no range proof was produced. `index` counts the caller's children from zero.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum AggregationError {
@@ -59,8 +50,8 @@ pub enum AggregationError {
     BatchAtGenesis { index: usize },
     #[error("child {index} is an invalid range proof: {source}")]
     InvalidRange { index: usize, source: RangeError },
-    #[error("child {index} is an invalid batch proof: {source}")]
-    InvalidBatch { index: usize, source: BatchProofError },
+    #[error("child {index} is an invalid batch proof: {reason}")]
+    InvalidBatch { index: usize, reason: String },
     #[error("batch {index} does not follow the {field} of its start checkpoint")]
     StartMismatch { index: usize, field: &'static str },
     #[error("the aggregate of circuit 1 does not lead from the genesis proof to a state")]

@@ -5,8 +5,8 @@
 
 use itertools::Itertools;
 use p3_field::PrimeField32;
-use silverbrook_circuit::SizeClass;
 use silverbrook_stark::Val;
+use silverbrook_tables::SizeClass;
 use silverbrook_types::Digest;
 
 use crate::builder::Builder;

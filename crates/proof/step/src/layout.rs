@@ -7,7 +7,7 @@ use std::iter::{once, repeat_n};
 use std::ops::Range;
 
 use itertools::Itertools;
-use silverbrook_circuit::SizeClass;
+use silverbrook_tables::SizeClass;
 
 use crate::StepShape;
 use crate::genesis::ChunkClass;

@@ -31,7 +31,7 @@ mod tests;
 pub mod verifier;
 
 pub use aggregation::{StepInput, VerifiedInput, clear_proving_keys};
-pub use error::{AggregationError, BatchProofError, RangeError, StaleKeysError};
+pub use error::{AggregationError, RangeError, StaleKeysError};
 pub use genesis::GenesisPlan;
 pub use keys::{KeyPath, KeySet, KeyTree, StepFamily};
 pub use layout::{ChildKind, StepLayout, choose_step};

@@ -2,12 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
-use silverbrook_circuit::split_height;
 use silverbrook_stark::hash::{
     DIGEST_LENGTH, Digest, GENESIS_ROOT_LIMB_COUNT, decode_state_root, hash_values,
     split_genesis_root,
 };
 use silverbrook_stark::{Val, impl_columns};
+use silverbrook_tables::split_height;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use silverbrook_types::{Amount, GenesisDescriptor, GenesisRoot, Height, StateRoot};
 

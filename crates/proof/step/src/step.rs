@@ -3,9 +3,9 @@
 use std::array;
 
 use p3_field::PrimeCharacteristicRing;
-use silverbrook_circuit::HEIGHT_LIMB_BITS;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, GENESIS_ROOT_LIMB_COUNT};
+use silverbrook_tables::HEIGHT_LIMB_BITS;
 
 use crate::ChildKind;
 use crate::builder::{Builder, Circuit, Element, Wire};

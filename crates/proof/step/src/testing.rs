@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 
 use p3_field::PrimeCharacteristicRing;
 use rayon::prelude::*;
-use silverbrook_circuit::SizeClass;
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns, join_pieces};
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::split_genesis_root;
 use silverbrook_state::State;
+use silverbrook_tables::{LeafColumns, OperationColumns, SizeClass, join_pieces};
 use silverbrook_types::{
     Account, AccountId, Amount, Committee, Digest, FinalityCertificate, FinalityHeader,
     GenesisDescriptor, GenesisRoot, Height, Member, MemberIndex, MemberOperation, Operation,

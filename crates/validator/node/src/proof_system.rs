@@ -22,7 +22,7 @@ impl StarkProofSystem {
     /// Builds the verifying keys, which the first proof of each size class would otherwise wait for.
     pub fn new(metrics: Arc<Metrics>, account_count: u32) -> Self {
         for class in SizeClass::ALL {
-            class.verifying_key();
+            silverbrook_circuit::get_verifying_key(class);
         }
         Self { metrics, account_count }
     }

@@ -44,9 +44,18 @@ pub fn verify_hashes<E: Element>(
     let point = [&point[..variables.start], &selector, &point[variables.start..]].concat();
 
     let mut claim = StateClaim { point, weights, value };
-    FINAL_CONSTANTS.iter().rev().try_for_each(|it| claim.undo_full_round(channel, it))?;
-    PARTIAL_CONSTANTS.iter().rev().try_for_each(|&it| claim.undo_partial_round(channel, it))?;
-    INITIAL_CONSTANTS.iter().rev().try_for_each(|it| claim.undo_full_round(channel, it))?;
+    FINAL_CONSTANTS
+        .iter()
+        .rev()
+        .try_for_each(|constants| claim.undo_full_round(channel, constants))?;
+    PARTIAL_CONSTANTS
+        .iter()
+        .rev()
+        .try_for_each(|&constant| claim.undo_partial_round(channel, constant))?;
+    INITIAL_CONSTANTS
+        .iter()
+        .rev()
+        .try_for_each(|constants| claim.undo_full_round(channel, constants))?;
 
     let weights = transpose_external_layer(claim.weights);
     let selector: Vec<_> = claim.point.drain(variables).collect();

@@ -91,7 +91,8 @@ impl VerifyingKey {
             claim = self.verify_table(channel, index, public_values, &bus, claim, &mut openings)?;
         }
         channel.check_equal(claim, Element::zero(), Check::Constraints)?;
-        for (opening, row) in openings.clone().into_iter().filter(|it| it.0.has_digests(self)) {
+        for (opening, row) in openings.clone().into_iter().filter(|claim| claim.0.has_digests(self))
+        {
             let table = &self.tables[opening.table_index];
             let (point, row) = hash::verify_hashes(table, channel, &opening.point, &row)?;
             openings.push((Opening { point, ..opening }, row));

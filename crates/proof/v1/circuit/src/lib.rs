@@ -1,41 +1,32 @@
-//! The constraints and the verifier of the batch proof. `docs/proof.md` has the soundness argument.
+//! The tables and the verifier of the batch proof of circuit 1. `docs/circuit-1.md` describes it.
+//!
+//! **Frozen.** The keys of existing ledgers depend on every constraint and on their order.
 //!
 //! Invariants:
 //! - Every public value comes from the caller. A proof names only its size class. Every class has
 //!   the same constraints, and [`verify_batch`] accepts only the smallest that holds the batch.
 //! - This crate reads no balance and does not link the executor or the prover.
 
-pub mod operations_digest;
-mod public_values;
-mod size_class;
-pub mod tables;
+mod tables;
 
-use silverbrook_stark::VerifyError;
-use silverbrook_stark::hash::NonCanonicalLimb;
-use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
-use silverbrook_types::{Height, MemberOperation, Outcome, Transition};
+use std::sync::OnceLock;
 
-pub use operations_digest::OperationsDigest;
-pub use public_values::{HEIGHT_LIMB_BITS, PublicValues, split_height};
-pub use size_class::SizeClass;
-pub use tables::BatchTable;
+use silverbrook_stark::{Parameters, VerifyError, VerifyingKey};
+pub use silverbrook_tables::{OperationsDigest, PublicValues, SizeClass, StatementError};
+use silverbrook_types::{MemberOperation, Outcome, Transition};
+
+pub use self::tables::{BatchTable, HashColumns, TreeColumns, distribute_public_values};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
-    #[error("batch has {count} operations, over the limit of {MAX_BATCH_OPERATIONS}")]
-    TooManyOperations { count: usize },
-    #[error("got {outcome_count} outcomes for {operation_count} operations, expected one each")]
-    OutcomeCount { operation_count: usize, outcome_count: usize },
-    #[error("height {height} is not below the limit of {MAX_HEIGHT}")]
-    HeightTooLarge { height: Height },
     #[error("proof is empty")]
     EmptyProof,
     #[error("proof has size class {index}, expected an index below {}", SizeClass::ALL.len())]
     UnknownSizeClass { index: u8 },
     #[error("proof has size class {actual}, expected class {expected} for this batch")]
     WrongSizeClass { expected: usize, actual: usize },
-    #[error("invalid digest: {0}")]
-    Digest(#[from] NonCanonicalLimb),
+    #[error(transparent)]
+    Statement(#[from] StatementError),
     #[error(transparent)]
     Proof(#[from] VerifyError),
 }
@@ -69,7 +60,8 @@ pub fn verify_transition(
 ) -> Result<(), BatchError> {
     let (class, stark_proof) = split_proof(proof)?;
     let public_values = PublicValues::new(transition, operations_digest)?;
-    Ok(class.verifying_key().verify_bytes(stark_proof, &public_values.to_table_values())?)
+    Ok(get_verifying_key(class)
+        .verify_bytes(stark_proof, &distribute_public_values(&public_values))?)
 }
 
 /// Returns the size class that `proof` names and the encoded STARK that follows it.
@@ -82,4 +74,14 @@ pub fn split_proof(proof: &[u8]) -> Result<(SizeClass, &[u8]), BatchError> {
 /// Inverts [`split_proof`].
 pub fn join_proof(class: SizeClass, stark_proof: &[u8]) -> Vec<u8> {
     [&[class.index() as u8], stark_proof].concat()
+}
+
+pub fn get_verifying_key(class: SizeClass) -> &'static VerifyingKey<BatchTable> {
+    static KEYS: [OnceLock<VerifyingKey<BatchTable>>; SizeClass::ALL.len()] =
+        [const { OnceLock::new() }; _];
+    KEYS[class.index()].get_or_init(|| {
+        let (tables, log_heights) = (BatchTable::ALL.into(), class.log_heights());
+        VerifyingKey::with_preprocessed_root(tables, &log_heights, Parameters::CIRCUIT_1, None)
+            .expect("the tables and heights are constants that a test checks")
+    })
 }

@@ -3,23 +3,22 @@
 //! Invariants: every witness from the executor is provable; all work runs on the caller's rayon
 //! pool; nothing here checks a constraint, because only the verifier is trusted.
 
-mod memory;
 mod tree;
 
 use std::sync::OnceLock;
 
 use p3_air::BaseAir;
-use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::operations_digest::OperationFields;
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns, RangeColumns};
-use silverbrook_circuit::{BatchTable, OperationsDigest, PublicValues, SizeClass, join_proof};
+use p3_field::PrimeCharacteristicRing;
+use silverbrook_circuit::{
+    BatchTable, OperationsDigest, PublicValues, SizeClass, distribute_public_values, join_proof,
+};
 use silverbrook_executor::Witness;
 use silverbrook_stark::hash::{Digest, encode_state_root};
 use silverbrook_stark::{PackedTrace, Parameters, ProvingKey, Trace, Val};
+use silverbrook_tables::operations_digest::OperationFields;
+use silverbrook_tables::{LeafColumns, OperationColumns, TableKind};
+use silverbrook_traces::{fill_tables, generate_range_trace};
 use silverbrook_types::Transition;
-
-pub use self::memory::fill_tables;
-pub use self::tree::{Roots, generate_nodes};
 
 /// Returns the proof that `silverbrook_circuit::verify_batch` accepts for `witness`.
 ///
@@ -55,12 +54,13 @@ impl MemoryTraces {
     pub fn generate(witness: &Witness, class: SizeClass) -> Self {
         let mut traces = Self {
             class,
-            operations: allocate_trace(class, BatchTable::Operation),
-            leaves: allocate_trace(class, BatchTable::Leaf),
+            operations: allocate_trace(class, BatchTable(TableKind::Operation)),
+            leaves: allocate_trace(class, BatchTable(TableKind::Leaf)),
         };
         let (operation_rows, leaf_rows) = traces.get_rows_mut();
         let results = witness.operations.iter().zip(&witness.outcomes);
-        let operations = results.map(|(it, &outcome)| OperationFields::new(it, outcome));
+        let operations =
+            results.map(|(operation, &outcome)| OperationFields::new(operation, outcome));
         fill_tables(
             (&witness.leaves, witness.account_count),
             operations,
@@ -113,9 +113,9 @@ impl MemoryTraces {
 impl<T> BatchTraces<T> {
     /// Returns the public values of each table.
     pub fn encode_public_values(&self) -> Vec<Vec<Val>> {
-        PublicValues::new(&self.transition, &self.operations_digest)
-            .expect("the executor checked the height, and computed roots are canonical")
-            .to_table_values()
+        let values = PublicValues::new(&self.transition, &self.operations_digest)
+            .expect("the executor checked the height, and computed roots are canonical");
+        distribute_public_values(&values)
     }
 
     fn convert_traces<U>(&self, convert: impl Fn(&T) -> U) -> BatchTraces<U> {
@@ -157,20 +157,5 @@ pub fn get_proving_key(class: SizeClass) -> &'static ProvingKey<BatchTable> {
 }
 
 fn allocate_trace(class: SizeClass, table: BatchTable) -> Trace {
-    Trace::new(Val::zero_vec(class.get_table_height(table) * table.width()), table.width())
-}
-
-/// Returns the range table that provides each of `cells` that is in range.
-pub fn generate_range_trace(class: SizeClass, cells: impl Iterator<Item = Val>) -> Trace {
-    let mut trace = allocate_trace(class, BatchTable::Range);
-    let rows = RangeColumns::from_rows_mut(&mut trace.values);
-    for (index, row) in rows.iter_mut().enumerate() {
-        row.value = Val::from_usize(index);
-    }
-    for cell in cells {
-        if let Some(row) = rows.get_mut(cell.as_canonical_u32() as usize) {
-            row.lookup_count += Val::ONE;
-        }
-    }
-    trace
+    Trace::new(Val::zero_vec(class.get_table_height(table.0) * table.width()), table.width())
 }

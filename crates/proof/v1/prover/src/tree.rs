@@ -1,49 +1,15 @@
-//! Fills the tree table in two passes. The first hashes each node and records each row's
-//! inputs. The second expands all rows at once, and does most of the work.
+//! Expands the hashed nodes to rows with every round of their permutations.
 
 use std::array;
 
-use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
-use rayon::prelude::*;
-use silverbrook_circuit::SizeClass;
-use silverbrook_circuit::operations_digest::{OPERATION_TREE_DEPTH, OperationFields};
-use silverbrook_circuit::tables::{
-    LeafColumns, NodeColumns, OPERATION_LEAF_LEVEL, OperationColumns, TreeColumns,
-};
+use p3_field::PrimeCharacteristicRing;
+use silverbrook_circuit::{SizeClass, TreeColumns};
 use silverbrook_stark::hash::Digest;
 use silverbrook_stark::poseidon2::trace_permutation;
-use silverbrook_stark::{PackedTrace, PackedVal, Trace, Val};
-use silverbrook_state::layout::{
-    COUNT_NODE_INDEX, COUNT_NODE_LEVEL, STATE_ROOT_LEVEL, encode_account_count, feed_forward,
-    hash_pair, hash_pairs,
-};
-
-/// Rows that one task hashes: about 40 microseconds.
-const TASK_ROW_COUNT: usize = 256;
-/// The lower levels of a tree are hashed as at most this many independent subtrees.
-const MAX_SUBTREE_COUNT: usize = 64;
-
-pub struct Roots {
-    /// Old and new.
-    pub state: [Digest; 2],
-    /// Even and odd.
-    pub operations: [Digest; 2],
-}
-
-/// The accessed positions of one level in ascending order, with their digests in both trees.
-struct Nodes {
-    indices: Vec<u32>,
-    digests: Vec<[Digest; 2]>,
-}
-
-/// The inputs of one row.
-#[derive(Default)]
-struct Parent<'a> {
-    index: u32,
-    is_accessed: [bool; 2],
-    /// By side, then by tree. `None` is the zero digest.
-    children: [[Option<&'a Digest>; 2]; 2],
-}
+use silverbrook_stark::{PackedTrace, PackedVal, Val};
+use silverbrook_state::layout::feed_forward;
+use silverbrook_tables::{LeafColumns, NodeColumns, OperationColumns};
+use silverbrook_traces::{Roots, generate_nodes};
 
 pub(crate) fn generate_table(
     class: SizeClass,
@@ -56,29 +22,6 @@ pub(crate) fn generate_table(
     (PackedTrace::derive_from(&nodes, TreeColumns::WIDTH, expand_row), roots)
 }
 
-/// Returns the rows of [`NodeColumns`]. `get_row` returns a row of the operation table, and whether
-/// it sets a quota.
-pub fn generate_nodes<'a>(
-    class: SizeClass,
-    get_row: impl Fn(usize) -> (&'a OperationColumns<Val>, Val),
-    leaf_rows: &[LeafColumns<Val>],
-    siblings: &[Digest],
-) -> (Trace, Roots) {
-    let cells = Val::zero_vec(class.tree_height() * NodeColumns::WIDTH);
-    let mut nodes = Trace::new(cells, NodeColumns::WIDTH);
-    let mut writer = RowWriter { unused_rows: NodeColumns::from_rows_mut(&mut nodes.values) };
-    let row_count = class.max_operations();
-    let counts = [get_row(0).0.account_count, get_row(row_count - 1).0.new_account_count];
-    let state = writer.write_state_tree(counts, leaf_rows, siblings);
-    let operations = writer.write_operation_tree(row_count, |index| {
-        let (row, is_set_quota) = get_row(index);
-        OperationFields { is_set_quota, ..row.get_fields() }
-    });
-    let padding_digest = hash_pair(Default::default());
-    writer.unused_rows.iter_mut().for_each(|row| row.digests = [padding_digest; 2]);
-    (nodes, Roots { state, operations })
-}
-
 fn expand_row(input: &[PackedVal], row: &mut [PackedVal]) {
     let (input, row) = (NodeColumns::from_row(input), TreeColumns::from_row_mut(row));
     (row.is_active, row.level, row.index) = (input.is_active, input.level, input.index);
@@ -89,154 +32,4 @@ fn expand_row(input: &[PackedVal], row: &mut [PackedVal]) {
         (hash.children, hash.permutation) = (*children, permutation);
         hash.digest = feed_forward(&state, &output);
     }
-}
-
-struct RowWriter<'a> {
-    unused_rows: &'a mut [NodeColumns<Val>],
-}
-
-struct Subtree<'a, 'b> {
-    /// The highest level written so far.
-    nodes: Nodes,
-    /// By level, like `siblings`.
-    node_counts: Vec<usize>,
-    siblings: Vec<&'b [Digest]>,
-    writer: RowWriter<'a>,
-}
-
-impl<'a> RowWriter<'a> {
-    fn write_state_tree(
-        &mut self,
-        account_counts: [Val; 2],
-        leaf_rows: &[LeafColumns<Val>],
-        mut siblings: &[Digest],
-    ) -> [Digest; 2] {
-        let (indices, digests) = (leaf_rows.iter())
-            .filter(|row| row.is_active.is_one())
-            .map(|row| (row.index.as_canonical_u32(), row.encode_leaves()))
-            .unzip();
-        let (mut nodes, depth) = self.write_subtrees(Nodes { indices, digests }, 0, &mut siblings);
-        let mut siblings = siblings.iter();
-        for level in depth..STATE_ROOT_LEVEL {
-            if level == COUNT_NODE_LEVEL {
-                nodes.indices.push(COUNT_NODE_INDEX);
-                nodes.digests.push(account_counts.map(encode_account_count));
-            }
-            nodes = self.write_level(level + 1, &find_parents(&nodes, || siblings.next()));
-        }
-        nodes.digests[0]
-    }
-
-    fn write_operation_tree(
-        &mut self,
-        row_count: usize,
-        get_fields: impl Fn(usize) -> OperationFields<Val>,
-    ) -> [Digest; 2] {
-        let (indices, digests) = (0..row_count / 2)
-            .map(|index| (index as u32, get_fields(2 * index), get_fields(2 * index + 1)))
-            .filter(|(_, even, _)| (even.is_transfer + even.is_open + even.is_set_quota).is_one())
-            .map(|(index, even, odd)| (index, [even.encode_leaf(false), odd.encode_leaf(true)]))
-            .unzip();
-        let leaves = Nodes { indices, digests };
-        let (mut nodes, depth) = self.write_subtrees(leaves, OPERATION_LEAF_LEVEL, &mut &[][..]);
-        for level in depth + 1..=OPERATION_TREE_DEPTH {
-            let mut parents = find_parents(&nodes, || None);
-            if level == OPERATION_TREE_DEPTH && parents.is_empty() {
-                parents.push(Parent::default());
-            }
-            nodes = self.write_level(OPERATION_LEAF_LEVEL + level, &parents);
-        }
-        nodes.digests[0]
-    }
-
-    /// Writes the levels above `leaves` until at most [`MAX_SUBTREE_COUNT`] nodes remain, and returns
-    /// those nodes and the number of levels. Removes the siblings that it uses from `siblings`.
-    ///
-    /// Each subtree is one task, because a level is too little work to wake the threads for.
-    fn write_subtrees(
-        &mut self,
-        leaves: Nodes,
-        leaf_level: usize,
-        siblings: &mut &[Digest],
-    ) -> (Nodes, usize) {
-        let is_too_low = |&level: &usize| count_nodes(&leaves.indices, level) > MAX_SUBTREE_COUNT;
-        let depth = (0..).take_while(is_too_low).count();
-        let mut digests = leaves.digests.iter().copied();
-        let mut subtrees: Vec<_> = (leaves.indices.chunk_by(|a, b| a >> depth == b >> depth))
-            .map(|indices| {
-                let digests = digests.by_ref().take(indices.len()).collect();
-                let node_counts: Vec<_> = (0..=depth).map(|it| count_nodes(indices, it)).collect();
-                let unused_rows = self.take_rows(node_counts[1..].iter().sum());
-                let nodes = Nodes { indices: indices.to_vec(), digests };
-                Subtree { nodes, node_counts, siblings: Vec::new(), writer: Self { unused_rows } }
-            })
-            .collect();
-        for level in 0..depth {
-            for subtree in &mut subtrees {
-                let count = 2 * subtree.node_counts[level + 1] - subtree.node_counts[level];
-                subtree.siblings.push(siblings.split_off(..count).unwrap_or_default());
-            }
-        }
-        subtrees.par_iter_mut().with_max_len(1).for_each(|subtree| {
-            for (level, siblings) in (leaf_level + 1..).zip(&subtree.siblings) {
-                let mut siblings = siblings.iter();
-                let parents = find_parents(&subtree.nodes, || siblings.next());
-                subtree.nodes = subtree.writer.write_level(level, &parents);
-            }
-        });
-        let (indices, digests) =
-            subtrees.iter().map(|it| (it.nodes.indices[0], it.nodes.digests[0])).unzip();
-        (Nodes { indices, digests }, depth)
-    }
-
-    fn take_rows(&mut self, count: usize) -> &'a mut [NodeColumns<Val>] {
-        self.unused_rows.split_off_mut(..count).expect("the size class holds the batch")
-    }
-
-    fn write_level(&mut self, level: usize, parents: &[Parent]) -> Nodes {
-        let rows = self.take_rows(parents.len());
-        let mut digests = vec![[Digest::default(); 2]; parents.len()];
-        let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
-        tasks.zip(digests.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), digests)| {
-            for (row, parent) in rows.iter_mut().zip(parents) {
-                row.is_active = Val::ONE;
-                row.level = Val::from_usize(level);
-                row.index = Val::from_u32(parent.index);
-                row.is_accessed = parent.is_accessed.map(Val::from_bool);
-                row.children = array::from_fn(|tree| {
-                    array::from_fn(|side| parent.children[side][tree].copied().unwrap_or_default())
-                });
-            }
-            hash_pairs(digests.as_flattened_mut(), |index| rows[index / 2].children[index % 2]);
-            rows.iter_mut().zip(digests).for_each(|(row, digests)| row.digests = *digests);
-        });
-        Nodes { indices: parents.iter().map(|parent| parent.index).collect(), digests }
-    }
-}
-
-/// Returns how many ancestors the sorted `indices` have `level` levels above them.
-fn count_nodes(indices: &[u32], level: usize) -> usize {
-    let boundaries = indices.windows(2).filter(|pair| (pair[0] ^ pair[1]) >> level != 0);
-    indices.len().min(1) + boundaries.count()
-}
-
-/// Pairs up `nodes`, and takes each missing child from `next_sibling`.
-fn find_parents<'a>(
-    nodes: &'a Nodes,
-    mut next_sibling: impl FnMut() -> Option<&'a Digest>,
-) -> Vec<Parent<'a>> {
-    let mut parents = Vec::with_capacity(nodes.indices.len());
-    let mut digests = nodes.digests.iter();
-    for family in nodes.indices.chunk_by(|left, right| left / 2 == right / 2) {
-        let mut parent = Parent { index: family[0] / 2, ..Parent::default() };
-        if family.len() == 1 {
-            parent.children = [[next_sibling(); 2]; 2];
-        }
-        for (index, [first, second]) in family.iter().zip(&mut digests) {
-            parent.is_accessed[*index as usize % 2] = true;
-            parent.children[*index as usize % 2] = [Some(first), Some(second)];
-        }
-        parents.push(parent);
-    }
-    parents
 }

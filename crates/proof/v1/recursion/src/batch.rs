@@ -3,7 +3,8 @@
 use std::sync::OnceLock;
 
 use silverbrook_circuit::{
-    BatchError, OperationsDigest, PublicValues, SizeClass, split_proof, verify_transition,
+    BatchError, OperationsDigest, PublicValues, SizeClass, StatementError, get_verifying_key,
+    split_proof, verify_transition,
 };
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::Digest;
@@ -62,7 +63,7 @@ impl StepInput for Child<'_> {
                     .and_then(|()| BatchSlot::new(&statement, operations_digest, proof))
                     .map_err(|error| AggregationError::InvalidBatch {
                         index,
-                        source: error.into(),
+                        reason: error.to_string(),
                     })?;
                 Ok(VerifiedInput { statement, slot: Box::new(slot), range: None })
             }
@@ -81,8 +82,8 @@ impl BatchSlot {
         Ok(Self {
             class,
             span: statement.encode_span().expect("the caller checked the transition"),
-            operations_digest: operations_digest.decode_roots()?,
-            proof: ProofHints::new(class.verifying_key().decode_proof(bytes)?),
+            operations_digest: operations_digest.decode_roots().map_err(StatementError::from)?,
+            proof: ProofHints::new(get_verifying_key(class).decode_proof(bytes)?),
         })
     }
 
@@ -101,8 +102,8 @@ impl Slot for BatchSlot {
     fn verify_child(&self, builder: &mut Builder, context: &Context) -> Span<Wire> {
         static SHAPES: [OnceLock<ProofShape>; SizeClass::ALL.len()] =
             [const { OnceLock::new() }; _];
-        let shape =
-            SHAPES[self.class.index()].get_or_init(|| ProofShape::new(self.class.verifying_key()));
+        let shape = SHAPES[self.class.index()]
+            .get_or_init(|| ProofShape::new(get_verifying_key(self.class)));
 
         let [start, end] = self.span.map(|checkpoint| CheckpointFields {
             kind: builder.materialize(Checkpoint::STATE_KIND),

@@ -12,8 +12,8 @@ pub mod tables;
 
 use std::sync::OnceLock;
 
-use silverbrook_circuit::SizeClass;
 use silverbrook_multilinear::{VerifyError, VerifyingKey};
+use silverbrook_tables::SizeClass;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{BatchStatement, HistoryLeaf};
 
@@ -27,7 +27,7 @@ pub enum BatchError {
     #[error("member_count is {0}, expected 1 to {MAX_MEMBERS}")]
     MemberCount(usize),
     #[error(transparent)]
-    Statement(#[from] silverbrook_circuit::BatchError),
+    Statement(#[from] silverbrook_tables::StatementError),
     #[error(transparent)]
     Proof(#[from] VerifyError),
 }

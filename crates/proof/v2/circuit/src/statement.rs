@@ -1,10 +1,10 @@
 //! The encoding of a batch's statement as field elements.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::operations_digest::OperationFields;
-use silverbrook_circuit::{OperationsDigest, PublicValues as TransitionValues, SizeClass};
 use silverbrook_stark::{Val, impl_columns};
 use silverbrook_state::layout::{get_quota_addresses, split_limbs};
+use silverbrook_tables::operations_digest::OperationFields;
+use silverbrook_tables::{OperationsDigest, PublicValues as TransitionValues, SizeClass};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{BatchStatement, HistoryLeaf, QuotaChange};
 

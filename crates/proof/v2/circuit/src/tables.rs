@@ -1,19 +1,18 @@
-//! The four tables. The leaf and range tables are those of circuit 1, the tree table leaves its
+//! The four tables. The leaf and range tables are the shared ones, the tree table leaves its
 //! hashes to the proof system, and the operation table has three more columns.
 
 use std::mem::offset_of;
 
 use p3_air::{Air, AirBuilder, BaseAir, WindowAccess};
 use p3_field::{Algebra, PrimeCharacteristicRing};
-use silverbrook_circuit::BatchTable as TableKind;
-use silverbrook_circuit::tables::{
-    NodeColumns, OperationColumns, QuotaFlags, check_range, eval_node, eval_nonzero,
-    eval_operations,
-};
 use silverbrook_multilinear::Table;
 use silverbrook_stark::hash::WIDTH;
 use silverbrook_stark::{TableBuilder, Val, impl_columns};
 use silverbrook_state::layout::FIRST_QUOTA_ADDRESS;
+use silverbrook_tables::{
+    LeafColumns, NodeColumns, OperationColumns, QuotaFlags, RangeColumns, TableKind, check_range,
+    eval_leaves, eval_node, eval_nonzero, eval_operations, eval_range,
+};
 use silverbrook_types::limits::MAX_ACCOUNTS;
 
 use crate::PublicValues;
@@ -62,7 +61,8 @@ impl BaseAir<Val> for BatchTable {
         match self.0 {
             TableKind::Tree => NodeColumns::WIDTH,
             TableKind::Operation => OperationRow::WIDTH,
-            TableKind::Leaf | TableKind::Range => self.0.width(),
+            TableKind::Leaf => LeafColumns::WIDTH,
+            TableKind::Range => RangeColumns::WIDTH,
         }
     }
 
@@ -80,7 +80,8 @@ impl<AB: TableBuilder> Air<AB> for BatchTable {
             TableKind::Operation => {
                 eval_operation(builder, [row, next].map(OperationRow::from_row))
             }
-            TableKind::Leaf | TableKind::Range => self.0.eval(builder),
+            TableKind::Leaf => eval_leaves(builder),
+            TableKind::Range => eval_range(builder),
         }
     }
 }

@@ -5,18 +5,18 @@
 use std::sync::OnceLock;
 
 use p3_field::{Field, PrimeCharacteristicRing};
-use silverbrook_circuit::operations_digest::OperationFields;
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns};
-use silverbrook_circuit::{
-    BatchTable as TableKind, OperationsDigest, PublicValues as TransitionValues, SizeClass,
-};
 use silverbrook_circuit2::tables::{BatchTable, OperationRow};
 use silverbrook_circuit2::{PublicValues, get_verifying_key, list_rows, select_class};
 use silverbrook_executor::{Leaf, Witness};
 use silverbrook_multilinear::ProvingKey;
-use silverbrook_prover::{fill_tables, generate_nodes, generate_range_trace};
 use silverbrook_stark::hash::encode_state_root;
 use silverbrook_stark::{Trace, Val};
+use silverbrook_tables::operations_digest::OperationFields;
+use silverbrook_tables::{
+    LeafColumns, OperationColumns, OperationsDigest, PublicValues as TransitionValues, SizeClass,
+    TableKind,
+};
+use silverbrook_traces::{fill_tables, generate_nodes, generate_range_trace};
 use silverbrook_types::Transition;
 
 const VALID_WITNESS: &str = "the executor checked the height and gave each operation an outcome";

@@ -3,7 +3,6 @@
 use std::array;
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::{SizeClass, split_height};
 use silverbrook_circuit2::history::{EMPTY_NODES, HISTORY_DEPTH, HistoryPath};
 use silverbrook_circuit2::{PublicValues, get_verifying_key};
 use silverbrook_stark::Val;
@@ -14,6 +13,7 @@ use silverbrook_step::verifier::verify_multilinear_proof;
 use silverbrook_step::{
     ChildKind, Context, HistoryFields, Slot, Span, StepInput, VerifiedInput, check_height_increment,
 };
+use silverbrook_tables::{SizeClass, split_height};
 use silverbrook_types::Height;
 use silverbrook_types::limits::MAX_MEMBERS;
 
@@ -83,7 +83,7 @@ impl StepInput for Child<'_> {
                 let slot = BatchSlot::new(start, class, public_values, history_path, proof)
                     .map_err(|field| AggregationError::StartMismatch { index, field })?;
                 (get_verifying_key(class).verify_proof(proof, public_values.as_cells())).map_err(
-                    |error| AggregationError::InvalidBatch { index, source: error.into() },
+                    |error| AggregationError::InvalidBatch { index, reason: error.to_string() },
                 )?;
                 Ok(VerifiedInput {
                     statement: self.get_statement(),

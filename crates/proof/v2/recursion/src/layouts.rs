@@ -1,11 +1,11 @@
 //! The steps of circuit 2. `journal/recursion-2.md` derives the shapes and the slot counts.
 
 use itertools::Itertools;
-use silverbrook_circuit::SizeClass;
 use silverbrook_stark::Parameters;
 use silverbrook_step::genesis::{ChunkClass, ChunkSlot, MAX_STEP_CHUNKS};
 use silverbrook_step::tables::WireBus;
 use silverbrook_step::{ChildKind, RangeSlot, Slot, StepFamily, StepLayout, StepShape};
+use silverbrook_tables::SizeClass;
 
 use crate::batch::BatchSlot;
 use crate::bridge::BridgeSlot;

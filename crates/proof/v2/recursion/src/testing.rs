@@ -1,6 +1,5 @@
 //! A ledger that produces real batch proofs, for tests and benchmarks. Panics on any error.
 
-use silverbrook_circuit::SizeClass;
 use silverbrook_circuit2::history::HistoryPath;
 use silverbrook_circuit2::{PublicValues, encode_public_values};
 use silverbrook_executor::{Witness, execute_batch};
@@ -9,6 +8,7 @@ use silverbrook_stark::Val;
 use silverbrook_state::State;
 use silverbrook_step::StepInput;
 use silverbrook_step::testing::{TestProver, create_transfer};
+use silverbrook_tables::SizeClass;
 use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{Height, MemberOperation, StateRoot};
 

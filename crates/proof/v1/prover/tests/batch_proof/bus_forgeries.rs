@@ -3,14 +3,13 @@
 //! Where a test expects a row constraint, every bus balances, so that constraint is the only defence.
 
 use p3_field::PrimeCharacteristicRing;
-use silverbrook_circuit::SizeClass;
-use silverbrook_circuit::tables::{
-    AccessColumns, InitialSlotColumns, OPERATION_LEAF_LEVEL, RangeColumns, TreeColumns,
-    split_pieces,
-};
+use silverbrook_circuit::{SizeClass, TreeColumns};
 use silverbrook_prover::BatchTraces;
 use silverbrook_stark::Val;
 use silverbrook_state::layout::STATE_ROOT_LEVEL;
+use silverbrook_tables::{
+    AccessColumns, InitialSlotColumns, OPERATION_LEAF_LEVEL, RangeColumns, split_pieces,
+};
 use silverbrook_types::Outcome::{Applied, Invalid};
 
 use crate::fixtures::*;

@@ -10,8 +10,8 @@ use p3_air::symbolic::{AirLayout, BaseEntry, BaseLeaf, SymbolicExpr, SymbolicExp
 use p3_field::{Field, PrimeCharacteristicRing};
 use p3_lookup::InteractionSymbolicBuilder;
 use silverbrook_circuit::BatchTable;
-use silverbrook_circuit::tables::OperationColumns;
 use silverbrook_stark::{Challenge, Trace, Val};
+use silverbrook_tables::{OperationColumns, TableKind};
 
 use crate::fixtures::*;
 
@@ -111,7 +111,7 @@ fn find_free_cells(constraints: &[SymbolicExpression<Val>], trace: &Trace) -> BT
 }
 
 fn list_constraints() -> Vec<SymbolicExpression<Val>> {
-    let table = BatchTable::Operation;
+    let table = BatchTable(TableKind::Operation);
     let layout = AirLayout::from_air::<Val>(&table);
     InteractionSymbolicBuilder::<Val, Challenge>::from_air(&table, layout).base_constraints()
 }

@@ -3,7 +3,6 @@
 use p3_field::{Field, PrimeField32};
 use proptest::prelude::*;
 use proptest::sample::select;
-use silverbrook_circuit::tables::OperationColumns;
 use silverbrook_circuit::{BatchTable, SizeClass};
 use silverbrook_executor::{Witness, execute_batch};
 use silverbrook_prover::{BatchTraces, MemoryTraces};
@@ -11,6 +10,7 @@ use silverbrook_stark::Val;
 use silverbrook_stark::testing::{Violation, check_traces};
 use silverbrook_state::State;
 use silverbrook_state::layout::{EMPTY_ADDRESS, LIMB_BITS};
+use silverbrook_tables::OperationColumns;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{
     Account, AccountId, Amount, GenesisRoot, Height, MemberIndex, MemberOperation, Operation,

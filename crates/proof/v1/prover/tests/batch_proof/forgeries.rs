@@ -5,13 +5,11 @@
 //! the only defence.
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::OperationsDigest;
-use silverbrook_circuit::tables::{
-    AccessColumns, OPERATION_LEAF_LEVEL, TreeColumns, join_pieces, split_pieces,
-};
+use silverbrook_circuit::{OperationsDigest, TreeColumns};
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::DIGEST_LENGTH;
 use silverbrook_state::layout::{FIRST_QUOTA_ADDRESS, LIMB_BITS};
+use silverbrook_tables::{AccessColumns, OPERATION_LEAF_LEVEL, join_pieces, split_pieces};
 use silverbrook_types::Outcome::{
     Applied, InsufficientFunds, Invalid, LinkedFailed, NotOwner, Opened, QuotaExceeded,
     UnknownAccount,

@@ -1,14 +1,12 @@
 //! Builds the traces of a dishonest prover, and checks which defence detects them.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::tables::{
-    AccessColumns, LeafColumns, OperationColumns, join_pieces, split_pieces,
-};
 use silverbrook_circuit::{BatchError, SizeClass, verify_transition};
 use silverbrook_executor::{Witness, collect_witness};
 use silverbrook_prover::{BatchTraces, MemoryTraces};
 use silverbrook_stark::Val;
 use silverbrook_stark::testing::Violation;
+use silverbrook_tables::{AccessColumns, LeafColumns, OperationColumns, join_pieces, split_pieces};
 use silverbrook_types::{MemberOperation, Outcome};
 
 use crate::fixtures::*;

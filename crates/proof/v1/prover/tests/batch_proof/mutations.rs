@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use p3_air::BaseAir;
 use p3_field::{Field, PrimeCharacteristicRing};
-use silverbrook_circuit::BatchTable;
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns, TreeColumns};
+use silverbrook_circuit::{BatchTable, TreeColumns};
 use silverbrook_stark::Val;
 use silverbrook_stark::testing::TraceChecker;
+use silverbrook_tables::{LeafColumns, OperationColumns, TableKind};
 
 use crate::fixtures::*;
 
@@ -16,21 +16,21 @@ use crate::fixtures::*;
 fn list_free_columns(table: BatchTable, row: &[Val], columns: &[usize]) -> Vec<usize> {
     let mut free = Vec::new();
     match table {
-        BatchTable::Tree => {
+        BatchTable(TableKind::Tree) => {
             let (row, column) = (TreeColumns::from_row(row), TreeColumns::from_row(columns));
             // Only messages read the position, and a padding row has none.
             if row.is_active.is_zero() {
                 free.extend([column.level, column.index]);
             }
         }
-        BatchTable::Leaf => {
+        BatchTable(TableKind::Leaf) => {
             let (row, column) = (LeafColumns::from_row(row), LeafColumns::from_row(columns));
             // Only messages read any of these, and a padding row has none.
             if row.is_active.is_zero() {
                 free.extend(columns.iter().filter(|&&index| index != column.is_active));
             }
         }
-        BatchTable::Operation => {
+        BatchTable(TableKind::Operation) => {
             let (row, column) =
                 (OperationColumns::from_row(row), OperationColumns::from_row(columns));
             free.extend(list_free_inverses(row, column));
@@ -44,7 +44,7 @@ fn list_free_columns(table: BatchTable, row: &[Val], columns: &[usize]) -> Vec<u
                 }
             }
         }
-        BatchTable::Range => {}
+        BatchTable(TableKind::Range) => {}
     }
     free
 }

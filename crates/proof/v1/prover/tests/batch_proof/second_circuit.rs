@@ -1,12 +1,12 @@
 //! Restates traces in the tables of circuit 2, so that every forgery is tried on its verifier too.
 
 use p3_field::{Field, PrimeCharacteristicRing};
-use silverbrook_circuit::PublicValues;
-use silverbrook_circuit::tables::{NodeColumns, OperationColumns, RangeColumns, TreeColumns};
+use silverbrook_circuit::{PublicValues, TreeColumns};
 use silverbrook_circuit2::tables::OperationRow;
 use silverbrook_circuit2::{self as circuit2, BatchError};
 use silverbrook_prover::BatchTraces;
 use silverbrook_stark::{Trace, Val};
+use silverbrook_tables::{NodeColumns, OperationColumns, RangeColumns};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 
 use crate::fixtures::*;

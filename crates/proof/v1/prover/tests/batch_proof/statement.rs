@@ -1,7 +1,7 @@
 //! A valid proof holds for its own statement only, and malformed input gets an error.
 
 use silverbrook_circuit::{
-    BatchError, OperationsDigest, SizeClass, verify_batch, verify_transition,
+    BatchError, OperationsDigest, SizeClass, StatementError, verify_batch, verify_transition,
 };
 use silverbrook_prover::{MemoryTraces, prove_batch};
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_HEIGHT};
@@ -83,18 +83,21 @@ fn malformed_input_gets_a_specific_error() {
     let height = Height(MAX_HEIGHT + HEIGHT.0);
     assert_eq!(
         verify(Transition { height, ..transition }, &proof),
-        BatchError::HeightTooLarge { height }
+        StatementError::HeightTooLarge { height }.into()
     );
     let new_root = StateRoot([255; 32]);
-    assert!(matches!(verify(Transition { new_root, ..transition }, &proof), BatchError::Digest(_)));
+    assert!(matches!(
+        verify(Transition { new_root, ..transition }, &proof),
+        BatchError::Statement(StatementError::Digest(_))
+    ));
 
     let operations = vec![create_open(0); MAX_BATCH_OPERATIONS + 1];
     assert_eq!(
         verify_batch(&transition, &operations, &[], &proof),
-        Err(BatchError::TooManyOperations { count: operations.len() })
+        Err(StatementError::TooManyOperations { count: operations.len() }.into())
     );
     assert_eq!(
         verify_batch(&transition, &operations[..1], &[], &proof),
-        Err(BatchError::OutcomeCount { operation_count: 1, outcome_count: 0 })
+        Err(StatementError::OutcomeCount { operation_count: 1, outcome_count: 0 }.into())
     );
 }

@@ -1,8 +1,7 @@
 //! Real proofs of false statements, through the native verifier, the step circuit and a real step.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::tables::{LeafColumns, OperationColumns};
-use silverbrook_circuit::{HEIGHT_LIMB_BITS, SizeClass, verify_transition};
+use silverbrook_circuit::{SizeClass, verify_transition};
 use silverbrook_executor::execute_batch;
 use silverbrook_prover::MemoryTraces;
 use silverbrook_stark::Val;
@@ -11,6 +10,7 @@ use silverbrook_step::builder::Builder;
 use silverbrook_step::testing::{
     Forgery, MINT_IN_LEAF, MINT_IN_TRANSFER, collect_failed_checks, create_transfer,
 };
+use silverbrook_tables::{HEIGHT_LIMB_BITS, LeafColumns, OperationColumns};
 use silverbrook_types::{
     AccountId, Amount, Height, MemberIndex, MemberOperation, Operation, Transfer,
 };
@@ -118,9 +118,9 @@ fn every_check_of_a_batch_slot_can_fail() {
 /// so that check must stay for every ledger whose aggregate can contain a range of circuit 1.
 #[test]
 fn circuit_1_aggregates_a_mint_from_a_genesis_whose_quotas_exceed_the_tree() {
-    use silverbrook_circuit::operations_digest::OperationFields;
     use silverbrook_executor::collect_witness;
     use silverbrook_state::{State, compute_state_root};
+    use silverbrook_tables::operations_digest::OperationFields;
     use silverbrook_types::limits::MAX_ACCOUNTS;
     use silverbrook_types::{Account, GenesisRoot, Outcome};
 
@@ -141,7 +141,7 @@ fn circuit_1_aggregates_a_mint_from_a_genesis_whose_quotas_exceed_the_tree() {
     rows.fill(OperationColumns::default());
     leaves.fill(LeafColumns::default());
     let memory = (&witness.leaves[..], MAX_ACCOUNTS);
-    silverbrook_prover::fill_tables(memory, fields.into_iter(), rows, leaves);
+    silverbrook_traces::fill_tables(memory, fields.into_iter(), rows, leaves);
     let balances = [leaves[0].initial_slots[0].value[0], leaves[0].final_slots[0].committed[0]];
     assert_eq!(balances, [5, 1_000_005].map(Val::from_u32));
 

@@ -35,7 +35,8 @@ fn every_layer_has_100_proven_bits() {
     let step_key = SHAPE.create_verifying_key(Default::default());
     let chunks = ChunkClass::ALL
         .map(|class| class.create_verifying_key(Parameters::CIRCUIT_1).compute_security_bits());
-    let batches = SizeClass::ALL.map(|class| class.verifying_key().compute_security_bits());
+    let batches = SizeClass::ALL
+        .map(|class| silverbrook_circuit::get_verifying_key(class).compute_security_bits());
     let step = step_key.compute_security_bits();
     println!("step: {step:.2}, chunks: {chunks:.2?}, batches: {batches:.2?}");
     assert!(chunks.into_iter().chain(batches).chain([step]).all(|bits| bits >= 100.0));

@@ -2,12 +2,12 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use silverbrook_circuit::SizeClass;
 use silverbrook_circuit2::{encode_public_values, get_verifying_key, verify_batch};
 use silverbrook_executor::ExecutionError;
 use silverbrook_executor::execute_batch;
 use silverbrook_prover2::prove_batch;
 use silverbrook_state::{State, StateError};
+use silverbrook_tables::SizeClass;
 use silverbrook_types::{AccountId, BatchInput, MemberIndex, Outcome};
 
 use crate::fixtures::*;

@@ -2,8 +2,6 @@
 //! rejects the proof. It checks the buses first, so they balance wherever a constraint fails.
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::operations_digest::{OperationFields, encode_outcome};
-use silverbrook_circuit::tables::{NodeColumns, OPERATION_LEAF_LEVEL};
 use silverbrook_circuit2::get_verifying_key;
 use silverbrook_circuit2::list_rows;
 use silverbrook_executor::Witness;
@@ -12,6 +10,8 @@ use silverbrook_multilinear::{Check, VerifyError};
 use silverbrook_prover2::{BatchTraces, MemoryTraces};
 use silverbrook_stark::Val;
 use silverbrook_state::layout::{EMPTY_ADDRESS, FIRST_QUOTA_ADDRESS, STATE_ROOT_LEVEL};
+use silverbrook_tables::operations_digest::{OperationFields, encode_outcome};
+use silverbrook_tables::{NodeColumns, OPERATION_LEAF_LEVEL};
 use silverbrook_types::Outcome;
 use silverbrook_types::limits::MAX_ACCOUNTS;
 

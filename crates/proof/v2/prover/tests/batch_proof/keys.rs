@@ -1,8 +1,8 @@
 //! The keys depend on floating-point query counts and on the library's symbolic expressions.
 
-use silverbrook_circuit::SizeClass;
 use silverbrook_circuit2::get_verifying_key;
 use silverbrook_stark::hash::{encode_state_root, hash_values};
+use silverbrook_tables::SizeClass;
 
 #[test]
 fn keys_have_the_recorded_digest() {

@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use silverbrook_circuit::SizeClass;
 use silverbrook_circuit2::get_verifying_key;
 use silverbrook_prover2::BatchTraces;
+use silverbrook_tables::SizeClass;
 
 use crate::fixtures::*;
 use crate::{create_traces, create_witness};

@@ -1,10 +1,10 @@
 //! Changes every cell of the two tables that differ from circuit 1, and lists the cells that are free.
 
 use p3_field::{Field, PrimeCharacteristicRing};
-use silverbrook_circuit::tables::NodeColumns;
 use silverbrook_circuit2::tables::{BatchTable, OperationRow};
 use silverbrook_stark::Val;
 use silverbrook_stark::testing::TraceChecker;
+use silverbrook_tables::NodeColumns;
 
 use crate::fixtures::*;
 use crate::{create_change, create_traces, create_witness, list_public_values};

@@ -2,10 +2,10 @@
 
 use itertools::Itertools;
 use p3_field::PrimeField32;
-use silverbrook_circuit::SizeClass;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::encode_state_root;
 use silverbrook_step::{ChildKind, choose_step};
+use silverbrook_tables::SizeClass;
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{Digest, GenesisRoot, Height, StateRoot};
 

@@ -1,11 +1,11 @@
 //! Ledgers depend on these keys. Other keys are another circuit.
 
-use silverbrook_circuit::SizeClass;
 use silverbrook_circuit2::get_verifying_key;
 use silverbrook_stark::Parameters;
 use silverbrook_stark::config::ProximityBound;
 use silverbrook_step::genesis::ChunkClass;
 use silverbrook_step::tables::WireBus;
+use silverbrook_tables::SizeClass;
 
 use crate::layouts::{BRANCH, LEAF};
 use crate::{BRIDGED_KEY_SET, KEY_SET, MAX_RANGE_PROOF_BYTES, STEPS};

@@ -1,12 +1,12 @@
 //! Dishonest witnesses for the chain of slots and for the range slot.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use silverbrook_circuit::{HEIGHT_LIMB_BITS, SizeClass};
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::split_genesis_root;
 use silverbrook_step::builder::Builder;
 use silverbrook_step::testing::find_free_hints;
 use silverbrook_step::{KeyTree, RangeSlot, StepInput, StepWitness, build_step};
+use silverbrook_tables::{HEIGHT_LIMB_BITS, SizeClass};
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{GenesisRoot, Height};
 

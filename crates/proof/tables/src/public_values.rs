@@ -8,7 +8,7 @@ use silverbrook_stark::{Val, impl_columns};
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{Height, Transition};
 
-use crate::{BatchError, BatchTable, OperationsDigest};
+use crate::{OperationsDigest, StatementError};
 
 pub const HEIGHT_LIMB_BITS: u32 = MAX_HEIGHT.ilog2() / 2;
 
@@ -27,24 +27,15 @@ pub struct PublicValues<T> {
 impl_columns!(PublicValues);
 
 impl PublicValues<Val> {
-    pub fn new(transition: &Transition, digest: &OperationsDigest) -> Result<Self, BatchError> {
+    pub fn new(transition: &Transition, digest: &OperationsDigest) -> Result<Self, StatementError> {
         let height = transition.height;
         Ok(Self {
             genesis_root: split_genesis_root(&transition.genesis_root),
-            height: split_height(height).ok_or(BatchError::HeightTooLarge { height })?,
+            height: split_height(height).ok_or(StatementError::HeightTooLarge { height })?,
             previous_root: decode_state_root(&transition.previous_root)?,
             new_root: decode_state_root(&transition.new_root)?,
             operations_digest: digest.decode_roots()?,
         })
-    }
-
-    /// Returns the public values of each table, in the order of [`BatchTable::ALL`].
-    pub fn to_table_values(&self) -> Vec<Vec<Val>> {
-        let get_values = |table| match table {
-            BatchTable::Operation => self.as_cells().to_vec(),
-            _ => Vec::new(),
-        };
-        BatchTable::ALL.map(get_values).into()
     }
 }
 

@@ -15,12 +15,12 @@ use silverbrook_state::layout::{
 };
 use silverbrook_types::{AccountId, Outcome};
 
-use super::access::{AccessColumns, AccessContext, eval_access};
-use super::buses::{OPERATION_LEAF_LEVEL, push_node};
-use super::eval_nonzero;
-use super::range::{Pieces, check_range, join_pieces};
 use crate::PublicValues;
+use crate::access::{AccessColumns, AccessContext, eval_access};
+use crate::buses::{OPERATION_LEAF_LEVEL, push_node};
+use crate::eval_nonzero;
 use crate::operations_digest::{OPERATION_TREE_DEPTH, OperationFields, encode_outcome};
+use crate::range::{Pieces, check_range, join_pieces};
 
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
@@ -94,19 +94,12 @@ impl<T: Copy> OperationColumns<T> {
 
 type Row<AB> = OperationColumns<<AB as AirBuilder>::Var>;
 
-/// What circuit 2 adds to a row. The caller constrains each flag.
+/// The flags that each circuit defines for itself. The caller constrains them.
 pub struct QuotaFlags<E> {
     /// Whether this row, and the next, replaces the value of its debited slot by its amount.
     pub is_set_quota: [E; 2],
     /// Whether the account tree has a free slot.
     pub has_capacity: E,
-}
-
-impl<E: PrimeCharacteristicRing> QuotaFlags<E> {
-    /// Circuit 1 never raises a quota, so the genesis quotas bound the account count.
-    pub(super) fn create_fixed() -> Self {
-        Self { is_set_quota: [E::ZERO; 2], has_capacity: E::ONE }
-    }
 }
 
 /// Reads an [`OperationColumns`] and a [`PublicValues`] from the start of the row and of the public

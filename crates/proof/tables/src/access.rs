@@ -4,9 +4,9 @@ use p3_field::PrimeCharacteristicRing;
 use silverbrook_stark::{TableBuilder, Val};
 use silverbrook_state::layout::{LIMB_BITS, LIMB_COUNT};
 
-use super::buses::{SlotColumns, push_slot};
-use super::eval_nonzero;
-use super::range::{Pieces, join_pieces};
+use crate::buses::{SlotColumns, push_slot};
+use crate::eval_nonzero;
+use crate::range::{Pieces, join_pieces};
 
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]

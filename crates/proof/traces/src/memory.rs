@@ -2,14 +2,14 @@
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32, batch_multiplicative_inverse};
 use rayon::prelude::*;
-use silverbrook_circuit::operations_digest::{OperationFields, encode_outcome};
-use silverbrook_circuit::tables::{
-    AccessColumns, InitialSlotColumns, LeafColumns, OperationColumns, SlotColumns, join_pieces,
-    split_pieces,
-};
 use silverbrook_executor::Leaf;
 use silverbrook_stark::Val;
 use silverbrook_state::layout::{LIMB_BITS, LIMB_COUNT, SLOTS_PER_LEAF, split_limbs};
+use silverbrook_tables::operations_digest::{OperationFields, encode_outcome};
+use silverbrook_tables::{
+    AccessColumns, InitialSlotColumns, LeafColumns, OperationColumns, SlotColumns, join_pieces,
+    split_pieces,
+};
 use silverbrook_types::{AccountId, Outcome};
 
 type Row = OperationColumns<Val>;

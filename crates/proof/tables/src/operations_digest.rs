@@ -14,7 +14,7 @@ use silverbrook_state::layout::{LIMB_COUNT, get_addresses, hash_pairs, split_lim
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{MemberOperation, Operation, Outcome, StateRoot};
 
-use crate::BatchError;
+use crate::StatementError;
 
 /// Levels above the leaves in each of the two trees.
 pub const OPERATION_TREE_DEPTH: usize = MAX_BATCH_OPERATIONS.ilog2() as usize - 1;
@@ -44,13 +44,13 @@ impl OperationsDigest {
     pub fn compute(
         operations: &[MemberOperation],
         outcomes: &[Outcome],
-    ) -> Result<Self, BatchError> {
+    ) -> Result<Self, StatementError> {
         Self::from_fields(OperationFields::encode_all(operations, outcomes)?)
     }
 
     pub fn from_fields(
         fields: impl ExactSizeIterator<Item = OperationFields<Val>>,
-    ) -> Result<Self, BatchError> {
+    ) -> Result<Self, StatementError> {
         let operation_count = check_count(fields.len())?;
         // Node `i` of the even tree is at index `2 * i`, and that of the odd tree follows it.
         let leaves =
@@ -84,10 +84,10 @@ impl OperationFields<Val> {
     pub fn encode_all(
         operations: &[MemberOperation],
         outcomes: &[Outcome],
-    ) -> Result<impl ExactSizeIterator<Item = Self>, BatchError> {
+    ) -> Result<impl ExactSizeIterator<Item = Self>, StatementError> {
         let (operation_count, outcome_count) = (check_count(operations.len())?, outcomes.len());
         if operation_count != outcome_count {
-            return Err(BatchError::OutcomeCount { operation_count, outcome_count });
+            return Err(StatementError::OutcomeCount { operation_count, outcome_count });
         }
         Ok(operations
             .iter()
@@ -130,8 +130,10 @@ impl<T: PrimeCharacteristicRing> OperationFields<T> {
     }
 }
 
-fn check_count(count: usize) -> Result<usize, BatchError> {
-    (count <= MAX_BATCH_OPERATIONS).then_some(count).ok_or(BatchError::TooManyOperations { count })
+fn check_count(count: usize) -> Result<usize, StatementError> {
+    (count <= MAX_BATCH_OPERATIONS)
+        .then_some(count)
+        .ok_or(StatementError::TooManyOperations { count })
 }
 
 /// Returns what `operation` debits if it applies: credits, or one unit of quota.

@@ -1,17 +1,14 @@
 //! The fixed table heights of a batch proof, and the size of a batch in rows.
 
-use std::sync::OnceLock;
-
-use silverbrook_stark::{Parameters, VerifyingKey};
 use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, SLOTS_PER_LEAF, STATE_ROOT_LEVEL, get_addresses,
 };
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 use silverbrook_types::{AccountId, MemberOperation, Operation, Outcome};
 
-use crate::BatchTable;
+use crate::PIECE_BITS;
+use crate::TableKind;
 use crate::operations_digest::{OPERATION_TREE_DEPTH, count_level_nodes};
-use crate::tables::PIECE_BITS;
 
 /// The last class holds the largest batch with every access in a different subtree.
 const TREE_LOG_HEIGHTS: [usize; 8] = [9, 12, 13, 14, 15, 16, 17, 19];
@@ -38,7 +35,9 @@ impl SizeClass {
     /// that validators accept. Above [`MAX_BATCH_OPERATIONS`] it returns the largest class.
     pub fn select(operations: &[MemberOperation], outcomes: &[Outcome]) -> Self {
         let results = operations.iter().zip(outcomes);
-        Self::select_for_addresses(results.map(|(it, &outcome)| get_addresses(it, outcome)))
+        Self::select_for_addresses(
+            results.map(|(operation, &outcome)| get_addresses(operation, outcome)),
+        )
     }
 
     /// [`Self::select`], given the two addresses of each operation.
@@ -88,33 +87,19 @@ impl SizeClass {
         (self.tree_height() / TREE_ROWS_PER_OPERATION_ROW).min(MAX_BATCH_OPERATIONS)
     }
 
-    pub fn get_table_height(self, table: BatchTable) -> usize {
+    pub fn get_table_height(self, table: TableKind) -> usize {
         match table {
-            BatchTable::Tree => self.tree_height(),
-            BatchTable::Operation => self.max_operations(),
+            TableKind::Tree => self.tree_height(),
+            TableKind::Operation => self.max_operations(),
             // An operation accesses at most two leaves.
-            BatchTable::Leaf => 2 * self.max_operations(),
-            BatchTable::Range => 1 << PIECE_BITS,
+            TableKind::Leaf => 2 * self.max_operations(),
+            TableKind::Range => 1 << PIECE_BITS,
         }
     }
 
-    /// In the order of [`BatchTable::ALL`].
-    pub fn log_heights(self) -> [usize; BatchTable::ALL.len()] {
-        BatchTable::ALL.map(|table| self.get_table_height(table).ilog2() as usize)
-    }
-
-    pub fn verifying_key(self) -> &'static VerifyingKey<BatchTable> {
-        static KEYS: [OnceLock<VerifyingKey<BatchTable>>; CLASS_COUNT] =
-            [const { OnceLock::new() }; CLASS_COUNT];
-        KEYS[self.0].get_or_init(|| {
-            VerifyingKey::with_preprocessed_root(
-                BatchTable::ALL.into(),
-                &self.log_heights(),
-                Parameters::CIRCUIT_1,
-                None,
-            )
-            .expect("the tables and heights are constants that a test checks")
-        })
+    /// In the order of [`TableKind::ALL`].
+    pub fn log_heights(self) -> [usize; TableKind::ALL.len()] {
+        TableKind::ALL.map(|table| self.get_table_height(table).ilog2() as usize)
     }
 }
 
@@ -143,11 +128,13 @@ impl BatchSize {
     fn estimate(operations: &[MemberOperation], account_count: u32) -> Self {
         // The addresses of a transfer do not depend on its outcome. An open counts for both of its.
         let indexed = operations.iter().enumerate();
-        let rejected =
-            indexed.clone().map(|(index, it)| (index, get_addresses(it, Outcome::QuotaExceeded)));
-        let opens = indexed.filter(|(_, it)| it.operation == Operation::OpenAccount);
-        let opened = (opens.zip(account_count..=u32::MAX))
-            .map(|((index, it), id)| (index, get_addresses(it, Outcome::Opened(AccountId(id)))));
+        let rejected = indexed
+            .clone()
+            .map(|(index, operation)| (index, get_addresses(operation, Outcome::QuotaExceeded)));
+        let opens = indexed.filter(|(_, operation)| operation.operation == Operation::OpenAccount);
+        let opened = (opens.zip(account_count..=u32::MAX)).map(|((index, operation), id)| {
+            (index, get_addresses(operation, Outcome::Opened(AccountId(id))))
+        });
         Self::new(rejected.chain(opened))
     }
 
@@ -160,7 +147,7 @@ impl BatchSize {
     }
 
     fn count_fitting_operations(&self, class: SizeClass, operations: &[MemberOperation]) -> usize {
-        let ends_group = |&length: &usize| !matches!(operations[length - 1].operation, Operation::Transfer(it) if it.linked);
+        let ends_group = |&length: &usize| !matches!(operations[length - 1].operation, Operation::Transfer(transfer) if transfer.linked);
         let lengths: Vec<_> =
             (1..=operations.len().min(class.max_operations())).filter(ends_group).collect();
         let fitting_count =

@@ -9,7 +9,7 @@ use silverbrook_stark::hash::Digest;
 use silverbrook_stark::{TableBuilder, Val, impl_columns};
 use silverbrook_state::layout::{LIMB_COUNT, SLOTS_PER_LEAF};
 
-use super::buses::{SlotColumns, push_node, push_slot};
+use crate::buses::{SlotColumns, push_node, push_slot};
 
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
@@ -57,7 +57,7 @@ impl<T: Copy> InitialSlotColumns<T> {
     }
 }
 
-pub(super) fn eval_table<AB: TableBuilder>(builder: &mut AB) {
+pub fn eval_leaves<AB: TableBuilder>(builder: &mut AB) {
     let main = builder.main();
     let row = LeafColumns::from_row(main.current_slice());
     let count: AB::Expr = row.is_active.into();

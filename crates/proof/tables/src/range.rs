@@ -35,7 +35,7 @@ pub fn check_range<AB: TableBuilder>(builder: &mut AB, value: impl Into<AB::Expr
     RANGE_BUS.lookup_key(builder, [value], 1);
 }
 
-pub(super) fn eval_table<AB: TableBuilder>(builder: &mut AB) {
+pub fn eval_range<AB: TableBuilder>(builder: &mut AB) {
     let main = builder.main();
     let row = RangeColumns::from_row(main.current_slice());
     let next = RangeColumns::from_row(main.next_slice());
