@@ -1,15 +1,16 @@
 //! Atomic file output, and JSON on standard output.
 
-use std::fs::{File, Permissions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::TempPath;
+use silverbrook_atomic_file::AtomicFile;
+pub use silverbrook_atomic_file::{get_parent, sync_parent};
 
 use crate::error::{InputContext, InputError};
 use crate::output_guard::check_replaceable;
@@ -17,10 +18,14 @@ use crate::output_guard::check_replaceable;
 /// A file that replaces its target only when it is complete. Creating it before the work starts
 /// reports an unusable path while nothing is lost yet.
 pub struct OutputFile {
-    file: File,
-    /// `None` for a device, pipe or inherited descriptor, which is written directly.
-    temporary_path: Option<TempPath>,
+    target: OutputTarget,
     path: PathBuf,
+}
+
+enum OutputTarget {
+    File(AtomicFile),
+    /// A device, pipe or inherited descriptor, which is written directly.
+    Stream(File),
 }
 
 impl OutputFile {
@@ -31,44 +36,29 @@ impl OutputFile {
         is_earlier_output: impl Fn(&[u8]) -> bool,
     ) -> Result<Self, InputError> {
         match open_stream(path).blame_input(format_args!("cannot write {}", path.display()))? {
-            Some(file) => Ok(Self { file, temporary_path: None, path: path.to_owned() }),
+            Some(file) => Ok(Self { target: OutputTarget::Stream(file), path: path.to_owned() }),
             None => check_replaceable(path, is_earlier_output)
                 .and_then(|()| Self::create_replacement(path)),
         }
     }
 
-    /// The new file gets the mode of the one that it replaces, and its owner where permitted.
     fn create_replacement(path: &Path) -> Result<Self, InputError> {
-        let open = || -> io::Result<Self> {
-            let previous = path.metadata().ok();
-            // The target of a symbolic link is replaced, not the link.
-            let path = if previous.is_some() { path.canonicalize()? } else { path.to_owned() };
-            let mut builder = tempfile::Builder::new();
-            if previous.is_none() {
-                builder.permissions(Permissions::from_mode(0o666));
-            }
-            let (file, temporary_path) = builder.tempfile_in(get_parent(&path))?.into_parts();
-            if let Some(previous) = previous {
-                // Only root may give a file away. Another group must not gain the group's access.
-                fchown(&file, Some(previous.uid()), None).ok();
-                let has_group = fchown(&file, None, Some(previous.gid())).is_ok();
-                let mask = if has_group { 0o777 } else { 0o707 };
-                file.set_permissions(Permissions::from_mode(previous.mode() & mask))?;
-            }
-            Ok(Self { file, temporary_path: Some(temporary_path), path })
-        };
-        open().blame_input(format_args!("cannot write {}", path.display()))
+        let file = AtomicFile::create(path)
+            .blame_input(format_args!("cannot write {}", path.display()))?;
+        Ok(Self { target: OutputTarget::File(file), path: path.to_owned() })
     }
 
     /// Makes the contents durable under the target path.
     pub fn commit(self) -> anyhow::Result<()> {
-        let Self { file, temporary_path: Some(temporary_path), path } = self else { return Ok(()) };
-        let persist = || -> io::Result<()> {
-            file.sync_all()?;
-            temporary_path.persist(&path)?;
-            sync_parent(&path)
-        };
-        persist().with_context(|| format!("cannot write {}", path.display()))
+        let OutputTarget::File(file) = self.target else { return Ok(()) };
+        file.commit().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn as_file(&self) -> &File {
+        match &self.target {
+            OutputTarget::File(file) => file.as_file(),
+            OutputTarget::Stream(file) => file,
+        }
     }
 
     pub fn commit_bytes(mut self, bytes: &[u8]) -> anyhow::Result<()> {
@@ -79,11 +69,11 @@ impl OutputFile {
 
 impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes)
+        self.as_file().write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        self.as_file().flush()
     }
 }
 
@@ -152,18 +142,11 @@ pub fn lock_file(path: &Path, command: &str) -> anyhow::Result<File> {
     }
 }
 
-/// Makes the directory entry of `path` durable.
-pub fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(get_parent(path))?.sync_all()
-}
-
-pub fn get_parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs::Permissions;
     use std::os::fd::AsRawFd;
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 

@@ -17,12 +17,12 @@ use crate::session::Session;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct RetentionArguments {
-    /// Every key that was used within this period is honoured. An older UUIDv7 key is refused
+    /// A UUIDv7 key that is older is refused, and leaves the cache. Other keys stay for good
     #[arg(long, value_name = "DAYS", default_value_t = DEFAULT_KEY_RETENTION_DAYS)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     key_retention_days: u16,
-    /// Pay unknown keys although the validators have pruned history within the key retention. A
-    /// key that was paid in that history is then paid again
+    /// Assert that no key from pruned history or from release 1 is used again. Without it, an unknown
+    /// key that may be one of those is refused
     #[arg(long)]
     pub ignore_pruned_keys: bool,
 }
@@ -41,6 +41,7 @@ impl RetentionArguments {
             expiry,
             key_retention: Duration::from_hours(24) * self.key_retention_days.into(),
             ignores_pruned_keys: self.ignore_pruned_keys,
+            has_release1_keys: false,
         }
     }
 }

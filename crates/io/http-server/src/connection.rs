@@ -87,7 +87,8 @@ impl Connection {
         match (&self.context.encryption, first_byte) {
             (Encryption::Required(tls), _)
             | (Encryption::Optional(tls), [TLS_HANDSHAKE_RECORD]) => {
-                let stream = timeout(HANDSHAKE_TIMEOUT, tls.0.accept(socket)).await??;
+                let stream =
+                    timeout(HANDSHAKE_TIMEOUT, tls.get_acceptor().accept(socket)).await??;
                 self.serve_calls(tokio::io::split(stream), true).await
             }
             _ => self.serve_calls(socket.into_split(), false).await,

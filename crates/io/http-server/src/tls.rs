@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -17,7 +18,9 @@ pub enum Encryption {
     Optional(TlsIdentity),
 }
 
-pub struct TlsIdentity(pub(crate) TlsAcceptor);
+/// Clones share one certificate.
+#[derive(Clone)]
+pub struct TlsIdentity(Arc<RwLock<TlsAcceptor>>);
 
 impl TlsIdentity {
     pub fn new(
@@ -29,7 +32,17 @@ impl TlsIdentity {
             .with_no_client_auth()
             .with_single_cert(chain, key)?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self(Arc::new(RwLock::new(Arc::new(config).into()))))
+    }
+
+    /// New connections get the certificate of `other`.
+    pub fn replace_with(&self, other: &Self) {
+        let acceptor = other.get_acceptor();
+        *self.0.write() = acceptor;
+    }
+
+    pub(crate) fn get_acceptor(&self) -> TlsAcceptor {
+        self.0.read().clone()
     }
 
     pub fn from_pem_files(chain_path: &Path, key_path: &Path) -> io::Result<Self> {

@@ -27,11 +27,19 @@ pub enum ReferenceError {
     Length(usize),
     #[error("the reference contains the control character {0:?}")]
     ControlCharacter(char),
+    #[error("the reference contains {0:?}, which XML and so ISO 20022 cannot hold")]
+    Noncharacter(char),
 }
 
 impl TextReference {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// The further rule for a new reference. The ledger may hold one that breaks it.
+    pub fn check_xml_characters(&self) -> Result<(), ReferenceError> {
+        let found = self.0.chars().find(|character| matches!(character, '\u{fffe}' | '\u{ffff}'));
+        found.map_or(Ok(()), |character| Err(ReferenceError::Noncharacter(character)))
     }
 }
 
@@ -70,14 +78,16 @@ impl Default for Reference {
     }
 }
 
+/// Parses a user's input.
 impl FromStr for Reference {
     type Err = ReferenceError;
 
     fn from_str(text: &str) -> Result<Self, ReferenceError> {
-        match text.parse::<u64>() {
-            Ok(number) if number.to_string() == text => Ok(Self::Number(number)),
-            _ => text.parse().map(Self::Text),
+        let reference = Self::try_from(text.to_owned())?;
+        if let Self::Text(text) = &reference {
+            text.check_xml_characters()?;
         }
+        Ok(reference)
     }
 }
 
@@ -87,10 +97,14 @@ impl From<Reference> for String {
     }
 }
 
+/// Parses any reference that the ledger may hold.
 impl TryFrom<String> for Reference {
     type Error = ReferenceError;
 
     fn try_from(text: String) -> Result<Self, ReferenceError> {
-        text.parse()
+        match text.parse::<u64>() {
+            Ok(number) if number.to_string() == text => Ok(Self::Number(number)),
+            _ => text.parse().map(Self::Text),
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! JSON bodies. Every 64-bit value that a caller chooses is a decimal string.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use silverbrook_submitter::CallRecord;
 use silverbrook_types::{AccountId, Amount, Call, Height, Outcome, Reference, RequestId, Transfer};
 use utoipa::ToSchema;
@@ -23,8 +23,10 @@ pub struct TransferBody {
     /// Below 2^64.
     #[schema(value_type = String, pattern = "^[0-9]+$", example = "250")]
     pub amount: Amount,
-    /// The caller's own identifier of up to 35 characters, which statements and feeds repeat.
-    #[schema(value_type = Option<String>, min_length = 1, max_length = 35, nullable = false)]
+    /// The caller's own identifier of up to 35 characters, which statements and feeds repeat
+    /// exactly. An empty one is the same as none.
+    #[serde(default, deserialize_with = "deserialize_reference")]
+    #[schema(value_type = Option<String>, max_length = 35, nullable = false)]
     pub reference: Option<Reference>,
     /// This transfer and the next apply together or not at all.
     #[serde(default)]
@@ -82,6 +84,13 @@ impl OperationResult {
         let account = if let Outcome::Opened(account) = outcome { Some(account) } else { None };
         Self { status: outcome.as_str(), index, account }
     }
+}
+
+fn deserialize_reference<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Reference>, D::Error> {
+    let text = Option::<String>::deserialize(deserializer)?.filter(|text| !text.is_empty());
+    text.map(Reference::try_from).transpose().map_err(serde::de::Error::custom)
 }
 
 #[cfg(test)]

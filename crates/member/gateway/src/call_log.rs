@@ -1,13 +1,14 @@
 //! A file of JSON lines that says which token submitted what, and with which result.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use serde::Serialize;
-use silverbrook_api::Problem;
+use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_client::get_unix_time_ms;
 
 use crate::GatewayError;
@@ -15,7 +16,17 @@ use crate::bodies::{SavedSubmission, TransferBody};
 
 pub struct CallLog {
     path: PathBuf,
-    file: RwLock<File>,
+    writer: Mutex<LogWriter>,
+}
+
+struct LogWriter {
+    file: File,
+    /// The lines that are not yet written, oldest first.
+    backlog: VecDeque<Vec<u8>>,
+    /// Why the backlog cannot be written.
+    error: Option<io::Error>,
+    /// Whether the path no longer opens.
+    is_rotated: bool,
 }
 
 #[derive(Serialize)]
@@ -38,24 +49,118 @@ struct Line<'a> {
 
 impl CallLog {
     pub fn open(path: PathBuf) -> Result<Self, GatewayError> {
-        Ok(Self { file: RwLock::new(open_file(&path)?), path })
+        let file = open_file(&path)
+            .map_err(|error| GatewayError::Io(format!("cannot write {}", path.display()), error))?;
+        let mut writer =
+            LogWriter { file, backlog: VecDeque::new(), error: None, is_rotated: false };
+        // A power loss may have cut the last line.
+        if read_last_byte(&path).is_some_and(|byte| byte != b'\n') {
+            writer.append_line(vec![b'\n']);
+        }
+        Ok(Self { path, writer: Mutex::new(writer) })
     }
 
-    /// One `write` per line, so several gateways may share the file.
-    pub fn append_event(&self, token: &str, key: &str, event: CallEvent<'_>) -> io::Result<()> {
-        let mut line =
-            serde_json::to_vec(&Line { time_ms: get_unix_time_ms(), token, key, event })?;
-        line.push(b'\n');
-        (&*self.file.read()).write_all(&line)
+    /// Fails unless the line is written, and the call must then not be sent.
+    pub fn append_call(
+        &self,
+        token: &str,
+        key: &str,
+        event: CallEvent<'_>,
+    ) -> Result<(), GatewayError> {
+        // While writes fail, only calls that are in flight add to the backlog.
+        self.check_writable()?;
+        self.append_event(token, key, event);
+        self.check_writable().inspect_err(|error| {
+            let problem = Problem::new(ErrorCode::NotReady, error);
+            self.append_event(token, key, CallEvent::Error(&problem));
+        })
     }
 
-    /// Follows a rotation of the file.
-    pub fn reopen_file(&self) -> Result<(), GatewayError> {
-        open_file(&self.path).map(|file| *self.file.write() = file)
+    /// A line that cannot be written now is kept until it can.
+    pub fn append_event(&self, token: &str, key: &str, event: CallEvent<'_>) {
+        let line = Line { time_ms: get_unix_time_ms(), token, key, event };
+        let mut bytes = serde_json::to_vec(&line).expect("a line has only string keys");
+        bytes.push(b'\n');
+        self.writer.lock().append_line(bytes);
+    }
+
+    pub fn check_writable(&self) -> Result<(), GatewayError> {
+        let error = self.writer.lock().error.as_ref().map(io::Error::to_string);
+        error.map_or(Ok(()), |cause| Err(GatewayError::CallLog(self.path.clone(), cause)))
+    }
+
+    /// Follows a rotation of the file, and writes the backlog. Until a new file can be opened, lines
+    /// go to the renamed one.
+    pub fn reopen_file(&self) {
+        let opened = open_file(&self.path);
+        let mut writer = self.writer.lock();
+        let was_rotated = std::mem::replace(&mut writer.is_rotated, opened.is_err());
+        match opened {
+            Ok(file) => writer.file = file,
+            Err(error) => {
+                if !was_rotated {
+                    tracing::warn!("cannot reopen {}: {error}", self.path.display());
+                }
+                if writer.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+                    writer.error = Some(error);
+                    return;
+                }
+            }
+        }
+        writer.write_backlog();
     }
 }
 
-fn open_file(path: &Path) -> Result<File, GatewayError> {
-    let file = File::options().append(true).create(true).mode(0o600).open(path);
-    file.map_err(|error| GatewayError::Io(format!("cannot write {}", path.display()), error))
+impl LogWriter {
+    fn append_line(&mut self, line: Vec<u8>) {
+        self.backlog.push_back(line);
+        if self.error.is_none() {
+            self.write_backlog();
+        }
+    }
+
+    fn write_backlog(&mut self) {
+        self.error = None;
+        while let Some(line) = self.backlog.front_mut() {
+            if let Err(error) = write_line(&self.file, line) {
+                self.error = Some(error);
+                return;
+            }
+            self.backlog.pop_front();
+        }
+    }
+}
+
+/// One `write` per line, so several gateways may share the file. After a failure, the part that was
+/// written is removed from the file if it is still its end, and otherwise from `line`.
+fn write_line(mut file: &File, line: &mut Vec<u8>) -> io::Result<()> {
+    let mut written_count = 0;
+    while written_count < line.len() {
+        match file.write(&line[written_count..]) {
+            Ok(count) => written_count += count,
+            Err(error) => {
+                if written_count > 0 && truncate_end(file, written_count as u64).is_none() {
+                    line.drain(..written_count);
+                }
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn truncate_end(mut file: &File, byte_count: u64) -> Option<()> {
+    let length = file.metadata().ok()?.len();
+    let end = file.stream_position().ok().filter(|&end| end == length)?;
+    file.set_len(end.checked_sub(byte_count)?).ok()
+}
+
+/// `None` for an empty file, a pipe or a device.
+fn read_last_byte(path: &Path) -> Option<u8> {
+    let (offset, mut byte) = (path.metadata().ok()?.len().checked_sub(1)?, [0]);
+    File::open(path).ok()?.read_exact_at(&mut byte, offset).ok().map(|()| byte[0])
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    File::options().append(true).create(true).mode(0o600).open(path)
 }

@@ -1,10 +1,12 @@
 //! The gateway's directory: an identity file, the key cache, and any database of release 1.
 
-use std::fs::{DirBuilder, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs::{DirBuilder, Metadata};
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
+use rustix::process::{getegid, getgroups};
+use silverbrook_atomic_file::replace_file;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_submitter::{KeyCache, SubmitterError};
 use silverbrook_types::limits::FORMAT_VERSION;
@@ -52,19 +54,16 @@ impl DataDirectory {
             }
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(describe_error(error)),
             Err(_) if genesis.launch_nonce.is_some() => Some(0),
-            Err(_) if may_create => {
-                tracing::warn!(
-                    "release 1 launched this ledger, and a new directory lacks the keys that it paid: \
-                     a retry of one pays again, unless it is a UUIDv7"
-                );
-                Some(get_unix_time_ms())
-            }
+            Err(_) if may_create => Some(get_unix_time_ms()),
             Err(_) => return Err(GatewayError::MissingStore(path.to_owned())),
         };
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(describe_error)?;
-        let mode = path.metadata().map_err(describe_error)?.permissions().mode() & 0o777;
-        if mode & 0o077 != 0 {
-            return Err(GatewayError::ExposedStore { path: path.to_owned(), mode });
+        let metadata = path.metadata().map_err(describe_error)?;
+        if is_exposed(&metadata) {
+            return Err(GatewayError::ExposedStore {
+                path: path.to_owned(),
+                mode: metadata.mode() & 0o777,
+            });
         }
         let cache = KeyCache::open(&path.join(CACHE_DIRECTORY)).map_err(|error| match error {
             SubmitterError::Locked => GatewayError::LockedStore(path.to_owned()),
@@ -78,16 +77,14 @@ impl DataDirectory {
         };
         let identity =
             format!("{VERSION_LABEL}{FORMAT_VERSION}\n{owner}{HORIZON_LABEL}{horizon_ms}\n");
-        write_identity(path, &identity).map_err(describe_error)?;
+        replace_file(&identity_path, identity.as_bytes()).map_err(describe_error)?;
         Ok(Self { cache, release1_store, horizon_ms })
     }
 }
 
-fn write_identity(directory: &Path, identity: &str) -> io::Result<()> {
-    let path = directory.join(IDENTITY_FILE);
-    let temporary_path = path.with_extension("tmp");
-    std::fs::write(&temporary_path, identity)?;
-    File::open(&temporary_path)?.sync_all()?;
-    std::fs::rename(temporary_path, path)?;
-    File::open(directory)?.sync_all()
+/// A group of this process may have access, because Kubernetes' `fsGroup` adds it at each mount.
+fn is_exposed(metadata: &Metadata) -> bool {
+    let mut groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
+    let is_own_group = groups.any(|group| group.as_raw() == metadata.gid());
+    metadata.mode() & if is_own_group { 0o007 } else { 0o077 } != 0
 }

@@ -8,21 +8,24 @@
 mod bodies;
 mod call_log;
 mod data_directory;
+mod keys;
 mod monitoring;
 mod reads;
 mod release1;
 mod server;
 mod state;
+mod tls;
 mod tokens;
 mod writes;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-pub use server::{GatewayConfig, TlsFiles, run_gateway};
+pub use server::{GatewayConfig, run_gateway};
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_submitter::SubmitterError;
-pub use tokens::{Permissions, TokenFile, compute_token_digest};
+pub use tls::TlsFiles;
+pub use tokens::{Permissions, ReplacedToken, TokenFile, compute_token_digest};
 
 const RETRY_AFTER_MS: u64 = 500;
 
@@ -38,6 +41,13 @@ pub enum GatewayError {
     MissingStore(PathBuf),
     #[error("cannot read the tokens in {path}: {1}", path = .0.display())]
     TokenFile(PathBuf, String),
+    #[error("cannot write the call log {path}, so no call is sent: {1}", path = .0.display())]
+    CallLog(PathBuf, String),
+    /// Callers without a token see this, so it does not quote the file.
+    #[error(
+        "the file of named tokens is invalid, so no named token is accepted; the gateway's log has the cause"
+    )]
+    InvalidTokens,
     #[error("cannot use the gateway data: {0}")]
     StoreFormat(silverbrook_types::FormatError),
     #[error("{} names another ledger or member", .0.display())]
@@ -70,8 +80,14 @@ impl From<GatewayError> for Problem {
             }
             GatewayError::Submitter(SubmitterError::Overloaded) => ErrorCode::Overloaded,
             GatewayError::Submitter(
-                SubmitterError::NotReady(_) | SubmitterError::CatchingUp(_),
-            ) => ErrorCode::NotReady,
+                SubmitterError::NotReady(_)
+                | SubmitterError::CatchingUp(_)
+                | SubmitterError::NoQuorum(_)
+                | SubmitterError::Clock { .. }
+                | SubmitterError::PrunedBudget,
+            )
+            | GatewayError::CallLog(..)
+            | GatewayError::InvalidTokens => ErrorCode::NotReady,
             _ => {
                 tracing::error!(?error, "a call failed");
                 return Self::new(ErrorCode::Internal, error);

@@ -28,7 +28,9 @@ impl Metrics {
     }
 
     pub fn record_submission(&self, problem: Option<&Problem>, duration: Duration) {
-        self.submissions.get_or_create(&[("status", problem.map_or(200, |it| it.status))]).inc();
+        self.submissions
+            .get_or_create(&[("status", problem.map_or(200, |problem| problem.status))])
+            .inc();
         if problem.is_none() {
             self.saved_seconds.observe(duration.as_secs_f64());
         }
@@ -36,15 +38,8 @@ impl Metrics {
 }
 
 pub async fn check_readiness(State(gateway): State<Gateway>) -> Result<&'static str, Problem> {
-    let status = gateway.submitter.get_status();
-    status.is_ready.then_some("ready\n").ok_or_else(|| {
-        let cause = status.error.map_or("it is still reading them".to_owned(), |it| it.to_string());
-        let detail = format!(
-            "the gateway has the member's keys only through height {}: {cause}",
-            status.height
-        );
-        Problem::new(ErrorCode::NotReady, detail)
-    })
+    gateway.check_readiness()?;
+    Ok("ready\n")
 }
 
 pub async fn get_metrics(State(gateway): State<Gateway>) -> Result<impl IntoResponse, Problem> {
@@ -56,14 +51,24 @@ pub async fn get_metrics(State(gateway): State<Gateway>) -> Result<impl IntoResp
         "Time from a call to its result",
         metrics.saved_seconds.clone(),
     );
+    if let Some(expiry) = gateway.tokens.find_next_expiry() {
+        let help = "When the first named token expires";
+        registry.register(
+            "token_expiry_timestamp_seconds",
+            help,
+            ConstGauge::new(expiry.as_second()),
+        );
+    }
+    let is_log_failed = gateway.call_log.iter().any(|log| log.check_writable().is_err());
     for (name, help, value) in [
-        ("ready", "1 if the key cache follows the ledger", i64::from(status.is_ready)),
+        ("ready", "1 if the gateway can pay", i64::from(gateway.check_readiness().is_ok())),
+        ("call_log_failed", "1 if the call log cannot be written", is_log_failed.into()),
         ("height", "Height through which the key cache is complete", status.height.0 as i64),
         ("pending_calls", "Calls that wait for the ledger", status.pending_call_count as i64),
         (
             "keys_pruned",
-            "1 if keys within the retention are pruned",
-            status.gap_end_ms.is_some().into(),
+            "1 if unknown keys other than UUIDv7s are refused, because of pruned history",
+            status.refuses_opaque_keys.into(),
         ),
     ] {
         registry.register(name, help, ConstGauge::new(value));

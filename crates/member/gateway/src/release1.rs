@@ -12,9 +12,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures_util::future::try_join_all;
 use silverbrook_client::{Client, ClientError};
-use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution};
+use silverbrook_submitter::{
+    CallRecord, IdempotencyKey, MAX_CACHED_FILES, Resolution, convert_to_release1,
+};
 use silverbrook_types::{
-    ContentDigest, Digest, Height, Operation, Outcome, RequestId, SignedRequest, encode,
+    Call, ContentDigest, Digest, Height, Outcome, RequestId, SignedRequest, encode,
 };
 use tokio::sync::SetOnce;
 use uuid::Uuid;
@@ -66,10 +68,13 @@ impl Release1Store {
         if !path.exists() {
             return check_watermark(directory, 0).map(|()| None);
         }
-        let database = Database::builder(path).open().map_err(|error| match error {
-            fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
-            error => error.into(),
-        })?;
+        let database = Database::builder(path)
+            .max_cached_files(Some(MAX_CACHED_FILES))
+            .open()
+            .map_err(|error| match error {
+                fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
+                error => error.into(),
+            })?;
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let (metadata, pending) = (open("metadata")?, open("pending")?);
         check_watermark(directory, read_value(&metadata, b"request count")?.unwrap_or(0))?;
@@ -167,8 +172,12 @@ impl Release1Store {
 }
 
 impl Location {
-    pub fn has_operations(&self, operations: &[Operation]) -> bool {
-        Digest::compute("gateway operations", &operations).0.starts_with(&self.operations_digest)
+    pub fn has_call(&self, call: &Call) -> bool {
+        convert_to_release1(call).is_some_and(|operations| {
+            Digest::compute("gateway operations", &operations)
+                .0
+                .starts_with(&self.operations_digest)
+        })
     }
 }
 
@@ -199,9 +208,8 @@ fn check_watermark(directory: &Path, stored_count: u64) -> Result<()> {
     let path = directory.join(WATERMARK_FILE);
     let bytes = match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        read => {
-            read.map_err(|it| GatewayError::Io(format!("cannot read {}", path.display()), it))?
-        }
+        read => read
+            .map_err(|error| GatewayError::Io(format!("cannot read {}", path.display()), error))?,
     };
     match bytes.first_chunk().copied().map_or(0, u64::from_le_bytes).saturating_sub(stored_count) {
         0 => Ok(()),

@@ -8,13 +8,13 @@ use axum::http::request::Parts;
 use axum::routing::get;
 use axum::{Json, Router};
 use silverbrook_api::server::add_fallbacks;
-use silverbrook_api::{ErrorCode, Problem, paths};
+use silverbrook_api::{Problem, paths};
 use silverbrook_client::{Client, RequestSigner};
 use silverbrook_http_server::{
-    Application, CallClass, Encryption, Peer, Server, ServerLimits, TlsIdentity,
-    fit_connection_limit, get_bearer_token,
+    Application, CallClass, Encryption, Peer, Server, ServerLimits, fit_connection_limit,
+    get_bearer_token,
 };
-use silverbrook_submitter::SubmitterConfig;
+use silverbrook_submitter::{MAX_CACHED_FILES, SubmitterConfig};
 use silverbrook_types::ValidatorIndex;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -22,11 +22,12 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::state::{Gateway, GatewayState};
-use crate::{GatewayError, monitoring, reads, writes};
+use crate::tls::{CertificateLoader, TlsFiles};
+use crate::{GatewayError, monitoring, reads, tokens, writes};
 
 const MIN_TOKEN_LENGTH: usize = 32;
-/// Descriptors for storage, beyond those of the connections to validators and from callers.
-const RESERVED_DESCRIPTORS: usize = 160;
+/// Descriptors for the two databases and other files, beyond those of the connections.
+const RESERVED_DESCRIPTORS: usize = 2 * MAX_CACHED_FILES + 64;
 /// Every other path needs a token.
 const PUBLIC_PATHS: [&str; 3] = [paths::OPENAPI, paths::HEALTH, paths::READY];
 
@@ -42,12 +43,6 @@ pub struct GatewayConfig {
     pub call_log_file: Option<PathBuf>,
     pub submitter: SubmitterConfig,
     pub tls: Option<TlsFiles>,
-}
-
-/// PEM files.
-pub struct TlsFiles {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
 }
 
 #[derive(OpenApi)]
@@ -69,19 +64,9 @@ pub async fn run_gateway(
     if let Some(token) = config.token.as_ref().filter(|token| token.len() < MIN_TOKEN_LENGTH) {
         return Err(GatewayError::ShortToken(token.len(), MIN_TOKEN_LENGTH));
     }
-    let encryption = match &config.tls {
-        Some(files) => Encryption::Required(
-            TlsIdentity::from_pem_files(&files.certificate, &files.key).map_err(|error| {
-                GatewayError::Io(
-                    format!(
-                        "cannot load {} and {}",
-                        files.certificate.display(),
-                        files.key.display()
-                    ),
-                    error,
-                )
-            })?,
-        ),
+    let certificate = config.tls.clone().map(CertificateLoader::new).transpose()?;
+    let encryption = match &certificate {
+        Some(certificate) => Encryption::Required(certificate.identity.clone()),
         None if config.listen.ip().is_loopback() => Encryption::None,
         None => return Err(GatewayError::Unencrypted(config.listen)),
     };
@@ -102,7 +87,7 @@ pub async fn run_gateway(
     on_listening(listener.local_addr().map_err(describe_error)?);
     tokio::select! {
         () = server.serve_connections(listener, encryption, gateway.clone(), router, shutdown) => Ok(()),
-        Err(error) = gateway.run_background_tasks() => Err(error),
+        Err(error) = gateway.run_background_tasks(certificate.as_ref()) => Err(error),
     }
 }
 
@@ -112,6 +97,7 @@ fn build_router(gateway: Gateway) -> Router {
         .routes(routes!(writes::open_account))
         .routes(routes!(writes::get_submission))
         .routes(routes!(writes::get_receipt))
+        .routes(routes!(tokens::get_token))
         .routes(routes!(reads::list_accounts))
         .routes(routes!(reads::get_account))
         .routes(routes!(reads::get_statement))
@@ -132,12 +118,7 @@ impl Application for GatewayState {
         if PUBLIC_PATHS.contains(&head.uri.path()) {
             return Ok(CallClass::Monitoring);
         }
-        let token = get_bearer_token(head)
-            .and_then(|token| self.tokens.find_token(token))
-            .ok_or_else(|| {
-                let detail = "expected `Authorization: Bearer TOKEN` with a token of this gateway";
-                Problem::new(ErrorCode::Unauthorized, detail)
-            })?;
+        let token = self.tokens.authenticate_token(get_bearer_token(head))?;
         token.check_route(&head.method, head.uri.path())?;
         head.extensions.insert(token);
         Ok(CallClass::Authenticated)

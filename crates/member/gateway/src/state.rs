@@ -1,11 +1,11 @@
-//! What the routes share, and the answer for a key from the ledger or from release 1's database.
+//! What the routes share, and the tasks that keep it current.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
-use silverbrook_submitter::{IdempotencyKey, Resolution, Submission, Submitter};
+use silverbrook_submitter::{Submitter, SubmitterConfig};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -13,12 +13,13 @@ use tokio::time::sleep;
 use crate::call_log::CallLog;
 use crate::data_directory::DataDirectory;
 use crate::monitoring::Metrics;
-use crate::reads::{AccountListCache, MIN_READ_TIMEOUT, READ_TIMEOUT};
-use crate::release1::{Location, Release1Store};
+use crate::reads::{AccountListCache, READ_TIMEOUT};
+use crate::release1::Release1Store;
+use crate::tls::CertificateLoader;
 use crate::tokens::TokenTable;
 use crate::{GatewayConfig, GatewayError};
 
-/// A revocation or a rotation of the call log takes effect within this time.
+/// A revocation, a new certificate or a rotation of the call log takes effect within this time.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(250);
 
 pub type Gateway = Arc<GatewayState>;
@@ -34,14 +35,9 @@ pub struct GatewayState {
     pub tokens: TokenTable,
     pub call_log: Option<CallLog>,
     pub metrics: Metrics,
-    release1_store: Option<Release1Store>,
-    horizon_ms: u64,
-}
-
-pub enum KeyStatus {
-    Unused,
-    Pending,
-    Resolved(Resolution),
+    pub release1_store: Option<Release1Store>,
+    /// See [`DataDirectory::horizon_ms`].
+    pub horizon_ms: u64,
 }
 
 impl GatewayState {
@@ -50,9 +46,11 @@ impl GatewayState {
         let member = signer.member();
         let DataDirectory { cache, release1_store, horizon_ms } =
             DataDirectory::open(&config.data_dir, client.genesis(), member, config.is_first_start)?;
+        let submitter_config =
+            SubmitterConfig { has_release1_keys: release1_store.is_some(), ..config.submitter };
         Ok(Arc::new(Self {
             call_log: config.call_log_file.clone().map(CallLog::open).transpose()?,
-            submitter: Submitter::start(client.clone(), signer, cache, config.submitter)?,
+            submitter: Submitter::start(client.clone(), signer, cache, submitter_config)?,
             metrics: Metrics::new(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
@@ -65,7 +63,10 @@ impl GatewayState {
     }
 
     /// An error must stop the gateway.
-    pub async fn run_background_tasks(&self) -> Result<Infallible> {
+    pub async fn run_background_tasks(
+        &self,
+        certificate: Option<&CertificateLoader>,
+    ) -> Result<Infallible> {
         let resolve_requests = async {
             if let Some(store) = &self.release1_store {
                 store.resolve_requests(&self.client).await?;
@@ -73,12 +74,20 @@ impl GatewayState {
             Err(self.submitter.wait_for_failure().await.into())
         };
         let reload_files = async {
+            let mut was_ready = false;
             loop {
                 sleep(RELOAD_INTERVAL).await;
                 block_in_place(|| {
                     self.tokens.reload_file();
-                    self.call_log.iter().try_for_each(CallLog::reopen_file)
-                })?;
+                    self.call_log.iter().for_each(CallLog::reopen_file);
+                    certificate.into_iter().for_each(CertificateLoader::reload_files);
+                });
+                let readiness = self.check_readiness();
+                match (std::mem::replace(&mut was_ready, readiness.is_ok()), readiness) {
+                    (false, Ok(())) => tracing::info!("the gateway is ready"),
+                    (true, Err(cause)) => tracing::warn!("the gateway is not ready: {cause}"),
+                    _ => {}
+                }
             }
         };
         tokio::select! {
@@ -87,64 +96,10 @@ impl GatewayState {
         }
     }
 
-    pub async fn submit_call(
-        &self,
-        key: &IdempotencyKey,
-        submission: Submission,
-        timeout: Duration,
-    ) -> Result<KeyStatus> {
-        if let Some((store, location)) = self.find_release1_call(key)? {
-            let call = submission.call();
-            if !location.has_operations(&call.operations) {
-                return Ok(KeyStatus::Resolved(Resolution::Conflict));
-            }
-            match store.wait_for_resolution(&location, timeout).await? {
-                Some(Resolution::Expired) => {}
-                resolution => return Ok(self.record_resolution(resolution).await),
-            }
-        } else if self.is_below_horizon(key)
-            // Boxed, because every call would otherwise hold the large future of this rare case.
-            && Box::pin(self.submitter.find_call(key, timeout.max(MIN_READ_TIMEOUT))).await?.is_none()
-        {
-            return Ok(KeyStatus::Resolved(Resolution::Pruned));
-        }
-        let handle = self.submitter.submit_call(submission)?;
-        Ok(self.record_resolution(self.submitter.wait_for_resolution(&handle, timeout).await).await)
-    }
-
-    pub async fn find_call(&self, key: &IdempotencyKey, timeout: Duration) -> Result<KeyStatus> {
-        let status_if_absent = match self.find_release1_call(key)? {
-            Some((store, location)) => match store.wait_for_resolution(&location, timeout).await? {
-                Some(Resolution::Expired) => KeyStatus::Resolved(Resolution::Expired),
-                resolution => return Ok(self.record_resolution(resolution).await),
-            },
-            None if self.is_below_horizon(key) => KeyStatus::Resolved(Resolution::Pruned),
-            None => KeyStatus::Unused,
-        };
-        let Some(handle) = self.submitter.find_call(key, timeout.max(MIN_READ_TIMEOUT)).await?
-        else {
-            return Ok(status_if_absent);
-        };
-        Ok(self.record_resolution(self.submitter.wait_for_resolution(&handle, timeout).await).await)
-    }
-
-    pub fn find_release1_call(
-        &self,
-        key: &IdempotencyKey,
-    ) -> Result<Option<(&Release1Store, Location)>> {
-        let Some(store) = &self.release1_store else { return Ok(None) };
-        Ok(store.find_location(key)?.map(|location| (store, location)))
-    }
-
-    fn is_below_horizon(&self, key: &IdempotencyKey) -> bool {
-        key.get_time_ms().is_some_and(|time_ms| time_ms < self.horizon_ms)
-    }
-
-    /// Keeps every later read, also after a restart, at least as new as a saved result.
-    async fn record_resolution(&self, resolution: Option<Resolution>) -> KeyStatus {
-        if let Some(Resolution::Saved(record)) = &resolution {
-            self.submitter.record_height(record.height).await;
-        }
-        resolution.map_or(KeyStatus::Pending, KeyStatus::Resolved)
+    /// Checks everything that a payment needs.
+    pub fn check_readiness(&self) -> Result<()> {
+        self.tokens.check_file()?;
+        self.call_log.iter().try_for_each(CallLog::check_writable)?;
+        Ok(self.submitter.check_readiness()?)
     }
 }

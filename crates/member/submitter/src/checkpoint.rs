@@ -42,6 +42,15 @@ impl Checkpoints {
     }
 }
 
+impl State {
+    /// Skips resolved calls, so that a restart resumes no call that was refused.
+    pub(crate) fn store_calls(&self, calls: &[PendingCall]) -> Result<()> {
+        let _exclusion = self.store_lock.read();
+        let unresolved = calls.iter().filter(|call| !call.is_resolved());
+        self.cache.write_accepted_calls(unresolved.map(PendingCall::accepted))
+    }
+}
+
 pub(crate) async fn write_checkpoints(state: Arc<State>) -> Result<()> {
     let checkpoints = &state.checkpoints;
     loop {
@@ -58,7 +67,7 @@ pub(crate) async fn write_checkpoints(state: Arc<State>) -> Result<()> {
         }
         let write = state.run_blocking(move |state| {
             if !calls.is_empty() {
-                state.cache.write_accepted_calls(calls.iter().map(PendingCall::accepted))?;
+                state.store_calls(&calls)?;
                 state.cache.sync_database()?;
             }
             if is_higher { state.cache.write_verified_height(height) } else { Ok(()) }

@@ -3,24 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_api::Problem;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use silverbrook_api::{Cursor, Problem};
 use silverbrook_client::{ClientError, LaneReader, VerifiedKeyPage, get_unix_time_ms};
-use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart};
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::{Height, KeyDigest, KeyPage, LaneStart, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
-use crate::{Annotation, CallRecord, LaneView, Resolution, Result, State};
+use crate::{
+    Annotation, CallRecord, LaneView, Resolution, Result, State, SubmitterError, release1,
+    sum_amounts,
+};
 
-/// How long a validator holds a poll on an idle ledger.
+/// How long a validator holds a poll while the lane gets no link.
 const POLL_WAIT: Duration = Duration::from_secs(1);
+/// The same, while a task waits for a height.
+const SHORT_POLL_WAIT: Duration = Duration::from_millis(20);
 /// While catching up, this many records are written together. They take about 150 MB.
 const MAX_BUFFERED_RECORDS: usize = 1 << 20;
 /// Bounds the time between two reports of progress.
 const MAX_BUFFER_AGE: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
-/// Reading starts this long before the retention, so that a correction of the clock opens no gap.
-const CLOCK_MARGIN_MS: u64 = 3_600_000;
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_RECEIPTS: usize = 32;
 
 type Records = Vec<(KeyDigest, CallRecord)>;
 
@@ -37,8 +43,8 @@ pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
     let reader = LaneReader::new(&state.client, member, lane);
     let cursor = state.view.borrow().cursor;
     let mut follower = Follower { state: state.clone(), reader, cursor, records: Vec::new() };
-    while let Err(error) = follower.select_start().await {
-        follower.report_error(&error).await;
+    while let Err(error) = follower.prepare_cache().await {
+        follower.report_error(error).await?;
     }
     let mut written_at = Instant::now();
     loop {
@@ -50,94 +56,89 @@ pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
                 follower.publish_records(is_caught_up).await?;
                 written_at = Instant::now();
             }
-            Err(error) => follower.report_error(&error).await,
+            Err(error) => follower.report_error(error).await?,
         }
     }
 }
 
-pub(crate) async fn prune_keys(state: Arc<State>) -> Result<()> {
-    loop {
-        // A wrong local clock must not raise the horizon above keys that are still to come.
-        let cutoff_ms = compute_cutoff_ms(&state, state.view.borrow().cursor.timestamp_ms);
-        let has_pruned = state.run_blocking(move |state| state.cache.prune_keys(cutoff_ms)).await?;
-        // Even a backlog pauses, since the journal's lock is not fair to the follower.
-        sleep(if has_pruned { Duration::from_millis(1) } else { PRUNING_INTERVAL }).await;
+impl State {
+    /// Completes once the cache has caught up, at `height` or above.
+    pub(crate) async fn wait_for_height(&self, height: Height) {
+        let is_reached = |view: &LaneView| view.is_caught_up && view.cursor.height >= height;
+        let mut views = self.view.subscribe();
+        if !is_reached(&views.borrow()) {
+            let _registration = self.height_waiters.subscribe();
+            self.poll_requested.notify_waiters();
+            _ = views.wait_for(is_reached).await;
+        }
     }
 }
 
 impl Follower {
-    /// An empty cache of explicit keys starts at the retention boundary. A file may be submitted
-    /// again months later, so rows are read from the first link that a validator still has. A gap
-    /// is read again if a validator now has its history.
-    async fn select_start(&mut self) -> std::result::Result<(), ClientError> {
-        if self.cursor.height == Height(0) && self.state.config.lane == Lane::Keys {
-            self.skip_history(self.read_cutoff_ms().await?);
-        } else if let (Some(gap), Some(_)) = (self.cursor.gap, self.state.get_gap_end_ms()) {
-            let start = LaneStart { after: gap.after, since_ms: self.read_cutoff_ms().await? };
-            match self.reader.read_page(start, Duration::ZERO).await {
-                Ok(_) => {
-                    (self.cursor.height, self.cursor.timestamp_ms) = (gap.after, 0);
-                    self.cursor.gap = Some(Gap { end_ms: start.since_ms, ..gap });
-                }
-                Err(ClientError::Pruned(..)) => {}
-                Err(error) => return Err(error),
+    /// Goes back to the start of a gap if a validator now has some of its history.
+    async fn prepare_cache(&mut self) -> Result<()> {
+        release1::index_keyless_history(&self.state, &self.reader).await?;
+        let Some(gap) = self.cursor.gap else { return Ok(()) };
+        let start = LaneStart { after: gap.after, since_ms: 0 };
+        self.cursor.gap = match self.reader.read_page(start, Duration::ZERO).await {
+            Ok(_) => None,
+            Err(ClientError::Pruned(Problem { min_since_ms: Some(end_ms), .. }))
+                if end_ms < gap.end_ms =>
+            {
+                Some(Gap { end_ms, ..gap })
             }
-        }
+            Err(ClientError::Pruned(_)) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        };
+        (self.cursor.height, self.cursor.timestamp_ms) = (gap.after, 0);
         Ok(())
     }
 
     /// Buffers the next page, and returns whether it ends at its validator's newest height.
-    async fn read_page(&mut self) -> std::result::Result<bool, ClientError> {
-        let wait = if self.state.view.borrow().is_caught_up { POLL_WAIT } else { Duration::ZERO };
-        match self.reader.read_page(self.get_start(), wait).await {
+    async fn read_page(&mut self) -> Result<bool> {
+        let since_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms);
+        match self.poll_lane(LaneStart { after: self.cursor.height, since_ms }).await {
             Ok(VerifiedKeyPage { page, header }) => {
-                let is_caught_up = page.is_caught_up;
-                append_page(&mut self.records, page);
+                let (is_caught_up, mut records) = (page.is_caught_up, convert_page(page));
+                deduct_rejected_amounts(&self.state, &mut records).await?;
+                self.records.append(&mut records);
                 (self.cursor.height, self.cursor.timestamp_ms) =
                     (header.height, header.timestamp_ms);
                 Ok(is_caught_up)
             }
-            Err(ClientError::Pruned(_)) => {
-                self.skip_pruned_history().await?;
-                Ok(false)
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn skip_pruned_history(&mut self) -> std::result::Result<(), ClientError> {
-        let (start, cutoff_ms) = (self.get_start(), self.read_cutoff_ms().await?);
-        let retained = LaneStart { since_ms: start.since_ms.max(cutoff_ms), ..start };
-        match self.reader.read_page(retained, Duration::ZERO).await {
-            Ok(_) => self.skip_history(retained.since_ms),
             Err(ClientError::Pruned(Problem { min_since_ms: Some(end_ms), .. }))
-                if end_ms > retained.since_ms =>
+                if end_ms > since_ms =>
             {
                 tracing::warn!(
                     end_ms,
-                    "the validators have pruned keys within the key retention, so a key that is \
-                     neither cached nor a later UUIDv7 may have been paid"
+                    "the validators have pruned keys that the cache lacks, so a key that is neither \
+                     cached nor a later UUIDv7 cannot be checked"
                 );
                 // A false claim must not hide the links that are still to come.
-                self.skip_history(end_ms.min(self.reader.read_ledger_time_ms().await? + 1));
+                let end_ms = end_ms.min(self.reader.read_ledger_time_ms().await? + 1);
+                let after = self.cursor.gap.map_or(self.cursor.height, |gap| gap.after);
+                self.cursor.gap = Some(Gap { after, end_ms });
+                Ok(false)
             }
-            Err(error) => return Err(error),
+            Err(error) => Err(error.into()),
         }
-        Ok(())
     }
 
-    fn skip_history(&mut self, end_ms: u64) {
-        let after = self.cursor.gap.map_or(self.cursor.height, |gap| gap.after);
-        self.cursor.gap = Some(Gap { after, end_ms });
-    }
-
-    fn get_start(&self) -> LaneStart {
-        LaneStart { after: self.cursor.height, since_ms: self.cursor.gap.map_or(0, |it| it.end_ms) }
-    }
-
-    async fn read_cutoff_ms(&self) -> std::result::Result<u64, ClientError> {
-        let cutoff_ms = compute_cutoff_ms(&self.state, self.reader.read_ledger_time_ms().await?);
-        Ok(cutoff_ms.saturating_sub(CLOCK_MARGIN_MS))
+    async fn poll_lane(
+        &self,
+        start: LaneStart,
+    ) -> std::result::Result<VerifiedKeyPage, ClientError> {
+        if !self.state.view.borrow().is_caught_up {
+            return self.reader.read_page(start, Duration::ZERO).await;
+        }
+        let poll_requested = self.state.poll_requested.notified();
+        if self.state.height_waiters.receiver_count() > 0 {
+            return self.reader.read_page(start, SHORT_POLL_WAIT).await;
+        }
+        tokio::select! {
+            result = self.reader.read_page(start, POLL_WAIT) => result,
+            () = poll_requested => self.reader.read_page(start, Duration::ZERO).await,
+        }
     }
 
     async fn publish_records(&mut self, is_caught_up: bool) -> Result<()> {
@@ -161,21 +162,47 @@ impl Follower {
         Ok(())
     }
 
-    async fn report_error(&self, error: &ClientError) {
+    /// Returns `error` unless a retry may succeed.
+    async fn report_error(&self, error: SubmitterError) -> Result<()> {
+        let SubmitterError::Client(error) = error else { return Err(error) };
         tracing::warn!(%error, "cannot read the member's keys from the ledger");
-        *self.state.follower_error.lock() = Some(error.clone());
+        *self.state.follower_error.lock() = Some(error);
         self.state.view.send_if_modified(|view| std::mem::take(&mut view.is_caught_up));
         sleep(RETRY_DELAY).await;
+        Ok(())
     }
 }
 
-/// The start of the key retention, by the earlier of the ledger's time and the local clock.
-fn compute_cutoff_ms(state: &State, ledger_time_ms: u64) -> u64 {
-    let retention_ms = state.config.key_retention.as_millis() as u64;
-    ledger_time_ms.min(get_unix_time_ms()).saturating_sub(retention_ms)
+/// The lane has no amounts, so a partly rejected call needs its receipt while its budget is in use.
+/// It counts in full if that is pruned.
+async fn deduct_rejected_amounts(state: &State, records: &mut Records) -> Result<()> {
+    let mut deductions = Vec::new();
+    for (_, CallRecord { annotation, outcomes, height, first_index, .. }) in records {
+        if let Some(Annotation::Spending(budget, amount)) = annotation
+            && outcomes.contains(&Outcome::Applied)
+            && outcomes.iter().any(|&outcome| outcome != Outcome::Applied)
+            && get_unix_time_ms() < budget.get_period_ms().end + MAX_EXPIRY_MS
+        {
+            let position = Cursor { height: *height, index: *first_index };
+            deductions.push(async move {
+                let read =
+                    state.client.get_call_receipt(state.signer.member(), position, RECEIPT_TIMEOUT);
+                let call = match read.await {
+                    Err(ClientError::Pruned(_)) => return Ok(()),
+                    result => result?,
+                };
+                let executed = call.receipt().leaf.call.operations.iter().zip(&*outcomes);
+                let applied = executed.filter(|&(_, &outcome)| outcome == Outcome::Applied);
+                *amount = sum_amounts(applied.map(|(operation, _)| operation));
+                Ok(())
+            });
+        }
+    }
+    stream::iter(deductions).buffer_unordered(MAX_CONCURRENT_RECEIPTS).try_collect().await
 }
 
-fn append_page(records: &mut Records, page: KeyPage) {
+fn convert_page(page: KeyPage) -> Records {
+    let mut records = Vec::new();
     for link in page.links {
         for request in link.entries {
             records.extend(request.calls.into_iter().map(|call| {
@@ -192,6 +219,7 @@ fn append_page(records: &mut Records, page: KeyPage) {
             }));
         }
     }
+    records
 }
 
 fn resolve_calls(state: &State, records: Records) -> Result<()> {

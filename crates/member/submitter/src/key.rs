@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use silverbrook_types::KeyDigest;
-use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
+
+use crate::Owner;
 
 const MAX_KEY_LENGTH: usize = 255;
 const TIME_BYTES: usize = 6;
@@ -23,20 +24,28 @@ const KEY_TIMES_MS: Range<u64> = 1_704_067_200_000..1 << 47;
 #[derive(Clone, Debug)]
 pub struct IdempotencyKey {
     text: String,
+    namespace: Option<Owner>,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("expected an idempotency key of 1 to {MAX_KEY_LENGTH} visible ASCII characters")]
+#[error(
+    "expected an idempotency key of 1 to {MAX_KEY_LENGTH} visible ASCII characters, or a quoted string, which may hold spaces, with nothing after it"
+)]
 pub struct KeyError;
 
 impl FromStr for IdempotencyKey {
     type Err = KeyError;
 
     fn from_str(text: &str) -> Result<Self, KeyError> {
-        let text = parse_quoted_string(text).unwrap_or_else(|| text.to_owned());
+        let text = match parse_quoted_string(text) {
+            Some((value, "")) => value,
+            None if !text.contains(' ') => text.to_owned(),
+            // A parameter or a further list item may differ between the retries of one payment.
+            _ => return Err(KeyError),
+        };
         let is_valid = (1..=MAX_KEY_LENGTH).contains(&text.len())
-            && text.bytes().all(|byte| byte.is_ascii_graphic());
-        is_valid.then_some(Self { text }).ok_or(KeyError)
+            && text.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+        is_valid.then_some(Self { text, namespace: None }).ok_or(KeyError)
     }
 }
 
@@ -44,6 +53,17 @@ impl IdempotencyKey {
     /// Without surrounding quotes.
     pub fn as_str(&self) -> &str {
         &self.text
+    }
+
+    /// Two callers never choose the same UUID by chance.
+    pub fn is_uuid(&self) -> bool {
+        Uuid::try_parse(&self.text).is_ok()
+    }
+
+    /// The key under which `owner` pays if another owner has used this one first.
+    #[must_use]
+    pub fn with_namespace(&self, owner: Owner) -> Self {
+        Self { text: self.text.clone(), namespace: Some(owner) }
     }
 
     pub fn compute_digest(&self) -> KeyDigest {
@@ -56,15 +76,21 @@ impl IdempotencyKey {
             Some(uuid) => bytes[..TIME_BYTES].copy_from_slice(&uuid.as_bytes()[..TIME_BYTES]),
             None => bytes[0] |= OPAQUE_BIT,
         }
-        KeyDigest(bytes)
+        self.namespace.map_or(KeyDigest(bytes), |owner| derive_owned_key(KeyDigest(bytes), owner))
     }
 
-    /// The time in a hyphenated UUIDv7. Without hyphens, one in 64 hexadecimal hashes would pass
-    /// for one, and might be refused for its age.
+    /// The time in a UUIDv7 of any format. It is also the prefix of the digest.
     pub fn get_time_ms(&self) -> Option<u64> {
-        let uuid = self.text.parse().ok().map(Hyphenated::into_uuid).filter(is_timestamped)?;
+        let uuid = Uuid::try_parse(&self.text).ok().filter(is_timestamped)?;
         Some(decode_time_prefix(uuid.as_bytes()))
     }
+}
+
+/// The digest of `key` in the namespace of `owner`. It keeps the prefix, which may be a time.
+pub(crate) fn derive_owned_key(key: KeyDigest, owner: Owner) -> KeyDigest {
+    let KeyDigest(mut bytes) = KeyDigest::compute("owned idempotency key", &(owner, key));
+    bytes[..TIME_BYTES].copy_from_slice(&key.0[..TIME_BYTES]);
+    KeyDigest(bytes)
 }
 
 /// The Unix time in the first 48 bits of `bytes`.
@@ -83,17 +109,16 @@ fn is_timestamped(uuid: &Uuid) -> bool {
 }
 
 /// Parses an RFC 8941 string, the form of the header in the IETF's Idempotency-Key draft.
-fn parse_quoted_string(text: &str) -> Option<String> {
-    let mut characters = text.strip_prefix('"')?.strip_suffix('"')?.chars();
-    let mut value = String::new();
-    while let Some(character) = characters.next() {
-        value.push(match character {
+/// Also returns the text after it.
+fn parse_quoted_string(text: &str) -> Option<(String, &str)> {
+    let (mut characters, mut value) = (text.strip_prefix('"')?.chars(), String::new());
+    loop {
+        value.push(match characters.next()? {
             '\\' => characters.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
-            '"' => return None,
-            _ => character,
+            '"' => return Some((value, characters.as_str())),
+            character => character,
         });
     }
-    Some(value)
 }
 
 #[cfg(test)]
@@ -105,12 +130,16 @@ mod tests {
     }
 
     #[test]
-    fn only_a_recent_hyphenated_uuid_of_version_7_has_a_time() {
-        let key = parse_key("01A2F3B4-C5D6-7000-8000-000000000000");
-        assert_eq!(key.get_time_ms(), Some(0x01a2_f3b4_c5d6));
-        assert_eq!(decode_time_prefix(&key.compute_digest().0), 0x01a2_f3b4_c5d6);
+    fn only_a_recent_uuid_of_version_7_has_a_time_in_every_format() {
+        let uuid = "01A2F3B4-C5D6-7000-8000-000000000000";
+        for text in
+            [uuid, &uuid.replace('-', ""), &format!("{{{uuid}}}"), &format!("urn:uuid:{uuid}")]
+        {
+            let key = parse_key(text).with_namespace(Owner::from_name("desk"));
+            assert_eq!(key.get_time_ms(), Some(0x01a2_f3b4_c5d6), "{text}");
+            assert_eq!(decode_time_prefix(&key.compute_digest().0), 0x01a2_f3b4_c5d6);
+        }
         for text in [
-            "01a2f3b4c5d670008000000000000000",
             "01a2f3b4-c5d6-4000-8000-000000000000",
             "01a2f3b4-c5d6-7000-0000-000000000000",
             "00a2f3b4-c5d6-7000-8000-000000000000",
@@ -135,9 +164,12 @@ mod tests {
             ("trade-1", r#""trade-1"#, false),
         ] {
             let [left_digest, right_digest] =
-                [left, right].map(|it| parse_key(it).compute_digest());
+                [left, right].map(|text| parse_key(text).compute_digest());
             assert_eq!(left_digest == right_digest, is_equal, "{left} and {right}");
         }
-        assert!(r#""""#.parse::<IdempotencyKey>().is_err());
+        assert_eq!(parse_key(r#""order 17""#).as_str(), "order 17");
+        for text in [r#""""#, r#""k1";try=2"#, r#""a","b""#, "a, b"] {
+            assert!(text.parse::<IdempotencyKey>().is_err(), "{text}");
+        }
     }
 }

@@ -8,36 +8,48 @@
 //! Invariant: before the follower publishes a height, it has written that height's keys to the
 //! cache and then resolved the pending calls that have them. A key is looked up and made pending
 //! under one lock, so the look-up or the follower finds its use.
+//!
+//! Invariant: an answer that is not the ledger's record of a key is given only after a quorum has
+//! confirmed that the cache holds every call that was saved before the question was asked.
 
 mod cache;
 mod checkpoint;
 mod follower;
 mod key;
 mod pending;
+mod quorum;
 mod record;
+mod release1;
+mod retention;
 mod sender;
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures_util::future::join_all;
+use parking_lot::{Mutex, RwLock};
 use silverbrook_client::{
     Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow, get_unix_time_ms,
 };
-use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{Height, KeyDigest, Lane, Operation, RequestId};
-use tokio::sync::{SetOnce, mpsc, watch};
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::{Amount, Height, KeyDigest, Lane, Operation, RequestId};
+use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
-pub use self::cache::KeyCache;
 use self::cache::{AcceptedCall, LaneCursor};
+pub use self::cache::{KeyCache, MAX_CACHED_FILES};
 use self::checkpoint::Checkpoints;
 pub use self::key::{IdempotencyKey, KeyError};
 pub use self::pending::CallHandle;
-use self::pending::PendingCall;
-pub use self::record::{Annotation, Budget, CallRecord, Resolution, Run, Submission};
+use self::pending::{CallState, PendingCall};
+use self::quorum::QuorumMonitor;
+pub use self::record::{
+    Annotation, Budget, CallRecord, Owner, Resolution, Run, Submission, sum_amounts,
+};
+use self::release1::KeylessHistory;
+pub use self::release1::convert_to_release1;
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
 
@@ -48,10 +60,12 @@ pub struct SubmitterConfig {
     pub lane: Lane,
     /// Time from accepting a call to its expiry. At most 120 s, less the clock error.
     pub expiry: Duration,
-    /// The period of the lane's history that must be known before a key is paid.
+    /// A UUIDv7 key that is older is deleted from the cache, and refused. Other keys stay for good.
     pub key_retention: Duration,
-    /// Pays an unknown key although history within the retention is pruned, which may pay twice.
+    /// The caller's assertion that no key from pruned history, or from release 1, is used again.
     pub ignores_pruned_keys: bool,
+    /// Whether the caller looks each key up in the database of release 1 first.
+    pub has_release1_keys: bool,
 }
 
 /// Submits one member's keyed calls. Dropping it stops its tasks; a request that was already sent
@@ -64,17 +78,13 @@ pub struct Submitter {
 
 #[derive(Clone, Debug)]
 pub struct SubmitterStatus {
-    /// Whether the last read of the lane succeeded and reached a validator's newest height.
-    pub is_ready: bool,
     /// The cache holds the lane through this height.
     pub height: Height,
-    /// The timestamp of `height`.
-    pub timestamp_ms: u64,
     pub pending_call_count: usize,
-    /// The end of pruned history that lies within the key retention.
+    /// The end of the pruned history that the cache lacks.
     pub gap_end_ms: Option<u64>,
-    /// Why the last read of the lane failed.
-    pub error: Option<ClientError>,
+    /// Whether that history makes the submitter refuse each unknown key that is no UUIDv7.
+    pub refuses_opaque_keys: bool,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -85,6 +95,16 @@ pub enum SubmitterError {
     NotReady(ClientError),
     #[error("the member's keys are still being read from the ledger, now at height {0}")]
     CatchingUp(Height),
+    #[error("no contact with a quorum of validators: {0}")]
+    NoQuorum(String),
+    #[error(
+        "this host's clock is {seconds} s {direction} the validators' clocks, so no request is signed; correct it"
+    )]
+    Clock { seconds: u64, direction: &'static str },
+    #[error(
+        "the daily limit cannot be checked here, because the validators have pruned some of today's history"
+    )]
+    PrunedBudget,
     #[error("another process is using the key cache")]
     Locked,
     #[error("the key cache failed: {0}. If it is damaged, the next start rebuilds it")]
@@ -101,6 +121,15 @@ struct State {
     view: watch::Sender<LaneView>,
     /// A saved call stays until the cache has its key.
     pending: Mutex<HashMap<KeyDigest, PendingCall>>,
+    /// Excludes storing calls while others are refused and deleted.
+    store_lock: RwLock<()>,
+    /// Has a receiver for each task that waits for a height.
+    height_waiters: watch::Sender<()>,
+    /// Ends the follower's long poll.
+    poll_requested: Notify,
+    quorum: QuorumMonitor,
+    /// Set before the cache has caught up, if release 1 may have paid keys of which it has no record.
+    keyless_history: OnceLock<KeylessHistory>,
     window: SendWindow,
     checkpoints: Checkpoints,
     /// Why the last read of the lane failed.
@@ -121,6 +150,7 @@ impl Default for SubmitterConfig {
             expiry: DEFAULT_EXPIRY,
             key_retention: Duration::from_hours(24) * DEFAULT_KEY_RETENTION_DAYS.into(),
             ignores_pruned_keys: false,
+            has_release1_keys: false,
         }
     }
 }
@@ -154,6 +184,11 @@ impl Submitter {
             cache,
             view: watch::Sender::new(LaneView { cursor, is_caught_up: false }),
             pending: Mutex::default(),
+            store_lock: RwLock::default(),
+            height_waiters: watch::Sender::default(),
+            poll_requested: Notify::new(),
+            quorum: QuorumMonitor::default(),
+            keyless_history: OnceLock::new(),
             window: SendWindow::default(),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),
@@ -165,8 +200,10 @@ impl Submitter {
         tasks.spawn(state.clone().run_task(follower::follow_lane(state.clone())));
         tasks.spawn(state.clone().run_task(sender::send_calls(state.clone(), calls)));
         tasks.spawn(state.clone().run_task(checkpoint::write_checkpoints(state.clone())));
+        tasks.spawn(state.clone().run_task(quorum::probe_validators(state.clone())));
+        tasks.spawn(state.clone().run_task(quorum::confirm_heights(state.clone())));
         if config.lane == Lane::Keys {
-            tasks.spawn(state.clone().run_task(follower::prune_keys(state.clone())));
+            tasks.spawn(state.clone().run_task(retention::prune_keys(state.clone())));
         }
         Ok(Self { state, queue, _tasks: tasks })
     }
@@ -195,82 +232,96 @@ impl Submitter {
         let handles = (submissions.into_iter())
             .map(|submission| self.state.admit_call(submission, true, |call| calls.push(call)))
             .collect::<Result<Vec<_>>>()?;
-        let send = async {
-            sender::send_group(&self.state, calls, &mut request_ids).await?;
-            for handle in &handles {
-                handle.wait_for_resolution().await;
-            }
-            Result::Ok(())
-        };
-        tokio::select! {
-            result = send => result?,
+        let sending =
+            tokio::time::timeout(timeout, sender::send_group(&self.state, calls, &mut request_ids));
+        let resolving =
+            join_all(handles.iter().map(|handle| self.state.resolve_handle(handle, timeout)));
+        let (sent, resolutions) = tokio::select! {
+            results = async { tokio::join!(sending, resolving) } => results,
             error = self.wait_for_failure() => return Err(error),
-            () = tokio::time::sleep(timeout) => {}
-        }
-        Ok((handles.iter().map(CallHandle::get_resolution).collect(), request_ids))
+        };
+        sent.unwrap_or(Ok(())).map(|()| (resolutions, request_ids))
     }
 
-    /// `None` if neither this submitter nor a validator's newest height has the key.
+    /// `None` if the key was not saved when this call began, and is unknown to this submitter.
     pub async fn find_call(
         &self,
         key: &IdempotencyKey,
         timeout: Duration,
     ) -> Result<Option<CallHandle>> {
         let (state, digest) = (&self.state, key.compute_digest());
-        if let Some(handle) = state.find_known_call(digest)? {
-            return Ok(Some(handle));
+        let mut found = state.find_known_call(digest, Height(0))?;
+        if found.is_none() {
+            let confirmation = tokio::time::timeout(timeout, state.quorum.wait_for_confirmation());
+            confirmation.await.map_err(|_| self.describe_delay())?;
+            found = state.find_known_call(digest, Height(0))?;
         }
-        // The inner timeout, which names the cause, elapses first unless the cache is progressing.
-        let synchronized = tokio::time::timeout(2 * timeout, self.synchronize_cache(timeout)).await;
-        synchronized.map_err(|_| SubmitterError::CatchingUp(self.get_status().height))??;
-        if let Some(handle) = state.find_known_call(digest)? {
-            return Ok(Some(handle));
+        if found.is_none() {
+            state.quorum.check_clock(state.config.expiry)?;
+            let accepted_ms = state.cache.read_accepted_call(digest)?.map(|call| call.accepted_ms);
+            found = match state.is_key_pruned(key.get_time_ms(), None, accepted_ms)? {
+                true => Some(CallState::Resolved(Resolution::Pruned)),
+                false => accepted_ms.map(|_| CallState::Resolved(Resolution::Expired)),
+            };
         }
-        let accepted_ms = state.cache.read_accepted_call(digest)?.map(|call| call.accepted_ms);
-        let resolution = match state.is_key_pruned(key.get_time_ms(), accepted_ms) {
-            true => Some(Resolution::Pruned),
-            false => accepted_ms.map(|_| Resolution::Expired),
-        };
-        Ok(resolution.map(CallHandle::from))
+        Ok(found.map(|found| CallHandle::new(found, None)))
     }
 
-    /// `None` if the call is still pending after `timeout`. It is then stored, and a later process
-    /// on the same cache resumes it.
+    /// `None` if the answer is unknown after `timeout`. A pending call is then stored, and a later
+    /// process on the same cache resumes it.
     pub async fn wait_for_resolution(
         &self,
         handle: &CallHandle,
         timeout: Duration,
     ) -> Option<Resolution> {
-        if tokio::time::timeout(timeout, handle.wait_for_resolution()).await.is_err()
-            && let Some(call) = handle.get_pending_call()
-        {
+        let resolution = self.state.resolve_handle(handle, timeout).await;
+        if let (None, CallState::Pending(call)) = (&resolution, &handle.state) {
             self.state.checkpoints.store_call(call).await;
         }
-        handle.get_resolution()
+        resolution
     }
 
-    /// Waits until the cache has reached a validator's newest height, and returns the cache's
-    /// height. Fails if `timeout` elapses without progress.
+    /// Waits until a validator reports a quorum, and the cache has reached a validator's newest
+    /// height. Returns the cache's height. Fails if `timeout` elapses without progress.
     pub async fn synchronize_cache(&self, timeout: Duration) -> Result<Height> {
         let state = &self.state;
         let certificate = state.client.get_certificate(Height(0), timeout).await;
         let target = certificate.map_err(SubmitterError::NotReady)?.statement.height;
-        let mut views = state.view.subscribe();
         loop {
-            let LaneView { cursor, is_caught_up } = *views.borrow_and_update();
-            if is_caught_up && cursor.height >= target {
-                return Ok(cursor.height);
-            }
+            let height = self.get_status().height;
             tokio::select! {
-                _ = views.changed() => {}
+                _ = async { tokio::join!(state.wait_for_height(target), state.quorum.wait_for_quorum()) } => {
+                    return Ok(self.get_status().height);
+                }
                 error = self.wait_for_failure() => return Err(error),
-                () = tokio::time::sleep(timeout) => {
-                    let error = state.follower_error.lock().clone();
-                    let error = error.unwrap_or(ClientError::Timeout { timeout, last_error: None });
-                    return Err(SubmitterError::NotReady(error));
+                () = tokio::time::sleep(timeout) => if height >= target.min(self.get_status().height) {
+                    return Err(self.describe_delay());
                 }
             }
         }
+    }
+
+    /// Fails with the reason why a new call would not be saved now.
+    pub fn check_readiness(&self) -> Result<()> {
+        let (state, view) = (&self.state, *self.state.view.borrow());
+        state.quorum.check_clock(state.config.expiry)?;
+        if !view.is_caught_up {
+            let error = state.follower_error.lock().clone();
+            return Err(error
+                .map_or(SubmitterError::CatchingUp(view.cursor.height), SubmitterError::NotReady));
+        }
+        state.quorum.check_quorum()
+    }
+
+    /// The sum that counts against the daily limit of `owner` today.
+    pub async fn read_spending(&self, owner: Owner, timeout: Duration) -> Result<Amount> {
+        let confirmation = tokio::time::timeout(timeout, self.state.quorum.wait_for_confirmation());
+        confirmation.await.map_err(|_| self.describe_delay())?;
+        let budget = Budget::for_today(owner);
+        if self.state.is_budget_pruned(budget) {
+            return Err(SubmitterError::PrunedBudget);
+        }
+        self.state.cache.read_sum(cache::Counter::Budget(budget)).map(Amount)
     }
 
     /// Makes reads after a restart start from at least `height`, which must be finalized.
@@ -286,18 +337,21 @@ impl Submitter {
     pub fn get_status(&self) -> SubmitterStatus {
         let view = *self.state.view.borrow();
         SubmitterStatus {
-            is_ready: view.is_caught_up,
             height: view.cursor.height,
-            timestamp_ms: view.cursor.timestamp_ms,
             pending_call_count: self.state.pending.lock().len(),
-            error: self.state.follower_error.lock().clone(),
             gap_end_ms: self.state.get_gap_end_ms(),
+            refuses_opaque_keys: view.cursor.gap.is_some()
+                && !self.state.config.ignores_pruned_keys,
         }
     }
 
     /// Completes if the cache or a task has failed. The submitter must then be started again.
     pub async fn wait_for_failure(&self) -> SubmitterError {
         self.state.failure.wait().await.clone()
+    }
+
+    fn describe_delay(&self) -> SubmitterError {
+        self.check_readiness().err().unwrap_or_else(|| self.state.quorum.create_quorum_error())
     }
 }
 
@@ -315,25 +369,23 @@ impl State {
         let entry = match pending.entry(submission.key) {
             // Even other contents wait, because the ledger may have those from another writer.
             Entry::Occupied(entry) => {
-                return Ok(entry.get().create_handle(Some(submission.content_digest)));
+                return Ok(CallHandle::new(
+                    CallState::Pending(entry.get().clone()),
+                    Some(&submission),
+                ));
             }
             Entry::Vacant(entry) => entry,
         };
         let record = self.cache.read_record(submission.key)?;
         if let Some(record) = record.filter(|record| record.height >= submission.first_height) {
-            return Ok(Resolution::Saved(record.into())
-                .check_contents(submission.content_digest)
-                .into());
+            return Ok(CallHandle::new(record.into(), Some(&submission)));
         }
-        let expired = self.cache.read_accepted_call(submission.key)?;
-        if expired.iter().any(|it| it.submission.content_digest != submission.content_digest) {
-            return Ok(Resolution::Conflict.into());
+        self.quorum.check_clock(self.config.expiry)?;
+        if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget)) {
+            return Err(SubmitterError::PrunedBudget);
         }
-        let accepted_ms = expired.map(|it| it.accepted_ms);
-        let is_caught_up = self.view.borrow().is_caught_up;
-        if is_caught_up && self.is_key_pruned(submission.key_time_ms, accepted_ms) {
-            return Ok(Resolution::Pruned.into());
-        }
+        let accepted_ms =
+            self.cache.read_accepted_call(submission.key)?.map(|call| call.accepted_ms);
         if !has_capacity {
             return Err(SubmitterError::Overloaded);
         }
@@ -348,15 +400,57 @@ impl State {
             self.cache.remove_accepted_calls(&[call.submission().key])?;
         }
         send_call(entry.insert(call.clone()).clone());
-        Ok(call.create_handle(Some(call.submission().content_digest)))
+        Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())))
     }
 
-    fn find_known_call(&self, key: KeyDigest) -> Result<Option<CallHandle>> {
+    fn find_known_call(&self, key: KeyDigest, first_height: Height) -> Result<Option<CallState>> {
         if let Some(call) = self.pending.lock().get(&key) {
-            return Ok(Some(call.create_handle(None)));
+            return Ok(Some(CallState::Pending(call.clone())));
         }
         let record = self.cache.read_record(key)?;
-        Ok(record.map(|record| Resolution::Saved(record.into()).into()))
+        Ok(record.filter(|record| record.height >= first_height).map(CallState::from))
+    }
+
+    async fn resolve_handle(&self, handle: &CallHandle, timeout: Duration) -> Option<Resolution> {
+        match tokio::time::timeout(timeout, self.wait_until_final(handle.state.clone()))
+            .await
+            .ok()?
+        {
+            Ok(state) => handle.convert_resolution(&state),
+            Err(error) => {
+                _ = self.failure.set(error);
+                None
+            }
+        }
+    }
+
+    /// The sender refuses a call on what the cache holds, so this looks its key up again once a
+    /// quorum has confirmed the cache.
+    async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
+        while let CallState::Pending(call) = &state {
+            let Submission { key, first_height, limit, .. } = *call.submission();
+            let period_ms = match (call.wait_for_resolution().await, limit) {
+                (Resolution::Saved(_), _) => break,
+                (Resolution::LimitExceeded { .. }, Some((budget, limit)))
+                    if sum_amounts(call.as_ref()) <= limit =>
+                {
+                    budget.get_period_ms()
+                }
+                _ => 0..u64::MAX,
+            };
+            // Another writer may hold the call under the budget of the day before, until it expires.
+            let delay_ms = (period_ms.start + MAX_EXPIRY_MS).saturating_sub(get_unix_time_ms());
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            self.quorum.wait_for_confirmation().await;
+            state = match self.find_known_call(key, first_height)? {
+                Some(newer) => newer,
+                None if get_unix_time_ms() >= period_ms.end => {
+                    CallState::Resolved(Resolution::Expired)
+                }
+                None => break,
+            };
+        }
+        Ok(state)
     }
 
     /// Returns the stored calls that are unresolved, and deletes those that answer no look-up.
@@ -380,30 +474,6 @@ impl State {
     fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
         self.window.record_sent(accepted.submission.call.operations.len());
         PendingCall::new(accepted)
-    }
-
-    /// The start of the key retention.
-    fn get_cutoff_ms(&self) -> u64 {
-        get_unix_time_ms().saturating_sub(self.config.key_retention.as_millis() as u64)
-    }
-
-    /// The end of the unread history, if that is within the key retention.
-    fn get_gap_end_ms(&self) -> Option<u64> {
-        let gap = self.view.borrow().cursor.gap?;
-        (gap.end_ms > self.get_cutoff_ms()).then_some(gap.end_ms)
-    }
-
-    /// Whether a key that the cache lacks may have been used nevertheless. `accepted_ms` is when
-    /// this submitter first accepted it.
-    fn is_key_pruned(&self, key_time_ms: Option<u64>, accepted_ms: Option<u64>) -> bool {
-        let horizon_ms = self.cache.get_horizon_ms().max(self.get_cutoff_ms());
-        key_time_ms.is_some_and(|time_ms| time_ms < horizon_ms)
-            || self.get_gap_end_ms().is_some_and(|end_ms| match key_time_ms {
-                Some(time_ms) => time_ms < end_ms + MAX_CLOCK_DRIFT_MS,
-                None => {
-                    !self.config.ignores_pruned_keys || accepted_ms.is_some_and(|it| it < end_ms)
-                }
-            })
     }
 
     async fn run_task(self: Arc<Self>, task: impl Future<Output = Result<()>>) {

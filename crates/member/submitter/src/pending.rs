@@ -6,53 +6,64 @@ use silverbrook_types::{ContentDigest, Operation};
 use tokio::sync::SetOnce;
 
 use crate::cache::AcceptedCall;
-use crate::{Resolution, Submission};
+use crate::{CallRecord, Resolution, Submission};
 
-/// The present or future answer to a submission or a look-up.
+/// A submission or a look-up, whose answer [`Submitter::wait_for_resolution`] gives.
+///
+/// [`Submitter::wait_for_resolution`]: crate::Submitter::wait_for_resolution
 #[derive(Clone)]
-pub struct CallHandle(HandleState);
+pub struct CallHandle {
+    pub(crate) state: CallState,
+    /// The contents and annotation that the holder submitted, unless it only looked the key up.
+    submitted: Option<(ContentDigest, Vec<u8>)>,
+}
 
 #[derive(Clone)]
-enum HandleState {
+pub(crate) enum CallState {
+    /// It needs no further confirmation.
     Resolved(Resolution),
-    /// With the contents that the holder submitted, unless it only looked the key up.
-    Pending(PendingCall, Option<ContentDigest>),
+    Pending(PendingCall),
 }
 
 /// Resolves to the ledger's record of its key, whatever contents that has.
 #[derive(Clone)]
 pub(crate) struct PendingCall(Arc<(AcceptedCall, SetOnce<Resolution>)>);
 
-impl From<Resolution> for CallHandle {
-    fn from(resolution: Resolution) -> Self {
-        Self(HandleState::Resolved(resolution))
+impl CallHandle {
+    pub(crate) fn new(state: CallState, submission: Option<&Submission>) -> Self {
+        let describe = |submission: &Submission| {
+            (submission.content_digest, submission.call.annotation.clone())
+        };
+        Self { state, submitted: submission.map(describe) }
+    }
+
+    /// The holder's answer, given that `state` is the one of its key.
+    pub(crate) fn convert_resolution(&self, state: &CallState) -> Option<Resolution> {
+        let (resolution, refused) = match state {
+            CallState::Resolved(resolution) => (resolution, None),
+            CallState::Pending(call) => (call.get_resolution()?, Some(call.submission())),
+        };
+        let is_own = |refused: &Submission| {
+            self.submitted.as_ref().is_some_and(|(digest, annotation)| {
+                (digest, annotation) == (&refused.content_digest, &refused.call.annotation)
+            })
+        };
+        Some(match (resolution, &self.submitted) {
+            (Resolution::Saved(record), Some((digest, _))) if record.content_digest != *digest => {
+                Resolution::Conflict(record.clone())
+            }
+            // Another call was refused, so the key is free and the holder's call was never sent.
+            (Resolution::LimitExceeded { .. }, _) if !refused.is_some_and(is_own) => {
+                Resolution::Expired
+            }
+            _ => resolution.clone(),
+        })
     }
 }
 
-impl CallHandle {
-    pub fn get_resolution(&self) -> Option<Resolution> {
-        match self.0 {
-            HandleState::Resolved(ref resolution) => Some(resolution.clone()),
-            HandleState::Pending(ref call, None) => call.get_resolution().cloned(),
-            HandleState::Pending(ref call, Some(digest)) => Some(match call.get_resolution()? {
-                Resolution::Expired | Resolution::LimitExceeded { .. }
-                    if digest != call.submission().content_digest =>
-                {
-                    Resolution::Conflict
-                }
-                resolution => resolution.clone().check_contents(digest),
-            }),
-        }
-    }
-
-    pub(crate) fn get_pending_call(&self) -> Option<&PendingCall> {
-        if let HandleState::Pending(call, _) = &self.0 { Some(call) } else { None }
-    }
-
-    pub(crate) async fn wait_for_resolution(&self) {
-        if let Some(PendingCall(call)) = self.get_pending_call() {
-            call.1.wait().await;
-        }
+impl From<CallRecord> for CallState {
+    fn from(record: CallRecord) -> Self {
+        Self::Resolved(Resolution::Saved(record.into()))
     }
 }
 
@@ -61,8 +72,8 @@ impl PendingCall {
         Self(Arc::new((accepted, SetOnce::new())))
     }
 
-    pub fn create_handle(&self, content_digest: Option<ContentDigest>) -> CallHandle {
-        CallHandle(HandleState::Pending(self.clone(), content_digest))
+    pub async fn wait_for_resolution(&self) -> &Resolution {
+        self.0.1.wait().await
     }
 
     pub fn accepted(&self) -> &AcceptedCall {

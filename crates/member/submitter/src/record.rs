@@ -1,5 +1,6 @@
 //! What a submitter takes, and what it returns.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,15 +41,24 @@ pub struct CallRecord {
 
 /// What a writer stores on the ledger with a call, for the other writers of its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Annotation {
-    Spending(Budget, Amount),
-    Run(Run),
+    /// On the ledger, the sum of the call's amounts. In a [`KeyCache`](crate::KeyCache), the sum
+    /// that counts against the budget.
+    Spending(Budget, Amount) = 0,
+    Run(Run) = 1,
+    Owner(Owner) = 2,
 }
 
-/// One spender's allowance for one day.
+/// A digest of the name of one of a member's callers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Owner([u8; 8]);
+
+/// One owner's allowance for one day.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Budget {
-    spender: [u8; 8],
+    owner: Owner,
     /// Days since 1970-01-01, in UTC.
     day: u32,
 }
@@ -71,11 +81,11 @@ pub enum Resolution {
     Saved(Arc<CallRecord>),
     /// No request of this submitter executes it. Submitting it again is safe.
     Expired,
-    /// The key was used with other contents.
-    Conflict,
+    /// The ledger has the key with other contents.
+    Conflict(Arc<CallRecord>),
     /// An earlier use of the key would be in history that is no longer available.
     Pruned,
-    /// The call would take its spender above `limit` for the day, and was not executed.
+    /// The ledger shows that the owner has spent too much of the day's `limit` for this call.
     LimitExceeded { spent: Amount, limit: Amount },
 }
 
@@ -90,27 +100,20 @@ impl Submission {
         Self { first_height, ..Self::from_digest(key, call) }
     }
 
-    /// Executes the call only if the calls of `spender` in this UTC day, through any writer of the
-    /// lane, then sum to at most `limit`.
+    /// Records `owner` with the key. With `daily_limit`, the call executes only if the owner's
+    /// transfers in this UTC day, through any writer of the lane, then sum to at most that.
     #[must_use]
-    pub fn with_daily_limit(mut self, spender: &str, limit: Amount) -> Self {
-        let KeyDigest(digest) = KeyDigest::compute("spender", &spender);
-        let day = (get_unix_time_ms() / DAY_MS) as u32;
-        let budget = Budget { spender: std::array::from_fn(|index| digest[index]), day };
-        self.call.annotation = encode(&Annotation::Spending(budget, self.sum_amounts()));
-        Self { limit: Some((budget, limit)), ..self }
+    pub fn with_owner(mut self, owner: Owner, daily_limit: Option<Amount>) -> Self {
+        self.limit = daily_limit.map(|limit| (Budget::for_today(owner), limit));
+        self.call.annotation = encode(&match self.limit {
+            Some((budget, _)) => Annotation::Spending(budget, sum_amounts(&self.call.operations)),
+            None => Annotation::Owner(owner),
+        });
+        self
     }
 
     pub fn call(&self) -> &Call {
         &self.call
-    }
-
-    /// Saturates at the largest amount.
-    pub fn sum_amounts(&self) -> Amount {
-        Amount(self.call.operations.iter().fold(0, |sum: u64, operation| match operation {
-            Operation::Transfer(transfer) => sum.saturating_add(transfer.amount.0),
-            Operation::OpenAccount => sum,
-        }))
     }
 
     fn from_digest(key: KeyDigest, call: Call) -> Self {
@@ -125,17 +128,27 @@ impl Submission {
     }
 }
 
-impl Resolution {
-    /// The answer for a call with `content_digest`, given this one for its key.
-    pub(crate) fn check_contents(self, content_digest: ContentDigest) -> Self {
-        match self {
-            Self::Saved(record) if record.content_digest != content_digest => Self::Conflict,
-            resolution => resolution,
-        }
+/// Saturates at the largest amount.
+pub fn sum_amounts<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> Amount {
+    let transfers = operations.into_iter().filter_map(|operation| operation.as_transfer());
+    Amount(transfers.fold(0, |sum: u64, transfer| sum.saturating_add(transfer.amount.0)))
+}
+
+impl Owner {
+    pub fn from_name(name: &str) -> Self {
+        let KeyDigest(digest) = KeyDigest::compute("spender", &name);
+        Self(std::array::from_fn(|index| digest[index]))
     }
 }
 
 impl Annotation {
+    pub(crate) fn get_owner(self) -> Option<Owner> {
+        match self {
+            Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
+            Self::Run(_) => None,
+        }
+    }
+
     /// `None` also for the annotation of another program.
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() { None } else { borsh::from_slice(bytes).ok() }
@@ -143,6 +156,15 @@ impl Annotation {
 }
 
 impl Budget {
+    pub(crate) fn for_today(owner: Owner) -> Self {
+        Self { owner, day: (get_unix_time_ms() / DAY_MS) as u32 }
+    }
+
+    pub(crate) fn get_period_ms(&self) -> Range<u64> {
+        let start_ms = u64::from(self.day) * DAY_MS;
+        start_ms..start_ms + DAY_MS
+    }
+
     /// Every request that spends from the budget carries this key, so the ledger orders one only if
     /// its writer has seen all earlier ones.
     pub(crate) fn compute_guard_key(&self) -> KeyDigest {
@@ -153,6 +175,11 @@ impl Budget {
 }
 
 impl CallRecord {
+    /// `None` if a command or an earlier release made the call.
+    pub fn get_owner(&self) -> Option<Owner> {
+        self.annotation?.get_owner()
+    }
+
     /// Whether any transfer of the call applied.
     pub fn is_paid(&self) -> bool {
         self.outcomes.contains(&Outcome::Applied)

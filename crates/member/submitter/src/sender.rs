@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use silverbrook_client::{Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations};
-use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_REQUEST_CALLS};
+use silverbrook_client::{
+    Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
+};
+use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
 use silverbrook_types::{Amount, Call, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cache::{Counter, LaneCursor};
-use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State};
+use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
@@ -70,11 +72,11 @@ pub(crate) async fn send_group(
     let by_budget = calls.chunk_by(|left, right| get_budget(left) == get_budget(right));
     let count_guards = |calls: &[PendingCall]| usize::from(get_budget(&calls[0]).is_some());
     let requests: Vec<_> =
-        by_budget.flat_map(|it| it.chunks(MAX_REQUEST_CALLS - count_guards(it))).collect();
+        by_budget.flat_map(|calls| calls.chunks(MAX_REQUEST_CALLS - count_guards(calls))).collect();
     for calls in requests {
         let mut unresolved = calls.to_vec();
         while !unresolved.is_empty() {
-            send_request(state, &mut unresolved, request_ids).await?;
+            send_request(state, &unresolved, request_ids).await?;
             unresolved.retain(|call| !call.is_resolved());
         }
     }
@@ -97,38 +99,31 @@ async fn send_groups(state: Arc<State>, queue: Queue, concurrency: usize) {
 /// The write has no fsync, and sending does not wait for it: the ledger prevents a second payment,
 /// and the stored calls only improve look-ups after a restart.
 async fn store_and_send_group(state: Arc<State>, calls: Vec<PendingCall>) -> Result<()> {
-    let (stored_calls, has_budget, mut request_ids) =
-        (calls.clone(), get_budget(&calls[0]).is_some(), Vec::new());
-    let write = state.run_blocking(move |state| {
-        state.cache.write_accepted_calls(stored_calls.iter().map(PendingCall::accepted))
-    });
-    let send = send_group(&state, calls, &mut request_ids);
-    if has_budget {
-        // A call over its limit is deleted again, which must follow the write.
-        write.await?;
-        return send.await;
-    }
-    tokio::try_join!(write, send).map(drop)
+    let (stored_calls, mut request_ids) = (calls.clone(), Vec::new());
+    let write = state.run_blocking(move |state| state.store_calls(&stored_calls));
+    tokio::try_join!(write, send_group(&state, calls, &mut request_ids)).map(drop)
 }
 
 /// Signs the calls that may still execute, and waits until that request is saved or obsolete.
 async fn send_request(
     state: &State,
-    calls: &mut Vec<PendingCall>,
+    calls: &[PendingCall],
     request_ids: &mut Vec<RequestId>,
 ) -> Result<()> {
+    // A request with an expiry from a wrong clock could be ordered long after its caller gave up.
+    state.quorum.wait_for_correct_clock(state.config.expiry).await;
     let mut views = state.view.subscribe();
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;
     // A call that is still unresolved after `checked` was read has an unused key at that height.
-    refuse_calls(state, calls, checked).await?;
-    calls.retain(|call| !call.is_resolved());
+    let calls = &select_calls(state, calls, checked).await?;
     // This expiry may have passed. The request then makes an idle ledger certify a later time.
     let Some(expiry_ms) = calls.iter().map(|call| call.accepted().expiry_ms).min() else {
         return Ok(());
     };
     let budget = get_budget(&calls[0]);
-    let guard = budget.map(|it| Call { key: Some(it.compute_guard_key()), ..Call::default() });
+    let guard =
+        budget.map(|budget| Call { key: Some(budget.compute_guard_key()), ..Call::default() });
     let contents = calls.iter().map(|call| call.submission().call.clone()).chain(guard);
     let signed = state.signer.sign_calls(contents, state.config.lane, checked.height, expiry_ms)?;
     request_ids.push(signed.request.key.id);
@@ -158,31 +153,70 @@ async fn send_request(
     Ok(())
 }
 
-/// Resolves the calls that must not be signed under the height of `checked`.
-async fn refuse_calls(state: &State, calls: &[PendingCall], checked: LaneCursor) -> Result<()> {
+/// Returns the calls to sign under the height of `checked`, and resolves those that can never be.
+///
+/// A limit refuses a call only on the ledger's sum. No request of another writer can then execute
+/// it either: one that was signed on a lower sum conflicts on the guard key. A call that only the
+/// other selected calls exclude waits for their result.
+async fn select_calls(
+    state: &State,
+    calls: &[PendingCall],
+    checked: LaneCursor,
+) -> Result<Vec<PendingCall>> {
     let budget = calls.first().and_then(get_budget);
-    let mut spent = budget.map_or(Ok(0), |it| state.cache.read_sum(Counter::Budget(it)))?;
-    let mut refusals = Vec::new();
+    let spent = budget.map_or(Ok(0), |budget| state.cache.read_sum(Counter::Budget(budget)))?;
+    let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent);
     for call in calls.iter().filter(|call| !call.is_resolved()) {
         let (accepted, submission) = (call.accepted(), call.submission());
-        if state.is_key_pruned(submission.key_time_ms, Some(accepted.accepted_ms)) {
-            refusals.push((call, Resolution::Pruned));
-        } else if checked.timestamp_ms > accepted.expiry_ms {
-            refusals.push((call, Resolution::Expired));
-        } else if let Some((_, limit)) = submission.limit {
-            let total = spent.saturating_add(submission.sum_amounts().0);
-            // The cache may be ahead of `checked`, and then `spent` may include this very call.
-            if total <= limit.0 || state.cache.read_record(submission.key)?.is_some() {
-                spent = total;
-            } else {
-                state.cache.remove_accepted_calls(&[submission.key])?;
-                refusals.push((call, Resolution::LimitExceeded { spent: Amount(spent), limit }));
+        let accepted_ms = Some(accepted.accepted_ms);
+        if let Some(record) = state.find_owned_record(submission)? {
+            resolutions.push((call, Resolution::Saved(record.into())));
+        } else if state.is_key_pruned(
+            submission.key_time_ms,
+            Some(&submission.call),
+            accepted_ms,
+        )? {
+            resolutions.push((call, Resolution::Pruned));
+        } else if checked.timestamp_ms > accepted.expiry_ms
+            // The clock was wrong when the call was accepted.
+            || accepted.expiry_ms > get_unix_time_ms() + MAX_EXPIRY_MS
+            || budget.is_some_and(|budget| state.is_budget_pruned(budget))
+        {
+            resolutions.push((call, Resolution::Expired));
+        } else {
+            let limit = submission.limit.map_or(Amount(u64::MAX), |(_, limit)| limit);
+            let Amount(amount) = sum_amounts(call.as_ref());
+            if planned.saturating_add(amount) <= limit.0 {
+                planned = planned.saturating_add(amount);
+                selected.push(call.clone());
+            } else if spent.saturating_add(amount) > limit.0 {
+                resolutions.push((call, Resolution::LimitExceeded { spent: Amount(spent), limit }));
             }
         }
     }
-    let expired = refusals.iter().filter(|(_, resolution)| *resolution == Resolution::Expired);
-    join_all(expired.map(|(call, _)| state.checkpoints.store_call(call))).await;
-    for (call, resolution) in refusals {
+    if !resolutions.is_empty() {
+        resolve_unsent_calls(state, resolutions, checked).await?;
+    }
+    Ok(selected)
+}
+
+/// A restart resumes a stored call that may still execute, so only the others stay stored: an expired
+/// one, for look-ups, and one that was in flight in pruned history, so that it stays refused.
+async fn resolve_unsent_calls(
+    state: &State,
+    resolutions: Vec<(&PendingCall, Resolution)>,
+    checked: LaneCursor,
+) -> Result<()> {
+    let (stored, deleted): (Vec<_>, Vec<_>) =
+        resolutions.iter().map(|&(call, _)| call).partition(|call| {
+            checked.timestamp_ms > call.accepted().expiry_ms
+                || state.get_gap_end_ms() > Some(call.accepted().accepted_ms)
+        });
+    join_all(stored.into_iter().map(|call| state.checkpoints.store_call(call))).await;
+    let deleted_keys: Vec<_> = deleted.iter().map(|call| call.submission().key).collect();
+    let _exclusion = state.store_lock.write();
+    state.cache.remove_accepted_calls(&deleted_keys)?;
+    for (call, resolution) in resolutions {
         state.pending.lock().remove(&call.submission().key);
         call.set_resolution(resolution);
     }
@@ -205,7 +239,8 @@ async fn wait_until_obsolete(
         let guard = guard_key.map_or(Ok(None), |key| state.cache.read_record(key))?;
         if cursor.timestamp_ms > expiry_ms
             || calls.iter().any(PendingCall::is_resolved)
-            || guard.is_some_and(|it| checked.height < it.height && it.height <= cursor.height)
+            || guard
+                .is_some_and(|guard| checked.height < guard.height && guard.height <= cursor.height)
         {
             return Ok(());
         }

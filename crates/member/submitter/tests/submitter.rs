@@ -26,9 +26,24 @@ async fn stop_submitter(submitter: Submitter, directory: &Path) {
     }
 }
 
+fn create_submission(key: &str, amount: u64) -> Submission {
+    let call = Call { operations: vec![create_transfer(amount, false)], ..Call::default() };
+    Submission::new(&key.parse().unwrap(), call)
+}
+
 fn queue_key(submitter: &Submitter, key: &str) -> CallHandle {
-    let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
-    submitter.submit_call(Submission::new(&key.parse().unwrap(), call)).unwrap()
+    submitter.submit_call(create_submission(key, 1)).unwrap()
+}
+
+/// The daily limit is 600.
+fn queue_limited_call(
+    submitter: &Submitter,
+    key: &str,
+    amount: u64,
+) -> Result<CallHandle, SubmitterError> {
+    submitter.submit_call(
+        create_submission(key, amount).with_owner(Owner::from_name("desk"), Some(Amount(600))),
+    )
 }
 
 async fn submit_key(submitter: &Submitter, key: &str) -> Resolution {
@@ -78,9 +93,10 @@ async fn conflicting_call_on_a_lagging_cache_does_not_hide_the_first_result() {
     let saved = submit_key(&start_submitter(&ledger, first.path(), false), "key").await;
     // On this single thread, the follower does not run before the three calls are pending.
     let (submitter, key) = (start_submitter(&ledger, second.path(), false), "key".parse().unwrap());
+    let Resolution::Saved(record) = saved.clone() else { panic!("{saved:?}") };
     let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };
     for (handle, expected) in [
-        (submitter.submit_call(Submission::new(&key, call)).unwrap(), Resolution::Conflict),
+        (submitter.submit_call(Submission::new(&key, call)).unwrap(), Resolution::Conflict(record)),
         (queue_key(&submitter, "key"), saved.clone()),
         (submitter.find_call(&key, TIMEOUT).await.unwrap().unwrap(), saved),
     ] {
@@ -120,4 +136,112 @@ async fn only_keys_that_may_be_in_pruned_history_are_refused_until_it_is_restore
     ledger.records.lock().pruned_before_ms = 0;
     assert_eq!(submit_key(&start_submitter(&ledger, own.path(), false), "in-flight").await, missed);
     assert_eq!(ledger.records.lock().executed.len(), 5);
+}
+
+#[tokio::test]
+async fn rebuilt_cache_honours_a_key_of_any_age_or_refuses_it() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let [first, second, third] = [(); 3].map(|()| tempdir().unwrap());
+    let submitter = start_submitter(&ledger, first.path(), false);
+    // The second key is from a draft of UUIDv7, and reads as the year 2203.
+    let keys = ["order-1".to_owned(), create_uuid(7_360_000_000_000)];
+    let expected = [submit_key(&submitter, &keys[0]).await, submit_key(&submitter, &keys[1]).await];
+    let uuid = create_uuid(get_unix_time_ms() - 1);
+    submit_key(&submitter, &uuid).await;
+
+    let rebuild_cache = |directory: &Path| {
+        let config =
+            SubmitterConfig { key_retention: Duration::ZERO, ..SubmitterConfig::default() };
+        Submitter::start(client.clone(), signer.clone(), KeyCache::open(directory).unwrap(), config)
+            .unwrap()
+    };
+    let submitter = rebuild_cache(second.path());
+    for (key, expected) in keys.iter().zip(expected) {
+        assert_eq!(submit_key(&submitter, key).await, expected);
+    }
+    ledger.records.lock().pruned_before_ms = get_unix_time_ms() + 1;
+    let submitter = rebuild_cache(third.path());
+    let spellings =
+        [uuid.replace('-', ""), format!("{{{uuid}}}"), format!("urn:uuid:{uuid}"), uuid];
+    for key in keys.iter().chain(&spellings) {
+        assert_eq!(submit_key(&submitter, key).await, Resolution::Pruned, "{key}");
+    }
+    assert_eq!(ledger.records.lock().executed.len(), 3);
+}
+
+#[tokio::test]
+async fn call_that_only_unsaved_calls_put_over_the_limit_is_not_refused() {
+    let (ledger, ..) = start_ledger([Halted, Honest, Honest, Honest]).await;
+    let [first, second] = [(); 2].map(|()| tempdir().unwrap());
+    let start_pinned = |validator, directory: &Path| {
+        let client = ledger.create_client().pin_validator(ValidatorIndex(validator)).unwrap();
+        let signer = RequestSigner::new(&client, TransferKey::from_seed(&[0; 32])).unwrap();
+        Submitter::start(
+            client,
+            signer,
+            KeyCache::open(directory).unwrap(),
+            SubmitterConfig::default(),
+        )
+        .unwrap()
+    };
+    let (slow, fast) = (start_pinned(0, first.path()), start_pinned(1, second.path()));
+    let [other, shared] =
+        ["other", "shared"].map(|key| queue_limited_call(&slow, key, 350).unwrap());
+    while ledger.count_submissions(0) == 0 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(slow.wait_for_resolution(&shared, Duration::from_secs(1)).await, None);
+
+    let saved =
+        fast.wait_for_resolution(&queue_limited_call(&fast, "shared", 350).unwrap(), TIMEOUT).await;
+    assert!(matches!(saved, Some(Resolution::Saved(_))));
+    assert_eq!(slow.wait_for_resolution(&shared, TIMEOUT).await, saved);
+    let expected = Resolution::LimitExceeded { spent: Amount(350), limit: Amount(600) };
+    assert_eq!(slow.wait_for_resolution(&other, 3 * TIMEOUT).await, Some(expected));
+}
+
+#[tokio::test]
+async fn limit_is_not_summed_over_pruned_history_and_is_exact_once_that_is_restored() {
+    let (ledger, ..) = start_ledger([Honest; 4]).await;
+    let [first, second] = [(); 2].map(|()| tempdir().unwrap());
+    let intact = start_submitter(&ledger, first.path(), false);
+    intact
+        .wait_for_resolution(&queue_limited_call(&intact, "pruned", 500).unwrap(), TIMEOUT)
+        .await
+        .unwrap();
+    intact.synchronize_cache(TIMEOUT).await.unwrap();
+    ledger.records.lock().pruned_before_ms = get_unix_time_ms() + 1;
+
+    let (rebuilt, key) =
+        (start_submitter(&ledger, second.path(), false), create_uuid(get_unix_time_ms() + 5_000));
+    let handle = queue_limited_call(&rebuilt, &key, 500).unwrap();
+    assert_eq!(rebuilt.wait_for_resolution(&handle, TIMEOUT).await, Some(Resolution::Expired));
+    assert!(matches!(queue_limited_call(&rebuilt, &key, 500), Err(SubmitterError::PrunedBudget)));
+    intact
+        .wait_for_resolution(&queue_limited_call(&intact, "kept", 7).unwrap(), TIMEOUT)
+        .await
+        .unwrap();
+    rebuilt.synchronize_cache(TIMEOUT).await.unwrap();
+    stop_submitter(rebuilt, second.path()).await;
+
+    ledger.records.lock().pruned_before_ms = 0;
+    let restored = start_submitter(&ledger, second.path(), false);
+    assert_eq!(
+        restored.read_spending(Owner::from_name("desk"), TIMEOUT).await.unwrap(),
+        Amount(507)
+    );
+}
+
+#[tokio::test]
+async fn stale_validator_cannot_make_a_saved_key_unknown() {
+    let (ledger, ..) = start_ledger([Honest; 4]).await;
+    let [first, second] = [(); 2].map(|()| tempdir().unwrap());
+    submit_key(&start_submitter(&ledger, first.path(), false), "key").await;
+    ledger.records.lock().behaviours = [Replays, NotReady, NotReady, NotReady];
+    let (submitter, key) = (start_submitter(&ledger, second.path(), false), "key".parse().unwrap());
+    assert_eq!(submitter.synchronize_cache(TIMEOUT).await.unwrap(), Height(0));
+    let result = submitter.find_call(&key, Duration::from_secs(2)).await;
+    assert!(matches!(result, Err(SubmitterError::NoQuorum(_))));
+    ledger.records.lock().behaviours = [Replays, Honest, Honest, Honest];
+    assert!(submitter.find_call(&key, TIMEOUT).await.unwrap().is_some());
 }

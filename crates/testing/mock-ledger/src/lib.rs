@@ -13,7 +13,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use parking_lot::Mutex;
 use silverbrook_api::{
-    AccountTable, Certified, ErrorCode, LaneQuery, Problem, ReadQuery, RequestStatus, paths,
+    AccountTable, Certified, ErrorCode, LaneQuery, NodeStatus, Problem, ReadQuery, RequestStatus,
+    paths,
 };
 use silverbrook_client::{Client, RequestSigner, get_unix_time_ms};
 use silverbrook_executor::execute_batch;
@@ -92,6 +93,7 @@ pub async fn start_ledger(behaviours: [Behaviour; 4]) -> (Arc<MockLedger>, Clien
             .route(paths::ACCOUNTS, get(handle_table_read))
             .route(paths::CERTIFICATE, get(handle_certificate_read))
             .route(&paths::format_lane(MemberIndex(0), Lane::Keys), get(handle_lane_read))
+            .route(paths::STATUS, get(handle_status_read))
             .route(paths::HEALTH, get(handle_health_check))
             .with_state((ledger.clone(), index));
         tokio::spawn(axum::serve(listener, router).into_future());
@@ -120,8 +122,9 @@ impl MockLedger {
             let transfer_key = TransferKey::from_seed(&[index as u8; 32]);
             Member::new(format!("member-{index}"), 1, &derive_keys(index), &transfer_key)
         };
-        let genesis =
+        let mut genesis =
             state.describe_genesis((0..4).map(create_member).collect(), Digest::default());
+        genesis.launch_nonce = Some(Digest::default());
         let committee = Committee::new(&genesis).unwrap();
         let header = FinalityCertificate::genesis(&committee).statement;
         let records = Mutex::new(Records {
@@ -290,6 +293,14 @@ async fn handle_health_check(Extension((ledger, index)): Validator) {
     if ledger.records.lock().behaviours[index] == Behaviour::Paused {
         std::future::pending().await
     }
+}
+
+async fn handle_status_read(Extension((ledger, index)): Validator) -> Result<Vec<u8>, Response> {
+    ledger.apply_common_faults(index).await?;
+    let mut status = NodeStatus { is_ready: true, ..NodeStatus::default() };
+    status.heights.ordered = ledger.select_state(index, Height(0)).certificate.statement.height;
+    status.clock.unix_ms = get_unix_time_ms();
+    Ok(serde_json::to_vec(&status).unwrap())
 }
 
 async fn handle_submission(

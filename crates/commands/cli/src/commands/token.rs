@@ -1,16 +1,23 @@
-//! `token`: adds and revokes a gateway's named tokens.
+//! `token`: adds, renews and revokes a gateway's named tokens.
 
-use std::collections::btree_map::Entry;
+use std::collections::btree_map::{Entry, OccupiedEntry};
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsFd;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
+use jiff::{SignedDuration, Timestamp};
 use serde_json::json;
-use silverbrook_gateway::{Permissions, TokenFile, compute_token_digest};
+use silverbrook_gateway::{Permissions, ReplacedToken, TokenFile, compute_token_digest};
 use silverbrook_types::{AccountId, Amount};
+use tempfile::NamedTempFile;
 
-use crate::error::{InputError, ensure_input};
-use crate::files::{lock_file, print_json, write_file};
+use crate::error::{InputContext, InputError, ensure_input};
+use crate::files::{get_parent, lock_file, print_json, write_file};
 
 const MAX_NAME_LENGTH: usize = 64;
+const DAY: SignedDuration = SignedDuration::from_hours(24);
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -18,6 +25,8 @@ pub enum Arguments {
     Add {
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        issue: IssueArguments,
         /// Refuse every call that changes the ledger
         #[arg(long, conflicts_with_all = ["max_call_amount", "max_daily_amount"])]
         read_only: bool,
@@ -31,6 +40,13 @@ pub enum Arguments {
         #[arg(long, value_name = "N")]
         max_daily_amount: Option<Amount>,
     },
+    /// Replace a token by a new one with the same name, limits and keys. The old one works for another day at most
+    Renew {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        issue: IssueArguments,
+    },
     /// Remove a token. Running gateways refuse it within a second
     Revoke(Target),
 }
@@ -40,48 +56,97 @@ pub struct Target {
     /// The file that `gateway --tokens` reads
     #[arg(long, value_name = "FILE")]
     tokens: PathBuf,
-    /// Identifies the token in the call log
+    /// Identifies the token in the call log. Idempotency keys and the daily limit belong to the name
     #[arg(long, value_parser = parse_name)]
     name: String,
+}
+
+#[derive(clap::Args)]
+pub struct IssueArguments {
+    /// The token expires after this many days
+    #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u16).range(1..=730))]
+    days: u16,
+    /// Write the token to this new file, which only its owner can read, instead of printing it
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Add { target, read_only, accounts, max_call_amount, max_daily_amount } => {
-                let token = hex::encode(rand::random::<[u8; 32]>());
-                let (digest, accounts) =
-                    (compute_token_digest(&token), accounts.map(FromIterator::from_iter));
-                target.edit_file(|entry| {
+            Self::Add { target, issue, read_only, accounts, max_call_amount, max_daily_amount } => {
+                issue.issue_token(&target, |entry| {
                     ensure_input!(
                         matches!(entry, Entry::Vacant(_)),
-                        "token {} exists; revoke it first",
+                        "token {} exists; renew it, or revoke it first",
                         entry.key()
                     );
-                    entry.or_insert(Permissions {
-                        digest,
+                    Ok(entry.or_insert(Permissions {
                         read_only,
-                        accounts,
+                        accounts: accounts.map(FromIterator::from_iter),
                         max_call_amount,
                         max_daily_amount,
-                    });
-                    Ok(())
-                })?;
-                print_json(&json!({ "name": target.name, "token": token }))
+                        ..Permissions::default()
+                    }))
+                })
             }
+            Self::Renew { target, issue } => issue.issue_token(&target, |entry| {
+                let permissions = require_token(entry)?.into_mut();
+                let expires = permissions.expires.unwrap_or(Timestamp::MAX).min(compute_expiry(1));
+                permissions.replaced = Some(ReplacedToken { digest: permissions.digest, expires });
+                Ok(permissions)
+            }),
             Self::Revoke(target) => {
-                target.edit_file(|entry| match entry {
-                    Entry::Occupied(entry) => {
-                        entry.remove();
-                        Ok(())
-                    }
-                    Entry::Vacant(entry) => {
-                        Err(InputError(format!("no token is named {}", entry.key())))
-                    }
-                })?;
+                target.edit_file(|entry| require_token(entry).map(|entry| drop(entry.remove())))?;
                 print_json(&json!({ "name": target.name, "revoked": true }))
             }
         }
+    }
+}
+
+impl IssueArguments {
+    /// Gives a new token to the permissions that `select_permissions` returns.
+    fn issue_token(
+        &self,
+        target: &Target,
+        select_permissions: impl FnOnce(
+            Entry<'_, String, Permissions>,
+        ) -> Result<&mut Permissions, InputError>,
+    ) -> anyhow::Result<()> {
+        let (token, expires) = (hex::encode(rand::random::<[u8; 32]>()), compute_expiry(self.days));
+        let mut result = json!({ "name": target.name, "expires": expires });
+        // The token has a safe destination before it becomes valid.
+        let output = match &self.output {
+            Some(path) => {
+                ensure_input!(
+                    !path.exists() && *path != target.tokens,
+                    "--output {} exists; give a new file",
+                    path.display()
+                );
+                let mut file = NamedTempFile::new_in(get_parent(path)).blame_input("--output")?;
+                writeln!(file, "{token}")?;
+                file.as_file().sync_all()?;
+                Some((file, path))
+            }
+            None => {
+                let stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+                if stdout.metadata()?.is_file() {
+                    (stdout.set_permissions(PermissionsExt::from_mode(0o600))).blame_input(
+                        "cannot make the file of standard output private; give --output",
+                    )?;
+                }
+                result["token"] = token.as_str().into();
+                None
+            }
+        };
+        target.edit_file(|entry| {
+            let permissions = select_permissions(entry)?;
+            (permissions.digest, permissions.expires) =
+                (compute_token_digest(&token), Some(expires));
+            Ok(())
+        })?;
+        output.map(|(file, path)| file.persist_noclobber(path)).transpose()?;
+        print_json(&result)
     }
 }
 
@@ -97,6 +162,20 @@ impl Target {
         edit(file.tokens.entry(self.name.clone()))?;
         write_file(&self.tokens, toml::to_string(&file)?)
     }
+}
+
+fn require_token(
+    entry: Entry<'_, String, Permissions>,
+) -> Result<OccupiedEntry<'_, String, Permissions>, InputError> {
+    match entry {
+        Entry::Occupied(entry) => Ok(entry),
+        Entry::Vacant(entry) => Err(InputError(format!("no token is named {}", entry.key()))),
+    }
+}
+
+fn compute_expiry(days: u16) -> Timestamp {
+    let now = Timestamp::now();
+    now - SignedDuration::new(0, now.subsec_nanosecond()) + DAY * days.into()
 }
 
 fn parse_name(text: &str) -> Result<String, String> {

@@ -188,12 +188,15 @@ impl SubmissionArguments {
                 })
             }
             Some(Resolution::Expired) => CallResult::Expired,
-            Some(Resolution::Conflict) => {
-                bail!(InputError("--key was used for other operations, so nothing was paid now".to_owned()))
+            Some(Resolution::Conflict(_)) => {
+                bail!(InputError(
+                    "--key was used for other operations, so nothing was paid now".to_owned()
+                ))
             }
             Some(Resolution::Pruned) => CallResult::Unknown(
-                "nothing was sent, because --key may have been paid before the key retention, or in \
-                 history that the validators have pruned. Check a statement or an archive"
+                "nothing was sent, because --key may have been paid before the key retention, in \
+                 history that the validators have pruned, or by release 1. Check a statement or an \
+                 archive, and if it is unpaid, give a new UUIDv7 as --key"
                     .to_owned(),
             ),
             Some(Resolution::LimitExceeded { .. }) => unreachable!("the submission has no limit"),

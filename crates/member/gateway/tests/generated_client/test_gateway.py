@@ -90,6 +90,7 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual((record.owner, record.balance), (0, "0"))
         accounts = self.call_operation("list_accounts").accounts
         self.assertEqual(accounts[-1].account, record.account)
+        self.assertIsNone(self.call_operation("get_token").remaining_daily_amount)
         self.assertEqual(self.called_operations, set(self.operations))
 
     def test_errors_parse_as_problems(self):

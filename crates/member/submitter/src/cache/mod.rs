@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use silverbrook_types::{Height, KeyDigest, encode};
+use silverbrook_types::{Height, KeyDigest, Operation, encode};
 
 use super::key::{decode_time_prefix, encode_time_prefix};
+use super::release1::KeylessHistory;
 use super::{Annotation, Budget, CallRecord, Run, Submission, SubmitterError};
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
@@ -24,6 +25,9 @@ use super::{Annotation, Budget, CallRecord, Run, Submission, SubmitterError};
 const BLOCK_CACHE_BYTES: u64 = 512 << 20;
 /// A start replays the journals, which takes seconds at fjall's default of 512 MiB.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+/// The table files that a database keeps open. fjall's default of 900 would take the descriptors
+/// that a server has reserved for its connections.
+pub const MAX_CACHED_FILES: usize = 128;
 /// From this many records, one sorted table is cheaper than the journal and the memtable.
 const MIN_INGESTED_RECORDS: usize = 50_000;
 /// Bounds the time for which one batch holds the journal lock, which delays results.
@@ -61,6 +65,10 @@ enum Table {
     /// One entry that is written as a table. If a manifest is missing, fjall drops all tables and
     /// still replays the journal.
     Sentinel,
+    /// Operation to the time of its last execution without a key.
+    KeylessUses,
+    /// One [`KeylessHistory`], once `KeylessUses` is complete.
+    KeylessHistory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -122,6 +130,7 @@ impl KeyCache {
     fn open_database(directory: &Path, marker_path: &Path) -> Result<Self> {
         let is_new = !directory.exists();
         let builder = Database::builder(directory).cache_size(BLOCK_CACHE_BYTES);
+        let builder = builder.max_cached_files(Some(MAX_CACHED_FILES));
         let database = builder.max_journaling_size(MAX_JOURNAL_BYTES).open()?;
         let entries = database.keyspace("entries", KeyspaceCreateOptions::default)?;
         let sentinel = Table::Sentinel.encode_key(&[]);
@@ -189,7 +198,7 @@ impl KeyCache {
         records: &[(KeyDigest, CallRecord)],
         cursor: &mut LaneCursor,
     ) -> Result<()> {
-        let mut batch = self.database.batch();
+        let (mut batch, totals) = (self.database.batch(), self.compute_totals(records)?);
         let entries = (select_latest_records(records).into_iter())
             .map(|(key, record)| (Table::Records.encode_key(&key.0), encode(record)));
         if records.len() >= MIN_INGESTED_RECORDS {
@@ -201,7 +210,7 @@ impl KeyCache {
         } else {
             entries.for_each(|(key, value)| batch.insert(&self.entries, key, value));
         }
-        for (counter, total) in self.compute_totals(records)? {
+        for (counter, total) in totals {
             batch.insert(
                 &self.entries,
                 Table::Totals.encode_key(&encode(&counter)),
@@ -228,6 +237,24 @@ impl KeyCache {
         let mut batch = self.database.batch();
         keys.iter().for_each(|key| batch.remove(&self.entries, Table::Accepted.encode_key(&key.0)));
         Ok(batch.commit()?)
+    }
+
+    pub(super) fn read_keyless_use_ms(&self, operation: &Operation) -> Result<Option<u64>> {
+        self.read_value(Table::KeylessUses, &encode(operation))
+    }
+
+    pub(super) fn write_keyless_use(&self, operation: &Operation, time_ms: u64) -> Result<()> {
+        Ok(self
+            .entries
+            .insert(Table::KeylessUses.encode_key(&encode(operation)), encode(&time_ms))?)
+    }
+
+    pub(super) fn read_keyless_history(&self) -> Result<Option<KeylessHistory>> {
+        self.read_value(Table::KeylessHistory, &[])
+    }
+
+    pub(super) fn write_keyless_history(&self, history: KeylessHistory) -> Result<()> {
+        Ok(self.entries.insert(Table::KeylessHistory.encode_key(&[]), encode(&history))?)
     }
 
     /// 0 if the file is new or damaged.
@@ -292,11 +319,11 @@ impl KeyCache {
         records: &[(KeyDigest, CallRecord)],
     ) -> Result<impl Iterator<Item = (Counter, Total)>> {
         let mut totals = HashMap::<Counter, (Height, Total)>::new();
-        for (_, record) in records.iter().filter(|(_, record)| record.is_paid()) {
+        for (key, record) in records.iter().filter(|(_, record)| record.is_paid()) {
             let (counter, increment) = match record.annotation {
                 Some(Annotation::Spending(budget, amount)) => (Counter::Budget(budget), amount.0),
                 Some(Annotation::Run(run)) => (Counter::Run(run), 1),
-                None => continue,
+                Some(Annotation::Owner(_)) | None => continue,
             };
             let (counted_height, total) = match totals.entry(counter) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -305,8 +332,10 @@ impl KeyCache {
                     entry.insert((stored.height, stored))
                 }
             };
-            if record.height > *counted_height {
-                *total = Total { sum: total.sum.saturating_add(increment), height: record.height };
+            // A record at a counted height is new if it comes from a gap that is being filled.
+            if record.height > *counted_height || self.read_record(*key)?.is_none() {
+                total.sum = total.sum.saturating_add(increment);
+                total.height = total.height.max(record.height);
             }
         }
         Ok(totals.into_iter().map(|(counter, (_, total))| (counter, total)))
@@ -317,8 +346,9 @@ impl KeyCache {
     }
 
     fn read_value<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Result<Option<T>> {
-        let read =
-            || self.entries.get(table.encode_key(key))?.map(|it| decode_value(&it)).transpose();
+        let read = || {
+            self.entries.get(table.encode_key(key))?.map(|bytes| decode_value(&bytes)).transpose()
+        };
         self.mark_damage(read())
     }
 

@@ -2,6 +2,7 @@
 
 mod create;
 mod history;
+mod keys;
 mod outputs;
 mod payments;
 mod retention;

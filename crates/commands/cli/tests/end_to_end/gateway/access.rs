@@ -27,7 +27,7 @@ fn every_documented_operation_requires_the_token() {
     let (process, caller) = start_gateway(&workspace, CREATE);
     let document = send_once(caller.http.get(format!("{}/openapi.json", caller.url)));
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 7);
+    assert_eq!(paths.len(), 8);
     for (path, operations) in paths {
         let path = path.replace("{key}", "key").replace("{account}", "0");
         for method in operations.as_object().unwrap().keys() {
@@ -57,7 +57,7 @@ fn address_other_than_loopback_requires_tls() {
 }
 
 #[test]
-fn tls_serves_both_http_versions_and_no_cleartext() {
+fn tls_serves_both_http_versions_and_a_renewed_certificate_but_no_cleartext() {
     let workspace = create_workspace();
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     workspace.write_file("tls.crt", identity.cert.pem());
@@ -66,7 +66,7 @@ fn tls_serves_both_http_versions_and_no_cleartext() {
     workspace.expect_error(1, &swapped, "cannot load tls.key and tls.crt");
 
     let arguments = format!("{CREATE} --tls-certificate tls.crt --tls-key tls.key");
-    let (_process, caller) = start_gateway(&workspace, &arguments);
+    let (process, caller) = start_gateway(&workspace, &arguments);
     let root = Certificate::from_der(identity.cert.der()).unwrap();
     let create_builder = || Client::builder().no_proxy().tls_certs_only([root.clone()]);
     for (builder, version) in
@@ -79,6 +79,21 @@ fn tls_serves_both_http_versions_and_no_cleartext() {
     }
     let cleartext = caller.http.get(caller.url.replace("https:", "http:") + "/health");
     assert!(RUNTIME.block_on(async { cleartext.send().await }).is_err());
+
+    let renewed = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let is_served = |root: &Certificate| {
+        let http = Client::builder().no_proxy().tls_certs_only([root.clone()]).build().unwrap();
+        RUNTIME.block_on(async { http.get(format!("{}/health", caller.url)).send().await }).is_ok()
+    };
+    workspace.write_file("tls.crt", renewed.cert.pem());
+    wait_until("the mismatch is logged", || {
+        process.read_log().contains("previous certificate stays")
+    });
+    assert!(is_served(&root));
+    workspace.write_file("tls.key", renewed.signing_key.serialize_pem());
+    wait_until("the new certificate is served", || {
+        is_served(&Certificate::from_der(renewed.cert.der()).unwrap())
+    });
 }
 
 #[test]
@@ -102,8 +117,10 @@ fn data_directory_is_private_exclusive_and_bound_to_one_member() {
     workspace.expect_error(2, &restart, "format version 2");
     workspace.write_file("data/identity", identity);
     let data_directory = workspace.get_path("data");
-    set_permissions(&data_directory, Permissions::from_mode(0o750)).unwrap();
-    workspace.expect_error(2, &restart, "has mode 750");
+    set_permissions(&data_directory, Permissions::from_mode(0o770)).unwrap();
+    start_gateway(&workspace, RESTART);
+    set_permissions(&data_directory, Permissions::from_mode(0o755)).unwrap();
+    workspace.expect_error(2, &restart, "has mode 755");
     std::fs::remove_dir_all(&data_directory).unwrap();
     start_gateway(&workspace, RESTART);
 }
@@ -140,7 +157,7 @@ fn invalid_submission_is_refused_and_leaves_its_key_unused() {
         assert_eq!(get_code("key", json!({ "transfers": transfers }).to_string()), expected_code);
     }
     let body = create_body(0, 1, 1).to_string();
-    for key in ["", "two words", &"k".repeat(256)] {
+    for key in ["", "two words", "\"k1\";try=2", &"k".repeat(256)] {
         assert_eq!(get_code(key, body.clone()), "malformed", "{key}");
     }
     let pad_body = |length: usize| body.clone() + &" ".repeat(length - body.len());

@@ -145,12 +145,13 @@ fn expired_submission_executes_once_after_a_retry() {
     wait_until("the submission resolves", || get_code() != "result_pending");
     assert_eq!(get_code(), "request_expired");
     assert_eq!(caller.get_balance(1), 0);
-    assert_eq!(caller.post_transfers("key", create_body(0, 1, 8))["code"], "request_conflict");
 
-    let saved = caller.post_transfers("key", &body);
+    // The ledger has no record of the key, so another gateway would accept any body for it.
+    let saved = caller.post_transfers("key", create_body(0, 1, 8));
     assert_eq!(saved["results"][0]["status"], "applied");
-    assert_eq!(caller.post_transfers("key", &body), saved);
-    assert_eq!(caller.get_balance(1), 7);
+    assert_eq!(caller.post_transfers("key", create_body(0, 1, 8)), saved);
+    assert_eq!(caller.post_transfers("key", &body)["code"], "request_conflict");
+    assert_eq!(caller.get_balance(1), 8);
 }
 
 #[test]

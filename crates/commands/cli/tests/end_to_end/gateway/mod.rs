@@ -3,6 +3,7 @@
 mod access;
 mod exactly_once;
 mod month_end;
+mod system_faults;
 mod tokens;
 mod trading;
 
@@ -39,6 +40,11 @@ fn start_gateway_in(
 ) -> (Process, Caller) {
     let command = COMMAND.replace("--data-dir data", &format!("--data-dir {data_directory}"));
     let process = workspace.start_command(&format!("{command} {arguments}"));
+    let caller = connect_caller(workspace, &process);
+    (process, caller)
+}
+
+fn connect_caller(workspace: &Workspace, process: &Process) -> Caller {
     let mut announcement = None;
     wait_until("the gateway listens", || {
         let log = process.read_log();
@@ -46,12 +52,11 @@ fn start_gateway_in(
         announcement = log.lines().find_map(|line| serde_json::from_str::<Value>(line).ok());
         announcement.is_some()
     });
-    let caller = Caller {
+    Caller {
         http: Client::builder().no_proxy().tls_certs_only([]).build().unwrap(),
         url: announcement.unwrap()["url"].as_str().unwrap().to_owned(),
         token: workspace.read_file("token").trim().to_owned(),
-    };
-    (process, caller)
+    }
 }
 
 fn create_body(from: u32, to: u32, amount: u64) -> Value {
@@ -96,11 +101,21 @@ impl Caller {
         call.body(body.to_string())
     }
 
+    fn read_readiness(&self) -> (u16, String) {
+        let call = self.http.get(format!("{}/ready", self.url));
+        let response = RUNTIME.block_on(async { call.send().await }).unwrap();
+        (response.status().as_u16(), RUNTIME.block_on(response.text()).unwrap())
+    }
+
     pub fn wait_until_ready(&self) {
-        wait_until("the gateway is ready", || {
-            let call = self.http.get(format!("{}/ready", self.url));
-            RUNTIME.block_on(async { call.send().await }).unwrap().status().is_success()
-        });
+        wait_until("the gateway is ready", || self.read_readiness().0 == 200);
+    }
+
+    fn wait_until_unready(&self, cause: &str) {
+        wait_until(
+            &format!("/ready names {cause}"),
+            || matches!(self.read_readiness(), (503, text) if text.contains(cause)),
+        );
     }
 
     pub fn get_bytes(&self, path: &str) -> Vec<u8> {

@@ -1,0 +1,80 @@
+//! A gateway that cannot pay is not ready, says why, and recovers by itself.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::{COMMAND, CREATE, RESTART, connect_caller, create_body, send_once, start_gateway};
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+#[test]
+fn gateway_is_not_ready_without_its_call_log_or_a_quorum() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let (process, caller) = start_gateway(&workspace, &format!("{CREATE} --call-log calls.log"));
+    let pay_key = |key| caller.post_transfers(key, create_body(0, 1, 1));
+    let link_log = |target| {
+        std::os::unix::fs::symlink(target, workspace.get_path("link")).unwrap();
+        fs::rename(workspace.get_path("link"), workspace.get_path("calls.log")).unwrap();
+    };
+    fs::hard_link(workspace.get_path("calls.log"), workspace.get_path("rotated.log")).unwrap();
+    link_log("missing/calls.log");
+    wait_until("the log fails to reopen", || process.read_log().contains("cannot reopen"));
+    let saved = pay_key("first");
+    assert_eq!(workspace.read_file("rotated.log").lines().count(), 2);
+
+    link_log("/dev/full");
+    wait_until("a call is refused", || pay_key("first")["code"] == "not_ready");
+    assert_eq!(pay_key("second")["code"], "not_ready");
+    caller.wait_until_unready("call log");
+    assert!(String::from_utf8(caller.get_bytes("/metrics")).unwrap().contains("call_log_failed 1"));
+    link_log("rotated.log");
+    caller.wait_until_ready();
+    assert_eq!(caller.get_json("/v1/submissions/second")["code"], "unknown_request");
+    let log = workspace.read_file("rotated.log");
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(lines.len(), 2 * lines.iter().filter(|line| line["event"] == "transfers").count());
+
+    devnet.kill_validators(&[1, 2, 3]);
+    assert_eq!(caller.get_json("/v1/submissions/second?wait_ms=0")["code"], "not_ready");
+    caller.wait_until_unready("quorum");
+    assert_eq!(pay_key("first"), saved);
+    (1..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    caller.wait_until_ready();
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn wrong_clock_is_named_and_leaves_no_call_that_is_paid_later() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    for (offset, key) in [("+1d", "ahead"), ("-1d", "behind")] {
+        devnet.kill_validators(&[0, 1, 2, 3]);
+        let command = format!(
+            "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME={offset} \
+             FAKETIME_DONT_FAKE_MONOTONIC=1 {} {COMMAND} {CREATE} --expiry 5",
+            env!("CARGO_BIN_EXE_silverbrook")
+        );
+        let process = workspace.start_process(command.split(' '));
+        let caller = connect_caller(&workspace, &process);
+        let post_key = |key| {
+            send_once(caller.create_post("/v1/transfers?wait_ms=0", key, create_body(0, 1, 1)))
+        };
+        assert_eq!(post_key(key)["code"], "result_pending");
+        (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+        caller.wait_until_unready(&format!(" s {key}"));
+        assert!(post_key("new")["detail"].as_str().unwrap().starts_with("this host's clock"));
+        drop(process);
+
+        let (_process, caller) = start_gateway(&workspace, RESTART);
+        let look_up_key = || caller.get_json(&format!("/v1/submissions/{key}"))["code"].take();
+        wait_until("the call is dropped", || {
+            let code = look_up_key();
+            code == "request_expired" || code == "unknown_request"
+        });
+        assert_eq!(
+            caller.post_transfers(key, create_body(0, 1, 2))["results"][0]["status"],
+            "applied"
+        );
+    }
+}

@@ -1,0 +1,228 @@
+//! The answer for one token's idempotency key, from the ledger or from release 1's database.
+//!
+//! The first token that uses a key gets it as it is, and the ledger records that owner. Any other
+//! token then gets the key in a namespace of its own. Commands and earlier releases record no
+//! owner and use no namespace, so the ledger still excludes a second payment between them and a token.
+
+use std::time::Duration;
+
+use silverbrook_api::{Cursor, Problem};
+use silverbrook_client::ProofFile;
+use silverbrook_submitter::{CallHandle, CallRecord, IdempotencyKey, Resolution};
+use silverbrook_types::Call;
+use tokio::time::Instant;
+
+use crate::GatewayError;
+use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
+use crate::release1::{Location, Release1Store};
+use crate::state::GatewayState;
+use crate::tokens::Token;
+
+type Result<T, E = GatewayError> = std::result::Result<T, E>;
+
+pub enum KeyStatus {
+    Unused,
+    Pending,
+    Resolved(Resolution),
+}
+
+/// One HTTP call's use of a key.
+pub struct KeyAccess<'a> {
+    gateway: &'a GatewayState,
+    token: &'a Token,
+    key: &'a IdempotencyKey,
+    deadline: Instant,
+}
+
+impl<'a> KeyAccess<'a> {
+    pub fn new(
+        gateway: &'a GatewayState,
+        token: &'a Token,
+        key: &'a IdempotencyKey,
+        timeout: Duration,
+    ) -> Self {
+        Self { gateway, token, key, deadline: Instant::now() + timeout }
+    }
+
+    // The rare cases are boxed, because every call would otherwise hold their large futures.
+    pub async fn submit_call(&self, call: Call) -> Result<KeyStatus, Problem> {
+        if let Err(refusal) = self.token.check_call(&call) {
+            return Box::pin(self.find_earlier_result(&call)).await?.ok_or(refusal);
+        }
+        if (self.find_release1_call()?.is_some() || self.is_below_horizon())
+            && let Some(status) = Box::pin(self.repeat_release1_call(&call)).await?
+        {
+            return Ok(status);
+        }
+        let status = self.send_call(self.key, call.clone()).await?;
+        let is_collision = match &status {
+            // The same UUID with the same body is a retry, whichever token sends it.
+            KeyStatus::Resolved(Resolution::Saved(record)) => {
+                self.is_foreign(record) && !self.key.is_uuid()
+            }
+            KeyStatus::Resolved(Resolution::Conflict(record)) => self.is_foreign(record),
+            _ => false,
+        };
+        if is_collision {
+            return Ok(self.send_call(&self.key.with_namespace(self.token.owner), call).await?);
+        }
+        Ok(status)
+    }
+
+    pub async fn find_call(&self) -> Result<KeyStatus, Problem> {
+        let first = self.find_first_use().await?;
+        let record =
+            first.get_record().filter(|record| record.get_owner() != Some(self.token.owner));
+        let is_foreign = record.is_some_and(|record| self.is_foreign(record));
+        let may_be_pruned = first.get_record().is_none()
+            && self.gateway.submitter.get_status().gap_end_ms.is_some();
+        if is_foreign || may_be_pruned {
+            let own = self.find_key(&self.key.with_namespace(self.token.owner)).await?;
+            // A read-only token has no keys of its own, and reads the same transfers in statements.
+            let may_see_first = !is_foreign || self.key.is_uuid() || self.token.is_read_only();
+            if !may_see_first
+                || !matches!(own, KeyStatus::Unused | KeyStatus::Resolved(Resolution::Pruned))
+            {
+                return Ok(own);
+            }
+        }
+        if let Some(record) = record.filter(|_| self.token.has_account_limit()) {
+            self.fetch_receipt(record).await?;
+        }
+        Ok(first)
+    }
+
+    /// Fails unless the token made the call, or has each account that it debits.
+    pub async fn fetch_receipt(&self, record: &CallRecord) -> Result<ProofFile, Problem> {
+        let client = &self.gateway.client;
+        match self
+            .find_release1_call()?
+            .filter(|(_, location)| location.request_id == record.request_id)
+        {
+            // The certificate of such a request commits only to the whole request.
+            Some((store, _)) => {
+                let request = store.read_request(record.request_id)?.request;
+                self.token.check_debits(&request.operations)?;
+                let receipt = client.get_receipt(request, READ_TIMEOUT).await;
+                Ok(ProofFile::from_receipt(
+                    client.epochs(),
+                    &receipt.map_err(describe_client_error)?,
+                ))
+            }
+            None => {
+                let position = Cursor { height: record.height, index: record.first_index };
+                let call =
+                    client.get_call_receipt(self.gateway.member, position, READ_TIMEOUT).await;
+                let call = call.map_err(describe_client_error)?;
+                if record.get_owner() != Some(self.token.owner) {
+                    self.token.check_debits(&call.receipt().leaf.call.operations)?;
+                }
+                Ok(ProofFile::from_call(client.epochs(), &call))
+            }
+        }
+    }
+
+    /// The status of `call` if it was accepted before the token's limits came to exclude it.
+    async fn find_earlier_result(&self, call: &Call) -> Result<Option<KeyStatus>, Problem> {
+        let status = self.find_call().await?;
+        let is_accepted = match status.get_record() {
+            Some(record) => {
+                record.content_digest == call.compute_content_digest()
+                    || self
+                        .find_release1_call()?
+                        .is_some_and(|(_, location)| location.has_call(call))
+            }
+            None => matches!(status, KeyStatus::Pending),
+        };
+        Ok(is_accepted.then_some(status))
+    }
+
+    /// `None` if the ledger's record of the key decides.
+    async fn repeat_release1_call(&self, call: &Call) -> Result<Option<KeyStatus>> {
+        let Some((store, location)) = self.find_release1_call()? else {
+            let status = self.find_first_use().await?;
+            return Ok(matches!(status, KeyStatus::Resolved(Resolution::Pruned)).then_some(status));
+        };
+        let resolution = match store.wait_for_resolution(&location, self.get_timeout()).await? {
+            Some(Resolution::Expired) => return Ok(None),
+            Some(Resolution::Saved(record)) if !location.has_call(call) => {
+                Some(Resolution::Conflict(record))
+            }
+            resolution => resolution,
+        };
+        Ok(Some(self.record_resolution(resolution).await))
+    }
+
+    async fn find_first_use(&self) -> Result<KeyStatus> {
+        let status_if_unused = match self.find_release1_call()? {
+            Some((store, location)) => {
+                match store.wait_for_resolution(&location, self.get_timeout()).await? {
+                    Some(Resolution::Expired) => KeyStatus::Resolved(Resolution::Expired),
+                    resolution => return Ok(self.record_resolution(resolution).await),
+                }
+            }
+            None if self.is_below_horizon() => KeyStatus::Resolved(Resolution::Pruned),
+            None => KeyStatus::Unused,
+        };
+        Ok(match self.find_key(self.key).await? {
+            KeyStatus::Unused => status_if_unused,
+            status => status,
+        })
+    }
+
+    async fn find_key(&self, key: &IdempotencyKey) -> Result<KeyStatus> {
+        Ok(
+            match self
+                .gateway
+                .submitter
+                .find_call(key, self.get_timeout().max(MIN_READ_TIMEOUT))
+                .await?
+            {
+                Some(handle) => self.wait_for_status(&handle).await,
+                None => KeyStatus::Unused,
+            },
+        )
+    }
+
+    async fn send_call(&self, key: &IdempotencyKey, call: Call) -> Result<KeyStatus> {
+        let handle = self.gateway.submitter.submit_call(self.token.create_submission(key, call))?;
+        Ok(self.wait_for_status(&handle).await)
+    }
+
+    async fn wait_for_status(&self, handle: &CallHandle) -> KeyStatus {
+        let resolution =
+            self.gateway.submitter.wait_for_resolution(handle, self.get_timeout()).await;
+        self.record_resolution(resolution).await
+    }
+
+    /// Keeps every later read, also after a restart, at least as new as a saved result.
+    async fn record_resolution(&self, resolution: Option<Resolution>) -> KeyStatus {
+        if let Some(Resolution::Saved(record)) = &resolution {
+            self.gateway.submitter.record_height(record.height).await;
+        }
+        resolution.map_or(KeyStatus::Pending, KeyStatus::Resolved)
+    }
+
+    fn find_release1_call(&self) -> Result<Option<(&Release1Store, Location)>> {
+        let Some(store) = &self.gateway.release1_store else { return Ok(None) };
+        Ok(store.find_location(self.key)?.map(|location| (store, location)))
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
+    }
+
+    fn is_below_horizon(&self) -> bool {
+        self.key.get_time_ms().is_some_and(|time_ms| time_ms < self.gateway.horizon_ms)
+    }
+
+    fn is_foreign(&self, record: &CallRecord) -> bool {
+        record.get_owner().is_some_and(|owner| owner != self.token.owner)
+    }
+}
+
+impl KeyStatus {
+    fn get_record(&self) -> Option<&CallRecord> {
+        if let Self::Resolved(Resolution::Saved(record)) = self { Some(record) } else { None }
+    }
+}

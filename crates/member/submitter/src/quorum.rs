@@ -1,0 +1,218 @@
+//! What no certificate shows: that a height is the newest, and what time it is on an idle ledger.
+//!
+//! Both come from the validators' status reports. One report decides only whether the submitter is
+//! ready. A statement that a key is unused needs the reports of a quorum.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use silverbrook_api::{NodeStatus, paths};
+use silverbrook_client::{Endpoint, get_unix_time_ms};
+use silverbrook_types::Height;
+use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{Result, State, SubmitterError};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Other validators are probed if the last usable one gives no usable report within this time.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const PROBE_SAMPLE_SIZE: usize = 16;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long one report keeps the submitter ready.
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// A validator whose work has waited this long cannot get a request saved.
+const MAX_STALL_MS: u64 = 10_000;
+/// The least time between two confirmations, per validator. Each calls every validator, so with one
+/// submitter per member a validator gets at most 1,000 calls a second.
+const CONFIRMATION_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct QuorumMonitor {
+    /// The latest report of a validator that has a quorum.
+    report: watch::Sender<Option<ClockReport>>,
+    /// Why a validator last gave no usable report.
+    last_error: Mutex<Option<String>>,
+    confirmation_requested: Notify,
+    /// The cache holds every call that was saved before this time. Only waiters subscribe.
+    confirmed_at: watch::Sender<Option<Instant>>,
+}
+
+/// A validator's clock, which it read between the two instants.
+#[derive(Clone, Copy)]
+struct ClockReport {
+    unix_ms: u64,
+    sent_at: Instant,
+    received_at: Instant,
+}
+
+impl QuorumMonitor {
+    pub fn check_quorum(&self) -> Result<()> {
+        let is_recent = self.report.borrow().is_some_and(ClockReport::is_recent);
+        is_recent.then_some(()).ok_or_else(|| self.create_quorum_error())
+    }
+
+    /// Fails if requests that are signed with `expiry` by the local clock would not be ordered.
+    pub fn check_clock(&self, expiry: Duration) -> Result<()> {
+        self.report.borrow().map_or(Ok(()), |report| report.check_clock(expiry))
+    }
+
+    pub async fn wait_for_quorum(&self) {
+        _ = self
+            .report
+            .subscribe()
+            .wait_for(|report| report.is_some_and(ClockReport::is_recent))
+            .await;
+    }
+
+    pub async fn wait_for_correct_clock(&self, expiry: Duration) {
+        let is_correct = |report: ClockReport| report.check_clock(expiry).is_ok();
+        _ = self.report.subscribe().wait_for(|report| report.is_some_and(is_correct)).await;
+    }
+
+    /// Completes once the cache holds every call that was saved before this one began.
+    pub async fn wait_for_confirmation(&self) {
+        let (start, mut confirmed_at) = (Some(Instant::now()), self.confirmed_at.subscribe());
+        self.confirmation_requested.notify_one();
+        _ = confirmed_at.wait_for(|&time| time > start).await;
+    }
+
+    pub fn create_quorum_error(&self) -> SubmitterError {
+        let cause = self.last_error.lock().clone();
+        SubmitterError::NoQuorum(cause.unwrap_or_else(|| "the validators are slow".to_owned()))
+    }
+
+    /// Returns whether `report` agrees with the local clock. One that does not replaces no recent
+    /// one that does, so a faulty validator cannot make the submitter refuse calls.
+    fn record_report(&self, report: ClockReport, expiry: Duration) -> bool {
+        let is_agreeing =
+            |report: ClockReport| report.is_recent() && report.check_clock(expiry).is_ok();
+        self.report.send_modify(|stored| {
+            if is_agreeing(report) || !stored.is_some_and(is_agreeing) {
+                *stored = Some(report);
+            }
+        });
+        is_agreeing(report)
+    }
+
+    /// `None` unless the validator is in contact with a quorum that finalizes batches.
+    async fn fetch_status(&self, endpoint: &Endpoint) -> Option<NodeStatus> {
+        let (url, read) = (endpoint.url(), endpoint.get_json::<NodeStatus>(paths::STATUS));
+        let error = match timeout(STATUS_TIMEOUT, read).await {
+            Err(_) => format!("{url} did not respond within {STATUS_TIMEOUT:?}"),
+            Ok(Err(error)) => error.to_string(),
+            Ok(Ok(status))
+                if status.is_ready
+                    && status.validators.quorum_margin >= 0
+                    && status.stalled_ms < MAX_STALL_MS =>
+            {
+                return Some(status);
+            }
+            Ok(Ok(status)) => {
+                format!(
+                    "{url} reports: {:?}",
+                    status.find_critical_problem().unwrap_or("No quorum.")
+                )
+            }
+        };
+        *self.last_error.lock() = Some(error);
+        None
+    }
+}
+
+impl ClockReport {
+    fn is_recent(self) -> bool {
+        self.received_at.elapsed() < REPORT_LIFETIME
+    }
+
+    fn check_clock(self, expiry: Duration) -> Result<()> {
+        let extrapolate =
+            |start: Instant| self.unix_ms.saturating_add(start.elapsed().as_millis() as u64);
+        let (earliest_ms, local_ms) = (extrapolate(self.received_at), get_unix_time_ms());
+        let lead_ms = local_ms.saturating_sub(extrapolate(self.sent_at));
+        let (lag_ms, expiry_ms) = (earliest_ms.saturating_sub(local_ms), expiry.as_millis() as u64);
+        if lead_ms + expiry_ms > MAX_EXPIRY_MS {
+            Err(SubmitterError::Clock { seconds: lead_ms / 1000, direction: "ahead of" })
+        } else if lag_ms > (expiry_ms / 2).max(MAX_CLOCK_DRIFT_MS) {
+            Err(SubmitterError::Clock { seconds: lag_ms / 1000, direction: "behind" })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
+    let mut preferred = state.client.endpoints().get(state.signer.member().as_usize()).cloned();
+    let (monitor, expiry) = (&state.quorum, state.config.expiry);
+    loop {
+        let endpoints = list_endpoints(&state);
+        let sample: Vec<_> =
+            endpoints.sample(&mut rand::rng(), PROBE_SAMPLE_SIZE).cloned().collect();
+        let first = preferred.take().filter(Endpoint::has_url);
+        let hedge_delay = if first.is_some() { PROBE_HEDGE_DELAY } else { Duration::ZERO };
+        let start_probe = |endpoint: Endpoint, delay| {
+            Box::pin(async move {
+                sleep(delay).await;
+                let sent_at = Instant::now();
+                let unix_ms = monitor.fetch_status(&endpoint).await.ok_or(())?.clock.unix_ms;
+                let report = ClockReport { unix_ms, sent_at, received_at: Instant::now() };
+                monitor.record_report(report, expiry).then_some(endpoint).ok_or(())
+            })
+        };
+        let mut probes =
+            Vec::from_iter(first.map(|endpoint| start_probe(endpoint, Duration::ZERO)));
+        probes.extend(sample.into_iter().map(|endpoint| start_probe(endpoint, hedge_delay)));
+        if !probes.is_empty() {
+            preferred = select_ok(probes).await.ok().map(|(endpoint, _)| endpoint);
+        }
+        sleep(if preferred.is_some() { PROBE_INTERVAL } else { PROBE_INTERVAL / 2 }).await;
+    }
+}
+
+/// A quorum has voted for each saved height, and any two quorums share a correct validator. So the
+/// cache is complete once it has reached the ordered height of each validator of some quorum.
+pub(crate) async fn confirm_heights(state: Arc<State>) -> Result<()> {
+    let monitor = &state.quorum;
+    loop {
+        monitor.confirmation_requested.notified().await;
+        let (start, endpoints) = (Instant::now(), list_endpoints(&state));
+        let committee = state.client.committee();
+        // A profile that lists only some validators trusts half of those.
+        let required_count = (endpoints.len() + committee.quorum())
+            .saturating_sub(committee.size())
+            .max(endpoints.len().div_ceil(2));
+        let confirmations: FuturesUnordered<_> =
+            endpoints.iter().map(|endpoint| reach_ordered_height(&state, endpoint)).collect();
+        tokio::select! {
+            _ = confirmations.take(required_count).count() => {
+                monitor.confirmed_at.send_replace(Some(start));
+            }
+            () = monitor.confirmed_at.closed() => {}
+        }
+        sleep_until(start + CONFIRMATION_INTERVAL_PER_VALIDATOR * endpoints.len() as u32).await;
+    }
+}
+
+/// Asks again while it waits, because a change of leader may discard ordered batches.
+async fn reach_ordered_height(state: &State, endpoint: &Endpoint) {
+    let mut target = Height(u64::MAX);
+    loop {
+        let Some(NodeStatus { heights, .. }) = state.quorum.fetch_status(endpoint).await else {
+            sleep(PROBE_INTERVAL).await;
+            continue;
+        };
+        target = target.min(heights.ordered.max(heights.finalized));
+        if timeout(2 * PROBE_INTERVAL, state.wait_for_height(target)).await.is_ok() {
+            return;
+        }
+    }
+}
+
+fn list_endpoints(state: &State) -> Vec<Endpoint> {
+    state.client.endpoints().iter().filter(|endpoint| endpoint.has_url()).cloned().collect()
+}
