@@ -96,19 +96,25 @@ impl Injector<'_> {
     ) -> anyhow::Result<()> {
         self.wait_for_recovery().await?;
         self.hold_state(self.fault_duration.mul_f64(rng.random())).await?;
-        let targets = self.select_targets(fault, rng).await;
-        if targets.is_empty() {
-            tracing::warn!("skipping {fault:?}: no fault budget is left for it");
-            return self.hold_state(self.fault_duration).await;
-        }
+        let targets = self.select_targets(fault, rng).await?;
         tracing::info!("injecting {fault:?} into validators {}", targets.iter().join(", "));
         let mut fault_rng = Xoshiro256PlusPlus::seed_from_u64(rng.random());
         let result = self.inject_fault(fault, &targets, &mut fault_rng).await;
         result.with_context(|| format!("during {fault:?}"))
     }
 
+    /// The number of validators that `fault` may affect. A run that skipped it would pass untested.
+    pub fn require_fault_budget(&self, fault: impl std::fmt::Debug) -> anyhow::Result<usize> {
+        let count = self.get_fault_budget();
+        ensure!(
+            count > 0,
+            "the byzantine validators leave no fault budget for {fault:?}; add validators, or select other faults"
+        );
+        Ok(count)
+    }
+
     /// How many honest validators may fail beside the byzantine ones.
-    pub fn get_fault_budget(&self) -> usize {
+    fn get_fault_budget(&self) -> usize {
         let byzantine_count = self.entries.iter().filter(|entry| entry.is_byzantine()).count();
         self.get_max_faulty().saturating_sub(byzantine_count)
     }
@@ -119,14 +125,18 @@ impl Injector<'_> {
     }
 
     /// Half of the faults include the leader.
-    async fn select_targets(&self, fault: Fault, rng: &mut impl RngExt) -> Vec<ValidatorIndex> {
+    async fn select_targets(
+        &self,
+        fault: Fault,
+        rng: &mut impl RngExt,
+    ) -> anyhow::Result<Vec<ValidatorIndex>> {
         let mut targets = list_honest_validators(self.entries);
         let count = match fault {
             Fault::KillAll => targets.len(),
             Fault::KillQuorum | Fault::PauseQuorum | Fault::DiskFullQuorum => {
                 self.get_max_faulty() + 1
             }
-            _ => self.get_fault_budget(),
+            _ => self.require_fault_budget(fault)?,
         };
         targets.shuffle(rng);
         if let (true, Some(&source)) = (rng.random(), targets.choose(rng)) {
@@ -134,7 +144,7 @@ impl Injector<'_> {
             let leader = status.map(|status| status.leader);
             targets.sort_by_key(|&validator| Some(validator) != leader);
         }
-        targets.into_iter().take(count).collect()
+        Ok(targets.into_iter().take(count).collect())
     }
 
     async fn inject_fault(

@@ -23,6 +23,10 @@ pub enum Promise {
     PaidOnce,
     /// Each result that a gateway or command reported is the ledger's.
     TrueResult,
+    /// A call that a gateway refuses for good never executes, and the ledger shows the cause.
+    FinalRefusal,
+    /// A token pays no more than its daily limit, over all gateways.
+    LimitKept,
     /// Feeds and statements equal the ledger.
     TrueHistory,
     /// Each validator keeps every unpruned height, and its backup every height.

@@ -103,6 +103,10 @@ fn each_payment_is_made_once_through_faults_of_gateways_and_history() {
         "--faults kill-all --history-faults restore,damage-backup",
     );
     assert_eq!((&result["violation_count"], &result["history_copies"]), (&0.into(), &8.into()));
+    assert_eq!(result["faults"]["NetworkPartition"], 1);
+    for refusal in ["limit_exceeded", "request_conflict"] {
+        assert!(result["calls"]["gateway"][refusal].as_u64().unwrap() > 0);
+    }
     for interface in ["gateway", "submit", "transfer"] {
         assert!(result["calls"][interface]["saved"].as_u64().unwrap() > 0);
     }
@@ -111,16 +115,33 @@ fn each_payment_is_made_once_through_faults_of_gateways_and_history() {
     );
 }
 
-#[test]
-fn payments_test_detects_a_second_payment_a_false_result_and_a_lost_height() {
+fn list_broken_promises(script: &str, faults: &str) -> Vec<String> {
     use std::os::unix::fs::PermissionsExt;
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    workspace
-        .write_file("faulty", FAULTY_PRODUCT.replace("BINARY", env!("CARGO_BIN_EXE_silverbrook")));
+    workspace.write_file("faulty", script.replace("BINARY", env!("CARGO_BIN_EXE_silverbrook")));
     std::fs::set_permissions(workspace.get_path("faulty"), PermissionsExt::from_mode(0o700))
         .unwrap();
-    let arguments = "--binary faulty --faults pause --gateway-faults --history-faults";
-    let result = run_payments_test(&workspace, 1, arguments);
-    let promises: Vec<_> = result["violation_counts"].as_object().unwrap().keys().collect();
-    assert_eq!(promises, ["PaidOnce", "TrueResult", "HistoryKept"], "{result}");
+    let arguments = format!("--binary faulty {faults} --gateway-faults --history-faults");
+    let result = run_payments_test(&workspace, 1, &arguments);
+    result["violation_counts"].as_object().unwrap().keys().cloned().collect()
+}
+
+#[test]
+fn payments_test_detects_a_second_payment_a_false_result_and_a_lost_height() {
+    let promises = list_broken_promises(FAULTY_PRODUCT, "--faults pause --network-faults");
+    assert_eq!(promises, ["PaidOnce", "TrueResult", "HistoryKept"]);
+}
+
+/// Each member's first gateway has a lower daily limit than was set, and its second a higher one.
+const FAULTY_LIMITS: &str = r#"#!/usr/bin/env bash
+if [[ $1 == gateway ]]; then
+  [[ $PWD == *-0 ]] && limit=100 || limit=900
+  sed "s/\"400\"/\"$limit\"/" ../tokens.toml >tokens.toml
+fi
+exec "BINARY" "${@/#..\/tokens.toml/tokens.toml}"
+"#;
+
+#[test]
+fn payments_test_detects_a_false_refusal_and_an_exceeded_limit() {
+    assert_eq!(list_broken_promises(FAULTY_LIMITS, "--faults"), ["FinalRefusal", "LimitKept"]);
 }

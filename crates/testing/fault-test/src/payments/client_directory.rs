@@ -19,7 +19,17 @@ pub struct ClientDirectory {
 
 impl ClientDirectory {
     pub fn create(run: &Run, name: &str, member: MemberIndex) -> anyhow::Result<Self> {
-        let urls: Vec<_> = run.manifest.validators.iter().map(|entry| &entry.api_url).collect();
+        let urls: Vec<_> =
+            run.manifest.validators.iter().map(|entry| entry.api_url.clone()).collect();
+        Self::create_with_urls(run, name, member, &urls)
+    }
+
+    pub fn create_with_urls(
+        run: &Run,
+        name: &str,
+        member: MemberIndex,
+        urls: &[String],
+    ) -> anyhow::Result<Self> {
         let profile = toml::to_string(&serde_json::json!({
             "genesis_root": run.manifest.genesis_root,
             "genesis_file": run.directory.get_genesis_directory().get_descriptor_path(),

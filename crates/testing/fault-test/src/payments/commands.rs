@@ -87,12 +87,7 @@ impl<'a> CommandUser<'a> {
                 self.interrupt_and_rerun(Interface::Transfer, &indices).await?;
             }
             Scenario::GatewayKey => {
-                let is_candidate = |payment: &Payment| {
-                    payment.member == self.member
-                        && payment.key.is_some()
-                        && payment.transfers.len() == 1
-                };
-                let index = self.run.record.lock().payments.iter().rposition(is_candidate);
+                let index = self.run.record.lock().find_repeatable_payment(self.member);
                 if let Some(index) = index {
                     self.pay_until_final(Interface::Transfer, &[index], "").await?;
                 }

@@ -1,11 +1,13 @@
 //! A trading system behind a load balancer: it retries each key on either gateway until it has a result.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use itertools::Itertools;
 use rand::RngExt;
+use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -16,7 +18,9 @@ use tokio::time::{interval, sleep};
 use uuid::Uuid;
 
 use super::gateways::{GATEWAY_COUNT, GatewayPair, GatewayUrls};
-use super::record::{Call, Interface, OVERDRAFT, Payment, Response, SavedTransfer};
+use super::record::{
+    Call, Constraint, Interface, OVERDRAFT, Payment, Refusal, Response, SavedTransfer,
+};
 use super::{POLL_INTERVAL, Rng, Run};
 use crate::requests::draw_skewed_index;
 
@@ -27,12 +31,18 @@ const MAX_UNRESOLVED_KEYS: usize = 16_384;
 /// About this many keys of each member, spread over the run, are sent again to each gateway at the end.
 const FINAL_RETRY_COUNT: usize = 2_000;
 const FINAL_RETRY_CONCURRENCY: usize = 256;
+/// Every limited token uses the same keys.
+const KEYS_PER_LIMITED_TOKEN: usize = 16;
+/// This many calls of a limited token start together.
+const LIMITED_CALLS_PER_BURST: usize = 4;
 
 pub struct GatewayClient {
     pub member: MemberIndex,
     run: Arc<Run>,
     http: reqwest::Client,
     token: String,
+    limited_tokens: Arc<[String]>,
+    limited_payment_count: AtomicUsize,
     urls: GatewayUrls,
 }
 
@@ -86,6 +96,31 @@ pub async fn send_keys(run: &Run, clients: &[Arc<GatewayClient>], rate: u32, mut
             _ => Behaviour::Pay,
         };
         tasks.spawn(client.clone().use_key(payment_index, gateway, behaviour));
+        match rng.random_range(0..50) {
+            0 => {
+                for (offset, index) in
+                    client.add_payments_with_one_key(gateway, &mut rng).into_iter().enumerate()
+                {
+                    tasks.spawn(client.clone().use_key(
+                        index,
+                        (gateway + offset) % GATEWAY_COUNT,
+                        Behaviour::Pay,
+                    ));
+                }
+            }
+            1 | 2 => {
+                for _ in 0..LIMITED_CALLS_PER_BURST {
+                    let Some(index) = client.add_limited_payment(gateway, &mut rng) else { break };
+                    let behaviour = if rng.random() {
+                        Behaviour::PayThroughBothAtOnce
+                    } else {
+                        Behaviour::PayAndAskTheOther
+                    };
+                    tasks.spawn(client.clone().use_key(index, gateway, behaviour));
+                }
+            }
+            _ => {}
+        }
         if rng.random_ratio(1, 4) {
             let (client, payment_index) =
                 sent[sent.len() - 1 - draw_skewed_index(&mut rng, sent.len())];
@@ -97,7 +132,11 @@ pub async fn send_keys(run: &Run, clients: &[Arc<GatewayClient>], rate: u32, mut
 }
 
 impl GatewayClient {
-    pub fn new(run: Arc<Run>, pair: &GatewayPair) -> anyhow::Result<Self> {
+    pub fn new(
+        run: Arc<Run>,
+        pair: &GatewayPair,
+        limited_tokens: Arc<[String]>,
+    ) -> anyhow::Result<Self> {
         let builder = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
         let http = builder.timeout(CALL_TIMEOUT).tls_certs_only([]).build()?;
         Ok(Self {
@@ -105,6 +144,8 @@ impl GatewayClient {
             run,
             http,
             token: pair.token.clone(),
+            limited_tokens,
+            limited_payment_count: AtomicUsize::new(0),
             urls: pair.urls.clone(),
         })
     }
@@ -128,6 +169,12 @@ impl GatewayClient {
                 self.run.record.lock().failures.push(failure);
             }
         }
+    }
+
+    pub async fn is_ready(&self, gateway: usize) -> bool {
+        let Some(url) = self.urls.lock()[gateway].clone() else { return false };
+        let response = self.http.get(format!("{url}/ready")).send().await;
+        response.is_ok_and(|response| response.status().is_success())
     }
 
     /// The response to a successful call, or else what its failure means for a payment.
@@ -157,6 +204,9 @@ impl GatewayClient {
         Err(match code.as_str() {
             "unknown_request" | "request_expired" => Response::Unpaid(code),
             "history_pruned" => Response::Pruned,
+            "request_conflict" => Response::Refused(Refusal::Conflict),
+            "limit_exceeded" => Response::Refused(Refusal::LimitExceeded),
+            "not_ready" if detail.contains("daily limit cannot be checked") => Response::Pruned,
             "not_ready" => Response::Pending(code),
             _ if retry_after_ms.is_some() => Response::Pending(code),
             _ => Response::Unexpected(format!("{code}: {detail}")),
@@ -164,6 +214,47 @@ impl GatewayClient {
     }
 
     fn add_payment(&self, gateway: usize, is_uuid: bool, rng: &mut Rng) -> usize {
+        let payment = self.draw_payment(gateway, is_uuid, rng);
+        self.run.record.lock().add_payment(payment)
+    }
+
+    fn add_payments_with_one_key(&self, gateway: usize, rng: &mut Rng) -> [usize; 2] {
+        let first = self.draw_payment(gateway, rng.random(), rng);
+        let second = Payment { key: first.key.clone(), ..self.draw_payment(gateway, false, rng) };
+        let mut record = self.run.record.lock();
+        let [first, second] = [first, second].map(|payment| record.add_payment(payment));
+        record.constraints.extend([
+            (first, Constraint::SharedKey(second)),
+            (second, Constraint::SharedKey(first)),
+        ]);
+        [first, second]
+    }
+
+    /// `None` once all limited tokens are used up.
+    fn add_limited_payment(&self, gateway: usize, rng: &mut Rng) -> Option<usize> {
+        let count = self.limited_payment_count.fetch_add(1, Ordering::Relaxed);
+        let token_index = count / KEYS_PER_LIMITED_TOKEN;
+        self.limited_tokens.get(token_index)?;
+        let key = Some(format!("order-{}", count % KEYS_PER_LIMITED_TOKEN));
+        let payment = Payment { key, ..self.draw_payment(gateway, false, rng) };
+        let mut record = self.run.record.lock();
+        let index = record.add_payment(payment);
+        record.constraints.insert(index, Constraint::DailyLimit(token_index));
+        Some(index)
+    }
+
+    /// Replaces the token of `request` if the payment at `index` has a limited one.
+    fn select_token(&self, index: usize, request: RequestBuilder) -> RequestBuilder {
+        let Some(&Constraint::DailyLimit(token_index)) =
+            self.run.record.lock().constraints.get(&index)
+        else {
+            return request;
+        };
+        let value = format!("Bearer {}", self.limited_tokens[token_index]);
+        request.headers(value.parse().map(|value| (AUTHORIZATION, value)).into_iter().collect())
+    }
+
+    fn draw_payment(&self, gateway: usize, is_uuid: bool, rng: &mut Rng) -> Payment {
         let transfer_count = if rng.random_ratio(1, 10) { rng.random_range(2..6) } else { 1 };
         let mut transfers =
             (0..transfer_count).map(|_| self.run.draw_transfer(self.member, rng)).collect_vec();
@@ -176,13 +267,7 @@ impl GatewayClient {
             false => format!("trade-{}", transfers[0].reference),
         };
         let (member, interface) = (self.member, Interface::Post(gateway));
-        self.run.record.lock().add_payment(Payment {
-            member,
-            interface,
-            key: Some(key),
-            transfers,
-            created_ms,
-        })
+        Payment { member, interface, key: Some(key), transfers, created_ms }
     }
 
     async fn use_key(self: Arc<Self>, index: usize, gateway: usize, behaviour: Behaviour) {
@@ -217,7 +302,7 @@ impl GatewayClient {
         loop {
             for &gateway in gateways {
                 let start_ms = self.run.get_time_ms();
-                let response = self.post_payment(gateway, &payment).await;
+                let response = self.post_payment(gateway, index, &payment).await;
                 let (is_final, is_saved) = (response.is_final(), response.is_saved());
                 self.add_call(index, Interface::Post(gateway), start_ms, response);
                 if is_final {
@@ -232,8 +317,8 @@ impl GatewayClient {
     async fn post_conflict(&self, index: usize, gateway: usize) {
         let (mut payment, start_ms) = (self.get_payment(index), self.run.get_time_ms());
         payment.transfers[0].amount.0 += 1;
-        let response = match self.post_payment(gateway, &payment).await {
-            Response::Unexpected(detail) if detail.starts_with("request_conflict") => {
+        let response = match self.post_payment(gateway, index, &payment).await {
+            Response::Refused(Refusal::Conflict) => {
                 Response::Pending("request_conflict".to_owned())
             }
             saved @ Response::Saved(_) => {
@@ -244,7 +329,7 @@ impl GatewayClient {
         self.add_call(index, Interface::Post(gateway), start_ms, response);
     }
 
-    async fn post_payment(&self, gateway: usize, payment: &Payment) -> Response {
+    async fn post_payment(&self, gateway: usize, index: usize, payment: &Payment) -> Response {
         let key = payment.key.as_deref().expect("a gateway's payment has a key");
         let key = match rand::random_range(0..8) {
             0 => format!("\"{key}\""),
@@ -252,8 +337,10 @@ impl GatewayClient {
             _ => key.to_owned(),
         };
         let add_content = |request: RequestBuilder| {
-            let request =
-                request.header("idempotency-key", key).header("content-type", "application/json");
+            let request = self
+                .select_token(index, request)
+                .header("idempotency-key", key)
+                .header("content-type", "application/json");
             request.body(json!({ "transfers": payment.transfers }).to_string())
         };
         let path = format!("transfers?wait_ms={WAIT_MS}");
@@ -264,7 +351,11 @@ impl GatewayClient {
         let key = self.get_payment(index).key.expect("a gateway's payment has a key");
         let (path, start_ms) =
             (format!("submissions/{key}?wait_ms={WAIT_MS}"), self.run.get_time_ms());
-        let result = self.call_gateway(gateway, (Method::GET, &path), |request| request).await;
+        let result = self
+            .call_gateway(gateway, (Method::GET, &path), |request| {
+                self.select_token(index, request)
+            })
+            .await;
         self.add_call(index, Interface::Lookup(gateway), start_ms, convert_submission(result));
     }
 

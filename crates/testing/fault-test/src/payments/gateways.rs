@@ -13,11 +13,15 @@ use silverbrook_devnet::gateway::GatewayProcess;
 use silverbrook_types::MemberIndex;
 use tokio::time::{sleep, timeout};
 
-use super::binary::send_signal;
+use super::binary::{parse_result, send_signal};
 use super::client_directory::{ClientDirectory, PROFILE_OPTION};
+use super::record::DAILY_LIMIT;
 use super::{Rng, Run};
 
 pub const GATEWAY_COUNT: usize = 2;
+const LIMITED_TOKEN_COUNT: usize = 128;
+/// By gateway. Calls expire during a partition on one, and outlast it on the other.
+const EXPIRY_OPTIONS: [&str; GATEWAY_COUNT] = ["", "--expiry 8"];
 
 /// The URL of each gateway, while its process exists.
 pub type GatewayUrls = Arc<Mutex<[Option<String>; GATEWAY_COUNT]>>;
@@ -49,6 +53,20 @@ pub struct GatewayPair<'a> {
     processes: [Option<GatewayProcess>; GATEWAY_COUNT],
 }
 
+/// Returns the tokens with a daily limit, which the gateways of all members accept.
+pub async fn add_limited_tokens(run: &Run) -> anyhow::Result<Arc<[String]>> {
+    let mut tokens = Vec::new();
+    for index in 0..LIMITED_TOKEN_COUNT {
+        let arguments = format!(
+            "token add --tokens tokens.toml --name desk-{index} --max-daily-amount={DAILY_LIMIT}"
+        );
+        let result: serde_json::Value =
+            parse_result(run.binary.run_command(&run.directory.0, &arguments).await?)?;
+        tokens.push(result["token"].as_str().context("`token add` printed no token")?.to_owned());
+    }
+    Ok(tokens.into())
+}
+
 impl<'a> GatewayPair<'a> {
     pub async fn start(run: &'a Run, member: MemberIndex) -> anyhow::Result<Self> {
         let token = rand::random();
@@ -64,7 +82,12 @@ impl<'a> GatewayPair<'a> {
         };
         for index in 0..GATEWAY_COUNT {
             let name = format!("gateway-{member}-{index}");
-            pair.directories.push(ClientDirectory::create(run, &name, member)?);
+            pair.directories.push(ClientDirectory::create_with_urls(
+                run,
+                &name,
+                member,
+                &run.network.gateway_urls[index],
+            )?);
             pair.start_gateway(index).await?;
         }
         Ok(pair)
@@ -136,7 +159,9 @@ impl<'a> GatewayPair<'a> {
         let (directory, member) = (&self.directories[index], self.member);
         let create = if directory.path.join("data").exists() { "" } else { "--create" };
         let arguments = format!(
-            "gateway {PROFILE_OPTION} --data-dir data --token-file ../gateway-{member}.token {create}"
+            "gateway {PROFILE_OPTION} --data-dir data --token-file ../gateway-{member}.token {create} \
+             --tokens ../tokens.toml {}",
+            EXPIRY_OPTIONS[index]
         );
         let mut command = self.run.binary.create_command(&directory.path, &arguments);
         command.stderr(directory.open_log()?);

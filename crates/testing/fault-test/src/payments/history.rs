@@ -78,11 +78,8 @@ impl<'a> HistoryOperator<'a> {
         injector: &mut Injector<'_>,
         rng: &mut Rng,
     ) -> anyhow::Result<()> {
-        if matches!(fault, HistoryFault::WipeEach | HistoryFault::Restore)
-            && injector.get_fault_budget() == 0
-        {
-            tracing::warn!("skipping {fault:?}: no fault budget is left for it");
-            return Ok(());
+        if matches!(fault, HistoryFault::WipeEach | HistoryFault::Restore) {
+            injector.require_fault_budget(fault)?;
         }
         let mut validators = self.run.list_honest_validators();
         validators.shuffle(rng);

@@ -11,6 +11,7 @@ mod commands;
 mod gateway_calls;
 mod gateways;
 mod history;
+mod partition;
 mod readers;
 mod record;
 mod summary;
@@ -23,7 +24,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use clap::ValueEnum;
 use futures_util::future::{join_all, try_join_all};
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -32,6 +33,7 @@ use silverbrook_cli_support::cluster_directory::{ClusterDirectory, ClusterManife
 use silverbrook_cli_support::error::{InputContext, ensure_input};
 use silverbrook_cli_support::files::read_json;
 use silverbrook_cli_support::process::listen_for_termination;
+use silverbrook_client::get_unix_time_ms;
 use silverbrook_devnet::supervisor::Supervisor;
 use silverbrook_types::{AccountId, Amount, Height, MemberIndex, ValidatorIndex};
 use tokio::sync::SetOnce;
@@ -42,12 +44,14 @@ use self::commands::CommandUser;
 use self::gateway_calls::GatewayClient;
 use self::gateways::{GatewayFault, GatewayPair};
 use self::history::{HistoryFault, HistoryOperator};
+use self::partition::{NetworkFault, RelayNetwork};
 use self::record::{PaymentRecord, Transfer};
 use crate::command::{FaultSchedule, LoadArguments, report_violations};
-use crate::injector::{Injector, list_honest_validators};
+use crate::injector::{Fault, Injector, list_honest_validators};
 use crate::requests::draw_skewed_index;
 
 const ACCOUNTS_PER_MEMBER: u32 = 100;
+const DAY_MS: u64 = 86_400_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 type Rng = Xoshiro256PlusPlus;
@@ -71,6 +75,10 @@ pub struct Arguments {
     #[arg(long, value_name = "KIND,...", value_delimiter = ',', num_args = 0.., value_enum)]
     #[arg(default_values_t = HistoryFault::value_variants())]
     history_faults: Vec<HistoryFault>,
+    /// The faults of the network
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',', num_args = 0.., value_enum)]
+    #[arg(default_values_t = NetworkFault::value_variants())]
+    network_faults: Vec<NetworkFault>,
     /// The program to test [default: this one]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -83,11 +91,20 @@ pub struct Arguments {
     devnet_options: Vec<OsString>,
 }
 
+/// The faults that occur one at a time.
+#[derive(Clone, Copy)]
+enum ScheduledFault {
+    Validator(Fault),
+    History(HistoryFault),
+    Network(NetworkFault),
+}
+
 /// What the clients and the injectors of one run share.
 struct Run {
     binary: Binary,
     directory: ClusterDirectory,
     manifest: ClusterManifest,
+    network: RelayNetwork,
     record: Mutex<PaymentRecord>,
     start: Instant,
     faults_ended: SetOnce<()>,
@@ -125,12 +142,15 @@ impl Arguments {
         devnet.arg("--set=storage.snapshot_interval_heights=20").args(&self.devnet_options);
         let result = timeout(self.load.timeout, binary::initialize_devnet(devnet)).await;
         result.context("the validators were not ready within --timeout")??;
+        let manifest = read_json(&directory.get_manifest_path())?;
+        let (start, midnight_ms) = (Instant::now(), Some(DAY_MS - 1 - get_unix_time_ms() % DAY_MS));
         Ok(Run {
-            manifest: read_json(&directory.get_manifest_path())?,
+            network: RelayNetwork::start(&directory, &manifest).await?,
+            manifest,
             binary,
             directory,
-            record: Mutex::default(),
-            start: Instant::now(),
+            record: Mutex::new(PaymentRecord { midnight_ms, ..PaymentRecord::default() }),
+            start,
             faults_ended: SetOnce::new(),
             timeout: self.load.timeout,
         })
@@ -153,10 +173,13 @@ impl Arguments {
         let initial_balances = readers::read_balances(run, ValidatorIndex(0), Height(0)).await?;
         run.record.lock().initial_balances = initial_balances.balances;
 
+        let tokens = gateways::add_limited_tokens(run).await?;
         let members = (0..self.validators).map(MemberIndex);
         let pairs = members.clone().map(|member| GatewayPair::start(run, member));
         let mut pairs = try_join_all(pairs).await?;
-        let clients = pairs.iter().map(|pair| GatewayClient::new(run.clone(), pair).map(Arc::new));
+        let clients = pairs
+            .iter()
+            .map(|pair| GatewayClient::new(run.clone(), pair, tokens.clone()).map(Arc::new));
         let clients: Vec<_> = clients.try_collect()?;
         let users = members.map(|member| CommandUser::new(run, member, create_rng()));
         let users: Vec<_> = users.try_collect()?;
@@ -174,6 +197,7 @@ impl Arguments {
                     run,
                     &mut injector,
                     &mut operator,
+                    &clients,
                     fault_rng,
                 ))
                 .await;
@@ -203,12 +227,15 @@ impl Arguments {
         run: &Run,
         injector: &mut Injector<'_>,
         operator: &mut HistoryOperator<'_>,
+        clients: &[Arc<GatewayClient>],
         mut rng: Rng,
     ) -> anyhow::Result<()> {
         let history_faults =
             self.history_faults.iter().filter(|&&fault| fault != HistoryFault::Prune);
-        let faults = self.schedule.faults.iter().copied().map(Either::Left);
-        let mut faults = faults.chain(history_faults.copied().map(Either::Right)).collect_vec();
+        let mut faults = (self.schedule.faults.iter().copied().map(ScheduledFault::Validator))
+            .chain(history_faults.copied().map(ScheduledFault::History))
+            .chain(self.network_faults.iter().copied().map(ScheduledFault::Network))
+            .collect_vec();
         let mut round_count = 0;
         while round_count < self.schedule.rounds
             || run.record.lock().count_gateway_keys() < self.keys
@@ -217,11 +244,14 @@ impl Arguments {
             for &fault in &faults {
                 operator.back_up_history(injector).await?;
                 match fault {
-                    Either::Left(fault) => {
+                    ScheduledFault::Validator(fault) => {
                         run.add_fault("Validator", fault);
                         injector.inject_into_random_targets(fault, &mut rng).await?;
                     }
-                    Either::Right(fault) => {
+                    ScheduledFault::Network(NetworkFault::Partition) => {
+                        partition::inject_partition(run, injector, clients, &mut rng).await?
+                    }
+                    ScheduledFault::History(fault) => {
                         operator.inject_fault(fault, injector, &mut rng).await?
                     }
                 }

@@ -14,11 +14,17 @@ use silverbrook_types::{AccountId, Amount, Height, MemberIndex, ValidatorIndex};
 pub const APPLIED: &str = "applied";
 /// More than the supply, so a transfer of it is rejected.
 pub const OVERDRAFT: Amount = Amount(1 << 48);
+/// Of each limited token. Its calls ask for about twice as much.
+pub const DAILY_LIMIT: u64 = 400;
 
 #[derive(Default)]
 pub struct PaymentRecord {
     pub initial_balances: Vec<u64>,
     pub payments: Vec<Payment>,
+    /// By payment index.
+    pub constraints: BTreeMap<usize, Constraint>,
+    /// The end of the first UTC day, when daily limits start again.
+    pub midnight_ms: Option<u64>,
     pub calls: Vec<Call>,
     /// The highest height of a reported result.
     pub saved_height: Height,
@@ -54,6 +60,21 @@ pub struct Payment {
     pub created_ms: u64,
 }
 
+/// Why a gateway may refuse a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Constraint {
+    /// It is sent with the limited token of this index.
+    DailyLimit(usize),
+    /// The payment at this index has the same key.
+    SharedKey(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    Conflict,
+    LimitExceeded,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interface {
     /// With the index among the member's gateways.
@@ -78,6 +99,8 @@ pub enum Response {
     Saved(Vec<SavedTransfer>),
     /// A claim that the payment is not in the ledger, with its error code or status.
     Unpaid(String),
+    /// A claim that the payment never executes.
+    Refused(Refusal),
     /// A refusal, because the history that could hold the key is pruned.
     Pruned,
     /// No claim either way, with its error code or status.
@@ -163,6 +186,16 @@ impl PaymentRecord {
         self.calls.push(call);
     }
 
+    /// The latest keyed payment of `member` that a command can repeat.
+    pub fn find_repeatable_payment(&self, member: MemberIndex) -> Option<usize> {
+        self.payments.iter().enumerate().rposition(|(index, payment)| {
+            payment.member == member
+                && payment.key.is_some()
+                && payment.transfers.len() == 1
+                && !self.constraints.contains_key(&index)
+        })
+    }
+
     pub fn count_gateway_keys(&self) -> usize {
         self.payments
             .iter()
@@ -221,7 +254,7 @@ impl Interface {
 impl Response {
     /// Whether a client stops retrying.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Pruned | Self::Unexpected(_))
+        matches!(self, Self::Saved(_) | Self::Refused(_) | Self::Pruned | Self::Unexpected(_))
     }
 
     pub fn is_saved(&self) -> bool {
@@ -232,6 +265,8 @@ impl Response {
         match self {
             Self::Saved(_) => "saved",
             Self::Unpaid(name) | Self::Pending(name) => name,
+            Self::Refused(Refusal::Conflict) => "request_conflict",
+            Self::Refused(Refusal::LimitExceeded) => "limit_exceeded",
             Self::Pruned => "history_pruned",
             Self::Interrupted => "interrupted",
             Self::Unexpected(_) => "unexpected",

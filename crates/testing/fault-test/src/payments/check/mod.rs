@@ -1,5 +1,6 @@
 //! Compares what the clients intended and were told with the ledger.
 
+mod refusals;
 #[cfg(test)]
 mod tests;
 
@@ -10,14 +11,9 @@ use silverbrook_types::{AccountId, Height};
 use uuid::Uuid;
 
 use super::record::{
-    Balances, Call, HistoryCopy, Interface, LedgerEntry, Payment, PaymentRecord, Response,
-    Statement,
+    Balances, Call, HistoryCopy, LedgerEntry, Payment, PaymentRecord, Response, Statement,
 };
 use crate::violation::{Violation, Violations, require};
-
-/// For this long, a look-up may return `unknown_request` for a key that was saved through another
-/// gateway or a command.
-const MAX_LOOKUP_LAG_MS: u64 = 2_000;
 
 pub fn check_record(record: &PaymentRecord) -> Vec<Violation> {
     let mut violations = Violations::default();
@@ -28,6 +24,7 @@ pub fn check_record(record: &PaymentRecord) -> Vec<Violation> {
     check_executions(record, &mut violations);
     check_saved_results(record, &mut violations);
     check_other_responses(record, &mut violations);
+    refusals::check_refusals(record, &mut violations);
     check_feeds(record, &mut violations);
     check_statements(record, &mut violations);
     check_stored_history(record, &mut violations);
@@ -110,7 +107,7 @@ fn check_other_responses(record: &PaymentRecord, violations: &mut Violations) {
             Response::Unpaid(_) => {
                 let mut saved_calls = saved_calls.get(&call.payment_index).into_iter().flatten();
                 if let Some(Call { end_ms, .. }) =
-                    saved_calls.find(|saved| must_observe(call, saved))
+                    saved_calls.find(|saved| call.start_ms > saved.end_ms)
                 {
                     require!(
                         violations,
@@ -137,23 +134,15 @@ fn check_other_responses(record: &PaymentRecord, violations: &mut Violations) {
                 );
             }
             Response::Unexpected(_) => require!(violations, TrueResult, false, "{}", describe()),
-            Response::Saved(_) | Response::Pending(_) | Response::Interrupted => {}
+            Response::Saved(_)
+            | Response::Refused(_)
+            | Response::Pending(_)
+            | Response::Interrupted => {}
         }
     }
     for (payment, has_result) in record.payments.iter().zip(has_result) {
         require!(violations, Recovery, has_result, "{} has no result", describe_payment(payment));
     }
-}
-
-fn must_observe(call: &Call, saved: &Call) -> bool {
-    use Interface::{Lookup, Post};
-    let is_unknown = matches!(&call.response, Response::Unpaid(code) if code == "unknown_request");
-    let lag_ms = match (call.interface, saved.interface) {
-        (Lookup(gateway), Post(other) | Lookup(other)) if gateway == other => 0,
-        (Lookup(_), _) if is_unknown => MAX_LOOKUP_LAG_MS,
-        _ => 0,
-    };
-    call.start_ms > saved.end_ms + lag_ms
 }
 
 fn check_feeds(record: &PaymentRecord, violations: &mut Violations) {

@@ -129,18 +129,45 @@ fn denial_of_a_saved_payment_or_undocumented_response_is_detected() {
 }
 
 #[test]
-fn only_a_prompt_lookup_on_the_other_gateway_may_miss_a_saved_key() {
-    for (gateway, time_ms, code, expected_count) in [
-        (0, 1001, "unknown_request", 1),
-        (1, 3000, "unknown_request", 0),
-        (1, 3001, "unknown_request", 1),
-        (1, 1001, "request_expired", 1),
+fn no_gateway_may_deny_a_saved_key() {
+    for (gateway, code) in [(0, "unknown_request"), (1, "unknown_request"), (1, "request_expired")]
+    {
+        expect_violation(TrueResult, "reported saved at 1000 ms", |record| {
+            add_call(record, 0, 1001, Response::Unpaid(code.to_owned()));
+            record.calls.last_mut().unwrap().interface = Interface::Lookup(gateway);
+        });
+    }
+}
+
+#[test]
+fn refusal_of_a_call_that_executes_or_without_cause_is_detected() {
+    // Payment 3 never executes. Payment 0 has spent 10 of the limit.
+    let refuse_payment = |record: &mut PaymentRecord, amount, constraint, refusal| {
+        let mut payment = record.payments[0].clone();
+        payment.transfers[0].amount = Amount(amount);
+        let index = record.add_payment(payment);
+        record.constraints.extend([(0, Constraint::DailyLimit(0)), (index, constraint)]);
+        add_call(record, index, 0, Response::Refused(refusal));
+    };
+    for (refusal, cause, no_cause) in [
+        (Refusal::LimitExceeded, Constraint::DailyLimit(0), Constraint::DailyLimit(1)),
+        (Refusal::Conflict, Constraint::SharedKey(0), Constraint::SharedKey(3)),
     ] {
         let mut record = create_record();
-        add_call(&mut record, 0, time_ms, Response::Unpaid(code.to_owned()));
-        record.calls.last_mut().unwrap().interface = Interface::Lookup(gateway);
-        assert_eq!(check_record(&record).len(), expected_count, "{code} at {time_ms} ms");
+        refuse_payment(&mut record, DAILY_LIMIT - 9, cause, refusal);
+        assert!(check_record(&record).is_empty());
+        expect_violation(FinalRefusal, "no cause", |record| {
+            refuse_payment(record, DAILY_LIMIT, no_cause, refusal)
+        });
+        expect_violation(FinalRefusal, "but it executed", |record| {
+            add_call(record, 0, 600, Response::Refused(refusal))
+        });
     }
+    expect_violation(LimitKept, "paid 401", |record| {
+        record.constraints.insert(0, Constraint::DailyLimit(0));
+        record.payments[0].transfers[0].amount = Amount(DAILY_LIMIT + 1);
+        record.ledger[0].amount = Amount(DAILY_LIMIT + 1);
+    });
 }
 
 #[test]
