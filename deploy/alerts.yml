@@ -169,7 +169,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.instance }} cannot read its member's keys from the ledger, and pays nothing"
+          summary: "{{ $labels.instance }} cannot pay"
           action: "Its /ready names the cause."
       - alert: SilverbrookGatewayKeysPruned
         expr: silverbrook_gateway_keys_pruned == 1
@@ -179,6 +179,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks idempotency keys that every validator has pruned"
           action: "See Key retention in docs/integrator.md."
+      - alert: SilverbrookGatewayTokenExpires
+        expr: silverbrook_gateway_token_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A named token of {{ $labels.instance }} expires within 14 days"
+          action: "Find it in the tokens file, and run silverbrook token renew or revoke."
       - alert: SilverbrookGatewayCallsFail
         expr: sum without (status) (rate(silverbrook_gateway_submissions_total{status=~"5.."}[5m])) / sum without (status) (rate(silverbrook_gateway_submissions_total[5m])) > 0.05
         for: 5m

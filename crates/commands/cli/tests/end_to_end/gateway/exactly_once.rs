@@ -181,6 +181,7 @@ fn key_has_one_result_in_any_spelling_through_any_gateway_or_command() {
             (&saved["results"][0]["index"], &json!(true))
         );
         assert_eq!(workspace.expect_json(0, &verify)["operations"][0]["reference"], "=RE/0047");
+        std::fs::remove_file(workspace.get_path("receipt")).unwrap();
         workspace.expect_error(2, &format!("{transfer} --amount 6"), "used for other operations");
     }
     let result =

@@ -46,9 +46,9 @@ fn gateway_is_not_ready_without_its_call_log_or_a_quorum() {
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
 fn wrong_clock_is_named_and_leaves_no_call_that_is_paid_later() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let mut devnet = workspace.start_devnet("--accounts 8");
     for (offset, key) in [("+1d", "ahead"), ("-1d", "behind")] {
+        let (_machine, workspace) = (lock_machine(), Workspace::new());
+        let mut devnet = workspace.start_devnet("--accounts 8");
         devnet.kill_validators(&[0, 1, 2, 3]);
         let command = format!(
             "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME={offset} \
