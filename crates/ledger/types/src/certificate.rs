@@ -7,7 +7,7 @@ use crate::{BlsSignature, Committee, Signable, ValidatorIndex, VerificationError
 /// A statement that validators vote on.
 pub trait Certifiable: Signable + Clone + Eq {
     /// The number of signers that a certificate needs.
-    fn get_threshold(committee: &Committee) -> usize {
+    fn get_threshold(&self, committee: &Committee) -> usize {
         committee.quorum()
     }
 
@@ -52,7 +52,7 @@ impl<T: Certifiable> Certificate<T> {
             return Err(VerificationError::OutsideEpoch(committee.epoch()));
         }
         let signers = self.signers.decode(committee)?;
-        let expected = T::get_threshold(committee);
+        let expected = self.statement.get_threshold(committee);
         if signers.len() < expected {
             return Err(VerificationError::TooFewSigners { actual: signers.len(), expected });
         }

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::digest::define_bytes;
-use crate::limits::MAX_HEIGHT;
+use crate::limits::{MAX_HEIGHT, MAX_ROUND};
 use crate::{
-    Batch, BatchProof, Digest, FinalityHeader, FinalizedBatch, Height, Signed, compact, version_1,
+    Batch, BatchProof, Digest, Epoch, FinalityHeader, FinalizedBatch, Height, Round, Signed,
+    compact, version_1,
 };
 
 /// Starts an encoded [`ChainBatch`]. A stored block of version 1 starts with its round instead.
 const ENCODING_MARKER: [u8; 8] = [u8::MAX; 8];
+/// Replaces it if the batch has a round, which then follows.
+const ROUND_MARKER: [u8; 8] = (u64::MAX - 1).to_le_bytes();
 
 define_bytes!(
     /// Identifies a batch together with all of its ancestors. Genesis has the genesis root.
@@ -33,6 +36,9 @@ pub struct ChainBatch {
     pub id: BatchId,
     pub height: Height,
     pub parent: BatchId,
+    /// The round in which its leader means to propose it. Only that round's certificate permits an
+    /// early finality vote (rule F2). With 0, as in format 2, none does.
+    pub round: Round,
     /// Unix time. Strictly greater than the parent's.
     pub timestamp_ms: u64,
     pub batch_digest: Digest,
@@ -60,11 +66,24 @@ pub enum ChainEvent {
 }
 
 impl ChainBatch {
+    /// A batch of round 0.
     pub fn new(parent: BatchRef, timestamp_ms: u64, batch: Arc<Batch>) -> Self {
+        Self::with_round(parent, Round(0), timestamp_ms, batch)
+    }
+
+    pub fn with_round(
+        parent: BatchRef,
+        round: Round,
+        timestamp_ms: u64,
+        batch: Arc<Batch>,
+    ) -> Self {
         let (height, batch_digest) = (parent.height.next(), batch.compute_digest());
-        let id = BatchId(Digest::compute("chain batch", &(parent, timestamp_ms, batch_digest)).0);
-        let parent = parent.id;
-        Self { id, height, parent, timestamp_ms, batch_digest, batch, version_1_block: None }
+        let digest = match round {
+            Round(0) => Digest::compute("chain batch", &(parent, timestamp_ms, batch_digest)),
+            _ => Digest::compute("chain batch", &(parent, timestamp_ms, batch_digest, round)),
+        };
+        let (id, parent) = (BatchId(digest.0), parent.id);
+        Self { id, height, parent, round, timestamp_ms, batch_digest, batch, version_1_block: None }
     }
 
     pub fn get_ref(&self) -> BatchRef {
@@ -94,6 +113,11 @@ impl BatchProof {
 }
 
 impl FinalityHeader {
+    /// Whether this is the last height of `epoch`.
+    pub fn is_seal_of(&self, epoch: Epoch) -> bool {
+        self.is_seal && self.epoch == epoch
+    }
+
     pub fn get_batch_ref(&self) -> BatchRef {
         BatchRef { height: self.height, id: self.batch_id }
     }
@@ -105,7 +129,11 @@ impl BorshSerialize for ChainBatch {
         match &self.version_1_block {
             None => {
                 let requests = encode_requests(&self.batch, self.timestamp_ms);
-                (ENCODING_MARKER, parent, self.timestamp_ms, requests).serialize(writer)
+                match self.round {
+                    Round(0) => ENCODING_MARKER.serialize(writer)?,
+                    round => (ROUND_MARKER, round).serialize(writer)?,
+                }
+                (parent, self.timestamp_ms, requests).serialize(writer)
             }
             Some(block) => {
                 (block, (!self.is_placeholder()).then_some(&self.batch)).serialize(writer)
@@ -117,9 +145,11 @@ impl BorshSerialize for ChainBatch {
 impl BorshDeserialize for ChainBatch {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let prefix = <[u8; 8]>::deserialize_reader(reader)?;
-        if prefix != ENCODING_MARKER {
-            return version_1::read_stored_block(&mut prefix.as_slice().chain(reader));
-        }
+        let round = match prefix {
+            ENCODING_MARKER => Round(0),
+            ROUND_MARKER => read_round(reader)?,
+            _ => return version_1::read_stored_block(&mut prefix.as_slice().chain(reader)),
+        };
         let (parent, timestamp_ms, requests) =
             <(BatchRef, u64, Vec<u8>)>::deserialize_reader(reader)?;
         if parent.height.0 >= MAX_HEIGHT {
@@ -130,7 +160,18 @@ impl BorshDeserialize for ChainBatch {
         let batch = batch.filter(|batch| encode_requests(batch, timestamp_ms) == requests);
         let message = "the requests of a batch are not in their canonical encoding";
         let batch = batch.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))?;
-        Ok(Self::new(parent, timestamp_ms, Arc::new(batch)))
+        Ok(Self::with_round(parent, round, timestamp_ms, Arc::new(batch)))
+    }
+}
+
+fn read_round(reader: &mut impl Read) -> io::Result<Round> {
+    match u64::deserialize_reader(reader)? {
+        round @ 1..MAX_ROUND => Ok(Round(round)),
+        round => {
+            let message =
+                format!("the round of a batch is {round}, expected 1 to {}", MAX_ROUND - 1);
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        }
     }
 }
 

@@ -38,7 +38,7 @@ pub struct FinalityHeader {
     /// Digest of the previous height's header.
     pub parent: Digest,
     pub batch_id: BatchId,
-    /// The round of the batch's block if release 1 ordered it, and otherwise 0.
+    /// The round that the batch's id binds.
     pub round: Round,
     pub batch_digest: Digest,
     pub timestamp_ms: u64,

@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use blst::{BLST_ERROR, MultiPoint, min_sig};
+use blst::{BLST_ERROR, min_sig};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rayon::prelude::*;
 
+use crate::bls::{self, SIGNATURE_DOMAIN, VotingKeys, parse_vote};
 use crate::{
     ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
     SignatureScheme, ValidatorIndex, ValidatorPublicKey, ValidatorSigner,
 };
 
-const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// A smaller chunk loses most of the gain of batch verification.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
@@ -133,8 +133,7 @@ impl BlsPublicKey {
 pub(crate) struct EpochKeys {
     genesis_root: GenesisRoot,
     descriptor: Arc<EpochDescriptor>,
-    /// By member. `None` without a validator, or if the key is not a curve point.
-    voting_keys: Vec<Option<Arc<min_sig::PublicKey>>>,
+    voting_keys: VotingKeys,
 }
 
 impl EpochKeys {
@@ -152,31 +151,22 @@ impl EpochKeys {
                     .get(index)
                     .is_some_and(|old| Arc::ptr_eq(old, record))
             {
-                return previous.voting_keys[index].clone();
+                return previous.voting_keys.keys[index].clone();
             }
             min_sig::PublicKey::deserialize(&record.validator_key?.voting_key.0).ok().map(Arc::new)
         });
-        Self { genesis_root, voting_keys: voting_keys.collect(), descriptor }
+        Self { genesis_root, voting_keys: VotingKeys::new(voting_keys.collect()), descriptor }
     }
 
     pub(crate) fn find_invalid_voting_key(&self) -> Option<ValidatorIndex> {
         let mut validators = self.descriptor.iterate_validators().map(|(validator, _)| validator);
-        validators.find(|validator| self.voting_keys[validator.as_usize()].is_none())
-    }
-
-    fn sum_voting_keys(&self, validators: &[ValidatorIndex]) -> Option<min_sig::PublicKey> {
-        let keys = validators
-            .iter()
-            .map(|index| self.voting_keys.get(index.as_usize())?.as_deref().copied());
-        let keys: Vec<_> = keys.collect::<Option<_>>()?;
-        (!keys.is_empty()).then(|| keys.add().to_public_key())
+        validators.find(|validator| self.voting_keys.keys[validator.as_usize()].is_none())
     }
 }
 
 impl SignatureScheme for EpochKeys {
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
-        let points: Vec<_> = signatures.iter().map(parse_vote).collect::<Option<_>>()?;
-        (!points.is_empty()).then(|| BlsSignature(points.add().to_signature().serialize()))
+        bls::aggregate_votes(signatures)
     }
 
     fn verify_votes(
@@ -184,17 +174,15 @@ impl SignatureScheme for EpochKeys {
         groups: &[(Digest, Vec<ValidatorIndex>)],
         aggregate: &BlsSignature,
     ) -> bool {
-        let keys: Option<Vec<_>> =
-            groups.iter().map(|(_, validators)| self.sum_voting_keys(validators)).collect();
-        let (Some(keys), Some(aggregate)) = (keys, parse_vote(aggregate)) else { return false };
-        // Members with the secrets `x` and `-x` can form a group whose key is the point at infinity.
-        // It contributes nothing to the pairing product, but blst would refuse the whole aggregate.
-        let (messages, keys): (Vec<_>, Vec<_>) = (groups.iter().zip(&keys))
-            .filter(|(_, key)| **key != min_sig::PublicKey::default())
-            .map(|((message, _), key)| (&message.0[..], key))
-            .unzip();
-        aggregate.aggregate_verify(true, &messages, SIGNATURE_DOMAIN, &keys, false)
-            == BLST_ERROR::BLST_SUCCESS
+        self.voting_keys.verify_votes(groups, aggregate)
+    }
+
+    fn find_invalid_votes(
+        &self,
+        message: Digest,
+        votes: &[(ValidatorIndex, BlsSignature)],
+    ) -> Vec<ValidatorIndex> {
+        self.voting_keys.find_invalid_votes(message, votes)
     }
 
     fn verify_identity(
@@ -253,8 +241,4 @@ impl RequestScheme for EpochKeys {
         };
         changes.iter().map(check_change).collect()
     }
-}
-
-fn parse_vote(signature: &BlsSignature) -> Option<min_sig::Signature> {
-    min_sig::Signature::deserialize(&signature.0).ok()
 }

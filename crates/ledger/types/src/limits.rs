@@ -32,6 +32,8 @@ pub const MAX_ACCOUNTS: u32 = 1 << 28;
 pub const MAX_SUPPLY: u64 = (1 << 63) - 1;
 /// Heights are below this bound: 3,400 years at 10 batches a second.
 pub const MAX_HEIGHT: u64 = 1 << 40;
+/// The round of a batch is below this bound, so that every JSON reader represents it exactly.
+pub const MAX_ROUND: u64 = 1 << 53;
 
 pub const MAX_REQUEST_OPERATIONS: usize = 1024;
 pub const MAX_REQUEST_CALLS: usize = 1024;

@@ -1,30 +1,42 @@
 //! What a validator persists, and what it reads back at start.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::KEY_WINDOW_MS;
 use crate::{
-    AccountOwners, BatchKeys, ChainBatch, FinalityCertificate, FinalityHeader, FinalizedBatch,
-    Outcome, QuorumCertificate, RequestKey, Round, SignedProof, TermCertificate,
+    AccountOwners, BatchKeys, ChainBatch, Epoch, FinalityCertificate, FinalityHeader,
+    FinalizedBatch, Outcome, QuorumCertificate, RequestKey, Round, SignedProof, TermCertificate,
     TimeoutCertificate,
 };
 
+/// Stands where formats 1 and 2 end with `is_recovering`, and precedes the fields of format 3.
+const VERSION_3_TAG: u8 = 3;
+
 /// The state that keeps a validator from contradicting its own ordering votes and timeouts.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SafetyRecord {
+    /// The epoch to which the rounds and certificates belong.
+    pub epoch: Epoch,
     /// The validator votes only in later rounds.
     pub last_voted_round: Round,
     /// The validator proposes only in later rounds.
     pub last_proposed_round: Round,
+    /// The validator has signed no timeout of a later round.
+    pub last_timeout_round: Round,
+    /// Whether the validator held `high_certificate` before any timeout of that round or a later one.
+    pub is_locked: bool,
     /// `None` stands for the genesis certificate.
     pub high_certificate: Option<QuorumCertificate>,
     pub high_timeout: Option<TimeoutCertificate>,
     pub term_certificate: Option<TermCertificate>,
     /// The validator lost an earlier record, and signs nothing until it has rejoined.
     pub is_recovering: bool,
+    /// The validator has rejoined, but the record that it lost may have been of a later epoch.
+    pub may_have_lost_later_epoch: bool,
 }
 
 /// One write. Writes take effect in order.
@@ -61,6 +73,41 @@ pub struct RecoveredState {
     pub lane_batches: VecDeque<Arc<FinalizedBatch>>,
     /// The owners of all accounts that exist at the last finalized height.
     pub owners: AccountOwners,
+}
+
+impl BorshSerialize for SafetyRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.last_voted_round, self.last_proposed_round).serialize(writer)?;
+        (&self.high_certificate, &self.high_timeout, &self.term_certificate).serialize(writer)?;
+        (VERSION_3_TAG, self.epoch, self.last_timeout_round).serialize(writer)?;
+        [self.is_locked, self.is_recovering, self.may_have_lost_later_epoch].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SafetyRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (last_voted_round, last_proposed_round) = BorshDeserialize::deserialize_reader(reader)?;
+        let (high_certificate, high_timeout, term_certificate) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (epoch, last_timeout_round, [is_locked, is_recovering, may_have_lost_later_epoch]) =
+            match u8::deserialize_reader(reader)? {
+                VERSION_3_TAG => BorshDeserialize::deserialize_reader(reader)?,
+                // The earlier formats do not say whether the last vote was a timeout.
+                byte => (Epoch(0), last_voted_round, [false, borsh::from_slice(&[byte])?, false]),
+            };
+        Ok(Self {
+            epoch,
+            last_voted_round,
+            last_proposed_round,
+            last_timeout_round,
+            is_locked,
+            high_certificate,
+            high_timeout,
+            term_certificate,
+            is_recovering,
+            may_have_lost_later_epoch,
+        })
+    }
 }
 
 impl RecoveredState {

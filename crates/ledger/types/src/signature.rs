@@ -67,6 +67,13 @@ pub trait SignatureScheme: Send + Sync {
         groups: &[(Digest, Vec<ValidatorIndex>)],
         aggregate: &BlsSignature,
     ) -> bool;
+    /// The voters of those `votes` of `message` without which the others add up to a valid
+    /// aggregate. It lists no voter of a valid vote.
+    fn find_invalid_votes(
+        &self,
+        message: Digest,
+        votes: &[(ValidatorIndex, BlsSignature)],
+    ) -> Vec<ValidatorIndex>;
     fn verify_identity(
         &self,
         validator: ValidatorIndex,

@@ -45,6 +45,7 @@ pub(crate) fn read_stored_block(reader: &mut impl Read) -> Result<ChainBatch> {
         id: BatchId(Digest::compute("block", block).0),
         height: block.height,
         parent: block.parent.tip,
+        round: block.round,
         timestamp_ms: block.timestamp_ms,
         batch_digest: batch_digest.unwrap_or_default(),
         batch: batch.unwrap_or_default(),

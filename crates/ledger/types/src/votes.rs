@@ -1,237 +1,242 @@
-//! Optimistic vote aggregation: check the aggregate first, and single votes only if it fails.
+//! Optimistic vote aggregation: check the aggregate first, and search the votes only if it fails.
+//!
+//! A [`VoteCollector`] does no cryptography. It yields one [`VoteSet`] at a time, which a worker
+//! thread turns into an [`Aggregation`].
 
-use std::collections::BTreeMap;
-
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::cmp::Reverse;
+use std::fmt::Debug;
 
 use crate::limits::MAX_TIMEOUT_GROUPS;
 use crate::{
-    BlockStatement, BlsSignature, Certifiable, Certificate, Committee, Complaint, Digest,
-    FinalityHeader, Round, Signable, SignerSet, TimeoutCertificate, TimeoutStatement,
-    ValidatorIndex, VerificationError, Verified, Vote,
+    BlockStatement, BlsSignature, Certifiable, Certificate, Committee, Complaint, FinalityHeader,
+    Signable, SignerSet, TimeoutCertificate, TimeoutStatement, ValidatorIndex, VerificationError,
+    Verified, Vote,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum AnyVote {
-    Ordering(Vote<BlockStatement>),
-    Timeout(Vote<TimeoutStatement>),
-    Complaint(Vote<Complaint>),
-    Finality(Vote<FinalityHeader>),
+/// A statement whose votes add up to a certificate.
+pub trait Collectable: Signable + Clone + Eq {
+    type Certificate: Clone + Debug;
+    /// The number of different statements that one certificate may cover.
+    const MAX_GROUPS: usize;
+
+    fn count_required_votes(&self, committee: &Committee) -> usize;
+
+    /// `signature` is the sum of the votes of `set`.
+    fn create_certificate(
+        committee: &Committee,
+        set: &VoteSet<Self>,
+        signature: BlsSignature,
+    ) -> Result<Verified<Self::Certificate>, VerificationError>;
 }
 
-/// A vote with its signer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Ballot<V> {
-    pub voter: ValidatorIndex,
-    pub vote: V,
-    /// Whether [`partition_ballots`] accepted the vote.
-    pub is_checked: bool,
-}
-
-/// Holds at most one vote per validator.
+/// Holds each validator's latest vote.
 #[derive(Clone, Debug)]
 pub struct VoteCollector<T> {
-    slots: BTreeMap<ValidatorIndex, (Vote<T>, SlotState)>,
+    groups: Vec<VoteGroup<T>>,
+    voters: SignerSet,
+    invalid_voters: SignerSet,
+    is_aggregating: bool,
 }
 
-pub enum Collected<C, T> {
+/// Unverified votes that suffice for a certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VoteSet<T> {
+    /// Not empty.
+    groups: Vec<VoteGroup<T>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Aggregation<T: Collectable> {
+    /// That of the largest group. It identifies the collector.
+    pub statement: T,
+    /// The error lists the voters whose votes are invalid.
+    pub result: Result<Verified<T::Certificate>, Vec<ValidatorIndex>>,
+}
+
+pub enum Collected<T: Collectable> {
+    Certified(Verified<T::Certificate>),
+    /// The votes other than the invalid ones suffice.
+    Retry(VoteSet<T>),
     Pending,
-    Certified(Verified<C>),
-    /// The aggregate is invalid. These votes count again once they return as checked.
-    Suspect(Vec<Ballot<Vote<T>>>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum SlotState {
-    Unchecked,
-    Checking,
-    Checked,
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AnyVoteSet {
+    Ordering(VoteSet<BlockStatement>),
+    Timeout(VoteSet<TimeoutStatement>),
+    Complaint(VoteSet<Complaint>),
+    Finality(VoteSet<FinalityHeader>),
 }
 
-impl<V> Ballot<V> {
-    pub fn map<W>(self, convert: impl FnOnce(V) -> W) -> Ballot<W> {
-        Ballot { voter: self.voter, vote: convert(self.vote), is_checked: self.is_checked }
-    }
+#[derive(Clone, Debug)]
+pub enum AnyAggregation {
+    Ordering(Box<Aggregation<BlockStatement>>),
+    Timeout(Box<Aggregation<TimeoutStatement>>),
+    Complaint(Box<Aggregation<Complaint>>),
+    Finality(Box<Aggregation<FinalityHeader>>),
 }
 
-impl<C, T> Collected<C, T> {
-    /// Returns the certificate, if any, and passes suspect votes to `check`.
-    pub fn into_certificate(
-        self,
-        wrap: fn(Vote<T>) -> AnyVote,
-        check: impl FnOnce(Vec<Ballot<AnyVote>>),
-    ) -> Option<Verified<C>> {
-        match self {
-            Self::Certified(certificate) => return Some(certificate),
-            Self::Suspect(ballots) => check(ballots.into_iter().map(|it| it.map(wrap)).collect()),
-            Self::Pending => {}
-        }
-        None
-    }
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct VoteGroup<T> {
+    statement: T,
+    /// In order of arrival, so that a second search skips those of the first in a few steps.
+    votes: Vec<(ValidatorIndex, BlsSignature)>,
 }
 
 impl<T> Default for VoteCollector<T> {
     fn default() -> Self {
-        Self { slots: BTreeMap::new() }
+        let (voters, invalid_voters) = Default::default();
+        Self { groups: Vec::new(), voters, invalid_voters, is_aggregating: false }
     }
 }
 
-impl<T: Clone + Eq> VoteCollector<T> {
-    pub fn remove_vote(&mut self, voter: ValidatorIndex) {
-        self.slots.remove(&voter);
-    }
-
-    /// Keeps the voter's first vote. Returns whether `ballot` newly counts.
-    fn insert(&mut self, ballot: Ballot<Vote<T>>) -> bool {
-        let state = if ballot.is_checked { SlotState::Checked } else { SlotState::Unchecked };
-        let previous = self.slots.get(&ballot.voter).map(|(_, state)| *state);
-        let counts =
-            previous.is_none() || ballot.is_checked && previous == Some(SlotState::Checking);
-        if counts {
-            self.slots.insert(ballot.voter, (ballot.vote, state));
-        }
-        counts
-    }
-
-    fn certify<C>(
-        &mut self,
-        committee: &Committee,
-        threshold: usize,
-        is_selected: impl Fn(&T) -> bool,
-        verify: impl FnOnce(
-            Vec<(ValidatorIndex, &T)>,
-            BlsSignature,
-        ) -> Result<Verified<C>, VerificationError>,
-    ) -> Collected<C, T> {
-        if self.slots.len() < threshold {
-            return Collected::Pending;
-        }
-        let mut selected: Vec<_> = (self.slots.iter_mut())
-            .filter(|(_, (vote, state))| {
-                *state != SlotState::Checking && is_selected(&vote.statement)
-            })
-            .collect();
-        if selected.len() < threshold {
-            return Collected::Pending;
-        }
-        let signatures: Vec<_> = selected.iter().map(|(_, (vote, _))| vote.signature).collect();
-        let statements = selected.iter().map(|(voter, (vote, _))| (**voter, &vote.statement));
-        let aggregate = committee.scheme().aggregate_votes(&signatures);
-        if let Some(Ok(certificate)) = aggregate.map(|sum| verify(statements.collect(), sum)) {
-            return Collected::Certified(certificate);
-        }
-        // Checked votes can still fail together, if liars' errors cancelled within one group.
-        let all_checked = selected.iter().all(|(_, (_, state))| *state == SlotState::Checked);
-        selected.retain(|(_, (_, state))| all_checked || *state == SlotState::Unchecked);
-        let ballots = selected.into_iter().map(|(&voter, (vote, state))| {
-            *state = SlotState::Checking;
-            Ballot { voter, vote: vote.clone(), is_checked: false }
-        });
-        Collected::Suspect(ballots.collect())
-    }
-}
-
-impl<T: Certifiable> VoteCollector<T> {
+impl<T: Collectable> VoteCollector<T> {
+    /// A vote replaces the voter's earlier one for another statement. Answer a returned set with
+    /// [`Self::handle_aggregation`].
     pub fn add_vote(
         &mut self,
         committee: &Committee,
-        ballot: Ballot<Vote<T>>,
-    ) -> Collected<Certificate<T>, T> {
-        let statement = ballot.vote.statement.clone();
-        if !self.insert(ballot) {
-            return Collected::Pending;
+        voter: ValidatorIndex,
+        Vote { statement, signature }: Vote<T>,
+    ) -> Option<VoteSet<T>> {
+        if !committee.contains(voter) || self.invalid_voters.contains(voter) {
+            return None;
         }
-        let is_selected = |other: &T| *other == statement;
-        self.certify(committee, T::get_threshold(committee), is_selected, |votes, signature| {
-            let signers = votes.into_iter().map(|(voter, _)| voter).collect();
-            Certificate { statement: statement.clone(), signers, signature }.verify(committee)
-        })
+        if self.voters.contains(voter) {
+            let has_vote = |group: &VoteGroup<T>| group.votes.iter().any(|vote| vote.0 == voter);
+            if self.groups.iter().any(|group| group.statement == statement && has_vote(group)) {
+                return None;
+            }
+            self.remove_votes(&[voter]);
+        }
+        self.voters.insert(voter);
+        let required_count = statement.count_required_votes(committee);
+        match self.groups.iter_mut().find(|group| group.statement == statement) {
+            Some(group) => group.votes.push((voter, signature)),
+            None => self.groups.push(VoteGroup { statement, votes: vec![(voter, signature)] }),
+        }
+        let may_aggregate = !self.is_aggregating && self.voters.count_signers() >= required_count;
+        may_aggregate.then(|| self.start_aggregation(committee)).flatten()
     }
-}
 
-impl VoteCollector<TimeoutStatement> {
-    /// All timeouts in one collector must have the same round, above their `high_round`. Only the
-    /// largest groups count. They grow to a quorum, because a voter that learns of a higher
-    /// certificate from the collector's next request replaces its timeout.
-    pub fn add_timeout(
+    pub fn handle_aggregation(
         &mut self,
         committee: &Committee,
-        ballot: Ballot<Vote<TimeoutStatement>>,
-    ) -> Collected<TimeoutCertificate, TimeoutStatement> {
-        let TimeoutStatement { round, high_round } = ballot.vote.statement;
-        if self.slots.get(&ballot.voter).is_some_and(|(earlier, state)| {
-            earlier.statement.high_round < high_round && *state != SlotState::Checking
-        }) {
-            self.remove_vote(ballot.voter);
-        }
-        if !self.insert(ballot) || self.slots.len() < committee.quorum() {
-            return Collected::Pending;
-        }
-        let mut sizes = BTreeMap::<Round, usize>::new();
-        for (vote, _) in self.slots.values().filter(|(_, state)| *state != SlotState::Checking) {
-            *sizes.entry(vote.statement.high_round).or_default() += 1;
-        }
-        let mut largest: Vec<_> = sizes.keys().copied().collect();
-        largest.sort_by_key(|high_round| std::cmp::Reverse(sizes[high_round]));
-        largest.truncate(MAX_TIMEOUT_GROUPS);
-        let is_selected = |statement: &TimeoutStatement| largest.contains(&statement.high_round);
-        let verify = |votes: Vec<(ValidatorIndex, &TimeoutStatement)>, signature| {
-            let mut groups = BTreeMap::<Round, SignerSet>::new();
-            for (voter, statement) in votes {
-                groups.entry(statement.high_round).or_default().insert(voter);
+        aggregation: Aggregation<T>,
+    ) -> Collected<T> {
+        match aggregation.result {
+            Ok(certificate) => Collected::Certified(certificate),
+            Err(invalid_voters) => {
+                invalid_voters.iter().for_each(|&voter| self.invalid_voters.insert(voter));
+                self.remove_votes(&invalid_voters);
+                self.start_aggregation(committee).map_or(Collected::Pending, Collected::Retry)
             }
-            TimeoutCertificate { round, groups: groups.into_iter().collect(), signature }
-                .verify(committee)
+        }
+    }
+
+    fn remove_votes(&mut self, voters: &[ValidatorIndex]) {
+        let voters = SignerSet::from_iter(voters.iter().copied());
+        self.groups.retain_mut(|group| {
+            group.votes.retain(|&(voter, _)| !voters.contains(voter));
+            !group.votes.is_empty()
+        });
+    }
+
+    /// The largest groups, if they suffice.
+    fn start_aggregation(&mut self, committee: &Committee) -> Option<VoteSet<T>> {
+        self.groups.sort_by_key(|group| Reverse(group.votes.len()));
+        let largest = &self.groups[..self.groups.len().min(T::MAX_GROUPS)];
+        let vote_count: usize = largest.iter().map(|group| group.votes.len()).sum();
+        self.is_aggregating = (largest.first())
+            .is_some_and(|group| vote_count >= group.statement.count_required_votes(committee));
+        self.is_aggregating.then(|| VoteSet { groups: largest.to_vec() })
+    }
+}
+
+impl<T: Collectable> VoteSet<T> {
+    pub fn aggregate(&self, committee: &Committee) -> Aggregation<T> {
+        let votes = self.groups.iter().flat_map(|group| &group.votes);
+        let signatures: Vec<_> = votes.map(|&(_, signature)| signature).collect();
+        let certificate = (committee.scheme().aggregate_votes(&signatures))
+            .and_then(|signature| T::create_certificate(committee, self, signature).ok());
+        let search_group = |VoteGroup { statement, votes }: &VoteGroup<T>| {
+            let message = statement.get_signing_digest(committee.domain());
+            committee.scheme().find_invalid_votes(message, votes)
         };
-        self.certify(committee, committee.quorum(), is_selected, verify)
+        let result = certificate.ok_or_else(|| self.groups.iter().flat_map(search_group).collect());
+        Aggregation { statement: self.groups[0].statement.clone(), result }
     }
 }
 
-impl AnyVote {
-    fn get_signed_message(&self, committee: &Committee) -> (Digest, BlsSignature) {
-        let domain = committee.domain();
+impl AnyVoteSet {
+    pub fn aggregate(&self, committee: &Committee) -> AnyAggregation {
         match self {
-            Self::Ordering(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
-            Self::Timeout(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
-            Self::Complaint(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
-            Self::Finality(vote) => (vote.statement.get_signing_digest(domain), vote.signature),
+            Self::Ordering(set) => AnyAggregation::Ordering(set.aggregate(committee).into()),
+            Self::Timeout(set) => AnyAggregation::Timeout(set.aggregate(committee).into()),
+            Self::Complaint(set) => AnyAggregation::Complaint(set.aggregate(committee).into()),
+            Self::Finality(set) => AnyAggregation::Finality(set.aggregate(committee).into()),
         }
     }
 }
 
-/// Separates `ballots` into accepted ones and the voters of invalid ones.
-///
-/// A failing group splits six ways, so one liar in 36 costs 13 pairing checks and 36 liars cost 43.
-/// Bisection would cost 11 and 71.
-pub fn partition_ballots(
-    committee: &Committee,
-    ballots: &[Ballot<AnyVote>],
-) -> (Vec<Ballot<AnyVote>>, Vec<ValidatorIndex>) {
-    const SPLIT_COUNT: usize = 6;
-    let (mut accepted, mut invalid_voters) = (Vec::new(), Vec::new());
-    let mut groups = vec![ballots];
-    while let Some(group) = groups.pop() {
-        if group.is_empty() || is_valid_together(committee, group) {
-            accepted
-                .extend(group.iter().map(|ballot| Ballot { is_checked: true, ..ballot.clone() }));
-        } else if let [ballot] = group {
-            invalid_voters.push(ballot.voter);
-        } else {
-            groups.extend(group.chunks(group.len().div_ceil(SPLIT_COUNT)));
-        }
+impl AnyAggregation {
+    pub fn invalid_voters(&self) -> &[ValidatorIndex] {
+        let voters = match self {
+            Self::Ordering(aggregation) => aggregation.result.as_ref().err(),
+            Self::Timeout(aggregation) => aggregation.result.as_ref().err(),
+            Self::Complaint(aggregation) => aggregation.result.as_ref().err(),
+            Self::Finality(aggregation) => aggregation.result.as_ref().err(),
+        };
+        voters.map_or(&[], Vec::as_slice)
     }
-    (accepted, invalid_voters)
 }
 
-fn is_valid_together(committee: &Committee, ballots: &[Ballot<AnyVote>]) -> bool {
-    let mut groups = BTreeMap::<Digest, Vec<ValidatorIndex>>::new();
-    let mut signatures = Vec::new();
-    for ballot in ballots {
-        let (message, signature) = ballot.vote.get_signed_message(committee);
-        groups.entry(message).or_default().push(ballot.voter);
-        signatures.push(signature);
+impl<T> VoteGroup<T> {
+    fn collect_signers(&self) -> SignerSet {
+        self.votes.iter().map(|&(voter, _)| voter).collect()
     }
-    let groups: Vec<_> = groups.into_iter().collect();
-    let aggregate = committee.scheme().aggregate_votes(&signatures);
-    aggregate.is_some_and(|aggregate| committee.scheme().verify_votes(&groups, &aggregate))
+}
+
+impl<T: Certifiable + Debug> Collectable for T {
+    type Certificate = Certificate<T>;
+    const MAX_GROUPS: usize = 1;
+
+    fn count_required_votes(&self, committee: &Committee) -> usize {
+        self.get_threshold(committee)
+    }
+
+    fn create_certificate(
+        committee: &Committee,
+        set: &VoteSet<Self>,
+        signature: BlsSignature,
+    ) -> Result<Verified<Certificate<T>>, VerificationError> {
+        let group = &set.groups[0];
+        let (statement, signers) = (group.statement.clone(), group.collect_signers());
+        Certificate { statement, signers, signature }.verify(committee)
+    }
+}
+
+/// All timeouts in one collector must have the same round, above their `high_round`. The largest
+/// groups grow to a quorum, because the collector's next request carries the highest certificate
+/// that it has received, and the voters then report that one.
+impl Collectable for TimeoutStatement {
+    type Certificate = TimeoutCertificate;
+    const MAX_GROUPS: usize = MAX_TIMEOUT_GROUPS;
+
+    fn count_required_votes(&self, committee: &Committee) -> usize {
+        committee.quorum()
+    }
+
+    fn create_certificate(
+        committee: &Committee,
+        set: &VoteSet<Self>,
+        signature: BlsSignature,
+    ) -> Result<Verified<TimeoutCertificate>, VerificationError> {
+        let convert =
+            |group: &VoteGroup<Self>| (group.statement.high_round, group.collect_signers());
+        let mut groups: Vec<_> = set.groups.iter().map(convert).collect();
+        groups.sort_by_key(|&(high_round, _)| high_round);
+        TimeoutCertificate { round: set.groups[0].statement.round, groups, signature }
+            .verify(committee)
+    }
 }

@@ -1,8 +1,11 @@
 //! Certificates, votes, requests and receipts under the production signature scheme.
 
 use blst::min_sig::{PublicKey, Signature};
-use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::limits::{MAX_EXPIRY_MS, MAX_TIMEOUT_GROUPS};
 use silverbrook_types::*;
+
+/// In a compressed point, this bit of the first byte is the sign of the y coordinate.
+const SIGN_FLAG: u8 = 0x20;
 
 struct Fixture {
     committee: Committee,
@@ -29,22 +32,45 @@ impl Fixture {
         Self { committee: Committee::new(&genesis).unwrap(), members, validators, transfer_keys }
     }
 
-    fn cast_vote<T: Signable>(&self, voter: u16, statement: T) -> Ballot<Vote<T>> {
+    fn cast_vote<T: Signable>(&self, voter: u16, statement: T) -> (u16, Vote<T>) {
         let message = statement.get_signing_digest(self.committee.domain());
-        let signature = self.validators[usize::from(voter)].sign_vote(message);
-        Ballot {
-            voter: ValidatorIndex(voter),
-            vote: Vote { statement, signature },
-            is_checked: false,
+        (
+            voter,
+            Vote { statement, signature: self.validators[usize::from(voter)].sign_vote(message) },
+        )
+    }
+
+    /// The first certificate of `votes`, and the voters that were found invalid before it.
+    fn collect_votes<T: Collectable>(
+        &self,
+        votes: impl IntoIterator<Item = (u16, Vote<T>)>,
+    ) -> (Option<T::Certificate>, Vec<u16>) {
+        let (mut collector, mut invalid_voters) = (VoteCollector::default(), Vec::new());
+        for (voter, vote) in votes {
+            let mut next_set = collector.add_vote(&self.committee, ValidatorIndex(voter), vote);
+            while let Some(set) = next_set.take() {
+                let aggregation = set.aggregate(&self.committee);
+                invalid_voters.extend(
+                    aggregation.result.as_ref().err().into_iter().flatten().map(|voter| voter.0),
+                );
+                match collector.handle_aggregation(&self.committee, aggregation) {
+                    Collected::Certified(certificate) => {
+                        return (Some(certificate.into_inner()), invalid_voters);
+                    }
+                    Collected::Retry(set) => next_set = Some(set),
+                    Collected::Pending => {}
+                }
+            }
         }
+        (None, invalid_voters)
     }
 
     fn create_certificate(&self, statement: BlockStatement) -> QuorumCertificate {
-        let mut collector = VoteCollector::default();
-        let mut results =
-            (0..).map(|it| collector.add_vote(&self.committee, self.cast_vote(it, statement)));
-        let certificate = results.find_map(|it| it.into_certificate(AnyVote::Ordering, drop));
-        certificate.unwrap().into_inner()
+        self.collect_votes((0..).map(|voter| self.cast_vote(voter, statement))).0.unwrap()
+    }
+
+    fn cast_timeout(&self, voter: u16, high_round: u64) -> (u16, Vote<TimeoutStatement>) {
+        self.cast_vote(voter, TimeoutStatement { round: Round(9), high_round: Round(high_round) })
     }
 
     fn sign_request(&self, member: u16, id: u8, operations: Vec<Operation>) -> SignedRequest {
@@ -52,6 +78,22 @@ impl Fixture {
         Request::new(key, 200_000, operations)
             .sign(self.committee.genesis_root(), &self.transfer_keys[usize::from(member)])
     }
+}
+
+fn negate_signature(signature: BlsSignature) -> BlsSignature {
+    let mut bytes = Signature::deserialize(&signature.0).unwrap().compress();
+    bytes[0] ^= SIGN_FLAG;
+    BlsSignature(Signature::uncompress(&bytes).unwrap().serialize())
+}
+
+/// Almost every point of the curve lies outside the subgroup.
+fn create_point_outside_subgroup() -> BlsSignature {
+    let decompress_point = |x: u8| {
+        let mut bytes = [0; 48];
+        (bytes[0], bytes[47]) = (0x80, x);
+        Signature::uncompress(&bytes).ok().filter(|point| !point.subgroup_check())
+    };
+    BlsSignature((1..=u8::MAX).find_map(decompress_point).unwrap().serialize())
 }
 
 fn create_statement(round: u64) -> BlockStatement {
@@ -77,55 +119,96 @@ fn certificate_covers_its_round_signers_and_ledger() {
 #[test]
 fn repeated_vote_counts_once() {
     let fixture = Fixture::new(4);
-    let mut collector = VoteCollector::default();
-    for voter in [0, 0, 1, 1, 0] {
-        let collected =
-            collector.add_vote(&fixture.committee, fixture.cast_vote(voter, create_statement(1)));
-        assert!(matches!(collected, Collected::Pending));
-    }
+    let votes = [0, 0, 1, 1, 0].map(|voter| fixture.cast_vote(voter, create_statement(1)));
+    assert_eq!(fixture.collect_votes(votes), (None, Vec::new()));
 }
 
 #[test]
 fn collector_certifies_without_the_invalid_votes() {
     let fixture = Fixture::new(10);
-    let (mut collector, mut suspects) = (VoteCollector::default(), Vec::new());
-    for voter in 0..10 {
-        let mut ballot = fixture.cast_vote(voter, create_statement(1));
-        match voter {
-            0 => ballot.vote.signature = BlsSignature([0xff; 96]),
-            3 | 4 => {
-                ballot.vote.signature = fixture.cast_vote(voter, create_statement(2)).vote.signature
-            }
-            _ => {}
-        }
-        let collected = collector.add_vote(&fixture.committee, ballot);
-        assert!(collected.into_certificate(AnyVote::Ordering, |it| suspects = it).is_none());
+    let mut votes: Vec<_> =
+        (0..10).map(|voter| fixture.cast_vote(voter, create_statement(1))).collect();
+    votes[0].1.signature = BlsSignature([0xff; 96]);
+    for (voter, vote) in &mut votes[3..5] {
+        vote.signature = fixture.cast_vote(*voter, create_statement(2)).1.signature;
     }
-    let (accepted, mut invalid_voters) = partition_ballots(&fixture.committee, &suspects);
-    invalid_voters.sort();
-    assert_eq!(invalid_voters, [0, 3, 4].map(ValidatorIndex));
-    let certificate = accepted.into_iter().find_map(|ballot| {
-        let AnyVote::Ordering(vote) = ballot.vote.clone() else { return None };
-        let collected = collector.add_vote(&fixture.committee, ballot.map(|_| vote));
-        collected.into_certificate(AnyVote::Ordering, drop)
-    });
+    let (certificate, invalid_voters) = fixture.collect_votes(votes);
+    assert_eq!(invalid_voters, [0, 3, 4]);
     assert_eq!(
         certificate.unwrap().signers,
         [1, 2, 5, 6, 7, 8, 9].map(ValidatorIndex).into_iter().collect()
     );
 }
 
+/// Each vote is valid, or has an error inside or outside the subgroup that another's may cancel.
+#[test]
+fn search_blames_no_valid_vote_and_leaves_a_valid_aggregate() {
+    let (fixture, message) = (Fixture::new(4), Digest::default());
+    let scheme = fixture.committee.scheme();
+    let errors =
+        [fixture.validators[0].sign_vote(Digest([1; 32])), create_point_outside_subgroup()];
+    let errors = [errors, errors.map(negate_signature)].concat();
+    for case in 0..5usize.pow(4) {
+        let get_error =
+            |voter: ValidatorIndex| errors.get(case / 5usize.pow(voter.0.into()) % 5).copied();
+        let create_vote = |voter: ValidatorIndex| {
+            let terms = get_error(voter)
+                .into_iter()
+                .chain([fixture.validators[voter.as_usize()].sign_vote(message)]);
+            (voter, scheme.aggregate_votes(&Vec::from_iter(terms)).unwrap())
+        };
+        let mut votes: Vec<_> = fixture.committee.validators().map(create_vote).collect();
+        let invalid_voters = scheme.find_invalid_votes(message, &votes);
+        assert!(invalid_voters.iter().all(|&voter| get_error(voter).is_some()), "case {case}");
+        votes.retain(|(voter, _)| !invalid_voters.contains(voter));
+        let (voters, signatures): (_, Vec<_>) = votes.into_iter().unzip();
+        let aggregate = scheme.aggregate_votes(&signatures);
+        assert!(
+            aggregate.is_none_or(|sum| scheme.verify_votes(&[(message, voters)], &sum)),
+            "case {case}"
+        );
+    }
+}
+
+#[test]
+fn certificate_with_a_signature_outside_the_subgroup_or_at_infinity_is_refused() {
+    let fixture = Fixture::new(4);
+    let certificate = fixture.create_certificate(create_statement(5));
+    // The point (0, 2) has order 3, so adding it does not change a pairing.
+    let mut torsion = blst::blst_p1_affine::default();
+    torsion.y.l = [
+        0x3213_0000_0006_554f,
+        0xb93c_0018_d6c4_0005,
+        0x5760_5e0d_b0dd_bb51,
+        0x8b25_6521_ed1f_9bcb,
+        0x6cf2_8d79_0162_2c03,
+        0x11eb_ab9d_bb81_e28c,
+    ];
+    let terms = [Signature::deserialize(&certificate.signature.0).unwrap(), torsion.into()];
+    let shifted = blst::MultiPoint::add(&terms[..]).to_signature();
+    assert!(Signature::deserialize(&shifted.serialize()).is_ok() && !shifted.subgroup_check());
+    for point in [shifted, blst::blst_p1_affine::default().into()] {
+        let forged =
+            Certificate { signature: BlsSignature(point.serialize()), ..certificate.clone() };
+        assert!(forged.verify(&fixture.committee).is_err());
+    }
+}
+
+#[test]
+fn timeouts_in_too_many_groups_certify_once_a_voter_reports_the_highest_round() {
+    let fixture = Fixture::new(7);
+    let mut votes: Vec<_> = (0..5).map(|voter| fixture.cast_timeout(voter, voter.into())).collect();
+    assert_eq!(fixture.collect_votes(votes.clone()), (None, Vec::new()));
+    votes.push(fixture.cast_timeout(0, 4));
+    assert_eq!(fixture.collect_votes(votes).0.unwrap().groups.len(), MAX_TIMEOUT_GROUPS);
+}
+
 #[test]
 fn timeout_certificate_cannot_understate_a_reported_round() {
     let fixture = Fixture::new(4);
-    let mut collector = VoteCollector::default();
-    let certificate = [(0, 3), (1, 7), (2, 3)].into_iter().find_map(|(voter, high_round)| {
-        let statement = TimeoutStatement { round: Round(9), high_round: Round(high_round) };
-        let collected =
-            collector.add_timeout(&fixture.committee, fixture.cast_vote(voter, statement));
-        collected.into_certificate(AnyVote::Timeout, drop)
-    });
-    let mut certificate = certificate.unwrap().into_inner();
+    let votes =
+        [(0, 3), (1, 7), (2, 3)].map(|(voter, high_round)| fixture.cast_timeout(voter, high_round));
+    let mut certificate = fixture.collect_votes(votes).0.unwrap();
     assert_eq!(certificate.get_high_round(), Round(7));
     certificate.groups[1].0 = Round(4);
     assert!(certificate.verify(&fixture.committee).is_err());
@@ -134,61 +217,37 @@ fn timeout_certificate_cannot_understate_a_reported_round() {
 /// Two members can choose the secrets `x` and `-x`, and prove possession of both.
 #[test]
 fn opposite_voting_keys_do_not_prevent_a_timeout_certificate() {
-    /// In a compressed point, this bit of the first byte is the sign of the y coordinate.
-    const SIGN_FLAG: u8 = 0x20;
     let fixture = Fixture::with_members(7, |members| {
         let mut bytes = PublicKey::deserialize(&members[0].voting_key.0).unwrap().compress();
         bytes[0] ^= SIGN_FLAG;
         members[1].voting_key = BlsPublicKey(PublicKey::uncompress(&bytes).unwrap().serialize());
     });
-    let cast_timeout = |voter, high_round| {
-        fixture
-            .cast_vote(voter, TimeoutStatement { round: Round(9), high_round: Round(high_round) })
-    };
-    let mut opposite = Ballot { voter: ValidatorIndex(1), ..cast_timeout(0, 3) };
-    let mut bytes = Signature::deserialize(&opposite.vote.signature.0).unwrap().compress();
-    bytes[0] ^= SIGN_FLAG;
-    opposite.vote.signature = BlsSignature(Signature::uncompress(&bytes).unwrap().serialize());
-    let (_, invalid_voters) =
-        partition_ballots(&fixture.committee, &[opposite.clone().map(AnyVote::Timeout)]);
-    assert_eq!(invalid_voters, []);
-
-    let mut collector = VoteCollector::default();
-    let mut ballots = [cast_timeout(0, 3), opposite]
+    let first = fixture.cast_timeout(0, 3);
+    let opposite = Vote { signature: negate_signature(first.1.signature), ..first.1 };
+    let votes = [first, (1, opposite)]
         .into_iter()
-        .chain((2..5).map(|voter| cast_timeout(voter, 7)));
-    let certificate = ballots.find_map(|ballot| {
-        collector.add_timeout(&fixture.committee, ballot).into_certificate(AnyVote::Timeout, drop)
-    });
-    let mut certificate = certificate.unwrap().into_inner();
+        .chain((2..5).map(|voter| fixture.cast_timeout(voter, 7)));
+    let mut certificate = fixture.collect_votes(votes).0.unwrap();
     certificate.groups[1].0 = Round(8);
     assert!(certificate.verify(&fixture.committee).is_err());
 }
 
 #[test]
 fn degenerate_signatures_blame_only_their_senders() {
-    let fixture = Fixture::new(8);
-    let mut ballots: Vec<_> =
-        (0..8).map(|voter| fixture.cast_vote(voter, create_statement(1))).collect();
+    let fixture = Fixture::new(13);
+    let mut votes: Vec<_> =
+        (0..13).map(|voter| fixture.cast_vote(voter, create_statement(1))).collect();
     let infinity = BlsSignature(Signature::from(blst::blst_p1_affine::default()).serialize());
     let mut compressed = [0; 96];
-    let signature = Signature::deserialize(&ballots[3].vote.signature.0).unwrap();
+    let signature = Signature::deserialize(&votes[3].1.signature.0).unwrap();
     compressed[..48].copy_from_slice(&signature.compress());
-    // Almost every point of the curve lies outside the subgroup.
-    let decompress_point = |x: u8| {
-        let mut bytes = [0; 48];
-        (bytes[0], bytes[47]) = (0x80, x);
-        Signature::uncompress(&bytes).ok().filter(|point| !point.subgroup_check())
-    };
-    let outside_subgroup = (1..=u8::MAX).find_map(decompress_point).unwrap();
-    ballots[1].vote.signature = ballots[0].vote.signature;
-    ballots[2].vote.signature = infinity;
-    ballots[3].vote.signature = BlsSignature(compressed);
-    ballots[4].vote.signature = BlsSignature(outside_subgroup.serialize());
-    let ballots: Vec<_> = ballots.into_iter().map(|it| it.map(AnyVote::Ordering)).collect();
-    let (accepted, mut invalid_voters) = partition_ballots(&fixture.committee, &ballots);
+    votes[1].1.signature = votes[0].1.signature;
+    votes[2].1.signature = infinity;
+    votes[3].1.signature = BlsSignature(compressed);
+    votes[4].1.signature = create_point_outside_subgroup();
+    let (certificate, mut invalid_voters) = fixture.collect_votes(votes);
     invalid_voters.sort();
-    assert_eq!((accepted.len(), invalid_voters), (4, [1, 2, 3, 4].map(ValidatorIndex).to_vec()));
+    assert_eq!((certificate.is_some(), invalid_voters), (true, vec![1, 2, 3, 4]));
 }
 
 #[test]

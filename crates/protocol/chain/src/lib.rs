@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
 use silverbrook_types::{
-    BatchId, BatchRef, ChainBatch, ChainEvent, FinalityHeader, FinalizedBatch, Height, Term,
+    BatchId, BatchRef, ChainBatch, ChainEvent, Epoch, FinalityHeader, FinalizedBatch, Height, Term,
 };
 
 /// Bound on the length of a certified branch. The voters of formats 1 and 2 counted their window
@@ -23,6 +23,7 @@ const MAX_CERTIFIED_BATCHES: u64 = 2 * MAX_UNFINALIZED_BATCHES;
 const MAX_DETACHED_OPERATIONS: usize = 24 * MAX_BATCH_OPERATIONS;
 
 pub struct BatchStore {
+    epoch: Epoch,
     root: FinalityHeader,
     chain: VecDeque<Entry>,
     /// The lengths of the valid and of the committed prefix of `chain`.
@@ -71,13 +72,15 @@ enum Validity {
 }
 
 impl BatchStore {
-    /// `persisted` are the batches that earlier votes promised.
-    pub fn new(root: FinalityHeader, persisted: &[Arc<ChainBatch>]) -> Self {
+    /// `persisted` are the batches that earlier votes promised. They are checked again, because
+    /// those votes may have been of an earlier `epoch`.
+    pub fn new(epoch: Epoch, root: FinalityHeader, persisted: &[Arc<ChainBatch>]) -> Self {
         let detached = persisted.iter().cloned().map(|batch| {
-            let validity = Validity::Valid;
+            let validity = Validity::Unknown;
             (batch.id, Entry { batch, term: None, sequence: 0, validity, is_persisted: true })
         });
         Self {
+            epoch,
             root,
             chain: VecDeque::new(),
             valid_count: 0,
@@ -216,6 +219,12 @@ impl BatchStore {
         self.count_through(id).is_some()
     }
 
+    /// Rule S6: whether the chain ends in this epoch's seal, which no batch may follow.
+    pub fn is_sealed(&self) -> bool {
+        let is_root_sealed = self.root.is_seal_of(self.epoch);
+        self.chain.back().map_or(is_root_sealed, |entry| entry.batch.batch.seal.is_some())
+    }
+
     /// Whether the batch `id` awaits [`Self::mark_checked`].
     pub fn needs_check(&self, id: BatchId) -> bool {
         self.find_entry(id).is_some_and(|entry| entry.validity == Validity::Unknown)
@@ -316,6 +325,7 @@ impl BatchStore {
         let (tip, root_height) = (self.get_tip(), self.root.height);
         let mut certified = self.iterate_branch(self.anchors.certified);
         batch.parent == tip.id
+            && !self.is_sealed()
             && batch.height == tip.height + u64::from(!batch.is_placeholder())
             && batch.timestamp_ms > self.get_tip_timestamp_ms()
             && (batch.height <= root_height + MAX_UNFINALIZED_BATCHES

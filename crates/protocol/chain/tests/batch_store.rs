@@ -55,7 +55,7 @@ fn create_placeholder(BatchRef { height, id }: BatchRef, timestamp_ms: u64) -> A
 
 /// A store whose chain is `batches`, which the leader of `TERM` has broadcast.
 fn create_store(batches: &[&Arc<ChainBatch>]) -> BatchStore {
-    let mut store = BatchStore::new(create_header(ROOT, 0), &[]);
+    let mut store = BatchStore::new(Epoch(0), create_header(ROOT, 0), &[]);
     batches.iter().for_each(|&batch| store.insert_batch(batch.clone(), Some(TERM)));
     assert_eq!(follow_branch(&mut store, ROOT.id, TERM).len(), batches.len());
     store
@@ -96,7 +96,8 @@ fn pull_branch(
 
 /// Returns the expected event.
 fn finalize_batch(store: &mut BatchStore, batch: &ChainBatch) -> ChainEvent {
-    let statement = create_header(batch.get_ref(), batch.timestamp_ms);
+    let mut statement = create_header(batch.get_ref(), batch.timestamp_ms);
+    statement.is_seal = batch.batch.seal.is_some();
     let (signers, signature, batch, outcomes, checkpoint) = Default::default();
     let certificate = Certificate { statement, signers, signature };
     let finalized =
@@ -255,8 +256,8 @@ fn o3_each_batch_is_stored_once_also_across_a_restart() {
     let mut store = create_store(&branch.each_ref());
     assert_eq!(store.take_unpersisted(branch[1].id), branch[..2]);
     assert_eq!(store.take_unpersisted(branch[2].id), branch[2..]);
-    let mut restarted = BatchStore::new(create_header(ROOT, 0), &branch);
-    follow_branch(&mut restarted, branch[2].id, TERM);
+    let mut restarted = BatchStore::new(Epoch(0), create_header(ROOT, 0), &branch);
+    assert_eq!(restarted.follow_branch(certify_tip(branch[2].id), TERM), None);
     assert!(restarted.may_order(ROOT.id, branch[2].id, &NO_LIMITS));
     assert_eq!(restarted.take_unpersisted(branch[2].id), []);
 }
@@ -274,7 +275,7 @@ fn o3_flood_evicts_the_earliest_detached_batches_but_none_that_a_vote_promised()
 }
 
 #[test]
-fn s6_committed_batches_are_reported_once_and_never_reverted() {
+fn s4_committed_batches_are_reported_once_and_never_reverted() {
     let [first, second, third] = create_branch(ROOT, 1);
     // Its height and timestamp would fit after `second`.
     let [sibling] = create_branch(BatchRef { height: second.height, ..ROOT }, 9);
@@ -289,6 +290,26 @@ fn s6_committed_batches_are_reported_once_and_never_reverted() {
     ];
     assert_eq!(follow_branch(&mut store, sibling.id, TERM.next()), expected);
     assert_eq!((store.get_committed(), store.get_tip()), (second.get_ref(), second.get_ref()));
+}
+
+#[test]
+fn s6_seal_has_a_child_only_in_the_next_epoch_and_restricts_no_other_branch() {
+    let body = Arc::new(Batch::from_seal(Seal { epoch: Epoch(0), changes: Vec::new() }));
+    let seal = Arc::new(ChainBatch::new(ROOT, 1, body));
+    let ([child], siblings) = (create_branch(seal.get_ref(), 2), create_branch::<2>(ROOT, 9));
+    let mut store = create_store(&[&seal]);
+    siblings.iter().chain([&child]).for_each(|batch| store.insert_batch(batch.clone(), Some(TERM)));
+    for (proposed, tip) in [(&siblings[1], &siblings[1]), (&child, &seal)] {
+        follow_branch(&mut store, proposed.id, TERM);
+        assert_eq!((store.get_tip(), store.is_sealed()), (tip.get_ref(), tip == &seal));
+    }
+    let ChainEvent::Finalized(finalized) = finalize_batch(&mut store, &seal) else {
+        unreachable!()
+    };
+    follow_branch(&mut store, child.id, TERM);
+    assert_eq!(store.get_tip(), seal.get_ref());
+    let mut next = BatchStore::new(Epoch(1), *finalized.header(), std::slice::from_ref(&child));
+    assert_eq!(follow_branch(&mut next, child.id, TERM), [Appended(child)]);
 }
 
 #[test]
@@ -340,7 +361,7 @@ fn o1_version_1_block_is_accepted_only_under_a_certificate_and_below_any_later_h
         (root, propose_tip(block.id), false),
         (later_root, certify_tip(block.id), false),
     ] {
-        let mut store = BatchStore::new(root, &[]);
+        let mut store = BatchStore::new(Epoch(0), root, &[]);
         store.follow_branch(anchors, TERM);
         store.insert_batch(block.clone(), Some(TERM));
         assert_eq!(store.get_batch(block.id).is_some(), is_accepted);

@@ -1,12 +1,12 @@
-//! Leader replacement (rule L5): complaints go to the next leaders, and to everyone after repeated
-//! failure.
+//! Leader replacement. A complaint about a time slot goes to the next leaders, and to everyone after
+//! repeated failure. One about a report goes to the reporter.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    AnyVote, Ballot, Collected, Committee, Complaint, Recipients, TermCertificate, Throttle, Time,
-    ValidatorIndex, Verified, Vote, VoteCollector,
+    Aggregation, AnyVoteSet, Complaint, ComplaintSubject, Digest, Recipients, TermCertificate,
+    Throttle, Time, ValidatorIndex, Verified, Vote, VoteCollector,
 };
 
 use crate::follower::Follower;
@@ -15,75 +15,97 @@ use crate::{Consensus, ConsensusMessage};
 
 /// The first attempt reaches this many successors, and each later one this many times more.
 const FAN_OUT: usize = 8;
-/// A complaint is dropped unless it is repeated within this time. Otherwise unrelated false
-/// positives would add up over a long term.
-const COMPLAINT_LIFETIME_MS: u64 = 3000;
+/// The interval of repeats once they reach everyone.
+const BROADCAST_INTERVAL_MS: u64 = 1000;
+/// The number of its latest reports for which a validator collects complaints.
+const MAX_COLLECTED_REPORTS: usize = 8;
 
 /// The complaints of one term.
 #[derive(Default)]
 pub struct Complaints {
-    votes: VoteCollector<Complaint>,
-    /// When each complaint last arrived.
-    arrival_times_ms: BTreeMap<ValidatorIndex, u64>,
-    expiry: Throttle,
-    /// The number of successors that this validator's last complaint went to.
+    slot_votes: VoteCollector<Complaint>,
+    report_votes: VecDeque<(Digest, VoteCollector<Complaint>)>,
+    has_leader_resigned: bool,
+    /// This validator's last complaint about a time slot, and the number of successors that it went to.
+    last_sent: Option<Complaint>,
     recipient_count: usize,
     resend: Throttle,
 }
 
 impl Complaints {
-    fn add_complaint(
+    fn find_collector(
         &mut self,
-        now: Time,
-        committee: &Committee,
-        ballot: Ballot<Vote<Complaint>>,
-    ) -> Collected<TermCertificate, Complaint> {
-        self.arrival_times_ms.insert(ballot.voter, now.monotonic_ms);
-        if self.expiry.try_acquire(now, RETRY_INTERVAL_MS) {
-            let is_expired = |_: &_, time_ms: &mut u64| now.since(*time_ms) > COMPLAINT_LIFETIME_MS;
-            for (voter, _) in self.arrival_times_ms.extract_if(.., is_expired) {
-                self.votes.remove_vote(voter);
-            }
-        }
-        self.votes.add_vote(committee, ballot)
+        subject: ComplaintSubject,
+    ) -> Option<&mut VoteCollector<Complaint>> {
+        let ComplaintSubject::Report(digest) = subject else { return Some(&mut self.slot_votes) };
+        let mut reports = self.report_votes.iter_mut();
+        reports.find(|(collected, _)| *collected == digest).map(|(_, votes)| votes)
     }
 }
 
 impl Consensus {
-    /// Asks for the next term. Call it for as long as the cause lasts: it resends with backoff. The
-    /// leader's own complaint is its resignation. Returns true for the first complaint of a term.
+    /// Asks for the next term. Call it for as long as the cause lasts: it resends with backoff, and
+    /// at the start of each time slot. The leader's own complaint is its resignation. Returns true
+    /// for the first complaint of a term.
     pub fn send_complaint(&mut self, now: Time) -> bool {
+        let complaint = Complaint::new(self.get_term(), now.unix_ms);
         let (size, previous_count) = (self.committee.size(), self.complaints.recipient_count);
-        let is_resigning = self.get_leader(0) == self.index;
-        let count = if is_resigning { size } else { (previous_count.max(1) * FAN_OUT).min(size) };
         let interval_ms =
-            if previous_count < size { RETRY_INTERVAL_MS } else { COMPLAINT_LIFETIME_MS / 3 };
-        if !self.complaints.resend.try_acquire(now, interval_ms) {
+            if previous_count < size { RETRY_INTERVAL_MS } else { BROADCAST_INTERVAL_MS };
+        let is_new_slot = self.complaints.last_sent.replace(complaint) != Some(complaint);
+        if self.complaints.resend.try_acquire(now, interval_ms) {
+            let is_resigning = self.get_leader(0) == self.index;
+            self.complaints.recipient_count =
+                if is_resigning { size } else { (previous_count.max(1) * FAN_OUT).min(size) };
+        } else if !is_new_slot {
             return false;
         }
-        self.complaints.recipient_count = count;
-        let successors = (1..=count as u64).map(|offset| self.get_leader(offset)).collect();
-        let vote = self.safety.sign_complaint();
-        let term_certificate = self.safety.record().term_certificate.clone();
-        let message = ConsensusMessage::Complaint { vote, term_certificate };
-        self.send(Recipients::Listed(successors), message);
+        let offsets = 1..=self.complaints.recipient_count as u64;
+        let successors = offsets.map(|offset| self.get_leader(offset)).collect();
+        self.send_complaint_vote(Recipients::Listed(successors), complaint.subject);
         previous_count == 0
     }
 
-    pub fn has_leader_resigned(&self) -> bool {
-        self.complaints.arrival_times_ms.contains_key(&self.get_leader(0))
+    /// Tells `reporter` that the current leader has not finalized its report `digest` in time.
+    pub fn send_report_complaint(&mut self, reporter: ValidatorIndex, digest: Digest) {
+        self.send_complaint_vote(reporter.into(), ComplaintSubject::Report(digest));
     }
 
-    pub(crate) fn collect_complaint(&mut self, now: Time, ballot: Ballot<Vote<Complaint>>) {
-        let term = ballot.vote.statement.term;
-        if term < self.get_term() && !ballot.is_checked {
-            self.send(ballot.voter, ConsensusMessage::Sync(self.get_certificates()));
+    /// Collects the complaints about this validator's own report `digest`, also in later terms.
+    pub fn collect_report_complaints(&mut self, digest: Digest) {
+        if self.complaints.find_collector(ComplaintSubject::Report(digest)).is_none() {
+            self.complaints.report_votes.push_front((digest, VoteCollector::default()));
+            self.complaints.report_votes.truncate(MAX_COLLECTED_REPORTS);
+        }
+    }
+
+    pub fn has_leader_resigned(&self) -> bool {
+        self.complaints.has_leader_resigned
+    }
+
+    pub(crate) fn collect_complaint(&mut self, voter: ValidatorIndex, vote: Vote<Complaint>) {
+        let Complaint { term, subject } = vote.statement;
+        if term < self.get_term() {
+            self.send(voter, ConsensusMessage::Sync(self.get_certificates()));
         }
         if term != self.get_term() {
             return;
         }
-        let collected = self.complaints.add_complaint(now, &self.committee, ballot);
-        if let Some(certificate) = self.take_certificate(collected, AnyVote::Complaint) {
+        self.complaints.has_leader_resigned |=
+            voter == self.get_leader(0) && matches!(subject, ComplaintSubject::TimeSlot(_));
+        if let Some(votes) = self.complaints.find_collector(subject) {
+            let set = votes.add_vote(&self.committee, voter, vote);
+            self.request_aggregation(set.map(AnyVoteSet::Complaint));
+        }
+    }
+
+    pub(crate) fn handle_complaint_aggregation(&mut self, aggregation: Aggregation<Complaint>) {
+        let Complaint { term, subject } = aggregation.statement;
+        if term == self.get_term()
+            && let Some(votes) = self.complaints.find_collector(subject)
+            && let collected = votes.handle_aggregation(&self.committee, aggregation)
+            && let Some(certificate) = self.take_certificate(collected, AnyVoteSet::Complaint)
+        {
             self.enter_term(certificate);
             // The new leader's timeout request announces the term by itself.
             if !self.is_leader() {
@@ -94,8 +116,16 @@ impl Consensus {
 
     pub(crate) fn enter_term(&mut self, certificate: Verified<TermCertificate>) {
         self.safety.observe_term(certificate);
-        self.complaints = Complaints::default();
+        let reports = self.complaints.report_votes.iter();
+        let report_votes = reports.map(|&(digest, _)| (digest, VoteCollector::default())).collect();
+        self.complaints = Complaints { report_votes, ..Complaints::default() };
         self.leader = Leader::default();
         self.follower = Follower::default();
+    }
+
+    fn send_complaint_vote(&mut self, to: Recipients, subject: ComplaintSubject) {
+        let vote = self.safety.sign_complaint(subject);
+        let term_certificate = self.safety.record().term_certificate.clone();
+        self.send(to, ConsensusMessage::Complaint { vote, term_certificate });
     }
 }

@@ -5,6 +5,8 @@
 //! of the very next round is certified; `safety` holds the voting rules and alone signs. A block
 //! only names a tip, and its certificate repeats that, so this crate stores no blocks and sees no
 //! batches. The caller checks that a tip validly extends its parent's before it votes or proposes.
+//! A validator that is locked on a certified block may sign the finality headers of that round's
+//! batches at once, and their certificate then takes the role of the second round.
 //!
 //! **Terms** give liveness and play no part in safety. One leader proposes and collects the votes
 //! for a whole term. Complaints of about half of the validators start the next term, whose leader
@@ -16,6 +18,7 @@
 //! leaves only in an output marked durable, after the record that covers it.
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
+mod certificates;
 mod complaints;
 mod follower;
 mod leader;
@@ -24,6 +27,7 @@ mod rejoin;
 pub mod safety;
 mod state;
 
+pub use certificates::{CertificateRefs, NewCertificates, VerifiedCertificates};
 pub use message::*;
 pub use rejoin::Phase;
 pub use state::{Consensus, ConsensusError, Output};

@@ -39,7 +39,7 @@ impl Rejoin {
             intact_reporters: SignerSet::default(),
             rejoin_round: None,
             first_own_term: None,
-            witnesses: vec![None; committee.size()],
+            witnesses: vec![None; committee.index_count()],
         }
     }
 
@@ -104,7 +104,10 @@ impl Consensus {
         nonce: u64,
         report: RejoinReport,
     ) -> Result<(), VerificationError> {
-        if nonce != self.rejoin.nonce || self.rejoin.intact_reporters.contains(from) {
+        if nonce != self.rejoin.nonce
+            || !self.committee.contains(from)
+            || self.rejoin.intact_reporters.contains(from)
+        {
             return Ok(());
         }
         if let Some(witness) = report.witness
@@ -112,7 +115,7 @@ impl Consensus {
         {
             self.observe_quorum(witness.verify(&self.committee)?);
         }
-        self.apply_certificates(from, report.certificates)?;
+        self.apply_certificates(from, &report.certificates)?;
         // Detecting a stale record starts a new query, for which this report is too old.
         if nonce == self.rejoin.nonce {
             self.rejoin.reporters.insert(from);
@@ -142,6 +145,12 @@ impl Consensus {
     /// Starts recovery if a verified certificate holds a vote that the record has forgotten.
     pub(crate) fn check_own_signature(&mut self, round: Round, signers: &SignerSet) {
         if self.is_unrecorded_vote(round, signers) {
+            self.start_recovery();
+        }
+    }
+
+    pub(crate) fn start_recovery(&mut self) {
+        if !self.safety.record().is_recovering {
             self.safety.start_recovery();
             self.store_safety_record();
             let witnesses = std::mem::take(&mut self.rejoin.witnesses);

@@ -1,13 +1,13 @@
 //! Finality votes, and the certificates near the finalized height.
 //!
-//! The header of a height is unique, so any collector will do and no view change is needed.
+//! At most one header of a height gets a quorum of votes, so any collector will do.
 
 use std::collections::BTreeMap;
 
 use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
-    Ballot, Collected, Committee, FinalityCertificate, FinalityHeader, Height, VerificationError,
-    Verified, Vote, VoteCollector,
+    Aggregation, Collected, Committee, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
+    VerificationError, Verified, Vote, VoteCollector, VoteSet,
 };
 
 pub struct CertificateStore {
@@ -49,20 +49,34 @@ impl CertificateStore {
         self.certificates.range(height.next()..).map(|(_, certificate)| &**certificate)
     }
 
+    /// Aggregate a returned set off this thread, and answer with [`Self::handle_aggregation`].
     pub fn add_vote(
         &mut self,
-        ballot: Ballot<Vote<FinalityHeader>>,
-    ) -> Collected<FinalityCertificate, FinalityHeader> {
-        let height = ballot.vote.statement.height;
-        if !self.is_missing(height) {
+        voter: ValidatorIndex,
+        vote: Vote<FinalityHeader>,
+    ) -> Option<VoteSet<FinalityHeader>> {
+        let height = Some(vote.statement.height).filter(|&height| self.is_missing(height))?;
+        self.collectors.entry(height).or_default().add_vote(&self.committee, voter, vote)
+    }
+
+    pub fn handle_aggregation(
+        &mut self,
+        aggregation: Aggregation<FinalityHeader>,
+    ) -> Collected<FinalityHeader> {
+        let Some(votes) = self.collectors.get_mut(&aggregation.statement.height) else {
             return Collected::Pending;
-        }
-        let collected =
-            self.collectors.entry(height).or_default().add_vote(&self.committee, ballot);
+        };
+        let collected = votes.handle_aggregation(&self.committee, aggregation);
         if let Collected::Certified(certificate) = &collected {
             self.insert_certificate(certificate.clone());
         }
         collected
+    }
+
+    /// Whether `certificate` is worth verifying.
+    pub fn is_new(&self, certificate: &FinalityCertificate) -> bool {
+        let height = certificate.statement.height;
+        self.is_missing(height) || height > self.get_certified_height()
     }
 
     /// Verifies `certificate` only if it is needed. An error is its sender's fault.
@@ -70,8 +84,7 @@ impl CertificateStore {
         &mut self,
         certificate: FinalityCertificate,
     ) -> Result<(), VerificationError> {
-        let height = certificate.statement.height;
-        if self.is_missing(height) || height > self.get_certified_height() {
+        if self.is_new(&certificate) {
             self.insert_certificate(certificate.verify(&self.committee)?);
         }
         Ok(())
@@ -89,7 +102,7 @@ impl CertificateStore {
         window.contains(&height) && !self.certificates.contains_key(&height)
     }
 
-    fn insert_certificate(&mut self, certificate: Verified<FinalityCertificate>) {
+    pub fn insert_certificate(&mut self, certificate: Verified<FinalityCertificate>) {
         let height = certificate.statement.height;
         if height > self.get_certified_height() {
             self.highest = (*certificate).clone();

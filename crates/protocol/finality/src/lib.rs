@@ -1,8 +1,8 @@
-//! Turns committed batches into finalized ones, without I/O: has their proofs verified, derives
+//! Turns ordered batches into finalized ones, without I/O: has their proofs verified, derives
 //! their finality headers and collects certificates for them (rules F1 to F4).
 //!
-//! Invariants: a header is derived only for a committed batch with a [`VerifiedProof`] that starts
-//! at the parent's verified root; a height is finalized only with such a proof *and* a certificate;
+//! Invariants: a header is derived only for a committed or locked batch with a [`VerifiedProof`] that
+//! starts at the parent's verified root; a height is finalized only with such a proof *and* a certificate;
 //! this crate holds no key, reads no balance and does not link the executor.
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 

@@ -9,7 +9,7 @@ use silverbrook_types::limits::{MAX_UNPROVED_WORK_MS, RETRY_INTERVAL_MS};
 use silverbrook_types::{
     AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Digest, Epoch, FinalityCertificate,
     FinalityHeader, FinalizedBatch, HeaderVersion, Height, HistoryEntry, LaneError, LaneState,
-    ProvedBatch, Record, Round, SignedProof, Throttle, Time, ValidatorIndex, Verified,
+    Lock, ProvedBatch, Record, SignedProof, Throttle, Time, ValidatorIndex, Verified,
 };
 
 use crate::proof_inbox::{ProofInbox, ProofSource, QueuedProof};
@@ -28,6 +28,10 @@ pub struct Finality {
     /// The number of slots whose proofs form a chain from `tip`.
     linked_count: usize,
     committed_height: Height,
+    /// The last finalized height that is durable.
+    synced_height: Height,
+    /// The lock of consensus at the last tick.
+    lock: Option<Lock>,
     inbox: ProofInbox,
     verification_count: usize,
     outputs: VecDeque<Output>,
@@ -64,12 +68,13 @@ struct PendingHeight {
     work_ms: u64,
     proof: Option<VerifiedProof>,
     is_verifying: bool,
-    /// Present once the batch is committed and its proof starts at the parent's verified root.
+    /// Present once the batch is proved, and it or a descendant has been signable.
     result: Option<Arc<LaneState>>,
     /// Opens the history root of `result`.
     history: Option<Arc<HistoryEntry>>,
-    /// Present once this validator has voted.
-    vote_retry: Option<Throttle>,
+    /// The monotonic time of this validator's first vote.
+    first_vote_ms: Option<u64>,
+    vote_retry: Throttle,
 }
 
 impl Finality {
@@ -83,6 +88,8 @@ impl Finality {
         Self {
             epoch,
             committed_height: tip.header.height,
+            synced_height: tip.header.height,
+            lock: None,
             tip: Arc::new(tip),
             tip_history,
             owners,
@@ -97,6 +104,22 @@ impl Finality {
     /// The header of the last finalized height.
     pub fn tip(&self) -> &FinalityHeader {
         &self.tip.header
+    }
+
+    /// Whether the epoch has ended, because its seal is finalized.
+    pub fn is_sealed(&self) -> bool {
+        self.tip().is_seal_of(self.epoch)
+    }
+
+    /// Whether the leader has to run a second round: its own lock does not cover some batch, or the
+    /// early votes for one have not reached a quorum in time.
+    pub fn needs_commit(&self, now: Time) -> bool {
+        let mut uncommitted =
+            self.slots.iter().filter(|slot| slot.batch.height > self.committed_height);
+        uncommitted.any(|slot| {
+            !self.is_signable(&slot.batch)
+                || slot.first_vote_ms.is_some_and(|time_ms| now.since(time_ms) >= RETRY_INTERVAL_MS)
+        })
     }
 
     /// The highest height that this validator has a verified chain of proofs for.
@@ -143,7 +166,7 @@ impl Finality {
     }
 
     pub fn append_batch(&mut self, batch: Arc<ChainBatch>, work_ms: u64) {
-        let (proof, result, history, vote_retry) = (None, None, None, None);
+        let (proof, result, history, first_vote_ms, vote_retry) = Default::default();
         let slot = PendingHeight {
             batch,
             work_ms,
@@ -151,6 +174,7 @@ impl Finality {
             is_verifying: false,
             result,
             history,
+            first_vote_ms,
             vote_retry,
         };
         self.slots.push_back(slot);
@@ -164,6 +188,11 @@ impl Finality {
                 self.handle_proof(ProofSource::Expected, proof.signer, proof.clone());
             }
         }
+    }
+
+    /// Every `Record::Finalized` up to `height` is durable.
+    pub fn handle_finalized_synced(&mut self, height: Height) {
+        self.synced_height = self.synced_height.max(height);
     }
 
     pub fn commit_through(&mut self, height: Height) {
@@ -199,8 +228,7 @@ impl Finality {
 
     /// Repeats this validator's votes at the next tick, for a new leader.
     pub fn repeat_votes(&mut self) {
-        let retries = self.slots.iter_mut().filter_map(|slot| slot.vote_retry.as_mut());
-        retries.for_each(|retry| *retry = Throttle::default());
+        self.slots.iter_mut().for_each(|slot| slot.vote_retry = Throttle::default());
     }
 
     /// `may_vote` is false while the validator boots or recovers.
@@ -208,12 +236,16 @@ impl Finality {
         &mut self,
         now: Time,
         certificates: &mut CertificateStore,
+        lock: Option<Lock>,
         may_vote: bool,
     ) -> Result<(), FinalityError> {
+        self.lock = lock;
         self.derive_headers()?;
         while let Some(slot) = self.slots.front()
             && let (Some(result), Some(proof)) = (slot.result.clone(), slot.proof.clone())
             && let Some(certificate) = certificates.get_certificate(slot.batch.height).cloned()
+            // A batch that is only locked may lose its height, and is then reverted.
+            && (certificate.statement.batch_id == slot.batch.id || slot.batch.height <= self.committed_height)
         {
             if certificate.statement != result.header {
                 return Err(FinalityError::from_conflict(certificate.statement, result.header));
@@ -300,28 +332,38 @@ impl Finality {
         }
     }
 
-    /// Rule F2.
+    /// Rule F2: whether consensus permits a vote for `batch`, which is in the chain.
+    fn is_signable(&self, batch: &ChainBatch) -> bool {
+        let is_ancestor_of = |tip| {
+            let mut descendants =
+                self.slots.iter().skip_while(|slot| slot.batch.height < batch.height);
+            descendants.any(|slot| slot.batch.id == tip)
+        };
+        batch.height <= self.committed_height
+            || self.lock.is_some_and(|lock| lock.covers_batch(batch, is_ancestor_of))
+    }
+
+    /// Derives the headers up to the last proved and signable batch. A quorum has checked all of
+    /// those batches. If they are reverted, a later batch overwrites the owners that they record.
     fn derive_headers(&mut self) -> Result<(), FinalityError> {
+        let last_index =
+            self.slots.range(..self.linked_count).rposition(|slot| self.is_signable(&slot.batch));
+        let Some(last_index) = last_index else { return Ok(()) };
         let (mut parent, mut parent_history) = (self.tip.clone(), self.tip_history.clone());
         for PendingHeight { batch, proof, result, history, .. } in
-            self.slots.range_mut(..self.linked_count)
+            self.slots.range_mut(..=last_index)
         {
-            let Some(proof) = proof.as_ref().filter(|_| batch.height <= self.committed_height)
-            else {
-                break;
-            };
+            let Some(proof) = proof else { break };
             if result.is_none() {
                 // Validators of release 1 may have signed the header already.
-                let (version, round) = match batch.version_1_block() {
-                    Some(block) => (HeaderVersion::V1, block.round),
-                    None => (HeaderVersion::V2, Round(0)),
-                };
+                let version =
+                    batch.version_1_block().map_or(HeaderVersion::V2, |_| HeaderVersion::V1);
                 let history_root;
                 (*history, history_root) = append_history(parent_history.as_deref(), proof)?;
                 let proved = ProvedBatch {
                     epoch: self.epoch,
                     batch_id: batch.id,
-                    round,
+                    round: batch.round,
                     timestamp_ms: batch.timestamp_ms,
                     batch: &batch.batch,
                     batch_digest: batch.batch_digest,
@@ -367,20 +409,31 @@ impl Finality {
     }
 
     fn send_votes(&mut self, now: Time, certificates: &CertificateStore) {
-        for PendingHeight { proof, result, vote_retry, .. } in &mut self.slots {
-            let (Some(proof), Some(header)) = (proof, result.as_ref().map(|result| result.header))
+        for index in 0..self.linked_count {
+            let is_signable = self.is_signable(&self.slots[index].batch);
+            let PendingHeight {
+                proof: Some(proof),
+                result: Some(result),
+                first_vote_ms,
+                vote_retry,
+                ..
+            } = &mut self.slots[index]
             else {
                 return;
             };
-            if certificates.get_certificate(header.height).is_some() {
+            let header = result.header;
+            // A seal's certificate may disband the committee, so every lower height needs its own first.
+            let is_premature = header.is_seal && self.synced_height < header.height.previous();
+            if !is_signable || is_premature || certificates.get_certificate(header.height).is_some()
+            {
                 continue;
             }
-            let retry = vote_retry.get_or_insert_with(|| {
+            first_vote_ms.get_or_insert_with(|| {
                 let outcomes = proof.signed().value.outcomes.clone();
                 self.outputs.push_back(Output::Store(Record::Proved { header, outcomes }));
-                Throttle::default()
+                now.monotonic_ms
             });
-            if retry.try_acquire(now, RETRY_INTERVAL_MS) {
+            if vote_retry.try_acquire(now, RETRY_INTERVAL_MS) {
                 self.outputs.push_back(Output::Vote(header));
             }
         }

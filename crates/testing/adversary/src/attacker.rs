@@ -10,8 +10,8 @@ use silverbrook_broadcast::{BroadcastMessage, PayloadKind, Redundancy, Topic};
 use silverbrook_consensus::{Certificates, ConsensusMessage, ProposalMessage};
 use silverbrook_replica::{Context, Message, Output, Status};
 use silverbrook_types::{
-    Ballot, BlockStatement, ChainBatch, Collected, FinalizedBatch, Height, Record, Signable,
-    Signed, SignedProof, Throttle, Time, ValidatorIndex, Vote, VoteCollector, encode,
+    BlockStatement, ChainBatch, FinalizedBatch, Height, Record, Signable, Signed, SignedProof,
+    Throttle, Time, ValidatorIndex, Vote, VoteCollector, encode,
 };
 
 pub struct Attacker {
@@ -141,8 +141,8 @@ impl Attacker {
     pub(crate) fn collect_vote(&mut self, voter: ValidatorIndex, message: &Message) {
         if let Message::Consensus(ConsensusMessage::Vote(vote)) = message
             && let Some((_, votes)) = self.forged.as_mut().filter(|it| it.0 == vote.statement)
-            && let ballot = (Ballot { voter, vote: vote.clone(), is_checked: false })
-            && let Collected::Certified(quorum) = votes.add_vote(&self.context.committee, ballot)
+            && let Some(set) = votes.add_vote(&self.context.committee, voter, vote.clone())
+            && let Ok(quorum) = set.aggregate(&self.context.committee).result
         {
             let certificates =
                 Certificates { quorum: quorum.into_inner(), timeout: None, term: None };

@@ -115,8 +115,8 @@ fn run_complaints(validator_count: u16, times_ms: &[u64]) -> u64 {
     let mut scenario = Scenario::new(0, validator_count);
     let committee = create_committee(0, validator_count, Default::default());
     let order = committee.compute_leader_order();
-    let statement = Complaint { term: Term(0) };
     let inject = |(&time_ms, &index): (&u64, &ValidatorIndex)| {
+        let statement = Complaint::new(Term(0), silverbrook_simulator::START_UNIX_MS + time_ms);
         let signer = SignerStandIn { index, meter: Default::default() };
         let signature = signer.sign_vote(statement.get_signing_digest(committee.domain()));
         let (vote, term_certificate) = (Vote { statement, signature }, None);

@@ -225,11 +225,11 @@ fn h6_shards_of_a_term_that_only_the_relay_knows_do_not_get_it_muted() {
         let (committee, leaders) = (get_committee(&scenario), scenario.list_leaders());
         let mut voters: Vec<_> = scenario.adversaries.iter().map(|it| it.machine).collect();
         let honest: Vec<_> = leaders.iter().copied().filter(|it| !voters.contains(it)).collect();
-        for &machine in &honest[..Complaint::get_threshold(&committee) - voters.len()] {
+        let statement = Complaint::new(Term(0), START_UNIX_MS + ONSET_MS);
+        for &machine in &honest[..statement.get_threshold(&committee) - voters.len()] {
             scenario.faults.push((ONSET_MS, Fault::ResetLink(leaders[0], machine)));
             voters.push(machine);
         }
-        let statement = Complaint { term: Term(0) };
         let digest = statement.get_signing_digest(committee.domain());
         let votes: Vec<_> = voters.iter().map(|&it| create_signer(it).sign_vote(digest)).collect();
         let signature = committee.scheme().aggregate_votes(&votes).unwrap();
@@ -433,7 +433,6 @@ fn create_isolated_complaints(seed: u64, strategy: &str) -> Scenario {
 }
 
 #[test]
-#[ignore = "known failure: an honest leader is replaced on 12 of 12 seeds"]
 fn d7_complaints_lapse_also_at_a_faulty_collector() {
     let strategy = "complains=1,retains_complaints=1";
     check_seeds(12, |seed| create_isolated_complaints(seed, strategy), is_within_bound);

@@ -1,30 +1,39 @@
-use silverbrook_finality::{CertificateStore, Finality};
+use silverbrook_finality::CertificateStore;
 use silverbrook_simulator::stand_ins::certify_by_all;
 use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
-    Ballot, Collected, FinalityCertificate, FinalityHeader, Height, LaneState, Signable,
-    ValidatorIndex, ValidatorSigner, Vote,
+    Collected, FinalityCertificate, FinalityHeader, Height, Signable, ValidatorIndex,
+    ValidatorSigner, Vote,
 };
 
-use crate::{create_committee, create_header, create_response, create_signer};
-
-fn create_store() -> CertificateStore {
-    CertificateStore::new(create_committee(), FinalityCertificate::genesis(&create_committee()))
-}
+use crate::{
+    create_committee, create_finality, create_header, create_response, create_signer, create_store,
+};
 
 fn create_certificate(height: u64) -> FinalityCertificate {
     certify_by_all(&create_committee(), create_header(height))
 }
 
-fn create_ballot(voter: u16, statement: FinalityHeader) -> Ballot<Vote<FinalityHeader>> {
+fn create_vote(voter: u16, statement: FinalityHeader) -> Vote<FinalityHeader> {
     let message = statement.get_signing_digest(create_committee().domain());
-    let vote = Vote { statement, signature: create_signer(voter).sign_vote(message) };
-    Ballot { voter: ValidatorIndex(voter), vote, is_checked: false }
+    Vote { statement, signature: create_signer(voter).sign_vote(message) }
 }
 
 /// Returns whether the vote completes a certificate.
 fn add_vote(store: &mut CertificateStore, voter: u16, header: FinalityHeader) -> bool {
-    matches!(store.add_vote(create_ballot(voter, header)), Collected::Certified(_))
+    store.add_vote(ValidatorIndex(voter), create_vote(voter, header)).is_some_and(|set| {
+        matches!(
+            store.handle_aggregation(set.aggregate(&create_committee())),
+            Collected::Certified(_)
+        )
+    })
+}
+
+#[test]
+fn f2_vote_for_the_batch_that_wins_replaces_an_early_vote() {
+    let (mut store, header) = (create_store(), create_header(1));
+    assert!(!add_vote(&mut store, 2, FinalityHeader { timestamp_ms: 1, ..header }));
+    assert_eq!([0, 1, 2].map(|voter| add_vote(&mut store, voter, header)), [false, false, true]);
 }
 
 #[test]
@@ -47,12 +56,11 @@ fn f3_vote_for_another_header_neither_counts_nor_blocks_the_quorum() {
 fn b6_invalid_vote_starts_a_search_after_which_the_valid_ones_count() {
     let (mut store, header) = (create_store(), create_header(1));
     assert_eq!([0, 1].map(|voter| add_vote(&mut store, voter, header)), [false; 2]);
-    let forged = Ballot { voter: ValidatorIndex(3), ..create_ballot(0, header) };
-    assert!(matches!(store.add_vote(forged), Collected::Suspect(ballots) if ballots.len() == 3));
+    let set = store.add_vote(ValidatorIndex(3), create_vote(0, header)).unwrap();
+    let aggregation = set.aggregate(&create_committee());
+    assert_eq!(aggregation.result, Err(vec![ValidatorIndex(3)]));
+    assert!(matches!(store.handle_aggregation(aggregation), Collected::Pending));
     assert_eq!(store.get_certified_height(), Height(0));
-    for voter in [0, 1] {
-        store.add_vote(Ballot { is_checked: true, ..create_ballot(voter, header) });
-    }
     assert!(add_vote(&mut store, 2, header));
 }
 
@@ -83,8 +91,7 @@ fn f4_beyond_the_window_votes_are_dropped_and_certificates_only_raise_the_target
 #[test]
 fn f3_window_moves_with_the_finalized_height() {
     let (mut store, height) = (create_store(), 2 * MAX_UNFINALIZED_BATCHES);
-    let genesis = LaneState { header: create_header(0), table: Default::default() };
-    let mut finality = Finality::new(Default::default(), genesis, None, Default::default());
+    let mut finality = create_finality();
     for _ in 0..height {
         let (_, history) = create_response(*finality.tip());
         finality.apply_history(&mut store, ValidatorIndex(1), history).unwrap();

@@ -2,15 +2,17 @@
 
 mod catch_up;
 mod certificates;
+mod early_votes;
 
 use std::sync::Arc;
 
-use silverbrook_finality::{HistoryResponse, ProveTask, VerifiedHistory};
+use silverbrook_finality::{
+    CertificateStore, Finality, HistoryResponse, ProveTask, VerifiedHistory, VerifiedProof,
+};
 use silverbrook_simulator::Scenario;
 use silverbrook_simulator::stand_ins::{
     self, ProofOracle, ProofStandIn, SignerStandIn, certify_by_all,
 };
-use silverbrook_types::SigningDomain;
 use silverbrook_types::*;
 
 fn create_committee() -> Committee {
@@ -26,17 +28,41 @@ fn create_header(height: u64) -> FinalityHeader {
     FinalityHeader { height: Height(height), ..genesis }
 }
 
+fn create_store() -> CertificateStore {
+    CertificateStore::new(create_committee(), FinalityCertificate::genesis(&create_committee()))
+}
+
+fn create_finality() -> Finality {
+    let genesis = LaneState { header: create_header(0), table: Default::default() };
+    Finality::new(Default::default(), genesis, None, Default::default())
+}
+
+fn create_proof_system() -> ProofStandIn {
+    ProofStandIn { meter: Arc::default(), skips_check: false, model: Scenario::new(0, 4).prover }
+}
+
+/// A proof of the last of the empty batches `chain`, which follow `base`.
+fn prove_chain(base: FinalityHeader, chain: &[Arc<ChainBatch>]) -> VerifiedProof {
+    let (committee, signer) = (create_committee(), create_signer(0));
+    let task =
+        ProveTask { base_height: base.height, base_root: base.state_root, chain: chain.to_vec() };
+    let proof = ProofOracle::new(committee.genesis_root(), 4, 0).prove_task(&task).unwrap();
+    let proof = Arc::new(Signed::new(proof, committee.domain(), signer.index, &signer));
+    VerifiedProof::verify(&committee, &create_proof_system(), &chain[chain.len() - 1].batch, proof)
+        .unwrap()
+}
+
 /// An empty batch after `previous`, with its certificate and proof.
 fn create_response(previous: FinalityHeader) -> (HistoryResponse, VerifiedHistory) {
     let (committee, mut header) = (create_committee(), create_header(previous.height.0 + 1));
-    header.parent = previous.compute_digest();
-    let (genesis_root, batch) = (committee.genesis_root(), Arc::<Batch>::default());
-    let (parent, height) = (previous.get_batch_ref(), header.height);
-    let chain = vec![Arc::new(ChainBatch::new(parent, 1, batch.clone()))];
-    let task = ProveTask { base_height: parent.height, base_root: header.state_root, chain };
-    let proof = ProofOracle::new(genesis_root, 4, 0).prove_task(&task).unwrap();
-    (header.batch_id, header.batch_digest) = (proof.batch_id, proof.batch_digest);
-    header.receipt_root = ReceiptTree::new(genesis_root, &batch, &[]).unwrap().root();
+    let (height, batch) = (header.height, Arc::<Batch>::default());
+    let verified = prove_chain(
+        previous,
+        &[Arc::new(ChainBatch::new(previous.get_batch_ref(), 1, batch.clone()))],
+    );
+    let proof = verified.signed().clone();
+    (header.batch_id, header.batch_digest) = (proof.value.batch_id, proof.value.batch_digest);
+    (header.parent, header.receipt_root) = (previous.compute_digest(), verified.receipt_root());
     let certificate = certify_by_all(&committee, header);
     let finalized = FinalizedBatch {
         certificate,
@@ -45,17 +71,8 @@ fn create_response(previous: FinalityHeader) -> (HistoryResponse, VerifiedHistor
         checkpoint: None,
         history: None,
     };
-    let proof = Arc::new(Signed::new(
-        proof,
-        SigningDomain::from_genesis(genesis_root),
-        ValidatorIndex(0),
-        &create_signer(0),
-    ));
-    let system = ProofStandIn {
-        meter: Arc::default(),
-        skips_check: false,
-        model: Scenario::new(0, 4).prover,
-    };
-    let verified = VerifiedHistory::verify(&committee, &system, &finalized, proof.clone()).unwrap();
+    let verified =
+        VerifiedHistory::verify(&committee, &create_proof_system(), &finalized, proof.clone())
+            .unwrap();
     (HistoryResponse { height, entry: Some((Arc::new(finalized), proof)) }, verified)
 }

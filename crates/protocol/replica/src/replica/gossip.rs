@@ -109,7 +109,7 @@ impl Replica {
             self.gossip.record_repair(now);
         }
         self.apply_profile(from, profile);
-        self.consensus.apply_certificates(from, certificates)?;
+        self.consensus.apply_certificates(from, &certificates)?;
         self.certificates.add_certificate(highest_finality)?;
         if is_behind && !is_reply {
             self.send_status(from, true);

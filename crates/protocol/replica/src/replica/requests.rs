@@ -319,7 +319,8 @@ impl Replica {
     /// Rule R6: whether enough validators report to replace the leader by themselves. Reports and relays
     /// take `n` messages each, so repeating them would then only add to the delay.
     fn is_delay_general(&self) -> bool {
-        self.forwarding.peer_reports_ms.len() >= Complaint::get_threshold(&self.context.committee)
+        self.forwarding.peer_reports_ms.len()
+            >= Complaint::new(self.term, 0).get_threshold(&self.context.committee)
     }
 
     fn is_idle(&self, now: Time) -> bool {

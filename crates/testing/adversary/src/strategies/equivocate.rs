@@ -57,7 +57,12 @@ impl Strategy for Equivocate {
                 let tip = attacker.last_batch.clone().filter(|batch| batch.id == block.tip);
                 block.tip = tip.map_or(block.parent.tip, |tip| {
                     let parent = BatchRef { height: tip.height.previous(), id: tip.parent };
-                    let sibling = ChainBatch::new(parent, tip.timestamp_ms + 1, tip.batch.clone());
+                    let sibling = ChainBatch::with_round(
+                        parent,
+                        tip.round,
+                        tip.timestamp_ms + 1,
+                        tip.batch.clone(),
+                    );
                     attacker.send_batch(deceived.clone(), &sibling);
                     self.siblings.push_front(Arc::new(sibling));
                     self.siblings.truncate(MAX_SIBLING_COUNT);

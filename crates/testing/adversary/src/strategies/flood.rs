@@ -43,7 +43,7 @@ impl Strategy for Flood {
                     .into_inner(),
             },
             ConsensusMessage::Complaint {
-                vote: attacker.sign_vote(Complaint { term: term + offset / 2 }),
+                vote: attacker.sign_vote(Complaint::new(term + offset / 2, attacker.now.unix_ms)),
                 term_certificate: None,
             },
         ];

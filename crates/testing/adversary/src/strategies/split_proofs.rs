@@ -39,7 +39,7 @@ impl Strategy for SplitProofs {
         let term = attacker.status.term;
         let is_due = self.resend.try_acquire(attacker.now, RESEND_INTERVAL_MS);
         if self.complained_term.replace(term) != Some(term) || is_due {
-            let vote = attacker.sign_vote(Complaint { term });
+            let vote = attacker.sign_vote(Complaint::new(term, attacker.now.unix_ms));
             attacker.send_after(
                 100,
                 attacker.context.committee.validators().collect(),

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use silverbrook_types::{
-    Block, BlockStatement, FinalityHeader, Height, Round, Term, TimeoutStatement, ValidatorIndex,
+    BatchId, Block, BlockStatement, FinalityHeader, Height, Round, SignerSet, Term,
+    TimeoutStatement, ValidatorIndex, compute_quorum,
 };
 
 use crate::{Property, Violation};
@@ -11,7 +12,10 @@ use crate::{Property, Violation};
 pub struct VoteLog {
     signers: Vec<SignerLog>,
     certified: BTreeMap<Round, BlockStatement>,
-    headers: BTreeMap<Height, FinalityHeader>,
+    /// The header of each batch, with its signers.
+    headers: BTreeMap<BatchId, (FinalityHeader, SignerSet)>,
+    /// The batches for which `f` more votes would complete a finality certificate.
+    certifiable: BTreeMap<Height, BatchId>,
 }
 
 #[derive(Clone, Default)]
@@ -30,7 +34,8 @@ struct SignerLog {
 impl VoteLog {
     pub fn new(validator_count: usize) -> Self {
         let signers = vec![SignerLog::default(); validator_count];
-        Self { signers, certified: BTreeMap::new(), headers: BTreeMap::new() }
+        let (certified, headers, certifiable) = Default::default();
+        Self { signers, certified, headers, certifiable }
     }
 
     pub fn record_disk_loss(&mut self, validator: ValidatorIndex, is_rollback: bool) {
@@ -103,11 +108,23 @@ impl VoteLog {
         Property::Agreement.require(first == block, describe)
     }
 
-    /// A header is committed and proved before anyone signs it, so all signers must agree.
-    pub fn check_header(&mut self, header: FinalityHeader) -> Result<(), Violation> {
-        let first = *self.headers.entry(header.height).or_insert(header);
-        let is_same_block = first.batch_id == header.batch_id;
-        let property = if is_same_block { Property::ProvedState } else { Property::Agreement };
-        property.require(first == header, || format!("votes for {first:?} and {header:?}"))
+    /// All signers agree on the header of a batch. Too few sign that of a batch that loses its height.
+    pub fn check_header(
+        &mut self,
+        voter: ValidatorIndex,
+        header: FinalityHeader,
+    ) -> Result<(), Violation> {
+        let (first, signers) =
+            self.headers.entry(header.batch_id).or_insert((header, SignerSet::default()));
+        Property::ProvedState
+            .require(*first == header, || format!("votes for {first:?} and {header:?}"))?;
+        signers.insert(voter);
+        let (validator_count, quorum) = (self.signers.len(), compute_quorum(self.signers.len()));
+        if signers.count_signers() + (validator_count - quorum) < quorum {
+            return Ok(());
+        }
+        let first_id = *self.certifiable.entry(header.height).or_insert(header.batch_id);
+        let describe = || format!("two batches of height {} can be finalized", header.height);
+        Property::Agreement.require(first_id == header.batch_id, describe)
     }
 }

@@ -24,8 +24,8 @@ enum KeyRole {
 }
 
 pub struct SignatureStandIn {
-    validator_count: u16,
-    meter: Arc<CpuMeter>,
+    pub validator_count: u16,
+    pub meter: Arc<CpuMeter>,
 }
 
 pub struct SignerStandIn {
@@ -111,6 +111,23 @@ impl SignatureScheme for SignatureStandIn {
             }
         }
         !groups.is_empty() && aggregate.0 == pad_product(sum)
+    }
+
+    /// Costs as many pairings as the production search.
+    fn find_invalid_votes(
+        &self,
+        message: Digest,
+        votes: &[(ValidatorIndex, BlsSignature)],
+    ) -> Vec<ValidatorIndex> {
+        let is_invalid = |(voter, signature): &&(ValidatorIndex, BlsSignature)| {
+            signature.0 != pad_product(compute_product(KeyRole::Voting, voter.0, message))
+        };
+        let sizes = std::iter::successors(Some(votes.len()), |size| Some(size.div_ceil(2)));
+        let parts = sizes.take_while(|&size| size > 1).flat_map(|size| votes.chunks(size));
+        let check_count =
+            1 + parts.filter(|part| part.iter().any(|vote| is_invalid(&vote))).count();
+        self.meter.charge(2 * PAIRING_US * check_count as u64);
+        votes.iter().filter(is_invalid).map(|&(voter, _)| voter).collect()
     }
 
     fn verify_identity(

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use silverbrook_chain::{Anchors, BatchStore, VoteLimits};
 use silverbrook_types::{
-    BatchId, BatchRef, ChainBatch, Committee, FinalityCertificate, FinalityHeader, Height, Term,
+    Batch, BatchId, BatchRef, ChainBatch, Committee, Epoch, FinalityCertificate, FinalityHeader,
+    Height, Round, Seal, Term,
 };
 
 /// An index into a [`BatchTree`]. Genesis is 0.
@@ -14,13 +15,21 @@ pub struct BatchTree {
     genesis: FinalityHeader,
     /// From index 1 on.
     nodes: Vec<Node>,
+    has_seal: bool,
 }
 
 struct Node {
     batch: Arc<ChainBatch>,
     parent: BatchIndex,
-    /// The result of rule O2.
-    is_valid: bool,
+    kind: BatchKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum BatchKind {
+    Valid,
+    /// It fails rule O2.
+    Invalid,
+    Seal,
 }
 
 /// What a store has done with a batch before a proposal arrives.
@@ -33,14 +42,34 @@ enum Progress {
 
 impl BatchTree {
     pub fn new(committee: &Committee) -> Self {
-        Self { genesis: FinalityCertificate::genesis(committee).statement, nodes: Vec::new() }
+        Self {
+            genesis: FinalityCertificate::genesis(committee).statement,
+            nodes: Vec::new(),
+            has_seal: false,
+        }
     }
 
-    pub fn add_batch(&mut self, parent: BatchIndex, is_valid: bool) -> BatchIndex {
+    pub fn add_batch(&mut self, parent: BatchIndex, round: u64, kind: BatchKind) -> BatchIndex {
         let index = self.nodes.len() + 1;
-        let batch = Arc::new(ChainBatch::new(self.get_ref(parent), index as u64, Arc::default()));
-        self.nodes.push(Node { batch, parent, is_valid });
+        let seal = (kind == BatchKind::Seal).then(|| Seal { epoch: Epoch(0), changes: Vec::new() });
+        let body = Arc::new(seal.map(Batch::from_seal).unwrap_or_default());
+        let batch = ChainBatch::with_round(self.get_ref(parent), Round(round), index as u64, body);
+        self.nodes.push(Node { batch: Arc::new(batch), parent, kind });
+        self.has_seal |= kind == BatchKind::Seal;
         index
+    }
+
+    pub fn count_batches(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn has_seal(&self) -> bool {
+        self.has_seal
+    }
+
+    /// `index` must not be that of genesis.
+    pub fn get_batch(&self, index: BatchIndex) -> &ChainBatch {
+        &self.nodes[index - 1].batch
     }
 
     pub fn get_id(&self, index: BatchIndex) -> BatchId {
@@ -55,8 +84,9 @@ impl BatchTree {
         self.iterate_path(tip).any(|index| index == ancestor)
     }
 
-    pub fn is_path_valid(&self, tip: BatchIndex) -> bool {
-        self.iterate_path(tip).filter_map(|index| self.get_node(index)).all(|node| node.is_valid)
+    /// The kinds of `tip` and of its ancestors, newest first.
+    pub fn iterate_kinds(&self, tip: BatchIndex) -> impl Iterator<Item = BatchKind> {
+        self.iterate_path(tip).filter_map(|index| self.get_node(index)).map(|node| node.kind)
     }
 
     /// Whether a store permits a vote for `tip` after `parent_tip`, in any of the states in which the
@@ -72,9 +102,16 @@ impl BatchTree {
             store.may_order(certified, tip, &limits)
         };
         known.iter().any(|&earlier| {
+            // By induction: no other batch has been certified, so no other is committed.
+            let may_commit = self.iterate_kinds(earlier).enumerate().all(|(depth, kind)| {
+                kind == BatchKind::Valid || kind == BatchKind::Seal && depth == 0
+            });
             [Progress::Followed, Progress::Committed, Progress::Finalized]
                 .into_iter()
-                .any(|it| may_vote(earlier, it, None) || may_vote(earlier, it, Some(Term(0))))
+                .filter(|&progress| may_commit || progress == Progress::Followed)
+                .any(|progress| {
+                    may_vote(earlier, progress, None) || may_vote(earlier, progress, Some(Term(0)))
+                })
         })
     }
 
@@ -86,12 +123,17 @@ impl BatchTree {
         progress: Progress,
         term: Option<Term>,
     ) -> BatchStore {
-        let root = self.get_ref(if progress == Progress::Finalized { earlier } else { 0 });
-        let header = FinalityHeader { height: root.height, batch_id: root.id, ..self.genesis };
-        let mut store = BatchStore::new(header, &[]);
+        let root_index = if progress == Progress::Finalized { earlier } else { 0 };
+        let (root, is_seal) = (
+            self.get_ref(root_index),
+            self.iterate_kinds(root_index).any(|kind| kind == BatchKind::Seal),
+        );
+        let header =
+            FinalityHeader { height: root.height, batch_id: root.id, is_seal, ..self.genesis };
+        let mut store = BatchStore::new(Epoch(0), header, &[]);
         for node in known.iter().filter_map(|&index| self.get_node(index)) {
             store.insert_batch(node.batch.clone(), term);
-            if node.is_valid {
+            if node.kind != BatchKind::Invalid {
                 store.mark_checked(node.batch.id);
             }
         }

@@ -1,5 +1,5 @@
-//! Rule S8 alone. The model assumes nothing of ordering or of proofs: at any time, the adversary offers
-//! any validator either of two headers of any height. Validators restart, but keep their disks.
+//! Rule F2's one header per batch. The model assumes nothing of proofs: at any time, the adversary offers
+//! any validator either of two headers of the batch of any height. Validators restart, but keep their disks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -42,12 +42,12 @@ enum Action {
 }
 
 #[test]
-fn s8_certifies_one_header_per_height_whatever_is_committed_or_proved() {
+fn f2_certifies_one_header_per_batch_whatever_is_proved() {
     Finalization::new(true).checker().spawn_dfs().join().assert_properties();
 }
 
 #[test]
-fn s8_without_stored_headers_certifies_two_after_a_restart() {
+fn f2_without_stored_headers_certifies_two_after_a_restart() {
     Finalization::new(false)
         .checker()
         .finish_when(HasDiscoveries::AnyFailures)
@@ -82,7 +82,9 @@ impl Finalization {
         let mut rules = create_rules(&self.committee, Some(SafetyRecord::default()))
             .with_signed_headers(&headers);
         for &(finalized_height, header) in &validator.signed {
-            rules.sign_finality_vote(self.create_header(header), Height(finalized_height)).unwrap();
+            let _vote = rules
+                .sign_finality_vote(self.create_header(header), Height(finalized_height))
+                .unwrap();
         }
         rules
     }
@@ -115,7 +117,7 @@ impl Model for Finalization {
         match action {
             Action::Sign(header) => {
                 let mut rules = self.load_rules(validator);
-                rules
+                let _vote = rules
                     .sign_finality_vote(self.create_header(header), Height(finalized_height))
                     .ok()?;
                 validator.votes.insert(header).then_some(())?;

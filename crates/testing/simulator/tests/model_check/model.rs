@@ -1,38 +1,29 @@
-//! The model. A state holds only what the rules' decisions depend on. Each transition rebuilds the real rules
-//! from it, and calls them with real blocks and verified certificates.
+//! The model. A state holds only what the rules' decisions depend on. Each transition rebuilds the
+//! real rules from the stored record, as after a restart, and calls them with real blocks and verified
+//! certificates. A validator sends every early finality vote as soon as the rules permit it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use silverbrook_consensus::safety::{SafetyRules, find_committed_tip};
-use silverbrook_simulator::stand_ins::{SignerStandIn, certify_by_all, create_committee};
+use silverbrook_consensus::safety::SafetyRules;
+use silverbrook_simulator::stand_ins::{
+    SignatureStandIn, SignerStandIn, certify_by_all, create_committee,
+};
 use silverbrook_types::{
-    Block, Certificate, Committee, QuorumCertificate, Round, SafetyRecord, Term,
-    TimeoutCertificate, TimeoutStatement, ValidatorIndex, Verified,
+    Certificate, Committee, FinalityCertificate, Round, SafetyRecord, TimeoutCertificate,
+    TimeoutStatement, ValidatorIndex, Verified,
 };
 use stateright::{Model, Property};
 
-use crate::batches::{BatchIndex, BatchTree};
+use crate::blocks::{BlockIndex, BlockTree, Tips};
 
-pub const NO_FORK: &str = "committed blocks form one chain";
-pub const NO_BATCH_FORK: &str = "committed tips form one chain";
-pub const NO_INVALID_BATCH: &str = "no invalid batch is certified";
-pub const NO_DOUBLE_VOTE: &str = "no honest validator votes twice in a round";
-pub const ONE_BLOCK_PER_ROUND: &str = "at most one block of a round is certified";
-pub const COMMIT: &str = "a block commits";
-pub const REJOIN: &str = "the wiped validator rejoins";
-pub const COMMIT_OF_SEVERAL: &str = "a block with several batches commits";
-pub const COMMIT_OF_NONE: &str = "a block without a batch commits";
-
-/// An index into `Ordering::blocks`. Genesis is 0.
-type BlockIndex = u16;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The production rules, or a planted bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Variant {
     Production,
     /// Two signatures of four make a certificate.
     SmallQuorum,
-    /// An empty disk counts as a first start.
+    /// An empty disk counts as a first start, and a rolled-back one as intact.
     RejoinAtOnce,
     /// The wiped validator rejoins one round early.
     RejoinEarly,
@@ -44,77 +35,100 @@ pub enum Variant {
     AnyValidTip,
     /// O3 compares only the heights of the two tips.
     AnyHigherTip,
-    /// O3 does not require valid batches.
+    /// O3 does not require valid batches, and S6 allows a batch after a seal.
     AnyDescendantTip,
+    /// F2 ignores the round that a batch names.
+    EarlyVoteInAnyRound,
+    /// F2 ignores whether the locked block orders the batch.
+    EarlyVoteOnAnyBranch,
+    /// An early vote leaves before its lock is durable.
+    LockNotStored,
+    /// A restart forgets the last timeout, so S3 locks in spite of it.
+    TimeoutNotStored,
+    /// S6 takes a rejoined validator's record as complete.
+    CrossAfterRejoin,
 }
 
-/// The tips that a leader may propose.
-#[derive(Clone, Copy)]
-pub enum Tips {
-    /// Either of two new children of the parent's tip.
-    NewChildren,
-    /// Genesis, or any batch of a tree. Lists the parent of each batch from index 1 on.
-    Tree { parents: &'static [BatchIndex], invalid: Option<BatchIndex> },
+/// What may happen to the first validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    None,
+    /// It loses its disk once.
+    Loss,
+    /// It is restored once from any earlier record, and a certificate exposes that.
+    Rollback,
+    /// A second instance runs with its key. That includes every rollback that nothing exposes.
+    Twin,
 }
 
 pub struct Ordering {
-    variant: Variant,
-    round_count: u64,
-    pub may_lose_disk: bool,
+    pub variant: Variant,
+    pub tips: Tips,
+    pub disk_fault: DiskFault,
+    /// The number of validators that sign anything. They are not part of the state.
+    pub faulty_count: usize,
     /// Whether a round may have votes for several blocks.
     pub may_equivocate: bool,
-    committee: Committee,
-    /// The committee that the rules are given.
+    is_in_round_order: bool,
+    pub committee: Committee,
+    pub tree: BlockTree,
+    round_count: u64,
+    /// The committees that the rules are given.
     rules_committee: Committee,
-    tips: Tips,
-    batches: BatchTree,
-    /// Every block that rule O3 permits, by increasing round.
-    blocks: Vec<ModelBlock>,
+    next_committee: Committee,
     /// By round and highest reported round.
     timeouts: BTreeMap<(u64, u64), Verified<TimeoutCertificate>>,
 }
 
-struct ModelBlock {
-    round: u64,
-    parent: BlockIndex,
-    children: Vec<BlockIndex>,
-    /// An earlier block that is interchangeable with this one.
-    twin: Option<BlockIndex>,
-    tip: BatchIndex,
-    block: Option<Block>,
-    certificate: Verified<QuorumCertificate>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Validator {
+/// A [`SafetyRecord`], with the rounds of its certificates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ModelRecord {
     last_voted_round: u64,
+    last_timeout_round: u64,
     high_round: u64,
     timeout_round: u64,
-    /// Present while it recovers.
-    rejoin_round: Option<u64>,
-    /// What it has sent, which a disk loss does not undo.
-    votes: BTreeSet<BlockIndex>,
+    may_have_lost_later_epoch: bool,
+    /// Present while the validator recovers.
+    pub rejoin_round: Option<u64>,
+}
+
+/// A record, and what the validator has sent, which a disk loss does not undo.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Validator {
+    pub record: ModelRecord,
+    pub votes: BTreeSet<BlockIndex>,
+    /// The blocks for whose batches it has sent early finality votes.
+    pub locks: BTreeSet<BlockIndex>,
     /// The lowest `high_round` that it reported in each round.
     timeouts: BTreeMap<u64, u64>,
 }
 
-/// The honest validators. Only the first may lose its disk.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// The fields after `validators`, which are the honest ones, refer to the first of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    validators: Vec<Validator>,
+    /// With [`Ordering::in_round_order`], the round of the last vote or timeout.
+    round: u64,
+    pub validators: Vec<Validator>,
     /// The highest round that a peer had reached when the disk was lost.
-    loss_round: Option<u64>,
+    pub loss_round: Option<u64>,
+    backup: Option<ModelRecord>,
+    is_in_next_epoch: bool,
+    /// Whether it has started the next epoch with an empty record: before its disk loss, and after.
+    pub has_crossed: [bool; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    Vote(usize, BlockIndex),
+    Vote(BlockIndex),
+    Observe(BlockIndex),
     /// Time out in the round after this certified block, or after this timed-out round.
-    TimeOutAfterBlock(usize, BlockIndex),
-    TimeOutAfterRound(usize, u64),
+    TimeOutAfterBlock(BlockIndex),
+    TimeOutAfterRound(u64),
+    TakeBackup,
     /// The reports come at once, which is the worst case, since certificates only rise.
     LoseDisk,
     Rejoin(BlockIndex),
+    CrossSeal,
 }
 
 impl Ordering {
@@ -124,343 +138,304 @@ impl Ordering {
             Variant::RejoinAsIfUnanimous => create_committee(0, 3, Arc::default()),
             _ => committee.clone(),
         };
-        let certificate = QuorumCertificate::genesis(&committee);
-        let (children, twin, block) = (Vec::new(), None, None);
-        let blocks =
-            vec![ModelBlock { round: 0, parent: 0, children, twin, tip: 0, block, certificate }];
-        let mut model = Self {
+        let create_timeout = |(round, high_round)| {
+            let statement = TimeoutStatement { round: Round(round), high_round: Round(high_round) };
+            let Certificate { signers, signature, .. } = certify_by_all(&committee, statement);
+            let groups = vec![(statement.high_round, signers)];
+            let certificate = TimeoutCertificate { round: statement.round, groups, signature };
+            ((round, high_round), certificate.verify(&committee).unwrap())
+        };
+        let rounds = (1..=round_count).flat_map(|round| (0..round).map(move |high| (round, high)));
+        let scheme = Arc::new(SignatureStandIn { validator_count, meter: Arc::default() });
+        let start = FinalityCertificate::genesis(&committee);
+        Self {
             variant,
-            round_count,
-            may_lose_disk: true,
-            may_equivocate: true,
             tips,
-            batches: BatchTree::new(&committee),
-            committee,
+            disk_fault: DiskFault::Loss,
+            faulty_count: committee.max_faulty(),
+            may_equivocate: true,
+            is_in_round_order: false,
+            tree: BlockTree::new(&committee, variant, tips, round_count),
+            round_count,
             rules_committee,
-            blocks,
-            timeouts: BTreeMap::new(),
+            next_committee: committee.create_successor(start, committee.validators(), scheme),
+            timeouts: rounds.map(create_timeout).collect(),
+            committee,
+        }
+    }
+
+    pub fn with_disk_fault(self, disk_fault: DiskFault) -> Self {
+        Self { disk_fault, ..self }
+    }
+
+    /// A round has at most one certified block, and a vote for another only restricts its voter. So
+    /// leaders that do not equivocate reach the same commits, in far fewer states.
+    pub fn without_equivocation(self) -> Self {
+        Self { may_equivocate: false, ..self }
+    }
+
+    /// An intact instance votes and times out in order of rounds, and needs no certificate of a later
+    /// round for that. So sorting an execution by rounds gives the same signatures, and a state can
+    /// forget the details of past rounds. That does not hold for a disk loss.
+    pub fn in_round_order(self) -> Self {
+        assert!(matches!(self.disk_fault, DiskFault::None | DiskFault::Twin));
+        Self { is_in_round_order: true, ..self }
+    }
+
+    /// The lowest value that the honest signers of one certificate can all stay at or below.
+    /// `get_value` returns `None` for a validator that has not signed.
+    pub fn find_certificate<T: Ord>(
+        &self,
+        state: &State,
+        get_value: impl Fn(&Validator) -> Option<T>,
+    ) -> Option<T> {
+        let (instances, others) = state.validators.split_at(self.count_instances());
+        let first = instances.iter().filter_map(&get_value).min();
+        let mut values: Vec<_> = others.iter().filter_map(&get_value).chain(first).collect();
+        values.sort();
+        let quorum = self.committee.quorum() - usize::from(self.variant == Variant::SmallQuorum);
+        values.into_iter().nth(quorum - self.faulty_count - 1)
+    }
+
+    pub fn list_certified(&self, state: &State) -> BTreeSet<BlockIndex> {
+        let is_certified = |block: &&BlockIndex| {
+            self.find_certificate(state, |validator| validator.votes.contains(block).then_some(()))
+                .is_some()
         };
-        let extensions = model.add_tree();
-        for round in 1..=round_count {
-            for parent in 0..model.blocks.len() as BlockIndex {
-                let parent_tip = model.get_block(parent).tip;
-                match tips {
-                    Tips::NewChildren => model.add_twins(round, parent),
-                    Tips::Tree { .. } => {
-                        for &tip in &extensions[parent_tip] {
-                            model.add_block(round, parent, tip, None);
-                        }
-                    }
-                }
-            }
-            for high_round in 0..round {
-                let statement =
-                    TimeoutStatement { round: Round(round), high_round: Round(high_round) };
-                let Certificate { signers, signature, .. } =
-                    certify_by_all(&model.committee, statement);
-                let groups = vec![(statement.high_round, signers)];
-                let certificate = TimeoutCertificate { round: statement.round, groups, signature };
-                model
-                    .timeouts
-                    .insert((round, high_round), certificate.verify(&model.committee).unwrap());
-            }
-        }
-        model
-    }
-
-    /// Returns, for each batch of `Tips::Tree`, the tips that rule O3 permits after it.
-    fn add_tree(&mut self) -> Vec<Vec<BatchIndex>> {
-        let Tips::Tree { parents, invalid } = self.tips else { return Vec::new() };
-        for (index, &parent) in (1..).zip(parents) {
-            self.batches.add_batch(parent, invalid != Some(index));
-        }
-        let list_tips = |parent_tip| {
-            (0..=parents.len()).filter(|&tip| self.may_extend(parent_tip, tip)).collect()
-        };
-        (0..=parents.len()).map(list_tips).collect()
-    }
-
-    fn may_extend(&self, parent_tip: BatchIndex, tip: BatchIndex) -> bool {
-        let batches = &self.batches;
-        let is_higher = batches.get_height(tip) > batches.get_height(parent_tip);
-        match self.variant {
-            Variant::AnyValidTip => batches.may_extend(0, tip),
-            Variant::AnyHigherTip if is_higher => batches.may_extend(0, tip),
-            Variant::AnyDescendantTip => batches.is_ancestor(parent_tip, tip),
-            _ => batches.may_extend(parent_tip, tip),
-        }
-    }
-
-    fn add_twins(&mut self, round: u64, parent: BlockIndex) {
-        let parent_tip = self.get_block(parent).tip;
-        for twin in [None, Some(self.blocks.len() as BlockIndex)] {
-            let tip = self.batches.add_batch(parent_tip, true);
-            assert!(self.may_extend(parent_tip, tip));
-            self.add_block(round, parent, tip, twin);
-        }
-    }
-
-    fn add_block(
-        &mut self,
-        round: u64,
-        parent: BlockIndex,
-        tip: BatchIndex,
-        twin: Option<BlockIndex>,
-    ) {
-        let block = Block {
-            round: Round(round),
-            term: Term(0),
-            parent: self.get_block(parent).certificate.statement,
-            tip: self.batches.get_id(tip),
-        };
-        let certificate =
-            certify_by_all(&self.committee, block.get_statement()).verify(&self.committee).unwrap();
-        let index = self.blocks.len().try_into().unwrap();
-        self.blocks[usize::from(parent)].children.push(index);
-        let (children, block) = (Vec::new(), Some(block));
-        self.blocks.push(ModelBlock { round, parent, children, twin, tip, block, certificate });
-    }
-
-    fn get_block(&self, index: BlockIndex) -> &ModelBlock {
-        &self.blocks[usize::from(index)]
-    }
-
-    /// The faulty validator, if there is one, supplies one signature of every certificate.
-    fn count_honest_signers(&self) -> usize {
-        self.committee.quorum()
-            - self.committee.max_faulty()
-            - usize::from(self.variant == Variant::SmallQuorum)
-    }
-
-    fn list_certified(&self, state: &State) -> BTreeSet<BlockIndex> {
-        let count_votes =
-            |block| state.validators.iter().filter(|it| it.votes.contains(block)).count();
         let voted = state.validators.iter().flat_map(|validator| &validator.votes);
-        voted
-            .filter(|&it| count_votes(it) >= self.count_honest_signers())
-            .copied()
-            .chain([0])
-            .collect()
+        voted.filter(is_certified).copied().chain([0]).collect()
+    }
+
+    /// The number of instances of the first validator.
+    fn count_instances(&self) -> usize {
+        1 + usize::from(self.disk_fault == DiskFault::Twin)
     }
 
     /// The certificate with the lowest reports, which permits the most.
     fn find_timeout(&self, state: &State, round: u64) -> Option<&Verified<TimeoutCertificate>> {
-        let mut reports: Vec<_> =
-            state.validators.iter().filter_map(|it| it.timeouts.get(&round)).collect();
-        reports.sort();
-        Some(&self.timeouts[&(round, **reports.get(self.count_honest_signers() - 1)?)])
+        let high_round =
+            self.find_certificate(state, |validator| validator.timeouts.get(&round).copied())?;
+        Some(&self.timeouts[&(round, high_round)])
     }
 
-    fn list_committed(&self, state: &State) -> Vec<BlockIndex> {
-        let certified = self.list_certified(state).into_iter().map(|index| self.get_block(index));
-        certified
-            .filter(|it| {
-                self.variant == Variant::CommitAcrossGap
-                    || find_committed_tip(&it.certificate.statement).is_some()
-            })
-            .map(|it| it.parent)
-            .collect()
-    }
-
-    /// The number of batches that each committed block other than genesis adds.
-    fn count_committed_batches(&self, state: &State) -> impl Iterator<Item = u64> {
-        let get_height = |block| self.batches.get_height(self.get_block(block).tip);
-        let committed = self.list_committed(state).into_iter().filter(|&block| block != 0);
-        committed
-            .map(move |it| get_height(it).saturating_sub(get_height(self.get_block(it).parent)))
-    }
-
-    /// Whether `is_ancestor` holds in one direction for every two committed blocks.
-    fn is_one_chain(
-        &self,
-        state: &State,
-        is_ancestor: impl Fn(BlockIndex, BlockIndex) -> bool,
-    ) -> bool {
-        let committed = self.list_committed(state);
-        committed.iter().all(|&a| committed.iter().all(|&b| is_ancestor(a, b) || is_ancestor(b, a)))
-    }
-
-    fn is_ancestor(&self, ancestor: BlockIndex, block: BlockIndex) -> bool {
-        ancestor == block || block != 0 && self.is_ancestor(ancestor, self.get_block(block).parent)
-    }
-
-    fn load_rules(&self, validator: &Validator) -> SafetyRules {
-        let record = SafetyRecord {
-            last_voted_round: Round(validator.last_voted_round),
-            is_recovering: validator.rejoin_round.is_some(),
+    /// The validator has sent the early votes of its lock, so the record needs none. The rules then
+    /// read only the round of the highest certificate, and any block of that round will do.
+    fn load_record(&self, record: ModelRecord) -> SafetyRecord {
+        let high_timeout = self.timeouts.get(&(record.timeout_round, 0));
+        SafetyRecord {
+            last_voted_round: Round(record.last_voted_round),
+            last_timeout_round: Round(record.last_timeout_round),
+            high_certificate: Some(
+                (*self.tree.get_any_block(record.high_round).certificate).clone(),
+            ),
+            high_timeout: high_timeout.map(|certificate| (**certificate).clone()),
+            is_recovering: record.rejoin_round.is_some(),
+            may_have_lost_later_epoch: record.may_have_lost_later_epoch,
             ..SafetyRecord::default()
-        };
-        let mut rules = create_rules(&self.rules_committee, Some(record));
-        self.observe_record(&mut rules, validator);
-        rules
-    }
-
-    fn observe_record(&self, rules: &mut SafetyRules, validator: &Validator) {
-        // The rules read only the round of the highest certificate, so any block of it will do.
-        let first_index = self.blocks.partition_point(|block| block.round < validator.high_round);
-        rules.observe_quorum(self.blocks[first_index].certificate.clone());
-        if let Some(certificate) = self.timeouts.get(&(validator.timeout_round, 0)) {
-            rules.observe_timeout(certificate.clone());
         }
     }
 
-    fn save_rules(&self, rules: &SafetyRules, validator: &mut Validator) {
-        let high = rules.high_certificate().statement;
-        validator.high_round = high.round.0;
-        // A lower timeout certificate has no effect on any rule.
-        validator.timeout_round =
-            Some(rules.get_timeout_round()).filter(|it| *it > high.round).unwrap_or_default().0;
-        validator.last_voted_round = rules.record().last_voted_round.0;
-        validator.rejoin_round.take_if(|_| !rules.record().is_recovering);
+    /// The rules after they have observed the certificate of `block`.
+    fn load_rules(&self, record: ModelRecord, block: BlockIndex) -> SafetyRules {
+        let (mut stored, block) = (self.load_record(record), self.tree.get_block(block));
+        if block.round == record.high_round {
+            stored.high_certificate = Some((*block.certificate).clone());
+        }
+        let mut rules = create_rules(&self.rules_committee, Some(stored));
+        rules.observe_quorum(block.certificate.clone());
+        rules
+    }
+
+    fn save_rules(&self, rules: &SafetyRules, rejoin_round: Option<u64>) -> ModelRecord {
+        let (record, high_round) = (rules.record(), rules.high_certificate().statement.round.0);
+        // A round up to that of the highest certificate has no effect on any rule.
+        let normalize = |Round(round)| if round > high_round { round } else { 0 };
+        let is_timeout_stored = self.variant != Variant::TimeoutNotStored;
+        ModelRecord {
+            last_voted_round: record.last_voted_round.0,
+            last_timeout_round: if is_timeout_stored {
+                normalize(record.last_timeout_round)
+            } else {
+                0
+            },
+            high_round,
+            timeout_round: normalize(rules.get_timeout_round()),
+            may_have_lost_later_epoch: record.may_have_lost_later_epoch
+                && self.variant != Variant::CrossAfterRejoin,
+            rejoin_round: rejoin_round.filter(|_| record.is_recovering),
+        }
     }
 
     fn lose_disk(&self, state: &mut State) -> SafetyRules {
-        let mut rules = create_rules(&self.rules_committee, None);
-        state.validators[1..].iter().for_each(|peer| self.observe_record(&mut rules, peer));
-        // Only `has_voted_twice` reads the round, and only without a fault budget.
+        let stored = state.backup.map(|backup| self.load_record(backup));
+        let mut rules = create_rules(&self.rules_committee, stored.clone());
+        if stored.is_some() {
+            rules.start_recovery();
+        }
+        for Validator { record, .. } in &state.validators[1..] {
+            rules.observe_quorum(self.tree.get_any_block(record.high_round).certificate.clone());
+            let timeout = self.timeouts.get(&(record.timeout_round, 0)).cloned();
+            timeout.into_iter().for_each(|timeout| rules.observe_timeout(timeout));
+        }
+        // Only the search for a double vote reads the round, and only without a fault budget.
         state.loss_round =
             Some(if self.committee.max_faulty() == 0 { rules.get_round().0 } else { u64::MAX });
+        (state.backup, state.is_in_next_epoch) = (None, false);
         if self.variant == Variant::RejoinAtOnce {
-            return create_rules(&self.rules_committee, Some(SafetyRecord::default()));
+            return create_rules(&self.rules_committee, Some(stored.unwrap_or_default()));
         }
         let shortfall = u64::from(self.variant == Variant::RejoinEarly);
-        state.validators[0].rejoin_round = Some(rules.get_rejoin_round().0 - shortfall);
+        state.validators[0].record.rejoin_round = Some(rules.get_rejoin_round().0 - shortfall);
         rules
     }
 
-    /// With 2 or 3 validators, the wiped one may repeat a round that no peer had reached. A leader
-    /// stores its round before it proposes, so the first vote was for its own block.
-    fn has_voted_twice(&self, state: &State, index: usize) -> bool {
-        let last_round = state.loss_round.filter(|_| index == 0).unwrap_or(u64::MAX);
-        let rounds = state.validators[index].votes.iter().map(|&it| self.get_block(it).round);
-        !rounds.filter(|&it| it <= last_round).is_sorted_by(|earlier, later| earlier < later)
+    /// A copy of `state` in which a validator may sign in `round`.
+    fn enter_round(&self, state: &State, round: u64) -> Option<State> {
+        let mut state = (round >= state.round).then(|| state.clone())?;
+        if self.is_in_round_order && std::mem::replace(&mut state.round, round) < round {
+            let certified = BTreeSet::from_iter(self.list_certified(&state).into_iter().skip(1));
+            for Validator { record, votes, timeouts, .. } in &mut state.validators {
+                (record.last_voted_round, record.timeout_round, *votes) = (0, 0, certified.clone());
+                timeouts.retain(|&timeout_round, _| timeout_round + 1 == round);
+            }
+        }
+        Some(state)
+    }
+
+    /// Whether the validator `index` only ever votes and times out.
+    fn is_interchangeable(&self, index: usize) -> bool {
+        index >= self.count_instances()
+            || self.disk_fault == DiskFault::None && !self.tree.batches.has_seal()
+    }
+
+    fn list_proposals(&self, state: &State, certified: &BTreeSet<BlockIndex>) -> Vec<BlockIndex> {
+        let voted =
+            BTreeSet::from_iter(state.validators.iter().flat_map(|validator| &validator.votes));
+        let is_proposed = |index: &BlockIndex| {
+            let block = self.tree.get_block(*index);
+            let is_first =
+                || voted.iter().all(|&&other| self.tree.get_block(other).round != block.round);
+            // The second of two interchangeable blocks is proposed only once the first has a vote.
+            block.equivalent.is_none_or(|first| voted.contains(&first))
+                && (self.may_equivocate || voted.contains(index) || is_first())
+        };
+        let children = certified.iter().flat_map(|&block| &self.tree.get_block(block).children);
+        children.copied().filter(is_proposed).collect()
     }
 }
 
 impl Model for Ordering {
     type State = State;
-    type Action = Action;
+    /// With the index of the validator.
+    type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let honest_count = self.committee.size() - self.committee.max_faulty();
-        vec![State { validators: vec![Validator::default(); honest_count], loss_round: None }]
+        let count = self.committee.size() - self.faulty_count + self.count_instances() - 1;
+        vec![State { validators: vec![Validator::default(); count], ..State::default() }]
     }
 
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         let certified = self.list_certified(state);
-        // The second of two interchangeable blocks is proposed only once the first has a vote.
-        let has_vote = |block| state.validators.iter().any(|it| it.votes.contains(&block));
-        let children = certified.iter().flat_map(|&block| &self.get_block(block).children);
-        let mut proposed: Vec<_> =
-            children.copied().filter(|&it| self.get_block(it).twin.is_none_or(has_vote)).collect();
-        if !self.may_equivocate {
-            let votes = state.validators.iter().flat_map(|validator| &validator.votes);
-            let rounds: Vec<_> = votes.map(|&block| self.get_block(block).round).collect();
-            proposed.retain(|&it| has_vote(it) || !rounds.contains(&self.get_block(it).round));
+        let observations = certified
+            .iter()
+            .flat_map(|&block| [Action::Observe(block), Action::TimeOutAfterBlock(block)]);
+        let votes = self.list_proposals(state, &certified).into_iter().map(Action::Vote);
+        for action in
+            votes.chain(observations).chain((1..self.round_count).map(Action::TimeOutAfterRound))
+        {
+            let indexes = usize::from(state.is_in_next_epoch)..state.validators.len();
+            // A vote for a certified block only restricts its voter.
+            let is_surplus = matches!(action, Action::Vote(block) if certified.contains(&block));
+            let indexes = indexes.filter(|&index| !is_surplus || !self.is_interchangeable(index));
+            actions.extend(indexes.map(|index| (index, action)));
         }
-        for index in 0..state.validators.len() {
-            actions.extend(proposed.iter().map(|&block| Action::Vote(index, block)));
-            actions.extend(certified.iter().map(|&block| Action::TimeOutAfterBlock(index, block)));
-            actions
-                .extend((1..self.round_count).map(|round| Action::TimeOutAfterRound(index, round)));
+        match (self.disk_fault, state.backup, state.loss_round) {
+            (DiskFault::Rollback, None, None) => actions.push((0, Action::TakeBackup)),
+            (DiskFault::Loss | DiskFault::Rollback, _, None) => actions.push((0, Action::LoseDisk)),
+            _ => {}
         }
-        actions
-            .extend((self.may_lose_disk && state.loss_round.is_none()).then_some(Action::LoseDisk));
-        if state.validators[0].rejoin_round.is_some() {
-            actions.extend(certified.iter().map(|&block| Action::Rejoin(block)));
+        if !state.is_in_next_epoch && state.validators[0].record.rejoin_round.is_some() {
+            actions.extend(certified.iter().map(|&block| (0, Action::Rejoin(block))));
+        }
+        if !state.is_in_next_epoch && self.has_final_seal(state) {
+            actions.push((0, Action::CrossSeal));
         }
     }
 
-    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
-        let index = match action {
-            Action::Vote(index, _)
-            | Action::TimeOutAfterBlock(index, _)
-            | Action::TimeOutAfterRound(index, _) => index,
-            Action::LoseDisk | Action::Rejoin(_) => 0,
+    fn next_state(&self, previous: &State, (index, action): Self::Action) -> Option<State> {
+        let record = previous.validators[index].record;
+        let observed = match action {
+            Action::Vote(block) => self.tree.get_block(block).parent,
+            Action::Observe(block) if self.tree.get_block(block).round <= record.high_round => {
+                return None;
+            }
+            Action::Observe(block) | Action::TimeOutAfterBlock(block) | Action::Rejoin(block) => {
+                block
+            }
+            _ => 0,
         };
-        let mut rules = self.load_rules(&previous.validators[index]);
+        let mut rules = self.load_rules(record, observed);
         let time_out = |rules: &mut SafetyRules| {
             let TimeoutStatement { round, high_round } = rules.sign_timeout().ok()?.value.statement;
-            let mut state = (round.0 < self.round_count).then(|| previous.clone())?;
+            let mut state =
+                (round.0 < self.round_count).then(|| self.enter_round(previous, round.0))??;
             let reported = state.validators[index].timeouts.entry(round.0).or_insert(u64::MAX);
             *reported = high_round.0.min(*reported);
             Some(state)
         };
         let mut state = match action {
-            Action::Vote(_, block_index) => {
-                let block = self.get_block(block_index);
+            Action::Vote(block_index) => {
+                let block = self.tree.get_block(block_index);
                 let timeout = self.find_timeout(previous, block.round - 1);
                 let timeout =
-                    timeout.filter(|_| self.get_block(block.parent).round + 1 < block.round);
-                rules.observe_quorum(self.get_block(block.parent).certificate.clone());
-                timeout.into_iter().for_each(|it| rules.observe_timeout(it.clone()));
-                let _vote = rules.sign_vote(block.block.as_ref()?, timeout).ok()?;
-                let mut state = previous.clone();
+                    timeout.filter(|_| self.tree.get_block(block.parent).round + 1 < block.round);
+                timeout.into_iter().for_each(|timeout| rules.observe_timeout(timeout.clone()));
+                let proposal = self.tree.create_proposal(block.round, block.parent, block.tip);
+                let _vote = rules.sign_vote(&proposal, timeout).ok()?;
+                let mut state = self.enter_round(previous, block.round)?;
                 state.validators[index].votes.insert(block_index);
                 state
             }
-            Action::TimeOutAfterBlock(_, block) => {
-                rules.observe_quorum(self.get_block(block).certificate.clone());
-                time_out(&mut rules)?
-            }
-            Action::TimeOutAfterRound(_, round) => {
+            Action::Observe(_) => previous.clone(),
+            Action::TimeOutAfterBlock(_) => time_out(&mut rules)?,
+            Action::TimeOutAfterRound(round) => {
                 rules.observe_timeout(self.find_timeout(previous, round)?.clone());
                 time_out(&mut rules)?
             }
+            Action::TakeBackup => State { backup: Some(record), ..previous.clone() },
             Action::LoseDisk => {
                 let mut state = previous.clone();
                 rules = self.lose_disk(&mut state);
                 state
             }
-            Action::Rejoin(block) => {
-                rules.observe_quorum(self.get_block(block).certificate.clone());
-                let rejoin_round = Round(previous.validators[0].rejoin_round?);
-                rules.try_finish_recovery(rejoin_round).then(|| previous.clone())?
+            Action::Rejoin(_) => {
+                rules.try_finish_recovery(Round(record.rejoin_round?)).then(|| previous.clone())?
+            }
+            Action::CrossSeal => {
+                let next_rules = create_rules(&self.next_committee, Some(rules.record().clone()));
+                let mut state = State { is_in_next_epoch: true, ..previous.clone() };
+                state.has_crossed[usize::from(state.loss_round.is_some())] =
+                    !next_rules.record().is_recovering;
+                state
             }
         };
-        self.save_rules(&rules, &mut state.validators[index]);
-        // The validators that keep their disks are interchangeable.
-        state.validators[1..].sort();
+        let validator = &mut state.validators[index];
+        if rules.get_lock().is_some() && !self.tree.get_block(observed).early_batches.is_empty() {
+            validator.locks.insert(observed);
+        } else if matches!(action, Action::Observe(_)) && self.is_interchangeable(index) {
+            // A certificate that permits no early vote only restricts its holder.
+            return None;
+        }
+        if !matches!((self.variant, action), (Variant::LockNotStored, Action::Observe(_))) {
+            validator.record = self.save_rules(&rules, validator.record.rejoin_round);
+        }
+        let first_index = if self.is_interchangeable(0) { 0 } else { self.count_instances() };
+        state.validators[first_index..].sort();
         (state != *previous).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![
-            Property::always(NO_FORK, |model: &Self, state| {
-                model.is_one_chain(state, |a, b| model.is_ancestor(a, b))
-            }),
-            Property::always(NO_BATCH_FORK, |model: &Self, state| {
-                let get_tip = |block| model.get_block(block).tip;
-                model.is_one_chain(state, |a, b| model.batches.is_ancestor(get_tip(a), get_tip(b)))
-            }),
-            Property::always(NO_INVALID_BATCH, |model: &Self, state| {
-                let is_valid = |block| model.batches.is_path_valid(model.get_block(block).tip);
-                model.list_certified(state).into_iter().all(is_valid)
-            }),
-            Property::always(NO_DOUBLE_VOTE, |model: &Self, state: &State| {
-                (0..state.validators.len()).all(|index| !model.has_voted_twice(state, index))
-            }),
-            Property::always(ONE_BLOCK_PER_ROUND, |model: &Self, state| {
-                let rounds =
-                    model.list_certified(state).into_iter().map(|it| model.get_block(it).round);
-                rounds.is_sorted_by(|earlier, later| earlier < later)
-            }),
-            Property::sometimes(COMMIT, |model: &Self, state| {
-                model.list_committed(state).iter().any(|&it| it != 0)
-            }),
-            Property::sometimes(REJOIN, |_, state: &State| {
-                state.loss_round.is_some() && state.validators[0].rejoin_round.is_none()
-            }),
-        ];
-        if let Tips::Tree { .. } = self.tips {
-            properties.push(Property::sometimes(COMMIT_OF_SEVERAL, |model: &Self, state| {
-                model.count_committed_batches(state).any(|count| count > 1)
-            }));
-            properties.push(Property::sometimes(COMMIT_OF_NONE, |model: &Self, state| {
-                model.count_committed_batches(state).any(|count| count == 0)
-            }));
-        }
-        properties
+        self.list_properties()
     }
 }
 

@@ -8,8 +8,8 @@ use silverbrook_consensus::{Certificates, ConsensusMessage, ProposalMessage};
 use silverbrook_replica::Message;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
-    Ballot, Batch, Block, BlockStatement, ChainBatch, Collected, Complaint, MemberIndex, Operation,
-    Request, RequestId, RequestKey, Term, ValidatorIndex, Vote, VoteCollector,
+    Batch, Block, BlockStatement, ChainBatch, Complaint, MemberIndex, Operation, Request,
+    RequestId, RequestKey, Term, ValidatorIndex, Vote, VoteCollector,
 };
 
 use crate::Coalition;
@@ -82,7 +82,7 @@ impl BranchLeader {
             Some((term, proposed_ms)) if !self.has_resigned => {
                 let delay_ms = self.coalition.parameters.branch_resignation_ms;
                 self.has_resigned = attacker.now.since(proposed_ms) >= delay_ms;
-                let vote = attacker.sign_vote(Complaint { term });
+                let vote = attacker.sign_vote(Complaint::new(term, attacker.now.unix_ms));
                 let resignation = ConsensusMessage::Complaint { vote, term_certificate: None };
                 let message = match self.has_resigned {
                     true => Message::Consensus(resignation),
@@ -139,9 +139,8 @@ impl BranchLeader {
         if self.batches.last().is_none_or(|tip| tip.id != vote.statement.tip) {
             return;
         }
-        let ballot = Ballot { voter, vote, is_checked: false };
-        if let Collected::Certified(quorum) =
-            self.votes.add_vote(&attacker.context.committee, ballot)
+        if let Some(set) = self.votes.add_vote(&attacker.context.committee, voter, vote)
+            && let Ok(quorum) = set.aggregate(&attacker.context.committee).result
         {
             let certificates =
                 Certificates { quorum: quorum.into_inner(), timeout: None, term: None };

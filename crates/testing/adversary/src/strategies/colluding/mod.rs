@@ -218,7 +218,8 @@ impl Strategy for Colluding {
             for (&voter, vote) in &self.complaints {
                 attacker.receive_after(0, voter, create_message(vote.clone()));
             }
-            let own_complaint = create_message(attacker.sign_vote(Complaint { term }));
+            let own_complaint =
+                create_message(attacker.sign_vote(Complaint::new(term, attacker.now.unix_ms)));
             for &peer in self.leader_order.iter() {
                 if self.coalition.validators.contains(peer) {
                     attacker.deliver_message(peer, own_complaint.clone());
@@ -227,7 +228,7 @@ impl Strategy for Colluding {
         }
         if parameters.complains > 0 {
             let successor = self.leader_order[term.next().0 as usize % self.leader_order.len()];
-            let vote = attacker.sign_vote(Complaint { term });
+            let vote = attacker.sign_vote(Complaint::new(term, attacker.now.unix_ms));
             let complaint = ConsensusMessage::Complaint { vote, term_certificate: None };
             attacker.deliver_message(successor, Message::Consensus(complaint));
         }

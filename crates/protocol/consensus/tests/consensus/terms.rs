@@ -1,0 +1,66 @@
+use silverbrook_consensus::Consensus;
+use silverbrook_types::*;
+
+use crate::cluster::{Cluster, TIPS};
+
+#[test]
+fn s3_new_leader_learns_a_locked_block_from_the_timeouts() {
+    let mut cluster = Cluster::new();
+    cluster.nodes[1].is_connected = false;
+    (0..2).for_each(|_| cluster.propose_tip(0, TIPS[0], false));
+    (cluster.nodes[0].is_connected, cluster.nodes[1].is_connected) = (false, true);
+    cluster.send_complaints(&[2, 3]);
+    let leader = &cluster.nodes[1].consensus;
+    assert!(leader.is_established_leader());
+    assert_eq!((leader.get_round(), leader.get_certified().tip), (Round(4), TIPS[0]));
+    assert_eq!(cluster.nodes[2].consensus.get_lock().map(|lock| lock.tip), Some(TIPS[0]));
+}
+
+#[test]
+fn s3_certificate_that_arrives_after_a_timeout_of_its_round_is_no_lock() {
+    let mut cluster = Cluster::new();
+    cluster.propose_tip(0, TIPS[0], false);
+    cluster.nodes[0].is_connected = false;
+    cluster.send_complaints(&[2, 3]);
+    let (from, certificates) =
+        (cluster.nodes[0].index, cluster.nodes[0].consensus.get_certificates());
+    let follower = &mut cluster.nodes[2].consensus;
+    follower.apply_certificates(from, &certificates).unwrap();
+    assert_eq!((follower.get_certified().tip, follower.get_lock()), (TIPS[0], None));
+}
+
+#[test]
+fn complaints_add_up_only_within_a_time_slot_and_are_repeated_when_it_changes() {
+    let mut cluster = Cluster::new();
+    cluster.send_complaints(&[2]);
+    cluster.now.unix_ms += 4000;
+    for (node, term) in [(3, Term(0)), (2, Term(1))] {
+        cluster.nodes[node].consensus.send_complaint(cluster.now);
+        cluster.deliver_messages();
+        assert_eq!(cluster.map_nodes(Consensus::get_term), [term; 4]);
+    }
+}
+
+#[test]
+fn complaints_about_a_report_need_a_quorum_and_count_in_every_term() {
+    let (mut cluster, [collected, unknown]) = (Cluster::new(), [Digest([1; 32]), Digest([2; 32])]);
+    cluster.nodes[3].consensus.collect_report_complaints(collected);
+    let reporter = cluster.nodes[3].index;
+    for (digest, nodes, term) in
+        [(unknown, 0..4, 0), (collected, 0..2, 0), (collected, 2..3, 1), (collected, 0..3, 2)]
+    {
+        for node in &mut cluster.nodes[nodes] {
+            node.consensus.send_report_complaint(reporter, digest);
+        }
+        cluster.deliver_messages();
+        assert_eq!(cluster.map_nodes(Consensus::get_term), [Term(term); 4]);
+        assert!(!cluster.nodes[3].consensus.has_leader_resigned());
+    }
+}
+
+#[test]
+fn complaint_of_the_leader_is_its_resignation() {
+    let mut cluster = Cluster::new();
+    cluster.send_complaints(&[0]);
+    assert_eq!(cluster.map_nodes(Consensus::has_leader_resigned), [true; 4]);
+}
