@@ -21,11 +21,13 @@ pub(crate) const PURGE_DELAY_OPTION: mi_option_t = 15;
 const IDLE_PURGE_DELAY_MS: c_long = 60_000;
 /// Finite, because memory freed while purging is disabled is never scheduled for it.
 const RETAINING_PURGE_DELAY_MS: c_long = 24 * 3600 * 1000;
-/// With its header, such a block takes 1 MiB. mimalloc places no block across a 32 MiB boundary, so
-/// a size that does not divide that leaves unmapped gaps, which it then reuses like mapped memory.
-const PREFAULT_CHUNK_BYTES: usize = (1 << 20) - (64 << 10);
-/// Chunks that a thread maps between two checks for cancellation.
-const CHUNKS_PER_GROUP: usize = 8;
+/// mimalloc takes blocks from chunks of 32 MiB, and reuses a partly mapped chunk like a mapped one.
+/// This is the largest block that fits in one, after it is rounded up to a MiB and gets its header.
+const WHOLE_CHUNK_BYTES: usize = 31 << 20;
+/// With its header, such a block takes 1 MiB, and so fits in a chunk that is partly in use.
+const SMALL_BLOCK_BYTES: usize = (1 << 20) - (64 << 10);
+/// What a thread maps between two checks for cancellation.
+const PREFAULT_STEP_BYTES: usize = 8 << 20;
 
 /// When `retain_memory` was last called, while memory is retained.
 static LAST_USE: Mutex<Option<Instant>> = Mutex::new(None);
@@ -60,9 +62,34 @@ pub(crate) fn release_idle_memory(idle_timeout: Duration) {
 /// Maps `byte_count` bytes on the current thread pool, or fewer once `is_cancelled` returns true,
 /// and leaves them with the allocator.
 pub(crate) fn prefault_memory(byte_count: usize, is_cancelled: impl Fn() -> bool + Sync) {
-    let map_group = |_| [(); CHUNKS_PER_GROUP].map(|()| vec![1u8; PREFAULT_CHUNK_BYTES]);
-    let groups = (0..byte_count.div_ceil(PREFAULT_CHUNK_BYTES * CHUNKS_PER_GROUP)).into_par_iter();
-    black_box(groups.filter(|_| !is_cancelled()).map(map_group).collect::<Vec<_>>());
+    // Concurrent allocations can each open a chunk.
+    let allocation_lock = Mutex::new(());
+    let map_block = |block_bytes: usize| {
+        let mut block = Vec::new();
+        while block.len() < block_bytes && !is_cancelled() {
+            let guard = allocation_lock.lock();
+            block.reserve_exact(block_bytes - block.len());
+            drop(guard);
+            block.resize(block_bytes.min(block.len() + PREFAULT_STEP_BYTES), 1u8);
+        }
+        block
+    };
+    let indexes = (0..byte_count.div_ceil(WHOLE_CHUNK_BYTES)).into_par_iter();
+    let mut blocks: Vec<_> = indexes.map(|_| map_block(WHOLE_CHUNK_BYTES)).collect();
+    // Small blocks fill the chunks that are partly in use. The allocator's first chunk comes last, and
+    // ends at the lowest of these addresses. One more block would open an unmapped chunk.
+    let addresses = blocks.iter().map(|block| block.as_ptr().addr());
+    let (lowest, highest) = (addresses.clone().min().unwrap_or(0), addresses.max().unwrap_or(0));
+    while !is_cancelled() {
+        let block = map_block(SMALL_BLOCK_BYTES);
+        let address = block.as_ptr().addr();
+        blocks.push(block);
+        if address > highest || address.abs_diff(lowest) < 2 * SMALL_BLOCK_BYTES.next_power_of_two()
+        {
+            break;
+        }
+    }
+    black_box(blocks);
 }
 
 fn set_retention(is_retaining: bool) {

@@ -10,8 +10,7 @@ use rustix::thread::transparent_huge_pages_are_disabled;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Large enough that one partly mapped 32 MiB chunk of the allocator is within the tolerance.
-const WORKING_BYTES: usize = 1 << 30;
+const WORKING_BYTES: usize = 256 << 20;
 
 fn get_resident_bytes() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
@@ -34,7 +33,7 @@ fn working_memory_stays_resident_until_the_idle_timeout_in_each_period() {
         assert!(get_resident_bytes() < WORKING_BYTES / 4, "a cancelled prefault mapped memory");
         pool.install(|| memory::prefault_memory(WORKING_BYTES, || false));
         let prefaulted_bytes = get_resident_bytes();
-        let keys: Vec<_> = pool.install(|| (0..8192).map(|_| vec![1u8; 100_000]).collect());
+        let keys: Vec<_> = pool.install(|| (0..2048).map(|_| vec![1u8; 100_000]).collect());
         let growth_bytes = get_resident_bytes().saturating_sub(prefaulted_bytes);
         assert!(growth_bytes < WORKING_BYTES / 16, "{growth_bytes} bytes were not prefaulted");
         memory::release_idle_memory(Duration::MAX);
