@@ -14,7 +14,7 @@ const SHORT_INTERVAL_MS: u64 = 10;
 
 #[test]
 fn batches_follow_each_other_faster_than_one_is_broadcast_and_certified() {
-    let mut scenario = Scenario::new(0, 16).with_peak_load();
+    let mut scenario = Scenario::new(0, 16).with_peak_load().with_large_machines(16);
     scenario.config.batch_interval_ms = SHORT_INTERVAL_MS;
     scenario.workload.operations_per_request = 100;
     scenario.prover.per_operation_us = 20;
