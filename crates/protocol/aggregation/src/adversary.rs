@@ -9,7 +9,7 @@ use std::sync::Arc;
 use silverbrook_types::{Digest, Time, ValidatorIndex};
 
 use crate::tree::{Backlog, Task};
-use crate::{LEAF_LENGTH, Message, Output, RangeProof, Scheduler, Span};
+use crate::{Message, Output, RangeProof, Scheduler, Span};
 
 /// The time between two rounds of false claims and announcements.
 const ROUND_INTERVAL_MS: u64 = 200;
@@ -157,11 +157,11 @@ impl Colluder {
         let strategy = self.strategy;
         let mut messages = Vec::new();
         self.visited_nodes.retain(|&node| backlog.is_relevant(node));
-        let nodes = Backlog { head: backlog.head + LEAF_LENGTH, ..backlog }.list_nodes();
+        let nodes = Backlog { head: backlog.head + backlog.leaf_length, ..backlog }.list_nodes();
         for node in nodes.filter(|&node| self.visited_nodes.insert(node)) {
-            let announced_percent = match node.end - node.start {
-                LEAF_LENGTH => strategy.announced_leaf_percent,
-                _ => strategy.announced_branch_percent,
+            let announced_percent = match node.end - node.start == backlog.leaf_length {
+                true => strategy.announced_leaf_percent,
+                false => strategy.announced_branch_percent,
             };
             if is_selected("announcement", node, announced_percent) {
                 messages.push((node, Message::Announcement(node)));
@@ -183,9 +183,9 @@ impl Colluder {
     }
 
     fn misalign_aggregate(&self, now_ms: u64, scheduler: &mut Scheduler) {
-        let Backlog { aggregate_end, head } = scheduler.get_backlog();
+        let Backlog { aggregate_end, head, leaf_length } = scheduler.get_backlog();
         if self.strategy.misaligns_aggregates
-            && aggregate_end.is_multiple_of(LEAF_LENGTH)
+            && aggregate_end.is_multiple_of(leaf_length)
             && aggregate_end < head
         {
             let inputs = vec![Span::from_origin(aggregate_end)];

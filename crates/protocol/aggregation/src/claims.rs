@@ -29,9 +29,17 @@ impl Claims {
 
     /// The lowest index that claims `span`, or an extension that ends after the start of `span`.
     pub fn find_claimant(&self, span: Span) -> Option<ValidatorIndex> {
+        self.iterate_claims(span).map(|claim| claim.claimant).min()
+    }
+
+    /// The arrival of the first of those claims.
+    pub fn find_first_time_ms(&self, span: Span) -> Option<u64> {
+        self.iterate_claims(span).map(|claim| claim.time_ms).min()
+    }
+
+    fn iterate_claims(&self, span: Span) -> impl Iterator<Item = &Claim> {
         let extensions =
             self.0.range(Span::from_origin(span.start + 1)..=Span::from_origin(u64::MAX));
-        let claims = extensions.map(|(_, claim)| claim).chain(self.0.get(&span));
-        claims.map(|claim| claim.claimant).min()
+        extensions.map(|(_, claim)| claim).chain(self.0.get(&span))
     }
 }

@@ -35,7 +35,7 @@ struct Source {
     expiry_ms: u64,
     announced_end: Position,
     /// The end that it had announced at the last request, until it delivers a new aggregate that long.
-    owed_end: Option<Position>,
+    expected_end: Option<Position>,
 }
 
 impl Gossip {
@@ -68,7 +68,7 @@ impl Gossip {
         self.budgets.try_acquire(now_ms, peer)
     }
 
-    /// Whether `peer` owed a response.
+    /// Whether a response of `peer` was expected.
     pub fn admit_response(&mut self, peer: ValidatorIndex) -> bool {
         self.requested_peers.remove(&peer)
     }
@@ -76,7 +76,7 @@ impl Gossip {
     /// `peer` has delivered a valid aggregate that was longer than this validator's.
     pub fn record_delivery(&mut self, peer: ValidatorIndex, end: Position) {
         if let Some(source) = self.sources.get_mut(&peer) {
-            source.owed_end.take_if(|owed_end| *owed_end <= end);
+            source.expected_end.take_if(|expected_end| *expected_end <= end);
         }
     }
 
@@ -90,7 +90,7 @@ impl Gossip {
     pub fn handle_tick(
         &mut self,
         now_ms: u64,
-        Backlog { aggregate_end, head }: Backlog,
+        Backlog { aggregate_end, head, .. }: Backlog,
         peers: &PeerTable,
         rng: &mut impl Rng,
         outbox: &mut Outbox,
@@ -102,7 +102,8 @@ impl Gossip {
             let candidates = candidates.into_iter().filter(|peer| !self.sources.contains_key(peer));
             if let Some(peer) = candidates.choose(rng) {
                 let expiry_ms = now_ms + SUBSCRIPTION_DURATION_MS;
-                self.sources.insert(peer, Source { expiry_ms, announced_end: 0, owed_end: None });
+                self.sources
+                    .insert(peer, Source { expiry_ms, announced_end: 0, expected_end: None });
                 outbox.send_message(&[peer], Message::Subscription(aggregate_end));
             }
         }
@@ -110,13 +111,14 @@ impl Gossip {
             return;
         }
         let sources = self.sources.iter_mut().filter(|(_, source)| {
-            source.owed_end.is_none() && (aggregate_end + 1..=head).contains(&source.announced_end)
+            source.expected_end.is_none()
+                && (aggregate_end + 1..=head).contains(&source.announced_end)
         });
         let best = sources.max_by_key(|(_, source)| (source.announced_end, rng.next_u32()));
         if let Some((&peer, source)) = best {
             self.next_request_ms = now_ms + RETRY_DELAY_MS;
             self.requested_peers.insert(peer);
-            source.owed_end = Some(source.announced_end);
+            source.expected_end = Some(source.announced_end);
             outbox.send_message(&[peer], Message::Request(Span::from_origin(source.announced_end)));
         }
     }

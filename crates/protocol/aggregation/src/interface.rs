@@ -2,7 +2,7 @@
 
 use silverbrook_types::ValidatorIndex;
 
-use crate::{BRANCH_LEAF_COUNT, LEAF_LENGTH, Message, RangeProof, Span};
+use crate::{BRANCH_LEAF_COUNT, Message, RangeProof, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -23,6 +23,7 @@ pub enum Output {
 pub struct Job {
     pub span: Span,
     pub ranges: Vec<RangeProof>,
+    pub(crate) leaf_length: u64,
 }
 
 pub trait Verifier {
@@ -49,7 +50,7 @@ impl Job {
         let range_lengths = self.ranges.iter().map(|range| range.span.end - range.span.start);
         let batch_count = self.span.end - self.span.start - range_lengths.sum::<u64>();
         let join_count = (self.ranges.len() as u64).saturating_sub(1);
-        batch_count.div_ceil(LEAF_LENGTH) + join_count.div_ceil(BRANCH_LEAF_COUNT - 1)
+        batch_count.div_ceil(self.leaf_length) + join_count.div_ceil(BRANCH_LEAF_COUNT - 1)
     }
 }
 

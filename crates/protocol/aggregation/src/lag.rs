@@ -9,10 +9,13 @@ pub const THROTTLE_LAG_MS: u64 = 30_000;
 /// Transfers are still saved if no validator can aggregate at all.
 pub const MAX_BATCH_INTERVAL_MS: u64 = 5_000;
 /// Each this many milliseconds of further lag add one to the interval.
-const LAG_MS_PER_INTERVAL_MS: u64 = 20;
+const LAG_MS_PER_INTERVAL_MS: u64 = 30;
 /// The interval falls at most this many times as fast as it rises. Validators receive an aggregate at
 /// different times, and must still derive about the same interval.
-const DECAY_FACTOR: u64 = 4;
+const DECAY_FACTOR: u64 = 6;
+/// While capacity is short, each batch outside the aggregate also asks for this much of the interval.
+/// The lag shows a new backlog only 30 s later, so on its own it would make the interval oscillate.
+const INTERVAL_MS_PER_BATCH: u64 = 4;
 /// Positions finalized this close together share one entry.
 const RESOLUTION_MS: u64 = 200;
 
@@ -31,9 +34,8 @@ struct Entry {
 pub(crate) struct BatchThrottle {
     excess_lag_ms: u64,
     update_time_ms: u64,
-    /// The least interval once the lag has been excessive. Without it, ordering would return to full
-    /// speed whenever the backlog drains, and the lag would oscillate.
-    floor_ms: Option<u64>,
+    /// Capacity is short from an excessive lag, until the lag has been under half of that for as long.
+    shortage_end_ms: u64,
 }
 
 impl LagTracker {
@@ -68,24 +70,22 @@ impl LagTracker {
 }
 
 impl BatchThrottle {
-    /// A `sustainable_interval_ms` of `None` removes the floor.
-    pub fn record_lag(&mut self, now_ms: u64, lag_ms: u64, sustainable_interval_ms: Option<u64>) {
-        self.floor_ms =
-            sustainable_interval_ms.filter(|_| self.floor_ms.is_some() || lag_ms > THROTTLE_LAG_MS);
-        let decay_ms = DECAY_FACTOR * (now_ms - self.update_time_ms);
+    pub fn record_backlog(&mut self, now_ms: u64, lag_ms: u64, batch_count: u64) {
+        let is_short = now_ms < self.shortage_end_ms;
+        if lag_ms > if is_short { THROTTLE_LAG_MS / 2 } else { THROTTLE_LAG_MS } {
+            self.shortage_end_ms = now_ms + THROTTLE_LAG_MS;
+        }
+        let floor_ms = if is_short { batch_count * INTERVAL_MS_PER_BATCH } else { 0 };
+        let max_change_ms = DECAY_FACTOR * (now_ms - self.update_time_ms);
         self.excess_lag_ms = lag_ms
             .saturating_sub(THROTTLE_LAG_MS)
-            .max(self.excess_lag_ms.saturating_sub(decay_ms))
+            .max((floor_ms * LAG_MS_PER_INTERVAL_MS).min(self.excess_lag_ms + max_change_ms))
+            .max(self.excess_lag_ms.saturating_sub(max_change_ms))
             .min(MAX_BATCH_INTERVAL_MS * LAG_MS_PER_INTERVAL_MS);
         self.update_time_ms = now_ms;
     }
 
     pub fn get_interval_ms(&self) -> u64 {
-        let floor_ms = self.floor_ms.unwrap_or(0).min(MAX_BATCH_INTERVAL_MS);
-        floor_ms.max(self.get_lag_interval_ms())
-    }
-
-    pub fn get_lag_interval_ms(&self) -> u64 {
         self.excess_lag_ms / LAG_MS_PER_INTERVAL_MS
     }
 }
@@ -95,16 +95,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn floor_lasts_from_an_excessive_lag_until_this_validator_is_idle() {
+    fn backlog_sets_the_interval_from_an_excessive_lag_until_the_lag_has_stayed_short() {
         let mut throttle = BatchThrottle::default();
-        for (now_ms, lag_ms, sustainable_interval_ms, expected_ms) in [
-            (1_000, 30_000, Some(300), 0),
-            (2_000, 30_001, Some(300), 300),
-            (3_000, 0, Some(200), 200),
-            (4_000, 0, None, 0),
-            (5_000, 0, Some(200), 0),
+        for (now_ms, lag_ms, expected_ms) in [
+            (1_000, 30_000, 0),
+            (2_000, 30_030, 1),
+            (30_000, 15_001, 200),
+            (59_000, 15_000, 200),
+            (60_000, 15_000, 0),
         ] {
-            throttle.record_lag(now_ms, lag_ms, sustainable_interval_ms);
+            throttle.record_backlog(now_ms, lag_ms, 50);
             assert_eq!(throttle.get_interval_ms(), expected_ms);
         }
     }
@@ -114,12 +114,12 @@ mod tests {
         let mut throttle = BatchThrottle::default();
         for (now_ms, lag_ms, expected_ms) in [
             (30_000, 30_000, 0),
-            (50_000, 50_000, 1_000),
+            (60_000, 60_000, 1_000),
             (900_000, 900_000, 5_000),
             (901_000, 0, 4_800),
             (925_000, 0, 0),
         ] {
-            throttle.record_lag(now_ms, lag_ms, None);
+            throttle.record_backlog(now_ms, lag_ms, 0);
             assert_eq!(throttle.get_interval_ms(), expected_ms);
         }
     }

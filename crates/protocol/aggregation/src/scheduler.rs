@@ -1,6 +1,5 @@
 //! One validator's part in aggregation: it picks and proves tasks, and holds the aggregate.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -15,9 +14,9 @@ use crate::interface::Outbox;
 use crate::lag::{BatchThrottle, LagTracker};
 use crate::range_server::RangeServer;
 use crate::range_store::RangeStore;
-use crate::timing::{EXTENSION_LAG_MS, Timing};
+use crate::timing::{TaskTimers, Timing};
 use crate::tree::{Backlog, Task};
-use crate::{Job, Message, Output, Position, RangeProof, Span, Verdict, Verifier};
+use crate::{Job, LEAF_LENGTH, Message, Output, Position, RangeProof, Span, Verdict, Verifier};
 
 /// A job starts this long after its claim at the earliest, so that a concurrent claim can arrive.
 const CLAIM_DELAY_MS: u64 = 100;
@@ -37,9 +36,12 @@ pub struct Scheduler {
     server: RangeServer,
     gossip: Gossip,
     state: WorkerState,
-    /// Since when each task has been ready and unclaimed, by [`get_task_key`].
-    unclaimed_since_ms: BTreeMap<Span, u64>,
+    /// The tasks that are ready and unclaimed, and those whose inputs were verified here.
+    unclaimed_tasks: TaskTimers,
+    verified_tasks: TaskTimers,
+    /// The oldest open request. The first is for the backlog at the start, whose age is unknown.
     requested_position: Position,
+    leaf_length: u64,
     is_catching_up: bool,
     rng: StdRng,
     outbox: Outbox,
@@ -65,7 +67,7 @@ enum WorkerState {
 
 impl Scheduler {
     /// `head` is the position of the last finalized batch, or the end of the genesis proof: a
-    /// non-zero multiple of `LEAF_LENGTH`. No peer may know `seed`.
+    /// non-zero multiple of the leaf length. No peer may know `seed`.
     pub fn new(
         now_ms: u64,
         peers: PeerTable,
@@ -86,13 +88,21 @@ impl Scheduler {
             server: RangeServer::new(peers.validator_count()),
             gossip: Gossip::new(peers.validator_count()),
             state: WorkerState::Idle,
-            unclaimed_since_ms: BTreeMap::new(),
-            requested_position: 0,
+            unclaimed_tasks: TaskTimers::default(),
+            verified_tasks: TaskTimers::default(),
+            requested_position: head,
+            leaf_length: LEAF_LENGTH,
             is_catching_up: false,
             rng,
             outbox: Outbox::default(),
             peers,
         }
+    }
+
+    /// For a ledger whose steps all take more than [`LEAF_LENGTH`] batches. Its validators must agree on it.
+    #[must_use]
+    pub fn with_leaf_length(self, leaf_length: u64) -> Self {
+        Self { leaf_length, ..self }
     }
 
     /// Every batch up to `head` is finalized and readable, and peers have certified `certified_head`.
@@ -113,9 +123,12 @@ impl Scheduler {
         }
     }
 
-    /// A client waits for an aggregate that reaches `position`, so an extension is due at once.
+    /// A client waits for an aggregate that reaches `position`, so an extension is due as soon as it
+    /// is ready. Repeat the call until then, because an earlier request comes first.
     pub fn handle_flush_request(&mut self, position: Position) {
-        self.requested_position = self.requested_position.max(position.min(self.lag.head()));
+        if self.requested_position <= self.get_aggregate_end() {
+            self.requested_position = position.min(self.lag.head());
+        }
     }
 
     /// Call when the table has changed.
@@ -207,21 +220,26 @@ impl Scheduler {
         self.gossip.handle_tick(now_ms, backlog, &self.peers, &mut self.rng, &mut self.outbox);
         self.server.send_responses(now_ms, &mut self.outbox);
         if self.is_catching_up {
-            self.throttle.record_lag(now_ms, 0, None);
+            self.throttle.record_backlog(now_ms, 0, 0);
             return self.outbox.take_outputs();
         }
         let lag_ms = self.get_lag_ms(now_ms);
-        let validator_count = 1 + self.peers.usable().as_slice().len();
-        let interval_ms = self.timing.estimate_sustainable_interval_ms(now_ms, validator_count);
-        self.throttle.record_lag(now_ms, lag_ms, interval_ms);
+        self.throttle.record_backlog(
+            now_ms,
+            lag_ms,
+            backlog.head.saturating_sub(backlog.aggregate_end),
+        );
         if matches!(self.state, WorkerState::Suspended { until_ms } if now_ms >= until_ms) {
             self.state = WorkerState::Idle;
         }
-        if lag_ms >= self.timing.get_hedging_lag_ms(now_ms) {
-            self.hedge_tasks(now_ms);
-        } else {
-            self.claim_task(now_ms);
-            self.advance_claimed_task(now_ms);
+        let is_hedging = lag_ms >= self.timing.get_hedging_lag_ms(now_ms);
+        self.abandon_lost_claim(now_ms);
+        self.claim_task(now_ms, is_hedging);
+        self.advance_claimed_task(now_ms);
+        let tasks = self.list_tasks(now_ms, |node| self.ranges.get_proof(node).is_some());
+        self.verified_tasks.replace_tasks(now_ms, &tasks);
+        if is_hedging {
+            self.hedge_tasks(now_ms, tasks);
         }
         self.outbox.take_outputs()
     }
@@ -241,17 +259,16 @@ impl Scheduler {
         self.throttle.get_interval_ms()
     }
 
-    /// What [`Self::get_min_batch_interval_ms`] derives from the lag, before it applies the floor.
-    pub fn get_lag_interval_ms(&self) -> u64 {
-        self.throttle.get_lag_interval_ms()
-    }
-
     pub fn peers(&self) -> &PeerTable {
         &self.peers
     }
 
     pub(crate) fn get_backlog(&self) -> Backlog {
-        Backlog { aggregate_end: self.get_aggregate_end(), head: self.lag.head() }
+        Backlog {
+            aggregate_end: self.get_aggregate_end(),
+            head: self.lag.head(),
+            leaf_length: self.leaf_length,
+        }
     }
 
     /// Starts `task` if no job runs and all of its inputs are held.
@@ -260,7 +277,7 @@ impl Scheduler {
         if let Some(ranges) = ranges.collect()
             && self.can_start_job()
         {
-            let job = Job { span: task.span, ranges };
+            let job = Job { span: task.span, ranges, leaf_length: self.leaf_length };
             self.state =
                 WorkerState::Proving { task, step_count: job.count_steps(), start_time_ms: now_ms };
             self.outbox.push(Output::Prove(job));
@@ -298,28 +315,26 @@ impl Scheduler {
     }
 
     /// Rule A2: claims a task that has been ready and unclaimed for this validator's backoff.
-    fn claim_task(&mut self, now_ms: u64) {
+    fn claim_task(&mut self, now_ms: u64, is_hedging: bool) {
         let mut tasks = self.list_tasks(now_ms, |node| self.ranges.is_available(now_ms, node));
         tasks.retain(|task| self.claims.find_claimant(task.span).is_none());
-        let previous = std::mem::take(&mut self.unclaimed_since_ms);
-        let backoff_ms = self.timing.get_backoff_ms(now_ms);
+        self.unclaimed_tasks.replace_tasks(now_ms, &tasks);
         tasks.retain(|task| {
-            let key = get_task_key(task);
-            let since_ms = previous.get(&key).copied().unwrap_or(now_ms);
-            self.unclaimed_since_ms.insert(key, since_ms);
-            now_ms >= since_ms + backoff_ms
+            let is_urgent = is_hedging || self.is_requested(task);
+            self.unclaimed_tasks.get_age_ms(now_ms, task)
+                >= self.timing.get_backoff_ms(now_ms, is_urgent)
         });
         if matches!(self.state, WorkerState::Idle)
-            && let Some(task) = self.choose_task(&tasks)
+            && let Some(task) = self.choose_task(&tasks, 2)
         {
             self.broadcast_message(Message::Claim(task.span));
             self.state = WorkerState::Claimed { task, claim_time_ms: now_ms };
         }
     }
 
-    /// Rule A2: downloads the inputs of the claimed task, and then starts or abandons it.
-    fn advance_claimed_task(&mut self, now_ms: u64) {
-        let WorkerState::Claimed { task, claim_time_ms } = &self.state else { return };
+    /// Rule A2.
+    fn abandon_lost_claim(&mut self, now_ms: u64) {
+        let WorkerState::Claimed { task, .. } = &self.state else { return };
         let is_available =
             |&span| self.get_proof(span).is_some() || self.ranges.is_available(now_ms, span);
         let claimant = self.claims.find_claimant(task.span);
@@ -328,27 +343,38 @@ impl Scheduler {
             || !task.inputs.iter().all(is_available)
         {
             self.state = WorkerState::Idle;
-            return;
         }
-        for &input in &task.inputs {
-            self.ranges.request_proof(now_ms, input, &mut self.outbox);
-        }
+    }
+
+    /// Rule A2: downloads the inputs of the claimed task, and then starts it.
+    fn advance_claimed_task(&mut self, now_ms: u64) {
+        let WorkerState::Claimed { task, claim_time_ms } = &self.state else { return };
         if now_ms >= claim_time_ms + CLAIM_DELAY_MS {
+            for &input in &task.inputs {
+                self.ranges.request_proof(now_ms, input, &mut self.outbox);
+            }
             self.try_start_job(now_ms, task.clone());
         }
     }
 
-    /// Rule A4: ignores all claims, and counts only the proofs that were verified here.
-    fn hedge_tasks(&mut self, now_ms: u64) {
+    /// Rule A4: ignores all but new claims, and counts only the proofs that were verified here. Unclaimed tasks
+    /// come first, so that hedging takes no capacity from a backlog.
+    fn hedge_tasks(&mut self, now_ms: u64, mut tasks: Vec<Task>) {
         for node in self.get_backlog().list_nodes() {
             self.ranges.request_proof(now_ms, node, &mut self.outbox);
         }
-        if !self.can_start_job() {
-            return;
-        }
-        let mut tasks = self.list_tasks(now_ms, |node| self.ranges.get_proof(node).is_some());
-        tasks.retain(|task| !self.ranges.is_response_expected(now_ms, task.span));
-        if let Some(task) = self.choose_task(&tasks) {
+        let delay_ms = self.timing.get_hedging_delay_ms(now_ms);
+        tasks.retain(|task| {
+            self.verified_tasks.get_age_ms(now_ms, task) >= delay_ms
+                && self
+                    .claims
+                    .find_first_time_ms(task.span)
+                    .is_none_or(|time_ms| now_ms >= time_ms + delay_ms)
+                && !self.ranges.is_response_expected(now_ms, task.span)
+        });
+        if matches!(self.state, WorkerState::Idle)
+            && let Some(task) = self.choose_task(&tasks, 1)
+        {
             self.broadcast_message(Message::Claim(task.span));
             self.try_start_job(now_ms, task);
         }
@@ -357,17 +383,27 @@ impl Scheduler {
     /// The extension if it is due, and then the nodes from the lowest.
     fn list_tasks(&self, now_ms: u64, has_proof: impl Fn(Span) -> bool) -> Vec<Task> {
         let backlog = self.get_backlog();
-        let is_due = self.get_lag_ms(now_ms) >= EXTENSION_LAG_MS
-            || self.requested_position > backlog.aggregate_end;
-        let extension = is_due.then(|| backlog.plan_extension(&has_proof)).flatten();
+        let is_due = self.get_lag_ms(now_ms) >= self.timing.get_extension_lag_ms(now_ms);
+        let extension =
+            backlog.plan_extension(&has_proof).filter(|task| is_due || self.is_requested(task));
         extension.into_iter().chain(backlog.list_node_tasks(&has_proof)).collect()
     }
 
-    /// Weights the task at `index` by `1 / (index + 1)`. The first tasks hold the aggregate back, so
-    /// some validator must pick them soon, but validators must also rarely pick the same one.
-    fn choose_task(&mut self, tasks: &[Task]) -> Option<Task> {
+    /// Whether `task` is a node up to the requested position, or an extension over all of those.
+    fn is_requested(&self, task: &Task) -> bool {
+        let (position, span) = (self.requested_position, task.span);
+        match span.is_aggregate() && !task.inputs.is_empty() {
+            true => (self.get_aggregate_end() + 1..span.end + self.leaf_length).contains(&position),
+            false => span.end <= position,
+        }
+    }
+
+    /// Weights the `k`-th task by `k` to the power of `-exponent`. The first tasks hold the aggregate back,
+    /// but validators must rarely pick the same one. That costs a claim only a delay, and a hedge a step.
+    fn choose_task(&mut self, tasks: &[Task], exponent: i32) -> Option<Task> {
         let indexed: Vec<_> = tasks.iter().enumerate().collect();
-        let choice = indexed.choose_weighted(&mut self.rng, |&(index, _)| 1.0 / (index + 1) as f64);
+        let choice = indexed
+            .choose_weighted(&mut self.rng, |&(index, _)| ((index + 1) as f64).powi(-exponent));
         choice.ok().map(|&(_, task)| task.clone())
     }
 
@@ -392,9 +428,4 @@ impl Scheduler {
     fn broadcast_message(&mut self, message: Message) {
         self.outbox.send_message(self.peers.usable().as_slice(), message);
     }
-}
-
-/// An extension stays the same task while its end grows, so its key is the aggregate that it extends.
-fn get_task_key(task: &Task) -> Span {
-    task.inputs.first().copied().filter(|input| input.is_aggregate()).unwrap_or(task.span)
 }

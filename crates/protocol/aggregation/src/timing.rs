@@ -1,27 +1,33 @@
 //! The delays of rules A2 and A4. They follow this validator's own step time and a private random
 //! rank, so the fastest validators act first without being told which they are.
 
+use std::collections::BTreeMap;
+
 use rand::{Rng, RngExt};
 use silverbrook_peers::PeerTable;
 
-/// An extension is due at this lag. A longer delay makes its step fuller.
-pub(crate) const EXTENSION_LAG_MS: u64 = 6_000;
+use crate::Span;
+use crate::tree::Task;
+
+/// An extension is due at this lag plus three steps. A longer delay makes its step fuller.
+const EXTENSION_LAG_MS: u64 = 4_200;
+/// A validator hedges from this lag plus five steps.
+const HEDGING_LAG_MS: u64 = 8_000;
 /// Allows for the messages and downloads of a task.
 const NETWORK_ALLOWANCE_MS: u64 = 2_000;
 /// The step time assumed without a measurement is this, divided by the number of threads...
 const STEP_THREAD_MS: u64 = 6_000;
 /// ...up to this many.
 const MAX_EFFECTIVE_THREADS: u16 = 8;
-/// A measurement expires after this many times its own value, or one slow step could keep a
-/// validator from ever measuring another.
-const MEASUREMENT_LIFETIME_STEPS: u64 = 20;
+/// A measurement halves towards the assumed time after this many times its own value, or one slow step
+/// could keep a validator from ever measuring another.
+const MEASUREMENT_HALF_LIFE_STEPS: u64 = 40;
 /// The backoff grows with the idle time up to this, so that work stays on few validators.
 const MAX_IDLE_MS: u64 = 30_000;
+const MAX_URGENT_IDLE_MS: u64 = 2_000;
 /// One more validator joins in per this time.
 const RANK_DELAY_MS: u64 = 125;
 const MIN_RANK_COUNT: usize = 16;
-/// A full tree has 6.1 batches per step. The rest allows for steps that are not full.
-const SUSTAINED_STEP_BATCHES: u64 = 4;
 
 pub(crate) struct Timing {
     thread_count: u16,
@@ -31,6 +37,10 @@ pub(crate) struct Timing {
     rank_fraction: f64,
     rank_count: usize,
 }
+
+/// Since when each task of a set has been in it, by [`get_task_key`].
+#[derive(Default)]
+pub(crate) struct TaskTimers(BTreeMap<Span, u64>);
 
 impl Timing {
     pub fn new(thread_count: u16, rng: &mut impl Rng) -> Self {
@@ -54,14 +64,22 @@ impl Timing {
 
     pub fn record_job(&mut self, now_ms: u64, start_time_ms: u64, step_count: u64) {
         let step_ms = (now_ms - start_time_ms) / step_count;
-        self.measured_step_ms = Some(self.get_step_ms(start_time_ms).midpoint(step_ms));
+        let previous_ms =
+            self.measured_step_ms.map_or(step_ms, |_| self.get_step_ms(start_time_ms));
+        self.measured_step_ms = Some(previous_ms.midpoint(step_ms));
         self.last_job_end_ms = Some(now_ms);
     }
 
-    /// How long a task must be ready and unclaimed before this validator claims it.
-    pub fn get_backoff_ms(&self, now_ms: u64) -> u64 {
+    pub fn get_extension_lag_ms(&self, now_ms: u64) -> u64 {
+        EXTENSION_LAG_MS + 3 * self.get_step_ms(now_ms)
+    }
+
+    /// How long a task must be ready and unclaimed before this validator claims it. For an urgent
+    /// one, it waits less for the validators that have worked more recently.
+    pub fn get_backoff_ms(&self, now_ms: u64, is_urgent: bool) -> u64 {
         let step_ms = self.get_step_ms(now_ms);
-        let idle_ms = self.get_idle_ms(now_ms).min(MAX_IDLE_MS);
+        let idle_ms =
+            self.get_idle_ms(now_ms).min(if is_urgent { MAX_URGENT_IDLE_MS } else { MAX_IDLE_MS });
         step_ms / 8 + (step_ms + self.get_rank_delay_ms()) * idle_ms / MAX_IDLE_MS
     }
 
@@ -72,27 +90,22 @@ impl Timing {
     /// The lag from which this validator hedges. Validators as fast as this one stay below it.
     pub fn get_hedging_lag_ms(&self, now_ms: u64) -> u64 {
         let proving_ms = 5 * self.get_step_ms(now_ms);
-        EXTENSION_LAG_MS + NETWORK_ALLOWANCE_MS + proving_ms + self.get_rank_delay_ms()
+        HEDGING_LAG_MS + proving_ms + self.get_rank_delay_ms()
     }
 
-    /// The batch interval that `validator_count` validators like this one sustain. `None` unless this
-    /// one has worked recently.
-    pub fn estimate_sustainable_interval_ms(
-        &self,
-        now_ms: u64,
-        validator_count: usize,
-    ) -> Option<u64> {
-        Some(self.get_measured_step_ms(now_ms)? / (SUSTAINED_STEP_BATCHES * validator_count as u64))
+    /// How long a task must be ready and claimed before this validator hedges it.
+    pub fn get_hedging_delay_ms(&self, now_ms: u64) -> u64 {
+        self.get_step_ms(now_ms) * 3 / 2
     }
 
     fn get_step_ms(&self, now_ms: u64) -> u64 {
         let thread_count = self.thread_count.clamp(1, MAX_EFFECTIVE_THREADS);
-        self.get_measured_step_ms(now_ms).unwrap_or(STEP_THREAD_MS / u64::from(thread_count))
-    }
-
-    fn get_measured_step_ms(&self, now_ms: u64) -> Option<u64> {
-        let idle_ms = self.get_idle_ms(now_ms);
-        self.measured_step_ms.filter(|step_ms| idle_ms < MEASUREMENT_LIFETIME_STEPS * step_ms)
+        let assumed_ms = STEP_THREAD_MS / u64::from(thread_count);
+        let Some(measured_ms) = self.measured_step_ms else { return assumed_ms };
+        let halving_count =
+            self.get_idle_ms(now_ms) / (MEASUREMENT_HALF_LIFE_STEPS * measured_ms).max(1);
+        (0..halving_count.min(u32::BITS.into()))
+            .fold(measured_ms, |step_ms, _| step_ms.midpoint(assumed_ms))
     }
 
     fn get_idle_ms(&self, now_ms: u64) -> u64 {
@@ -102,4 +115,20 @@ impl Timing {
     fn get_rank_delay_ms(&self) -> u64 {
         (self.rank_fraction * (self.rank_count as u64 * RANK_DELAY_MS) as f64) as u64
     }
+}
+
+impl TaskTimers {
+    pub fn replace_tasks(&mut self, now_ms: u64, tasks: &[Task]) {
+        let create_entry = |task| (get_task_key(task), now_ms - self.get_age_ms(now_ms, task));
+        self.0 = tasks.iter().map(create_entry).collect();
+    }
+
+    pub fn get_age_ms(&self, now_ms: u64, task: &Task) -> u64 {
+        self.0.get(&get_task_key(task)).map_or(0, |since_ms| now_ms - since_ms)
+    }
+}
+
+/// An extension stays the same task while its end grows, so its key is the aggregate that it extends.
+fn get_task_key(task: &Task) -> Span {
+    task.inputs.first().copied().filter(|input| input.is_aggregate()).unwrap_or(task.span)
 }

@@ -1,17 +1,16 @@
 //! Rule A1: the tasks, which every validator derives from positions alone.
 //!
-//! A *leaf* proves `LEAF_LENGTH` positions, and a *branch* joins `BRANCH_LEAF_COUNT` leaves. Both are
+//! A *leaf* proves `leaf_length` positions, and a *branch* joins `BRANCH_LEAF_COUNT` leaves. Both are
 //! *nodes*, and start at a multiple of their length. An *extension* joins nodes onto the aggregate.
 
 use crate::{Position, Span};
 
-/// The most batches that one proving step takes in every size class.
+/// The most batches that one proving step of every circuit takes, in every size class.
 pub const LEAF_LENGTH: u64 = 7;
 /// The range proofs that one proving step joins.
 pub const BRANCH_LEAF_COUNT: u64 = 8;
-const BRANCH_LENGTH: u64 = LEAF_LENGTH * BRANCH_LEAF_COUNT;
 /// No task ends further beyond the aggregate, so a validator holds at most 108 nodes.
-const WINDOW_LENGTH: u64 = 12 * BRANCH_LENGTH;
+const WINDOW_LEAF_COUNT: u64 = 12 * BRANCH_LEAF_COUNT;
 /// Two steps: one for the rest of a branch that the aggregate ends in, and one for whole branches.
 const MAX_EXTENSION_NODES: usize = 2 * (BRANCH_LEAF_COUNT as usize - 1);
 
@@ -27,42 +26,44 @@ pub(crate) struct Task {
 pub(crate) struct Backlog {
     pub aggregate_end: Position,
     pub head: Position,
+    pub leaf_length: u64,
 }
 
 impl Backlog {
     /// Whether a proof of `span` could extend the aggregate soon. A peer may be a window ahead.
     pub fn is_relevant(self, span: Span) -> bool {
-        let is_node = [LEAF_LENGTH, BRANCH_LENGTH].into_iter().any(|length| {
+        let is_node = self.list_node_lengths().into_iter().any(|length| {
             span.start.is_multiple_of(length) && span.start.checked_add(length) == Some(span.end)
         });
         (span.is_aggregate() || (is_node && span.start >= self.aggregate_end))
-            && (1..=2 * WINDOW_LENGTH).contains(&span.end.saturating_sub(self.aggregate_end))
+            && (1..=2 * WINDOW_LEAF_COUNT * self.leaf_length)
+                .contains(&span.end.saturating_sub(self.aggregate_end))
     }
 
     /// The finalized nodes in the window, by start. A proof from position 0 is an aggregate instead.
     pub fn list_nodes(self) -> impl Iterator<Item = Span> {
-        let end = self.head.min(self.aggregate_end + WINDOW_LENGTH);
-        let first_start = self.aggregate_end.max(1).next_multiple_of(LEAF_LENGTH);
-        let starts = (first_start..end).step_by(LEAF_LENGTH as usize);
-        starts.flat_map(list_nodes_at).filter(move |node| node.end <= end)
+        let end = self.head.min(self.aggregate_end + WINDOW_LEAF_COUNT * self.leaf_length);
+        let first_start = self.aggregate_end.max(1).next_multiple_of(self.leaf_length);
+        let starts = (first_start..end).step_by(self.leaf_length as usize);
+        starts.flat_map(move |start| self.list_nodes_at(start)).filter(move |node| node.end <= end)
     }
 
     /// The nodes without a proof whose inputs all have one, by start.
     pub fn list_node_tasks(self, has_proof: impl Fn(Span) -> bool) -> impl Iterator<Item = Task> {
         self.list_nodes().filter_map(move |span| {
-            let is_ready = !has_proof(span) && list_children(span).all(&has_proof);
-            is_ready.then(|| Task { span, inputs: list_children(span).collect() })
+            let is_ready = !has_proof(span) && self.list_children(span).all(&has_proof);
+            is_ready.then(|| Task { span, inputs: self.list_children(span).collect() })
         })
     }
 
     /// The longest extension whose inputs all have a proof. It takes a finalized branch only whole.
     pub fn plan_extension(self, has_proof: impl Fn(Span) -> bool) -> Option<Task> {
         if self.aggregate_end == 0 {
-            return Some(Task { span: Span::from_origin(LEAF_LENGTH), inputs: Vec::new() });
+            return Some(Task { span: Span::from_origin(self.leaf_length), inputs: Vec::new() });
         }
         let mut inputs = vec![Span::from_origin(self.aggregate_end)];
-        let find_node = |start| list_nodes_at(start).find(|node| node.end <= self.head);
-        let end = match find_node(self.aggregate_end.next_multiple_of(LEAF_LENGTH)) {
+        let find_node = |start| self.list_nodes_at(start).find(|node| node.end <= self.head);
+        let end = match find_node(self.aggregate_end.next_multiple_of(self.leaf_length)) {
             None => self.head,
             first_node => {
                 let nodes = std::iter::successors(first_node, |node| find_node(node.end));
@@ -72,19 +73,23 @@ impl Backlog {
         };
         (end > self.aggregate_end).then_some(Task { span: Span::from_origin(end), inputs })
     }
-}
 
-/// The longest first.
-fn list_nodes_at(start: Position) -> impl Iterator<Item = Span> {
-    [BRANCH_LENGTH, LEAF_LENGTH]
-        .into_iter()
-        .filter(move |&length| start.is_multiple_of(length))
-        .map(move |length| Span { start, end: start + length })
-}
+    /// The longest first.
+    fn list_node_lengths(self) -> [u64; 2] {
+        [BRANCH_LEAF_COUNT * self.leaf_length, self.leaf_length]
+    }
 
-fn list_children(node: Span) -> impl Iterator<Item = Span> {
-    let starts = (node.start..node.end).step_by(LEAF_LENGTH as usize);
-    starts.map(|start| Span { start, end: start + LEAF_LENGTH }).filter(move |&leaf| leaf != node)
+    fn list_nodes_at(self, start: Position) -> impl Iterator<Item = Span> {
+        (self.list_node_lengths().into_iter())
+            .filter(move |&length| start.is_multiple_of(length))
+            .map(move |length| Span { start, end: start + length })
+    }
+
+    fn list_children(self, node: Span) -> impl Iterator<Item = Span> {
+        let starts = (node.start..node.end).step_by(self.leaf_length as usize);
+        let leaves = starts.map(move |start| Span { start, end: start + self.leaf_length });
+        leaves.filter(move |&leaf| leaf != node)
+    }
 }
 
 #[cfg(test)]
@@ -92,12 +97,18 @@ mod tests {
     use super::*;
     use crate::{Job, RangeProof};
 
+    const BRANCH_LENGTH: u64 = LEAF_LENGTH * BRANCH_LEAF_COUNT;
+
     /// Returns the end and the step count of the extension, if all nodes but `missing` have a proof.
     fn plan_extension(aggregate_end: u64, head: u64, missing: (u64, u64)) -> Option<(u64, u64)> {
-        let backlog = Backlog { aggregate_end, head };
+        let backlog = Backlog { aggregate_end, head, leaf_length: LEAF_LENGTH };
         let task = backlog.plan_extension(|node| (node.start, node.end) != missing)?;
         let ranges = task.inputs.iter().map(|&span| RangeProof { span, bytes: Default::default() });
-        Some((task.span.end, Job { span: task.span, ranges: ranges.collect() }.count_steps()))
+        Some((
+            task.span.end,
+            Job { span: task.span, ranges: ranges.collect(), leaf_length: LEAF_LENGTH }
+                .count_steps(),
+        ))
     }
 
     #[test]
@@ -124,7 +135,7 @@ mod tests {
 
     #[test]
     fn only_aligned_spans_near_the_aggregate_are_relevant() {
-        let backlog = Backlog { aggregate_end: 57, head: 60 };
+        let backlog = Backlog { aggregate_end: 57, head: 60, leaf_length: LEAF_LENGTH };
         let is_relevant = |(start, end)| backlog.is_relevant(Span { start, end });
         assert!([(0, 58), (63, 70), (112, 168)].into_iter().all(is_relevant));
         let others = [(0, 57), (56, 63), (64, 71), (63, 119), (7000, 7007), (u64::MAX - 1, 5)];

@@ -2,6 +2,7 @@
 //! ordering. `FUZZ_FACTOR` multiplies the seeds and generations.
 
 use rayon::prelude::*;
+use silverbrook_aggregation::LEAF_LENGTH;
 use silverbrook_aggregation::adversary::Strategy;
 use silverbrook_fuzz::scale_count;
 
@@ -53,10 +54,8 @@ fn assert_bound(scenario: Scenario, seed_count: u64) {
         reports.sort_by_key(|report| report.max_lag_ms);
         let (median, worst) = (reports[reports.len() / 2], reports[reports.len() - 1]);
         println!(
-            "{} validators, {name}: worst lag {} ms; median seed: step ratio {:.2}, {median:?}",
-            scenario.validator_count,
-            worst.max_lag_ms,
-            median.get_step_ratio(),
+            "{} validators, {name}: worst lag {} ms; median seed: {median:?}",
+            scenario.validator_count, worst.max_lag_ms,
         );
     }
 }
@@ -73,6 +72,18 @@ fn assert_search_finds_no_violation(scenario: Scenario, generation_count: u64) {
 #[test]
 fn five_faulty_of_sixteen_stay_within_the_bound() {
     assert_bound(Scenario::SMALL, 100);
+}
+
+#[test]
+fn highest_batch_rate_stays_within_the_bound_on_both_circuits_and_within_half_of_it_without_faults()
+{
+    for scenario in [Scenario::PEAK, Scenario { leaf_length: LEAF_LENGTH, ..Scenario::PEAK }] {
+        assert_bound(scenario, 50);
+        (0..scale_count(10)).into_par_iter().for_each(|seed| {
+            let report = scenario.run(Fault::None, 300_000, seed);
+            assert!(report.max_lag_ms <= MAX_LAG_MS / 2, "seed {seed}: {report:?}");
+        });
+    }
 }
 
 #[test]

@@ -53,11 +53,11 @@ pub struct Report {
     pub max_interval_ms: u64,
     /// Between two validators at one time.
     pub max_interval_difference_ms: u64,
-    /// The same difference without the floor.
-    pub max_lag_interval_difference_ms: u64,
     pub max_unaggregated_batches: u64,
     pub batch_count: u64,
     pub step_count: u64,
+    /// Relative to a tree in which every step is full.
+    pub step_ratio: f64,
     /// The validators that ran a job. The others are voters.
     pub worker_count: usize,
     /// In the busier direction.
@@ -71,6 +71,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub now_ms: u64,
     pub loss_probability: f64,
+    /// Since the start.
+    pub step_count: u64,
     /// By position.
     finality_times_ms: Vec<u64>,
     last_batch_ms: u64,
@@ -97,14 +99,6 @@ impl Verifier for EncodingVerifier {
     }
 }
 
-impl Report {
-    /// Steps used, relative to a tree in which every step is full.
-    pub fn get_step_ratio(&self) -> f64 {
-        let leaf_count = self.batch_count as f64 / LEAF_LENGTH as f64;
-        self.step_count as f64 / (leaf_count + leaf_count / (BRANCH_LEAF_COUNT - 1) as f64)
-    }
-}
-
 impl Node {
     fn get_stored_end(&self) -> Position {
         self.stored.as_ref().map_or(0, |proof| proof.span.end)
@@ -119,7 +113,11 @@ impl Cluster {
             nodes: Vec::new(),
             now_ms: 0,
             loss_probability: 0.0,
-            finality_times_ms: vec![0; (scenario.genesis_unit_count * LEAF_LENGTH) as usize],
+            step_count: 0,
+            finality_times_ms: vec![
+                0;
+                (scenario.genesis_unit_count * scenario.leaf_length) as usize
+            ],
             last_batch_ms: 0,
             rng: StdRng::seed_from_u64(seed),
             deliveries: BTreeMap::new(),
@@ -147,8 +145,13 @@ impl Cluster {
     /// The faulty third has the lowest indexes, which win concurrent claims and are asked first.
     pub fn inject_fault(&mut self, fault: Fault) {
         let faulty_count = self.count_faulty();
-        let honest: Vec<_> = (faulty_count..self.nodes.len()).map(to_validator).collect();
-        for node in &mut self.nodes[..faulty_count] {
+        self.inject_fault_where(fault, |index| index < faulty_count);
+    }
+
+    pub fn inject_fault_where(&mut self, fault: Fault, is_faulty: impl Fn(usize) -> bool) {
+        let honest_indexes = (0..self.nodes.len()).filter(|&index| !is_faulty(index));
+        let honest: Vec<_> = honest_indexes.map(to_validator).collect();
+        for (_, node) in self.nodes.iter_mut().enumerate().filter(|&(index, _)| is_faulty(index)) {
             match fault {
                 Fault::None => {}
                 Fault::Crash => node.is_running = false,
@@ -197,7 +200,15 @@ impl Cluster {
                 raise_maximum(&mut report.max_voter_messages_per_second, message_rate);
             }
         }
-        report
+        Report {
+            step_ratio: self.compute_step_ratio(report.step_count, report.batch_count),
+            ..report
+        }
+    }
+
+    /// As [`Report::step_ratio`], since the start.
+    pub fn get_step_ratio(&self) -> f64 {
+        self.compute_step_ratio(self.step_count, self.get_head())
     }
 
     /// Runs until every honest validator has stored an aggregate that reaches the present head.
@@ -234,6 +245,11 @@ impl Cluster {
         node.scheduler.handle_message(self.now_ms, to_validator(from), message, &EncodingVerifier);
     }
 
+    fn compute_step_ratio(&self, step_count: u64, position_count: u64) -> f64 {
+        let leaf_count = position_count as f64 / self.scenario.leaf_length as f64;
+        step_count as f64 / (leaf_count + leaf_count / (BRANCH_LEAF_COUNT - 1) as f64)
+    }
+
     fn count_faulty(&self) -> usize {
         (self.scenario.validator_count - 1) / 3
     }
@@ -255,11 +271,6 @@ impl Cluster {
         raise_maximum(&mut report.max_interval_ms, interval_ms);
         let difference_ms = interval_ms - self.list_intervals_ms().min().unwrap();
         raise_maximum(&mut report.max_interval_difference_ms, difference_ms);
-        let list_lag_intervals_ms =
-            || self.list_honest_nodes().map(|node| node.scheduler.get_lag_interval_ms());
-        let difference_ms =
-            list_lag_intervals_ms().max().unwrap() - list_lag_intervals_ms().min().unwrap();
-        raise_maximum(&mut report.max_lag_interval_difference_ms, difference_ms);
     }
 
     fn advance_time(&mut self) {
@@ -310,7 +321,7 @@ impl Cluster {
     }
 
     fn handle_output(&mut self, index: usize, output: Output) {
-        let (head, faulty_count) = (self.get_head(), self.count_faulty());
+        let head = self.get_head();
         let node = &mut self.nodes[index];
         match output {
             Output::Store(proof) => {
@@ -320,7 +331,8 @@ impl Cluster {
             }
             Output::Prove(job) => {
                 assert!(node.job.is_none() && job.span.end <= head);
-                let step_count = check_job(&job);
+                let step_count = check_job(&job, self.scenario.leaf_length);
+                self.step_count += step_count;
                 node.usage.step_count += step_count;
                 let step_ms = node.machine.step_ms * self.rng.random_range(80..120) / 100;
                 node.job = Some((job, self.now_ms + step_count * step_ms));
@@ -341,7 +353,8 @@ impl Cluster {
                 deliveries.push(Delivery { from: index, to, message });
             }
             Output::ReportOffender(peer) => {
-                assert!(peer.as_usize() < faulty_count, "honest validator {peer} was reported");
+                assert!(self.nodes[peer.as_usize()].colluder.is_some(), "{peer} is honest");
+                let node = &mut self.nodes[index];
                 let mut peers = node.scheduler.peers().clone();
                 peers.ban(self.now_ms, peer);
                 node.scheduler.handle_peers(peers);
@@ -352,7 +365,8 @@ impl Cluster {
     fn create_node(&mut self, index: usize, machine: Machine, stored: Option<RangeProof>) -> Node {
         let peers = PeerTable::new(to_validator(index), self.scenario.validator_count);
         let (head, seed) = (self.get_head(), self.rng.random());
-        let mut scheduler = Scheduler::new(self.now_ms, peers, machine.thread_count, head, seed);
+        let mut scheduler = Scheduler::new(self.now_ms, peers, machine.thread_count, head, seed)
+            .with_leaf_length(self.scenario.leaf_length);
         if let Some(aggregate) = stored.clone() {
             scheduler.handle_stored_aggregate(self.now_ms, aggregate);
         }
@@ -396,15 +410,16 @@ fn count_bits(message: &Message) -> u64 {
 }
 
 /// Checks the inputs of `job`, and returns its number of steps.
-fn check_job(job: &Job) -> u64 {
+fn check_job(job: &Job, leaf_length: u64) -> u64 {
     let bounds = job.ranges.iter().flat_map(|range| [range.span.start, range.span.end]);
     assert!([job.span.start].into_iter().chain(bounds).chain([job.span.end]).is_sorted());
     assert!(job.ranges.iter().all(|range| *range == create_proof(range.span)));
-    // Independent of `Job::count_steps`: a step adds up to 7 batches or 7 further ranges.
+    // Independent of `Job::count_steps`: a step adds a leaf of batches or 7 further ranges.
     let get_length = |span: Span| span.end - span.start;
     let proved_count: u64 = job.ranges.iter().map(|range| get_length(range.span)).sum();
     let join_count = (job.ranges.len() as u64).saturating_sub(1);
-    let step_count = (get_length(job.span) - proved_count).div_ceil(7) + join_count.div_ceil(7);
+    let step_count =
+        (get_length(job.span) - proved_count).div_ceil(leaf_length) + join_count.div_ceil(7);
     assert_eq!(job.count_steps(), step_count);
     assert!((1..=3).contains(&step_count));
     step_count

@@ -34,6 +34,11 @@ fn create_scheduler() -> Scheduler {
     scheduler
 }
 
+/// Runs for long enough to claim and start a task.
+fn run_ticks(scheduler: &mut Scheduler, end_ms: u64) -> Vec<Output> {
+    (end_ms - 1000..=end_ms).step_by(100).flat_map(|now_ms| scheduler.run_tick(now_ms)).collect()
+}
+
 #[test]
 fn only_the_first_response_to_a_request_is_verified_and_only_an_invalid_one_is_reported() {
     for verdict in [Verdict::Invalid, Verdict::Unknown] {
@@ -57,7 +62,7 @@ fn only_the_first_response_to_a_request_is_verified_and_only_an_invalid_one_is_r
 #[test]
 fn repeated_requests_get_a_node_once_and_the_aggregate_within_the_budget() {
     let mut scheduler = create_scheduler();
-    scheduler.run_tick(HEDGING_TIME_MS);
+    run_ticks(&mut scheduler, HEDGING_TIME_MS);
     scheduler.handle_job_result(HEDGING_TIME_MS, Some(encode(&LEAF)), &EncodingVerifier);
     for (span, expected_count) in [(LEAF, 1), (Span::from_origin(LEAF.start), 2)] {
         let mut outputs = Vec::new();
@@ -77,7 +82,7 @@ fn validator_that_is_catching_up_neither_proves_nor_slows_ordering() {
     for (certified_head, is_catching_up) in [(LEAF.end + 2, false), (1000, true)] {
         let mut scheduler = create_scheduler();
         scheduler.handle_head(0, LEAF.end, certified_head);
-        let outputs = scheduler.run_tick(2 * THROTTLE_LAG_MS);
+        let outputs = run_ticks(&mut scheduler, 2 * THROTTLE_LAG_MS);
         assert_eq!(
             outputs.iter().any(|output| matches!(output, Output::Prove(_))),
             !is_catching_up

@@ -1,19 +1,56 @@
 //! Cost, overload and recovery without Byzantine faults.
 
 use silverbrook_aggregation::MAX_BATCH_INTERVAL_MS;
+use silverbrook_aggregation::adversary::Strategy;
+use silverbrook_fuzz::scale_count;
 
 use crate::cluster::Cluster;
 use crate::scenario::{Fault, Machine, Scenario};
 
+const SEED_COUNT: u64 = 10;
+
+/// A cluster that finalizes 10 batches a second, 20 s after its start.
+fn start_busy_cluster(validator_count: usize, seed: u64) -> Cluster {
+    let scenario = Scenario::create_uniform(validator_count, 1_000, Some(100));
+    let mut cluster = Cluster::new(Scenario { genesis_unit_count: 4, ..scenario }, seed);
+    cluster.run_for(20_000);
+    cluster
+}
+
+#[track_caller]
+fn assert_step_ratio(cluster: &Cluster, max_ratio: f64) {
+    let ratio = cluster.get_step_ratio();
+    assert!(ratio <= max_ratio, "step ratio {ratio:.3} in {:?}", cluster.scenario);
+}
+
 #[test]
 fn genesis_proof_is_shared_out_and_an_idle_ledger_then_costs_nothing() {
-    for (validator_count, timeout_ms) in [(1, 40_000), (4, 20_000), (40, 15_000)] {
-        let scenario = Scenario::create_uniform(validator_count, 1_000, None);
-        let mut cluster = Cluster::new(Scenario { genesis_unit_count: 16, ..scenario }, 0);
-        cluster.run_until_aggregated(timeout_ms);
-        cluster.run_for(1_000);
-        let report = cluster.run_for(60_000);
-        assert_eq!((report.step_count, report.max_voter_messages_per_second), (0, 0));
+    for (validator_count, timeout_ms) in [(1, 30_000), (4, 15_000), (40, 10_000)] {
+        for seed in 0..scale_count(SEED_COUNT) {
+            let scenario = Scenario::create_uniform(validator_count, 1_000, None);
+            let mut cluster = Cluster::new(Scenario { genesis_unit_count: 16, ..scenario }, seed);
+            cluster.run_until_aggregated(timeout_ms);
+            assert!((19..=21).contains(&cluster.step_count), "{} steps", cluster.step_count);
+            cluster.run_for(1_000);
+            let report = cluster.run_for(60_000);
+            assert_eq!((report.step_count, report.max_voter_messages_per_second), (0, 0));
+        }
+    }
+}
+
+#[test]
+fn steady_load_is_aggregated_with_full_steps_and_bounded_lag() {
+    for (validator_count, step_ms, seed_count) in
+        [(4, 500, SEED_COUNT), (4, 1_500, SEED_COUNT), (16, 3_000, SEED_COUNT), (400, 1_000, 2)]
+    {
+        for seed in 0..scale_count(seed_count) {
+            let scenario = Scenario::create_uniform(validator_count, step_ms, Some(100));
+            let mut cluster = Cluster::new(Scenario { genesis_unit_count: 16, ..scenario }, seed);
+            cluster.run_until_aggregated(30_000);
+            let report = cluster.run_for(120_000);
+            assert!(report.max_lag_ms <= 30_000, "{scenario:?}, seed {seed}: {report:?}");
+            assert_step_ratio(&cluster, 1.1);
+        }
     }
 }
 
@@ -23,7 +60,7 @@ fn few_fast_validators_do_the_work_with_full_steps_and_voters_pay_little() {
         let batch_interval_ms = Some(batch_interval_ms);
         let scenario = Scenario { fast_count, batch_interval_ms, ..Scenario::LARGE };
         let report = scenario.run(Fault::None, 60_000, 0);
-        assert!(report.max_lag_ms <= 12_000 && report.get_step_ratio() <= 1.15, "{report:?}");
+        assert!(report.max_lag_ms <= 12_000 && report.step_ratio <= 1.1, "{report:?}");
         assert!(report.worker_count <= 12, "{report:?}");
         assert!(report.max_voter_kbit_per_second <= 4_500, "{report:?}");
         assert!(report.max_voter_messages_per_second <= 20, "{report:?}");
@@ -42,12 +79,77 @@ fn infrequent_batches_share_steps() {
 
 #[test]
 fn requested_position_is_aggregated_before_an_extension_is_due() {
-    let mut cluster = Cluster::new(Scenario::create_uniform(4, 800, None), 0);
-    cluster.run_until_aggregated(10_000);
-    cluster.finalize_batch();
-    cluster.run_for(100);
-    cluster.nodes[0].scheduler.handle_flush_request(u64::MAX);
-    cluster.run_until_aggregated(5_000);
+    for seed in 0..scale_count(SEED_COUNT) {
+        let mut cluster = start_busy_cluster(4, seed);
+        cluster.scenario.batch_interval_ms = None;
+        cluster.run_until_aggregated(10_000);
+        (0..2).for_each(|_| cluster.finalize_batch());
+        cluster.run_for(100);
+        cluster.nodes[seed as usize % 4].scheduler.handle_flush_request(u64::MAX);
+        cluster.run_until_aggregated(2_200);
+    }
+}
+
+#[test]
+fn continuous_requests_add_few_steps() {
+    for seed in 0..scale_count(SEED_COUNT) {
+        let mut cluster = start_busy_cluster(16, seed);
+        for _ in 0..1_000 {
+            cluster.nodes[0].scheduler.handle_flush_request(u64::MAX);
+            assert!(cluster.run_for(100).max_lag_ms <= 30_000);
+        }
+        assert_step_ratio(&cluster, 1.3);
+    }
+}
+
+#[test]
+fn overloaded_cluster_wastes_little_work_and_catches_up() {
+    for step_ms in [4_000, 30_000] {
+        for seed in 0..scale_count(SEED_COUNT) {
+            let scenario = Scenario::create_uniform(4, step_ms, Some(100));
+            let mut cluster = Cluster::new(Scenario { genesis_unit_count: 4, ..scenario }, seed);
+            cluster.run_for(300_000);
+            cluster.scenario.batch_interval_ms = None;
+            cluster.run_until_aggregated(300 * step_ms);
+            assert_step_ratio(&cluster, 1.3);
+        }
+    }
+}
+
+/// The 200 batches ignore the throttle.
+#[test]
+fn starved_cluster_wastes_little_work_and_catches_up() {
+    for seed in 0..scale_count(SEED_COUNT) {
+        let scenario = Scenario::create_uniform(4, 40_000, None);
+        let mut cluster = Cluster::new(Scenario { genesis_unit_count: 2, ..scenario }, seed);
+        for _ in 0..200 {
+            cluster.run_for(1_500);
+            cluster.finalize_batch();
+        }
+        cluster.run_until_aggregated(1_000_000);
+        assert_step_ratio(&cluster, 1.3);
+    }
+}
+
+#[test]
+fn one_honest_validator_is_enough() {
+    let silent = Strategy {
+        attack_ms: 1,
+        stops_proving: true,
+        withheld_percent: 100,
+        ..Strategy::default()
+    };
+    let lying = Strategy { honest_ms: 0, claims_extensions: true, ..Strategy::WORST };
+    let strategies = [silent, lying, Strategy::create_junk()];
+    for fault in strategies.map(Fault::Collusion).into_iter().chain([Fault::Crash]) {
+        for honest_index in 0..4 {
+            let scenario = Scenario::create_uniform(4, 1_000, None);
+            let mut cluster = Cluster::new(Scenario { genesis_unit_count: 3, ..scenario }, 7);
+            (0..20).for_each(|_| cluster.finalize_batch());
+            cluster.inject_fault_where(fault, |index| index != honest_index);
+            cluster.run_until_aggregated(600_000);
+        }
+    }
 }
 
 /// Four validators on two cores, where each step takes 14 s. They aggregate 1.75 batches a second.
@@ -55,24 +157,19 @@ fn requested_position_is_aggregated_before_an_extension_is_due() {
 fn sustained_overload_keeps_the_lag_and_the_stored_proofs_bounded() {
     let fast_machine = Machine { thread_count: 2, step_ms: 14_000 };
     let scenario = Scenario { fast_machine, ..Scenario::create_uniform(4, 0, Some(200)) };
-    for seed in 0..10 {
+    for seed in 0..scale_count(SEED_COUNT) {
         let mut cluster = Cluster::new(scenario, seed);
         let (onset, sustained) = (cluster.run_for(600_000), cluster.run_for(3_600_000));
         println!("overload: lag {} ms at first, then {sustained:?}", onset.max_lag_ms);
         for report in [onset, sustained] {
             assert!(report.max_lag_ms <= 300_000, "seed {seed}: {report:?}");
             assert!(report.max_unaggregated_batches <= 300, "seed {seed}: {report:?}");
-            assert!(report.max_lag_interval_difference_ms <= 300, "seed {seed}: {report:?}");
-            // An idle validator drops its floor, which is 875 ms and varies with the step time.
-            assert!(report.max_interval_difference_ms <= 1_050, "seed {seed}: {report:?}");
+            assert!(report.max_interval_difference_ms <= 300, "seed {seed}: {report:?}");
         }
         assert!(sustained.max_lag_ms <= 120_000, "seed {seed}: {sustained:?}");
         cluster.scenario.batch_interval_ms = None;
         cluster.run_until_aggregated(120_000);
         cluster.run_for(25_000);
-        // Only the floor remains. It lasts for 20 idle steps, each up to 20% longer than the mean.
-        let recovery = cluster.run_for(24 * fast_machine.step_ms - 25_000);
-        assert!(recovery.max_interval_ms <= 1_050, "seed {seed}: {recovery:?}");
         assert_eq!(cluster.run_for(1_000).max_interval_ms, 0);
     }
 }

@@ -1,5 +1,6 @@
 //! The machines, load and faults of one run.
 
+use silverbrook_aggregation::LEAF_LENGTH;
 use silverbrook_aggregation::adversary::Strategy;
 
 use crate::cluster::{Cluster, Report};
@@ -30,6 +31,7 @@ pub struct Scenario {
     pub fast_machine: Machine,
     pub slow_machine: Machine,
     pub genesis_unit_count: u64,
+    pub leaf_length: u64,
     /// The time between batches while no throttle applies, or `None` for an idle ledger.
     pub batch_interval_ms: Option<u64>,
 }
@@ -42,9 +44,12 @@ impl Scenario {
         fast_machine: Machine { thread_count: 8, step_ms: 800 },
         slow_machine: Machine { thread_count: 1, step_ms: 8_000 },
         genesis_unit_count: 1,
+        leaf_length: LEAF_LENGTH,
         batch_interval_ms: Some(40),
     };
     pub const SMALL: Self = Self::create_uniform(16, 800, Some(40));
+    /// Circuit 2 at the highest valid rate of batches.
+    pub const PEAK: Self = Self { leaf_length: 10, ..Self::create_uniform(16, 800, Some(32)) };
 
     pub const fn create_uniform(
         validator_count: usize,
