@@ -1,8 +1,6 @@
 //! Aggregates children in as few steps as the layouts allow.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use silverbrook_stark::hash::split_genesis_root;
@@ -17,13 +15,9 @@ use crate::{
     choose_step,
 };
 
-/// A proving key holds about 200 MB and takes a quarter of a step to build. An aggregator
-/// alternates between a layout of batches and one of ranges.
-const CACHED_PROVING_KEY_COUNT: usize = 2;
-
-/// Most recently used first. The lock is not held while a key is built, because rayon can run
-/// another caller's task on the thread that holds it.
-static PROVING_KEYS: Mutex<VecDeque<Arc<ProvingKey<CircuitTable>>>> = Mutex::new(VecDeque::new());
+/// The key of the last step. A key holds 300 MB and takes a sixth of a step to build, and mixed size
+/// classes rarely repeat a layout, so more are not kept.
+static PROVING_KEY: Mutex<Option<ProvingKey<CircuitTable>>> = Mutex::new(None);
 
 /// One input of [`KeySet::aggregate`].
 pub trait StepInput {
@@ -44,9 +38,9 @@ pub struct VerifiedInput<'a> {
     pub range: Option<Cow<'a, RangeProof>>,
 }
 
-/// Frees the cached proving keys. The next step builds its key again.
+/// Frees the cached proving key. The next step builds its key again.
 pub fn clear_proving_keys() {
-    PROVING_KEYS.lock().clear();
+    PROVING_KEY.lock().take();
 }
 
 impl StepInput for RangeProof {
@@ -131,14 +125,16 @@ impl KeySet {
         circuit: Circuit,
     ) -> Result<Vec<u8>, AggregationError> {
         let circuit = circuit.pad(self.get_layouts()[layout_index].shape.log_heights);
-        let key = self.get_proving_key(layout_index, &circuit)?;
+        let key = self.take_proving_key(layout_index, &circuit)?;
         let (traces, public_values) = (circuit.create_traces(), circuit.get_public_values());
         drop(circuit);
         let traces = traces.into_iter().map(|trace| PackedTrace::from_rows(&trace)).collect();
         let stark = key
             .prove_packed(traces, &public_values)
             .expect("traces have the dimensions of the key");
-        Ok(self.encode_proof(layout_index, &key.verifying_key().encode_proof(&stark)))
+        let proof = self.encode_proof(layout_index, &key.verifying_key().encode_proof(&stark));
+        *PROVING_KEY.lock() = Some(key);
+        Ok(proof)
     }
 
     /// Returns the index of a layout for `children`, and its witness.
@@ -178,29 +174,18 @@ impl KeySet {
         VerifiedInput { statement: valid_proof.statement, slot, range: Some(valid_proof) }
     }
 
-    /// Returns the proving key of a layout, from the cache or from the wiring of `circuit`.
-    fn get_proving_key(
+    /// Returns the proving key of a layout, from the last step or from the wiring of `circuit`.
+    fn take_proving_key(
         &self,
         layout_index: usize,
         circuit: &Circuit,
-    ) -> Result<Arc<ProvingKey<CircuitTable>>, AggregationError> {
+    ) -> Result<ProvingKey<CircuitTable>, AggregationError> {
         let (layout, root) = (&self.get_layouts()[layout_index], self.get_path(layout_index).key);
-        let has_root =
-            |key: &Arc<ProvingKey<_>>| key.verifying_key().preprocessed_root() == Some(root);
-        let cached = {
-            let mut cache = PROVING_KEYS.lock();
-            let cached = cache.iter().position(has_root).and_then(|index| cache.remove(index));
-            // Evicting first lets the new key reuse the memory.
-            cache.truncate(CACHED_PROVING_KEY_COUNT - 1);
-            cached
-        };
-        let key = cached.unwrap_or_else(|| Arc::new(layout.shape.create_proving_key(circuit)));
-        if !has_root(&key) {
-            return Err(AggregationError::StaleKey(layout.format_name()));
-        }
-        let mut cache = PROVING_KEYS.lock();
-        cache.push_front(key.clone());
-        cache.truncate(CACHED_PROVING_KEY_COUNT);
-        Ok(key)
+        let has_root = |key: &ProvingKey<_>| key.verifying_key().preprocessed_root() == Some(root);
+        // The lock is not held while a key is built, because rayon can run another caller's task on
+        // the thread that holds it.
+        let cached = PROVING_KEY.lock().take().filter(has_root);
+        let key = cached.unwrap_or_else(|| layout.shape.create_proving_key(circuit));
+        Some(key).filter(has_root).ok_or_else(|| AggregationError::StaleKey(layout.format_name()))
     }
 }
