@@ -140,17 +140,8 @@ compute one permutation, or a sum of fractions, and a challenge depends on a cha
 The two paths of an append must share their siblings. `RightInput::Sibling` is a free hint at each use, and would let a prover rewrite
 earlier heights. Heights before the switch stay outside the accumulator; only `history verify` covers them.
 
-## Remaining work, in order
+## Not built
 
-1. Get an independent review of `multilinear/src/verifier/`, `security.rs` and `circuit2/src/tables.rs`. Check the constant of
-   Theorem 4.6 against the paper. One summary says that the paper only sketches its proof.
-2. Build the steps of circuit 2 beside those of circuit 1, with their own key file: the two wire-bus constraints, the accumulator root in
-   each checkpoint, the batch slot from `tests/circuit2/`, the bridge, and genesis chunks with the member count. Freeze circuit 1's domain
-   separators for the bridge; today they come from Plonky3 at run time.
-3. Prove those steps with `silverbrook-multilinear`. It lacks preprocessed columns (a second tree in the first oracle) and permutations with
-   16 outputs. A range slot then costs about what a batch slot does, so one set of heights suits both. Under FRI, eight range slots need 2^17
-   permutation rows, and steps and chunks have only about 99 bits under ePrint 2025/2055.
-4. Put the accumulator root in the finality header, keep the next path in snapshots, and store and serve the tree's nodes. `audit` compares
-   the header's root with the aggregate's, which detects a mint and burn at constant size, and `verify` checks a path.
-5. Let a seal switch circuits. The binary lists the accepted key sets. `State::new` and `compute_state_root` must then accept quotas
-   that sum past 2^28, a new member needs a quota slot, and a speculative quota change needs an undo.
+Steps are still proved with FRI (`recursion-2.md`). `silverbrook-multilinear` would need preprocessed columns (a second tree in the first
+oracle) and permutations with 16 outputs. A range slot would then cost about what a batch slot does, so one shape would suit both. Such a
+step must never chain uncommitted permutations, must absorb a child's wiring root before any challenge, and must open it.
