@@ -124,7 +124,8 @@ groups:
           summary: "{{ $labels.instance }} has a p99 fsync time over 100 ms"
           action: "Every vote waits for an fsync. Give data_dir a faster or less busy disk."
       - alert: SilverbrookStorageMaintenanceFails
-        expr: increase(silverbrook_maintenance_failures_total[3h]) > 0
+        # `increase` misses what was counted before the first scrape.
+        expr: increase(silverbrook_maintenance_failures_total[3h]) > 0 or (silverbrook_maintenance_failures_total > 0 and silverbrook_uptime_seconds < 10800)
         for: 0m
         labels:
           severity: warning
@@ -156,13 +157,22 @@ groups:
           summary: "{{ $labels.instance }} refuses over 5% of API calls"
           action: "The detail of each refusal names the limit. See [limits] in node.toml."
       - alert: SilverbrookMisbehaviourRecorded
-        expr: increase(silverbrook_evidence_total[15m]) > 0
+        # `increase` misses what was counted before the first scrape.
+        expr: increase(silverbrook_evidence_total[15m]) > 0 or (silverbrook_evidence_total > 0 and silverbrook_uptime_seconds < 900)
         for: 0m
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} recorded proof that another validator misbehaved"
           action: "The log names the offender. Tell the other members."
+      - alert: SilverbrookGatewayDown
+        expr: up{job=~"silverbrook.gateway"} == 0 or (up == 0 and on (job, instance) last_over_time(silverbrook_gateway_ready[7d]))
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer Prometheus"
+          action: "Read the last lines of its log, and check that the scrape's token is valid."
       - alert: SilverbrookGatewayNotReady
         expr: silverbrook_gateway_ready == 0
         for: 2m

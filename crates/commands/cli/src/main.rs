@@ -14,7 +14,8 @@ mod submitter;
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
+use silverbrook_api::build;
 use silverbrook_cli_support::log_queue::LogQueue;
 use silverbrook_cli_support::output_guard::register_path_arguments;
 use silverbrook_cli_support::{
@@ -31,7 +32,7 @@ const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
-#[command(version, about, max_term_width = 120)]
+#[command(about, max_term_width = 120)]
 struct CommandLine {
     #[command(subcommand)]
     command: commands::Command,
@@ -48,8 +49,12 @@ enum LogFormat {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { command, log_format } = CommandLine::parse();
-    register_path_arguments(&CommandLine::command().get_matches());
+    build::set_commit(option_env!("SILVERBROOK_COMMIT"));
+    let version: &str = build::format_version(build::VERSION, build::get_commit()).leak();
+    let matches = CommandLine::command().version(version).get_matches();
+    register_path_arguments(&matches);
+    let CommandLine { command, log_format } =
+        CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     if !matches!(command, commands::Command::Node(_) | commands::Command::Gateway(_)) {
         return run_command(command, log_format, std::io::stderr);
     }

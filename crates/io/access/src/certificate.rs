@@ -11,6 +11,7 @@ use rcgen::{
     CertificateParams, DnType, ExtendedKeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
     SanType, SerialNumber, SignatureAlgorithm,
 };
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
 use silverbrook_types::{Digest, Ed25519PublicKey, ValidatorKeys, ValidatorSigner};
 use webpki::EndEntityCert;
@@ -67,12 +68,18 @@ impl ApiCertificate {
     }
 }
 
+/// Whether `pem` is one certificate that `identity_key` endorses, and holds no other section.
+pub fn is_endorsed_pem(pem: &[u8], identity_key: Ed25519PublicKey) -> bool {
+    let endorser = CertificateDer::from_pem_slice(pem).ok().and_then(|der| find_endorser(&der));
+    endorser == Some(identity_key) && String::from_utf8_lossy(pem).matches("-BEGIN").count() == 1
+}
+
 /// The identity key that has endorsed the public key of `certificate`, if any has.
 pub(crate) fn find_endorser(certificate: &CertificateDer) -> Option<Ed25519PublicKey> {
     let certificate = EndEntityCert::try_from(certificate).ok()?;
     let mut names = certificate.valid_uri_names();
     let (key, signature) =
-        names.find_map(|it| it.strip_prefix(ENDORSEMENT_PREFIX))?.split_once(':')?;
+        names.find_map(|name| name.strip_prefix(ENDORSEMENT_PREFIX))?.split_once(':')?;
     let key: Ed25519PublicKey = key.parse().ok()?;
     let digest = compute_endorsement_digest(&certificate.subject_public_key_info());
     key.verify_signature(digest, &signature.parse().ok()?).then_some(key)
@@ -127,6 +134,16 @@ mod tests {
         let create = || ApiCertificate::new(&keys, vec!["localhost".into(), "::1".into()]).unwrap();
         assert_eq!(create().pem, create().pem);
         assert_eq!(find_endorser(&create().der), Some(keys.get_identity_key()));
+    }
+
+    #[test]
+    fn pem_is_endorsed_only_alone_and_for_its_own_validator() {
+        let [keys, other_keys] = [1, 2].map(|byte| ValidatorKeys::from_seed(&[byte; 32]));
+        let [own, other] =
+            [&keys, &other_keys].map(|keys| ApiCertificate::new(keys, vec![]).unwrap().pem);
+        let results = [&own, &other, &format!("{own}{other}")]
+            .map(|pem| is_endorsed_pem(pem.as_bytes(), keys.get_identity_key()));
+        assert_eq!(results, [true, false, false]);
     }
 
     #[test]

@@ -11,6 +11,10 @@ use silverbrook_types::{
 /// It names its own version, so that a token outlasts a change of the ledger's formats.
 const SIGNING_DOMAIN: &str = "silverbrook access token 1";
 
+/// An operator cannot revoke a member's token, so only its expiry ends a former employee's access.
+pub const MAX_MEMBER_TOKEN_DAYS: u16 = 31;
+const DAY_MS: u64 = 86_400_000;
+
 /// A member's transfer key, or a reader's key, which has the same form and owns no account.
 pub type AccessKey = TransferKey;
 
@@ -40,6 +44,11 @@ pub enum TokenError {
          correct the wrong clock"
     )]
     Expired { age_seconds: u64 },
+    #[error(
+        "a member's token may last at most {MAX_MEMBER_TOKEN_DAYS} days, and this one lasts \
+         {day_count}; give a long-running program a reader key, or correct the wrong clock"
+    )]
+    Lifetime { day_count: u64 },
 }
 
 impl AccessToken {
@@ -61,6 +70,14 @@ impl AccessToken {
             Some(age_ms) => Err(TokenError::Expired { age_seconds: age_ms / 1000 }),
             None => Ok(()),
         }
+    }
+
+    /// For a token that a member's key signed. Only whole days count, which allows for clock drift.
+    pub fn check_member_lifetime(&self, now_ms: u64) -> Result<(), TokenError> {
+        let day_count = self.expiry_ms.saturating_sub(now_ms) / DAY_MS;
+        (day_count <= MAX_MEMBER_TOKEN_DAYS.into())
+            .then_some(())
+            .ok_or(TokenError::Lifetime { day_count })
     }
 }
 
@@ -99,6 +116,9 @@ mod tests {
         let token: AccessToken = create_token().to_string().parse().unwrap();
         assert_eq!((token.verify_signature(AUDIENCE), token.check_expiry(4_999)), (Ok(()), Ok(())));
         assert_eq!(token.check_expiry(7_000), Err(TokenError::Expired { age_seconds: 2 }));
+        let lasting = AccessToken { expiry_ms: 32 * DAY_MS, ..token };
+        assert_eq!(lasting.check_member_lifetime(0), Err(TokenError::Lifetime { day_count: 32 }));
+        assert_eq!(lasting.check_member_lifetime(1), Ok(()));
         for audience in [
             Audience { genesis_root: GenesisRoot([9; 32]), ..AUDIENCE },
             Audience { identity_key: Ed25519PublicKey([9; 32]), ..AUDIENCE },

@@ -17,26 +17,27 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> =
 static SYSTEM_VERIFIER: LazyLock<Result<Verifier, Error>> =
     LazyLock::new(|| Verifier::new(PROVIDER.clone()));
 
-#[derive(Debug)]
-struct IdentityVerifier {
-    expected_key: Option<Ed25519PublicKey>,
+/// The server that a client accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpectedServer {
+    /// Only a certificate that this identity key endorses.
+    Validator(Ed25519PublicKey),
+    /// That, or a certificate that the system's roots vouch for under the URL's host name.
+    ValidatorOrProxy(Ed25519PublicKey),
+    /// Any validator or proxy. The connection is not authenticated, and must carry no credential.
+    Any,
 }
 
-/// Accepts a certificate that the identity key `expected_key` endorses, or one that the system's
-/// root certificates vouch for under the URL's host name.
-///
-/// Without `expected_key` any identity key will do. The connection is then encrypted but not
-/// authenticated, and must carry no credential.
-pub fn create_client_config(expected_key: Option<Ed25519PublicKey>) -> ClientConfig {
+pub fn create_client_config(expected_server: ExpectedServer) -> ClientConfig {
     ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default versions")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(IdentityVerifier { expected_key }))
+        .with_custom_certificate_verifier(Arc::new(expected_server))
         .with_no_client_auth()
 }
 
-impl ServerCertVerifier for IdentityVerifier {
+impl ServerCertVerifier for ExpectedServer {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer,
@@ -45,12 +46,21 @@ impl ServerCertVerifier for IdentityVerifier {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match (find_endorser(certificate), self.expected_key) {
-            (Some(actual), Some(expected)) if actual != expected => Err(Error::General(format!(
-                "the server has the identity key {actual}, expected {expected}; the URL belongs to \
-                 another validator or ledger"
-            ))),
+        match (find_endorser(certificate), *self) {
+            (Some(actual), Self::Validator(expected) | Self::ValidatorOrProxy(expected))
+                if actual != expected =>
+            {
+                Err(Error::General(format!(
+                    "the server has the identity key {actual}, expected {expected}; the URL \
+                     belongs to another validator or ledger"
+                )))
+            }
             (Some(_), _) => Ok(ServerCertVerified::assertion()),
+            (None, Self::Validator(_)) => Err(Error::General(
+                "the certificate is not the validator's own; if its operator runs a TLS proxy at \
+                 this URL, append #proxy to the URL"
+                    .to_owned(),
+            )),
             (None, _) => {
                 let verifier = SYSTEM_VERIFIER.as_ref().map_err(Error::clone)?;
                 verifier.verify_server_cert(certificate, intermediates, name, ocsp_response, now)
@@ -99,14 +109,18 @@ mod tests {
             ApiCertificate::new(&other_keys, names.clone()).unwrap().der,
             rcgen::generate_simple_self_signed(names).unwrap().cert.der().clone(),
         ];
-        let list_results = |expected_key| {
+        let list_results = |verifier: ExpectedServer| {
             certificates.each_ref().map(|certificate| {
                 let (name, now) = ("localhost".try_into().unwrap(), UnixTime::now());
-                let verifier = IdentityVerifier { expected_key };
                 verifier.verify_server_cert(certificate, &[], &name, &[], now).is_ok()
             })
         };
-        assert_eq!(list_results(Some(keys.get_identity_key())), [true, false, false]);
-        assert_eq!(list_results(None), [true, true, false]);
+        for expected_server in [ExpectedServer::Validator, ExpectedServer::ValidatorOrProxy] {
+            assert_eq!(
+                list_results(expected_server(keys.get_identity_key())),
+                [true, false, false]
+            );
+        }
+        assert_eq!(list_results(ExpectedServer::Any), [true, true, false]);
     }
 }

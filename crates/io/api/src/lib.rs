@@ -5,6 +5,7 @@
 //! error is a [`Problem`] with a stable [`ErrorCode`]. Nothing here performs I/O.
 
 mod bodies;
+pub mod build;
 mod health;
 mod history;
 pub mod paths;

@@ -14,6 +14,8 @@ pub const STALL_THRESHOLD_MS: u64 = 3_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub version: String,
+    /// The source commit, if the build knew it.
+    pub commit: Option<String>,
     #[schema(value_type = String)]
     pub genesis_root: GenesisRoot,
     #[schema(value_type = u16)]

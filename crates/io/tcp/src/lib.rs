@@ -22,9 +22,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// With the default of 128, a burst of connections waits a second for a retransmitted SYN.
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// Call it inside a Tokio runtime.
+/// Call it inside a Tokio runtime. `[::]` accepts IPv4 too, whatever the host's default.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
+    if address.is_ipv6() {
+        socket2::SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }

@@ -14,7 +14,7 @@ pub enum ClientError {
     Genesis(#[from] GenesisError),
     #[error("{actual} validator URLs were given, but genesis has {expected} validators")]
     UrlCount { actual: usize, expected: usize },
-    #[error("{0:?} is not a URL of the form http://HOST:PORT or https://HOST")]
+    #[error("{0:?} is not a URL of the form http://HOST:PORT, https://HOST or https://HOST#proxy")]
     Url(String),
     #[error("validator {index} does not exist: the ledger has {count} validators")]
     UnknownValidator { index: ValidatorIndex, count: usize },

@@ -74,5 +74,5 @@ pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedCall, VerifiedReceipt};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, describe_clock_error, get_unix_time_ms};
-pub use transport::{Endpoint, parse_api_url};
+pub use transport::{Endpoint, is_proxy_url, parse_api_url};
 pub use window::SendWindow;

@@ -1,7 +1,6 @@
 //! Compares clocks without mistaking network delay or a paused process for an offset.
 
-use std::time::Duration;
-
+use jiff::SignedDuration;
 use silverbrook_types::Time;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 
@@ -41,7 +40,7 @@ pub fn describe_offset(offset_ms: i64) -> String {
 /// Rounds to seconds.
 pub(crate) fn format_duration(duration_ms: u64) -> String {
     let seconds = duration_ms.saturating_add(500) / 1000;
-    humantime::format_duration(Duration::from_secs(seconds)).to_string()
+    format!("{:#}", SignedDuration::from_secs(seconds as i64))
 }
 
 /// The offset from the local clock to the median of it and the peers' clocks. More than `max_faulty`

@@ -137,7 +137,13 @@ impl<'a> Diagnoser<'a> {
         if non_voters.iter().any(is_cause) {
             non_voters.retain(is_cause);
         }
-        if voting < quorum {
+        if self.assessment.exchange.has_just_resumed(self.assessment.observations.now) {
+            if voting < quorum {
+                let message = "Paused: this validator's process did not run for seconds, and is \
+                               connecting to its peers again. Check this host.";
+                self.add_critical(DiagnosisKind::Blocked, message);
+            }
+        } else if voting < quorum {
             let mut summary = format!(
                 "No quorum: {voting} of {count} validators can vote, and {quorum} are needed, so no \
                  transfer is saved."
@@ -146,8 +152,19 @@ impl<'a> Diagnoser<'a> {
             if missing.len() >= quorum {
                 summary = format!(
                     "No quorum: {} of {count} validators are unreachable from here. Check this \
-                     host's network first, and its log for refused handshakes.",
+                     host's network first, and its log for refused handshakes. During an upgrade, \
+                     different releases do not connect: `silverbrook status --all` shows each \
+                     one's version.",
                     missing.len()
+                );
+            } else if self.is_recovery_impossible() {
+                summary = format!(
+                    "No quorum: {} of {count} validators have lost their voting records, and each \
+                     needs {} others with intact records to rejoin. Waiting will not help. Their \
+                     operators must put back the data_dir with which each last ran. If those are \
+                     gone, see \"Too many lost disks\" in the operator's guide.",
+                    self.count_recovering(),
+                    quorum.min(count - 1)
                 );
             }
             self.add_peer_warning(DiagnosisKind::NoQuorum, &summary, &non_voters).is_critical =
@@ -165,6 +182,10 @@ impl<'a> Diagnoser<'a> {
             VotingPhase::Booting => self.add_critical(
                 DiagnosisKind::Booting,
                 "Booting: waiting for a quorum to report its highest certificates.",
+            ),
+            VotingPhase::Recovering if self.is_recovery_impossible() => self.add_critical(
+                DiagnosisKind::Recovering,
+                "Recovering: the safety record was missing or stale, and too few others have theirs.",
             ),
             VotingPhase::Recovering => self.add_critical(
                 DiagnosisKind::Recovering,
@@ -283,6 +304,17 @@ impl<'a> Diagnoser<'a> {
         } else {
             format!("height {height} is proved, but lacks a quorum of finality votes")
         }
+    }
+
+    fn count_recovering(&self) -> usize {
+        let impaired = self.status.validators.impaired.iter();
+        impaired.filter(|entry| entry.faults.contains(&ValidatorFault::Recovering)).count()
+    }
+
+    /// Rule S5: a recovering validator needs the reports of a quorum that is not recovering.
+    fn is_recovery_impossible(&self) -> bool {
+        let ValidatorHealth { count, quorum, .. } = self.status.validators;
+        count - self.count_recovering() < quorum.min(count - 1)
     }
 
     fn has_own_fault(&self, fault: ValidatorFault) -> bool {

@@ -12,6 +12,8 @@ const REPORT_INTERVAL_MS: u64 = 2_000;
 const REPORT_TIMEOUT_MS: u64 = 7_000;
 /// Two processes with one key replace each other's links, so each has none for seconds at a time.
 const DUPLICATE_CLAIM_RETENTION_MS: u64 = 20_000;
+/// A longer interval between two polls shows that this process was paused.
+const MAX_POLL_INTERVAL_MS: u64 = REPORT_TIMEOUT_MS - 2 * REPORT_INTERVAL_MS;
 
 pub struct ReportExchange {
     /// By validator index. `None` while the link is down, and for this validator.
@@ -20,6 +22,8 @@ pub struct ReportExchange {
     duplicate_claims: BTreeMap<ValidatorIndex, u64>,
     /// The time of the last poll.
     last_time: Option<Time>,
+    /// The monotonic time of the first poll after the last pause.
+    resumed_ms: Option<u64>,
     /// The last step of this validator's clock.
     pub(crate) clock_step: Option<ClockStep>,
 }
@@ -57,6 +61,7 @@ impl ReportExchange {
             links: vec![None; validator_count],
             duplicate_claims: BTreeMap::new(),
             last_time: None,
+            resumed_ms: None,
             clock_step: None,
         }
     }
@@ -102,6 +107,9 @@ impl ReportExchange {
         report: Report,
         get_suspicion: impl Fn(ValidatorIndex) -> Suspicion,
     ) -> Vec<(ValidatorIndex, Message)> {
+        if self.is_poll_overdue(now) {
+            self.resumed_ms = Some(now.monotonic_ms);
+        }
         self.detect_clock_step(now);
         let Time { monotonic_ms, unix_ms } = now;
         let create_message = |(peer, link): (ValidatorIndex, &mut Option<Link>)| {
@@ -133,7 +141,19 @@ impl ReportExchange {
     /// The peer's latest report, unless it has timed out.
     pub(crate) fn get_report(&self, now: Time, peer: ValidatorIndex) -> Option<ReceivedReport> {
         let received = self.links.get(peer.as_usize())?.as_ref()?.received;
-        received.filter(|received| now.since(received.clock.received_ms) < REPORT_TIMEOUT_MS)
+        received.filter(|received| {
+            now.since(received.clock.received_ms) < REPORT_TIMEOUT_MS || self.has_just_resumed(now)
+        })
+    }
+
+    /// Whether this process was paused so recently that its peers' silence says nothing about them.
+    pub(crate) fn has_just_resumed(&self, now: Time) -> bool {
+        self.is_poll_overdue(now)
+            || self.resumed_ms.is_some_and(|resumed_ms| now.since(resumed_ms) < REPORT_TIMEOUT_MS)
+    }
+
+    fn is_poll_overdue(&self, now: Time) -> bool {
+        self.last_time.is_some_and(|last| now.since(last.monotonic_ms) > MAX_POLL_INTERVAL_MS)
     }
 
     /// The peers that see two processes with this validator's key, connected or not.

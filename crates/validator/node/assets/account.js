@@ -1,9 +1,11 @@
 // The account look-up. The URL fragment holds the id, so that a look-up can be linked to.
 
-import { createElement, fetchJson, formatCount, formatNumber, getElement } from "./common.js";
+import { createElement, fetchResponse, formatCount, formatNumber, getElement } from "./common.js";
 
 const LOOKUP_TIMEOUT_MS = 20_000;
 const MAX_ACCOUNT_ID = 2 ** 32 - 1;
+const STATEMENT_TIMEOUT_MS = 600_000;
+const MAX_PAGE_ENTRIES = 1000;
 const TOKEN_STORAGE_KEY = "access-token";
 
 // `getLedger` returns the `genesis` and the `status`, which are null before the first answer.
@@ -16,8 +18,10 @@ export function startAccountLookup(getLedger) {
   };
   getElement("account-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    const token = getElement("access-token").value.trim();
-    if (token) sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+    // The text may be the whole output of `access token`.
+    const text = getElement("access-token").value.trim();
+    if (text) sessionStorage.setItem(TOKEN_STORAGE_KEY, text.match(/[0-9a-f]{208,}/)?.[0] ?? text);
+    getElement("access-token").value = "";
     history.replaceState(null, "", `#${new URLSearchParams({ account: getElement("account-id").value.trim() })}`);
     lookUpFragment();
   });
@@ -33,9 +37,9 @@ function replaceOutput(...children) {
   return output;
 }
 
-function fetchWithToken(path) {
+function fetchWithToken(path, timeoutMs = LOOKUP_TIMEOUT_MS) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  return fetchJson(path, token ? { Authorization: `Bearer ${encodeURI(token)}` } : {}, LOOKUP_TIMEOUT_MS);
+  return fetchResponse(path, token ? { Authorization: `Bearer ${encodeURI(token)}` } : {}, timeoutMs);
 }
 
 async function lookUpAccount(text, { genesis, status }) {
@@ -48,39 +52,66 @@ async function lookUpAccount(text, { genesis, status }) {
   const id = Number(text);
   const output = replaceOutput(`Looking up account ${id}`);
   try {
-    const { balance, owner, height } = await fetchWithToken(`v1/accounts/${id}?wait_ms=0`);
-    const link = createElement("a", { href: `v1/accounts/${id}/statement` }, "Statement");
-    link.addEventListener("click", (event) => downloadStatement(event, id, output));
+    const { balance, owner, height } = await (await fetchWithToken(`v1/accounts/${id}?wait_ms=0`)).json();
+    const path = `v1/accounts/${id}/statement`;
+    const handleError = (error) => renderFailure(output, error, status);
     const ownerName = genesis?.members[owner].name ?? "a member";
     output.replaceChildren(createElement("strong", {}, formatCount(balance, "credit")),
-      `Account ${id} of ${ownerName} (member ${owner}) at height ${formatNumber(height)} · `, link);
+      `Account ${id} of ${ownerName} (member ${owner}) at height ${formatNumber(height)} · `,
+      createDownloadLink("Statement", path, `statement-${id}.json`, fetchAllPages, handleError), " · ",
+      createDownloadLink("For a spreadsheet", path, `statement-${id}.csv`, fetchSpreadsheet, handleError));
     getElement("token-field").hidden = true;
   } catch (error) {
     if (error.status === 404) output.replaceChildren(createError(`Account ${id} does not exist. ${advice}`));
-    else renderFailure(output, error);
+    else renderFailure(output, error, status);
   }
 }
 
 // A plain link cannot carry the token.
-async function downloadStatement(event, id, output) {
-  event.preventDefault();
-  try {
-    const text = JSON.stringify(await fetchWithToken(event.target.href), null, 2);
-    const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
-    createElement("a", { href, download: `statement-${id}.json` }).click();
-    URL.revokeObjectURL(href);
-  } catch (error) {
-    renderFailure(output, error);
-  }
+function createDownloadLink(label, path, fileName, fetchBlob, handleError) {
+  const link = createElement("a", { href: path }, label);
+  link.addEventListener("click", async (event) => {
+    event.preventDefault();
+    link.textContent = `${label} (loading)`;
+    try {
+      const href = URL.createObjectURL(await fetchBlob(path));
+      createElement("a", { href, download: fileName }).click();
+      URL.revokeObjectURL(href);
+    } catch (error) {
+      handleError(error);
+    }
+    link.textContent = label;
+  });
+  return link;
 }
 
-function renderFailure(output, { status, code, message }) {
+async function fetchAllPages(path) {
+  const fetchPage = async (query) =>
+    (await fetchWithToken(`${path}?${new URLSearchParams({ limit: MAX_PAGE_ENTRIES, ...query })}`)).json();
+  const statement = await fetchPage({});
+  while (statement.next_cursor !== null) {
+    const { from_height, to_height, next_cursor: cursor } = statement;
+    const page = await fetchPage({ from_height, to_height, cursor });
+    statement.entries.push(...page.entries);
+    statement.next_cursor = page.next_cursor;
+  }
+  return new Blob([JSON.stringify(statement, null, 2)], { type: "application/json" });
+}
+
+async function fetchSpreadsheet(path) {
+  return (await fetchWithToken(`${path}?format=spreadsheet`, STATEMENT_TIMEOUT_MS)).blob();
+}
+
+function renderFailure(output, { status, code, message }, validatorStatus) {
   if (status === 401 && !isSecureContext) {
     const link = createElement("a", { href: location.href.replace(/^http:/, "https:") }, "Open this page over HTTPS.");
     output.replaceChildren(createError("Balances are not served without TLS. "), link);
   } else if (status === 401) {
     getElement("token-field").hidden = false;
-    output.replaceChildren(createError("Balances need a valid access token. Paste one from “silverbrook access token”."));
+    const reason = sessionStorage.getItem(TOKEN_STORAGE_KEY) ? `The token was refused: ${message}.` : "Balances need an access token.";
+    sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+    output.replaceChildren(createError(reason), " Paste the output of ",
+      createElement("code", {}, `silverbrook access token --validator ${validatorStatus?.validator ?? "INDEX"}`));
   } else if (code === "not_ready") {
     output.replaceChildren(createError("This validator serves no balances until it has caught up."));
   } else {

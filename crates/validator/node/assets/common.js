@@ -35,10 +35,14 @@ export function formatDuration(durationMs) {
   return `${formatNumber(Math.round(durationMs / unitMs))} ${unit}`;
 }
 
+export async function fetchJson(path) {
+  return (await fetchResponse(path, {}, FETCH_TIMEOUT_MS)).json();
+}
+
 // Throws an error with the HTTP `status` and the `code` of the problem, or with neither if no answer came.
-export async function fetchJson(path, headers = {}, timeoutMs = FETCH_TIMEOUT_MS) {
+export async function fetchResponse(path, headers, timeoutMs) {
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
-  if (response.ok) return response.json();
+  if (response.ok) return response;
   const { code, detail } = await response.json().catch(() => ({}));
   throw Object.assign(new Error(detail ?? `HTTP status ${response.status}`), { status: response.status, code });
 }

@@ -7,8 +7,8 @@ import {
 } from "./common.js";
 
 const POLL_INTERVAL_MS = 1000;
-// Figures are stale once they are this old, even while a call is still pending.
-const STALE_AGE_MS = 4000;
+// Figures are stale once a call has been pending this long. Their age proves nothing: a background tab polls rarely.
+const MAX_PENDING_MS = 3000;
 // Larger clusters list only the validators that have a role or a fault.
 const MAX_FULLY_LISTED_VALIDATORS = 10;
 const PIPELINE = {
@@ -28,6 +28,7 @@ let stages = {};
 // Each sample has the `timeMs` of `performance.now()` at which the validator took it.
 let samples = [];
 let answeredAtMs = null;
+let pendingSinceMs = null;
 let lastError = null;
 
 // Returns the badge, the colour and the headline.
@@ -55,7 +56,7 @@ function renderBanner([badge, colour, headline], ...lines) {
 
 function renderHealth() {
   const ageMs = performance.now() - answeredAtMs;
-  const isStale = lastError !== null || ageMs > STALE_AGE_MS;
+  const isStale = lastError !== null || performance.now() - (pendingSinceMs ?? Infinity) > MAX_PENDING_MS;
   document.body.classList.toggle("stale", isStale);
   if (isStale) {
     renderBanner(["Unreachable", "bad", "This validator does not answer"],
@@ -65,7 +66,7 @@ function renderHealth() {
   } else if (status) {
     const { voting, count, quorum_margin: margin } = status.validators;
     const summary = `${voting} of ${formatCount(count, "validator")} can vote, and ${margin} of those may stop.`;
-    renderBanner(summarizeStatus(status), ...(status.diagnoses.length > 0 ? status.diagnoses : [summary]));
+    renderBanner(summarizeStatus(status), ...status.diagnoses, ...(margin >= 0 ? [summary] : []));
   }
 }
 
@@ -76,7 +77,8 @@ function renderStatus() {
   renderChildren("genesis-root", status.genesis_root);
   renderChildren("pipeline-summary", `term ${status.term} · round ${formatNumber(status.round)} · ` +
     `${formatCount(status.pending_operations, "operation")} pending`);
-  renderChildren("host-summary", `Version ${status.version} · `, `up ${formatDuration(status.uptime_ms)} · `,
+  renderChildren("host-summary", `Version ${status.version}${status.commit ? ` (${status.commit})` : ""} · `,
+    `up ${formatDuration(status.uptime_ms)} · `,
     `${formatNumber(disk.available_bytes / 2 ** 30)} of ${formatNumber(disk.total_bytes / 2 ** 30)} GiB free · `,
     formatCount(status.account_count, "account"));
   const head = Math.max(...Object.values(heights));
@@ -140,6 +142,7 @@ function renderStages() {
 }
 
 async function pollValidator() {
+  pendingSinceMs = performance.now();
   try {
     const [newStatus, activity] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/status/activity")]);
     // Another ledger may have been started at this address.
@@ -152,6 +155,7 @@ async function pollValidator() {
   } catch (error) {
     lastError = error;
   }
+  pendingSinceMs = null;
   renderTimeDependentParts();
   setTimeout(pollValidator, POLL_INTERVAL_MS);
 }

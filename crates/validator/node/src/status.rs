@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
-use silverbrook_api::{DiskUsage, Heights, HistoryGap, NodeStatus, STALL_THRESHOLD_MS};
+use silverbrook_api::{DiskUsage, Heights, HistoryGap, NodeStatus, STALL_THRESHOLD_MS, build};
 use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhase, assess_health};
 use silverbrook_network::Network;
 use silverbrook_replica::{Phase, Status};
@@ -82,7 +82,8 @@ pub(crate) fn build_status(handles: &Handles) -> NodeStatus {
     let status = &view.status;
     let applied = handles.read_store.get_applied_height();
     let mut node_status = NodeStatus {
-        version: env!("CARGO_PKG_VERSION").into(),
+        version: build::VERSION.into(),
+        commit: build::get_commit().map(String::from),
         genesis_root: handles.identity.epochs.genesis_root(),
         validator: handles.identity.index,
         is_ready: view.ready_height.is_some_and(|height| applied >= height),

@@ -64,6 +64,7 @@ impl StatusMetrics {
         } = &self.status;
         let labels = [
             ("version", version.clone()),
+            ("commit", self.status.commit.clone().unwrap_or_default()),
             ("genesis_root", genesis_root.to_string()),
             ("validator", validator.to_string()),
         ];

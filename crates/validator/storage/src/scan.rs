@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use silverbrook_types::Height;
 
 use crate::height_log::HeightLog;
+use crate::pruning::DAY_MS;
 use crate::{Result, Storage};
 
 impl Storage {
@@ -33,16 +34,21 @@ impl Storage {
     }
 
     /// Whether a snapshot of `height` should be written now: the newest one was damaged, or a batch
-    /// after it is pruned or missing.
+    /// after it is pruned, missing or a day old. Pruning ends at a snapshot, also on a quiet ledger.
     pub fn needs_snapshot(&self, height: Height) -> Result<bool> {
         let history = &self.store.history;
         let newest = self.list_snapshots()?.into_iter().rfind(|&found| found <= height);
         let replayed = newest.unwrap_or_default().next().0..height.next().0;
         let first_height = history.get_first_height();
         let damaged = self.store.snapshots.list_damaged()?;
+        let read_timestamp = |height| {
+            history.read_certificate(height).map(|certificate| certificate.statement.timestamp_ms)
+        };
         Ok(height >= first_height
             && (replayed.start < first_height.0
                 || damaged.iter().any(|height| replayed.contains(&height.0))
-                || history.log.get_stored().gaps(&replayed).next().is_some()))
+                || history.log.get_stored().gaps(&replayed).next().is_some()
+                || !replayed.is_empty()
+                    && read_timestamp(Height(replayed.start))? + DAY_MS <= read_timestamp(height)?))
     }
 }

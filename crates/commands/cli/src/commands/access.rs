@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
-use silverbrook_access::{AccessKey, AccessToken, KeyDirectory};
+use silverbrook_access::{AccessKey, AccessToken, Audience, KeyDirectory, is_endorsed_pem};
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_cli_support::genesis_directory::DESCRIPTOR_FILE;
 use silverbrook_cli_support::output_guard::has_header;
@@ -43,7 +43,7 @@ pub struct TokenArguments {
     /// The validator that accepts the token [default: the profile's own, or 0]
     #[arg(long, value_name = "INDEX")]
     validator: Option<ValidatorIndex>,
-    /// Time until the token expires
+    /// Time until the token expires. At most 31 with a member's key
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     days: u16,
 }
@@ -93,21 +93,37 @@ impl TokenArguments {
     fn print_token(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let (validator, endpoint) = session.select_endpoint(self.validator)?;
-        let audience = KeyDirectory::new(session.client.epochs()).get_audience(validator);
-        let audience = audience.ok_or("it was removed").blame_input("--validator")?;
-        let expiry_ms = get_unix_time_ms() + u64::from(self.days) * DAY_MS;
-        let token = AccessToken::sign(&session.load_access_key()?, audience, expiry_ms).to_string();
+        let directory = KeyDirectory::new(session.client.epochs());
+        let now_ms = get_unix_time_ms();
+        let expiry_ms = now_ms + u64::from(self.days) * DAY_MS;
+        let token = AccessToken::sign(
+            &session.load_access_key()?,
+            find_audience(&directory, validator)?,
+            expiry_ms,
+        );
+        if directory.find_member(token.key).is_some() {
+            token.check_member_lifetime(now_ms).blame_input("--days")?;
+        }
+        let token = token.to_string();
         print_json(&json!({ "token": token, "url": endpoint.url(), "expiry_ms": expiry_ms }))
     }
 }
 
 impl CertificateArguments {
     async fn save_certificate(self) -> anyhow::Result<()> {
-        let (_, endpoint) = self.ledger.open_session()?.select_endpoint(self.validator)?;
+        let session = self.ledger.open_session()?;
+        let (validator, endpoint) = session.select_endpoint(self.validator)?;
         let output = OutputFile::create(&self.output, has_header("-----BEGIN CERTIFICATE-----"))?;
         let fetch =
             async || endpoint.get_bytes(paths::TLS_CERTIFICATE, MAX_CERTIFICATE_BYTES).await;
-        output.commit_bytes(&retry_call(self.timeout, fetch).await?)?;
+        let pem = retry_call(self.timeout, fetch).await?;
+        let audience = find_audience(&KeyDirectory::new(session.client.epochs()), validator)?;
+        anyhow::ensure!(
+            is_endorsed_pem(&pem, audience.identity_key),
+            "{} sent a certificate that is not that of validator {validator}",
+            endpoint.url()
+        );
+        output.commit_bytes(&pem)?;
         print_json(&json!({ "certificate": self.output, "url": endpoint.url() }))
     }
 }
@@ -176,4 +192,8 @@ impl ReaderArguments {
         );
         Ok(())
     }
+}
+
+fn find_audience(directory: &KeyDirectory, validator: ValidatorIndex) -> anyhow::Result<Audience> {
+    Ok(directory.get_audience(validator).ok_or("it was removed").blame_input("--validator")?)
 }

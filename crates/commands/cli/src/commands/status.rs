@@ -1,5 +1,6 @@
 //! `status`: what one validator reports about itself. Nothing in it is proved.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
@@ -7,7 +8,7 @@ use futures_util::future::join_all;
 use indicatif::HumanBytes;
 use itertools::Itertools;
 use serde_json::json;
-use silverbrook_api::{Diagnosis, DiagnosisKind, NodeStatus, paths};
+use silverbrook_api::{Diagnosis, DiagnosisKind, NodeStatus, build, paths};
 use silverbrook_client::Endpoint;
 use silverbrook_health::clock::{ClockSample, describe_offset, exceeds_drift_limit};
 use silverbrook_types::{Time, ValidatorIndex};
@@ -51,7 +52,7 @@ impl Arguments {
             "validator   {} ({}), version {}",
             status.validator,
             status.phase.escape_debug(),
-            status.version.escape_debug()
+            format_version(&status)
         );
         eprintln!("leader      {} in term {}, round {}", status.leader, status.term, status.round);
         eprintln!("heights     {}", format_heights(&status));
@@ -93,7 +94,8 @@ impl Arguments {
         for (index, result) in results.iter().enumerate() {
             match result {
                 Ok(status) => eprintln!(
-                    "{index:>4} {:<10} {}  {}",
+                    "{index:>4} {:<20} {:<10} {}  {}",
+                    format_version(status),
                     status.phase.escape_debug().to_string(),
                     format_heights(status),
                     remove_control_characters(status.diagnoses.first().map_or("", String::as_str))
@@ -106,7 +108,10 @@ impl Arguments {
             statuses.iter().flatten().filter_map(NodeStatus::find_critical_problem).collect_vec();
         let ready_count = statuses.iter().flatten().count() - causes.len();
         let quorum = session.client.committee().quorum();
-        print_json(&json!({ "ready": ready_count, "quorum": quorum, "validators": statuses }))?;
+        let versions = BTreeMap::from_iter(statuses.iter().flatten().map(format_version).counts());
+        print_json(
+            &json!({ "ready": ready_count, "quorum": quorum, "versions": versions, "validators": statuses }),
+        )?;
         ensure!(
             ready_count >= quorum,
             "{ready_count} validators are ready, but finality needs {quorum}. {}",
@@ -151,6 +156,10 @@ impl Arguments {
 /// The validator's text reaches a terminal.
 fn remove_control_characters(text: &str) -> String {
     text.replace(char::is_control, " ")
+}
+
+fn format_version(status: &NodeStatus) -> String {
+    remove_control_characters(&build::format_version(&status.version, status.commit.as_deref()))
 }
 
 fn format_heights(status: &NodeStatus) -> String {

@@ -17,7 +17,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::http::request::Builder;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use silverbrook_access::{AccessKey, KeyDirectory};
+use silverbrook_access::{AccessKey, ExpectedServer, KeyDirectory};
 use silverbrook_api::{BORSH_CONTENT_TYPE, Problem};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{Ed25519PublicKey, EpochHistory, ValidatorIndex};
@@ -25,8 +25,8 @@ use tokio::time::Instant;
 
 use self::credentials::Credentials;
 use self::pool::ConnectionPool;
-pub use self::url::parse_api_url;
 use self::url::upgrade_url;
+pub use self::url::{is_proxy_url, parse_api_url};
 use crate::{CallError, Client, ClientError, ProofError, get_unix_time_ms};
 
 /// Bound on a receipt, an account proof or a problem. A receipt of 1,024 outcomes has under 7 kB.
@@ -34,19 +34,19 @@ pub(crate) const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
 const MAX_JSON_BYTES: usize = 16 << 20;
 const MAX_DETAIL_CHARACTERS: usize = 400;
 
-/// One validator's API. All calls share one HTTP/2 connection. Cheap to clone.
+/// One validator's API. Cheap to clone.
 ///
 /// A call has no timeout of its own, and follows no redirect.
 #[derive(Clone)]
 pub struct Endpoint(Arc<EndpointState>);
 
 struct EndpointState {
-    /// Empty if the client has no URL for the validator.
-    base_url: Mutex<String>,
+    /// `None` if the client has no URL for the validator.
+    url: Mutex<Option<Url>>,
     /// `None` for an anonymous endpoint.
     identity: Option<(ValidatorIndex, Arc<Credentials>)>,
     /// Created on first use, and again when the identity key that it checks is replaced.
-    pool: Mutex<Option<(Option<Ed25519PublicKey>, Arc<ConnectionPool>)>>,
+    pool: Mutex<Option<(ExpectedServer, Arc<ConnectionPool>)>>,
     last_received_at: Mutex<Instant>,
 }
 
@@ -93,7 +93,7 @@ impl Endpoint {
 
     fn from_parts(url: Option<Url>, identity: Option<(ValidatorIndex, Arc<Credentials>)>) -> Self {
         Self(Arc::new(EndpointState {
-            base_url: Mutex::new(url.as_ref().map(format_base_url).unwrap_or_default()),
+            url: Mutex::new(url),
             identity,
             pool: Mutex::default(),
             last_received_at: Mutex::new(Instant::now()),
@@ -102,7 +102,7 @@ impl Endpoint {
 
     /// The URL that is called, without a trailing slash.
     pub fn url(&self) -> String {
-        self.0.base_url.lock().clone()
+        self.0.url.lock().as_ref().map(format_base_url).unwrap_or_default()
     }
 
     /// Takes a URL that the validator has published. Only TLS shows that the server there is its own.
@@ -110,12 +110,12 @@ impl Endpoint {
         let mut url = parse_api_url(url)?;
         let port = url.port_or_known_default();
         url.set_scheme("https").and_then(|()| url.set_port(port)).expect("the URL has a host");
-        *self.0.base_url.lock() = format_base_url(&url);
+        *self.0.url.lock() = Some(url);
         Ok(())
     }
 
     pub fn has_url(&self) -> bool {
-        !self.0.base_url.lock().is_empty()
+        self.0.url.lock().is_some()
     }
 
     /// `path` may include a query.
@@ -210,11 +210,15 @@ impl Endpoint {
     }
 
     fn get_pool(&self, identity_key: Option<Ed25519PublicKey>) -> Arc<ConnectionPool> {
+        let is_proxy = self.0.url.lock().as_ref().is_some_and(is_proxy_url);
+        let server = match identity_key {
+            Some(key) if is_proxy => ExpectedServer::ValidatorOrProxy(key),
+            Some(key) => ExpectedServer::Validator(key),
+            None => ExpectedServer::Any,
+        };
         let mut pool = self.0.pool.lock();
-        pool.take_if(|(key, _)| *key != identity_key);
-        pool.get_or_insert_with(|| (identity_key, Arc::new(ConnectionPool::new(identity_key))))
-            .1
-            .clone()
+        pool.take_if(|(previous, _)| *previous != server);
+        pool.get_or_insert_with(|| (server, Arc::new(ConnectionPool::new(server)))).1.clone()
     }
 
     fn convert_error(&self, error: &dyn Error) -> CallError {
@@ -234,7 +238,7 @@ impl fmt::Debug for Endpoint {
 }
 
 fn format_base_url(url: &Url) -> String {
-    url.as_str().trim_end_matches('/').to_owned()
+    url[..::url::Position::AfterPath].trim_end_matches('/').to_owned()
 }
 
 pub(crate) fn decode_borsh<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, ProofError> {

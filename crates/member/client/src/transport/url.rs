@@ -4,13 +4,21 @@ use url::{Host, Url};
 
 use crate::ClientError;
 
+/// The fragment of a URL at which a proxy serves a validator's API.
+const PROXY_FRAGMENT: &str = "proxy";
+
 pub fn parse_api_url(url: &str) -> Result<Url, ClientError> {
     let is_valid = |url: &Url| {
         matches!(url.scheme(), "http" | "https")
             && url.username().is_empty()
             && url.password().is_none()
+            && url.fragment().is_none_or(|fragment| fragment == PROXY_FRAGMENT)
     };
     Url::parse(url).ok().filter(is_valid).ok_or_else(|| ClientError::Url(url.to_owned()))
+}
+
+pub fn is_proxy_url(url: &Url) -> bool {
+    url.fragment() == Some(PROXY_FRAGMENT)
 }
 
 /// A validator serves TLS on its one API port, so beyond loopback `http` becomes `https`.

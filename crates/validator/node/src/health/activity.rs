@@ -21,7 +21,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer interval between two samples shows that the process was paused.
 const MAX_SAMPLE_INTERVAL_MS: u64 = 3_000;
 const RETAINED_SAMPLES: usize = 300;
-const THROUGHPUT_WINDOW_SAMPLES: usize = 3;
+const THROUGHPUT_WINDOW_MS: u64 = 3_000;
 const LATENCY_WINDOW_SAMPLES: usize = 10;
 
 #[derive(Default)]
@@ -31,9 +31,17 @@ pub(crate) struct ActivityLog {
     stages: BTreeMap<String, LatencySummary>,
     /// The uptime since which the validator has followed the ledger without interruption.
     following_since_ms: Option<u64>,
-    operation_count: u64,
-    /// The uptime and `operation_count` of the last samples since `following_since_ms`.
-    operation_counts: VecDeque<(u64, u64)>,
+    /// The batches that were finalized within the throughput window.
+    recent_batches: VecDeque<RecentBatch>,
+}
+
+/// Times are uptimes.
+struct RecentBatch {
+    proposed_ms: u64,
+    finalized_ms: u64,
+    /// The time in which its operations accumulated: that since the previous batch, or the window.
+    interval_ms: u64,
+    operation_count: usize,
 }
 
 pub(super) async fn run_sampler(
@@ -80,8 +88,12 @@ fn take_sample(handles: &Handles, status: &NodeStatus) {
 fn count_operations(handles: &Handles, batch: &FinalizedBatch, clock_offset_ms: i64) {
     let median_unix_ms = get_unix_ms().saturating_sub_signed(clock_offset_ms);
     let age_ms = median_unix_ms.saturating_sub(batch.header().timestamp_ms);
-    let proposed_ms = (handles.started_at.elapsed().as_millis() as u64).checked_sub(age_ms);
-    handles.health.activity.lock().add_batch(proposed_ms, batch.outcomes.len());
+    let uptime_ms = handles.started_at.elapsed().as_millis() as u64;
+    handles.health.activity.lock().add_batch(
+        uptime_ms.checked_sub(age_ms),
+        uptime_ms,
+        batch.outcomes.len(),
+    );
 }
 
 fn record_request_latencies(
@@ -107,15 +119,38 @@ impl ActivityLog {
 
     /// `proposed_ms` is the uptime at the batch's timestamp. A batch from before the validator
     /// followed the ledger is catch-up, whose speed is not the ledger's throughput.
-    fn add_batch(&mut self, proposed_ms: Option<u64>, operation_count: usize) {
-        if proposed_ms >= self.following_since_ms {
-            self.operation_count += operation_count as u64;
-        }
+    fn add_batch(&mut self, proposed_ms: Option<u64>, finalized_ms: u64, operation_count: usize) {
+        let Some(proposed_ms) = proposed_ms.filter(|_| proposed_ms >= self.following_since_ms)
+        else {
+            return;
+        };
+        let since_previous_ms = self
+            .recent_batches
+            .back()
+            .map(|previous| proposed_ms.saturating_sub(previous.proposed_ms));
+        let interval_ms = since_previous_ms.unwrap_or(THROUGHPUT_WINDOW_MS);
+        self.recent_batches.push_back(RecentBatch {
+            proposed_ms,
+            finalized_ms,
+            interval_ms,
+            operation_count,
+        });
+    }
+
+    /// Divides by whole batch intervals, because a fixed window holds a varying number of batches.
+    fn compute_throughput(&mut self, uptime_ms: u64) -> f32 {
+        let batches = &mut self.recent_batches;
+        batches.retain(|batch| batch.finalized_ms + THROUGHPUT_WINDOW_MS > uptime_ms);
+        let Some(last) = batches.back() else { return 0.0 };
+        let overdue_ms = uptime_ms.saturating_sub(last.finalized_ms + last.interval_ms);
+        let duration_ms = overdue_ms + batches.iter().map(|batch| batch.interval_ms).sum::<u64>();
+        let operation_count: usize = batches.iter().map(|batch| batch.operation_count).sum();
+        1e3 * operation_count as f32 / duration_ms.max(1) as f32
     }
 
     fn stop_following(&mut self) {
         self.following_since_ms = None;
-        self.operation_counts.clear();
+        self.recent_batches.clear();
     }
 
     fn was_paused(&self, uptime_ms: u64) -> bool {
@@ -128,17 +163,9 @@ impl ActivityLog {
             self.stop_following();
         } else {
             self.following_since_ms.get_or_insert(uptime_ms);
-            push_bounded(
-                &mut self.operation_counts,
-                (uptime_ms, self.operation_count),
-                THROUGHPUT_WINDOW_SAMPLES + 1,
-            );
         }
-        let window_start =
-            self.operation_counts.front().filter(|(start_ms, _)| *start_ms < uptime_ms);
-        let operations_per_second = window_start.map(|(start_ms, start_count)| {
-            1e3 * (self.operation_count - start_count) as f32 / (uptime_ms - start_ms) as f32
-        });
+        let has_interval = self.following_since_ms.is_some_and(|since_ms| since_ms < uptime_ms);
+        let operations_per_second = has_interval.then(|| self.compute_throughput(uptime_ms));
 
         if was_paused {
             self.durations.clear();
@@ -196,16 +223,34 @@ mod tests {
         let mut log = ActivityLog::default();
         assert_eq!(sample_rate(&mut log, 0, false), None);
         assert_eq!(sample_rate(&mut log, 1000, true), None);
-        log.add_batch(None, 6000);
+        log.add_batch(None, 1500, 6000);
         assert_eq!(sample_rate(&mut log, 2000, true), Some(0.0));
-        log.add_batch(Some(2500), 100);
+        log.add_batch(Some(2500), 2700, 150);
         assert_eq!(sample_rate(&mut log, 3000, true), Some(50.0));
 
         assert_eq!(sample_rate(&mut log, 60_000, true), None);
         assert_eq!(sample_rate(&mut log, 61_000, true), None);
-        log.add_batch(Some(30_000), 6000);
-        log.add_batch(Some(61_200), 70);
+        log.add_batch(Some(30_000), 61_100, 6000);
+        log.add_batch(Some(61_200), 61_400, 210);
         assert_eq!(sample_rate(&mut log, 62_000, true), Some(70.0));
+    }
+
+    #[test]
+    fn even_load_is_a_flat_line_at_any_batch_interval_and_ends_at_zero() {
+        for interval_ms in [100, 700, 1500, 2500] {
+            let mut log = ActivityLog::default();
+            for now_ms in (0..=25_000).step_by(100) {
+                if now_ms % interval_ms == 0 && now_ms <= 21_000 {
+                    log.add_batch(Some(now_ms), now_ms, interval_ms as usize / 5);
+                }
+                let rate = (now_ms % 1000 == 0).then(|| sample_rate(&mut log, now_ms, true));
+                match (rate, now_ms) {
+                    (Some(rate), 6000..=20_000) => assert_eq!(rate, Some(200.0), "{interval_ms}"),
+                    (Some(rate), 25_000) => assert_eq!(rate, Some(0.0)),
+                    _ => {}
+                }
+            }
+        }
     }
 
     #[test]

@@ -166,6 +166,9 @@ impl Api {
                 token.key
             )));
         }
+        if access.directory.find_member(token.key).is_some() {
+            token.check_member_lifetime(get_unix_ms()).map_err(create_refusal)?;
+        }
         token.check_expiry(get_unix_ms()).map_err(create_refusal)
     }
 }
