@@ -336,3 +336,28 @@ proptest! {
         cluster.expect_diagnoses(0, &[], &[]);
     }
 }
+
+#[test]
+fn resumed_validator_blames_no_peer_until_it_has_had_time_to_hear_from_them() {
+    let mut cluster = Cluster::new();
+    cluster.exchange_reports();
+    cluster.monotonic_ms += 60_000;
+    assert_eq!(cluster.get_status(0).problems, []);
+    (1..7).for_each(|index| cluster.stop_validator(index));
+    assert!(cluster.get_status(0).diagnoses[0].starts_with("Paused"));
+    (0..2).for_each(|_| cluster.exchange_reports());
+    assert_eq!(cluster.get_status(0).problems[0].kind, NoQuorum);
+}
+
+#[test]
+fn recovery_that_cannot_end_names_the_remedy() {
+    let mut cluster = Cluster::new();
+    for wiped_count in 1..=3 {
+        cluster.validators[wiped_count].state.phase = VotingPhase::Recovering;
+        cluster.exchange_reports();
+        for index in [0, 1] {
+            let text = cluster.get_status(index).diagnoses.concat();
+            assert_eq!(text.contains("put back the data_dir"), wiped_count == 3, "{text}");
+        }
+    }
+}

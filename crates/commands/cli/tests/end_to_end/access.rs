@@ -5,6 +5,7 @@ use reqwest::blocking::{Client, RequestBuilder};
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 const PUBLIC_PATHS: &[&str] = &[
@@ -73,6 +74,33 @@ fn ledger_beyond_loopback_admits_members_and_readers_over_tls() {
     let text = text.replace(&tls_url, devnet.get_field(2, "api_url"));
     workspace.write_file("auditor/profile.toml", text);
     workspace.expect_error(1, &format!("status {profile}"), "belongs to another validator");
+}
+
+#[test]
+fn system_root_stands_in_for_a_validator_only_at_a_proxy_url() {
+    let workspace = Workspace::new();
+    workspace.run_command("devnet --dir net --validators 1 --accounts 2 --generate-only");
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    workspace.write_file("tls.crt", identity.cert.pem());
+    workspace.write_file("tls.key", identity.signing_key.serialize_pem());
+    let mut manifest: Value =
+        serde_json::from_str(&workspace.read_file("net/cluster.json")).unwrap();
+    let mut set_url = |url: String| {
+        manifest["validators"][0]["api_url"] = url.into();
+        workspace.write_file("net/cluster.json", manifest.to_string());
+    };
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    set_url(format!("http://{}", silent.local_addr().unwrap()));
+    // A gateway is the TLS server here. Its refusal shows that the token has reached it.
+    let (_process, caller) =
+        start_gateway(&workspace, &format!("{CREATE} --tls-certificate tls.crt --tls-key tls.key"));
+    for (fragment, expected) in [("", "append #proxy"), ("#proxy", "token of this gateway")] {
+        set_url(format!("{}{fragment}", caller.url));
+        let mut command = workspace.build_command("status --cluster net --timeout 300");
+        let stderr = command.env("SSL_CERT_FILE", "tls.crt").output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&stderr).contains(expected), "{expected}");
+    }
+    workspace.expect_error(2, "access token --cluster net --days 32", "at most 31 days");
 }
 
 /// Calls every documented route without a token.

@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -18,12 +19,16 @@ from playwright.sync_api import expect, sync_playwright
 
 BINARY = Path(os.environ.get("SILVERBROOK", "target/release/silverbrook")).resolve()
 BASE_PORT = os.environ.get("BASE_PORT", "7480")
+# The validator and the browser treat this name for loopback as another host.
+OTHER_HOST = "ledger.test"
 CHROMIUM_ARGUMENTS = [
     "--disable-gpu",
     "--disable-quic",
     "--disable-background-networking",
     "--disable-component-update",
     "--disable-sync",
+    "--no-proxy-server",
+    f"--host-resolver-rules=MAP {OTHER_HOST} 127.0.0.1",
 ]
 PHONE_VIEWPORT = {"width": 360, "height": 740}
 LONG_NAME = "<b>Stadtwerke</b> " + "Elektrizitätsversorgungsgenossenschaft" * 2
@@ -58,7 +63,7 @@ class StatusPageTest(unittest.TestCase):
         return process
 
     def setUp(self):
-        self.page = self.browser.new_page()
+        self.page = self.browser.new_page(ignore_https_errors=True)
         self.script_errors = []
         self.page.on("pageerror", lambda error: self.script_errors.append(error))
         self.page.goto(self.validators[0]["api_url"])
@@ -77,6 +82,12 @@ class StatusPageTest(unittest.TestCase):
 
     def expect_text(self, selector, expected):
         expect(self.page.locator(selector)).to_contain_text(expected)
+
+    def run_command(self, *arguments):
+        """Returns the last line of the output of a command on the devnet."""
+        command = [BINARY, *arguments, "--cluster", self.directory]
+        result = subprocess.run(command, check=True, capture_output=True, text=True)
+        return result.stdout.splitlines()[-1]
 
     def kill_validator(self, index):
         os.kill(self.validators[index]["pid"], signal.SIGKILL)
@@ -97,8 +108,7 @@ class StatusPageTest(unittest.TestCase):
         self.expect_text("#banner", "Contact member-2 (validator 2): missing; member-3")
 
     def test_charts_survive_a_reload_and_show_a_restart_as_a_gap(self):
-        load = ["--cluster", self.directory, "--rate", "50", "--duration", "4"]
-        subprocess.run([BINARY, "bench", *load], check=True, capture_output=True)
+        self.run_command("bench", "--rate", "50", "--duration", "4")
         self.expect_text("#latency-legend", re.compile(r"Request p99: \d"))
         self.page.reload()
         self.expect_text("#validator-summary", "can vote")
@@ -150,11 +160,84 @@ class StatusPageTest(unittest.TestCase):
         self.look_up_account("1")
         self.expect_text("#account-result", "9,007,199,254,740,993 credits")
 
-    def test_statement_is_downloaded(self):
+    def test_downloaded_statements_have_every_transfer(self):
+        schedule = Path(self.directory, "schedule.csv")
+        schedule.write_text("offset_ms,from,to,amount\n" + "0,7,8,1\n" * 1200)
+        self.run_command("bench", "--transfers", schedule)
+        expected = json.loads(
+            self.run_command("statement", "--account", "7", "--validator", "0")
+        )["entries"]
+        self.assertGreaterEqual(expected, 1200)
         self.look_up_account("7")
-        with self.page.expect_download() as download:
-            self.page.click("#account-result a")
-        self.assertEqual(json.loads(download.value.path().read_text())["account"], 7)
+        texts = []
+        for label in ("Statement", "For a spreadsheet"):
+            with self.page.expect_download() as download:
+                self.page.get_by_role("link", name=label).click()
+            texts.append(download.value.path().read_text())
+        self.assertEqual(len(json.loads(texts[0])["entries"]), expected)
+        self.assertEqual(len(texts[1].splitlines()), 1 + expected)
+
+    def test_other_host_is_led_to_https_and_told_why_its_token_is_refused(self):
+        self.page.goto(self.validators[1]["api_url"].replace("127.0.0.1", OTHER_HOST))
+        self.expect_text("#validator-summary", "4 of 4 can vote")
+        self.look_up_account("1")
+        self.page.get_by_role("link", name="Open this page over HTTPS").click()
+        self.expect_text("#account-result", "silverbrook access token --validator 1")
+        for index, expected in (("0", "for another validator"), ("1", "Account 1 of")):
+            self.page.fill(
+                "#access-token",
+                self.run_command("access", "token", "--validator", index),
+            )
+            self.look_up_account("1")
+            self.expect_text("#account-result", expected)
+            self.assertEqual(self.page.input_value("#access-token"), "")
+            self.save_screenshot(f"token-{index}")
+
+    def test_tab_whose_timers_were_throttled_raises_no_alarm(self):
+        self.page.clock.install()
+        self.page.reload()
+        self.expect_text("#validator-summary", "4 of 4 can vote")
+        self.page.evaluate(
+            """window.titles = [];
+            new MutationObserver(() => titles.push(document.title))
+              .observe(document.querySelector("title"), { childList: true })"""
+        )
+        self.page.clock.pause_at(self.page.evaluate("Date.now()") / 1000 + 2)
+        # The poll that is in flight must end first, as it does in a real tab.
+        self.page.wait_for_timeout(2000)
+        with self.page.expect_request_finished():
+            self.page.clock.fast_forward(60_000)
+        titles = self.page.evaluate("titles")
+        self.assertTrue(titles)
+        self.assertNotIn("Unreachable", " ".join(titles))
+
+    def test_each_banner_keeps_the_margin(self):
+        status = self.page.request.get(f"{self.page.url}v1/status").json()
+        self.page.route("**/v1/status", lambda route: route.fulfill(json=status))
+        for kind, is_critical, expected in (
+            ("low_disk", False, "needs attention"),
+            ("banned", True, "not ready"),
+            ("duplicate_key", True, "not ready"),
+        ):
+            status["problems"] = [{"kind": kind, "is_critical": is_critical}]
+            status["diagnoses"] = [kind]
+            self.expect_text("#diagnoses", kind)
+            self.expect_text("#headline", expected)
+            self.expect_text("#diagnoses", "1 of those may stop")
+
+    def test_resumed_validator_blames_no_other_member(self):
+        process_id = self.validators[0]["pid"]
+        os.kill(process_id, signal.SIGSTOP)
+        self.addCleanup(os.kill, process_id, signal.SIGCONT)
+        self.expect_text(
+            "#banner", re.compile(r"last answer came (1[2-9]|[2-9]\d) s ago")
+        )
+        os.kill(process_id, signal.SIGCONT)
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            status = self.page.request.get(f"{self.page.url}v1/status").json()
+            self.assertNotIn("Contact", " ".join(status["diagnoses"]))
+        self.expect_text("#headline", "The ledger works")
 
     def test_refresh_keeps_the_selection(self):
         self.page.locator("#genesis-root").select_text()

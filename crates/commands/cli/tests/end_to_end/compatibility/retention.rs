@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use walkdir::WalkDir;
 
 use super::{Fixtures, assert_contains};
-use crate::harness::{lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
 const CONFIG: &str = "--config net/validator-3/node.toml";
@@ -22,15 +22,8 @@ const RETENTION: [&str; 5] = [
 #[test]
 fn after_scheduled_pruning_a_wiped_validator_recovers_and_its_backup_loses_nothing() {
     let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
-    let settings = RETENTION.map(|setting| format!("--set storage.{setting}"));
-    let mut devnet = workspace.start_devnet(&settings.join(" "));
-    let keyed =
-        workspace.expect_json(0, &format!("{TRANSFER} --key first --receipt first.receipt"));
-    wait_until("every validator has pruned", || {
-        (0..4).all(|index| {
-            workspace.get_path(&format!("net/validator-{index}/data/retention")).exists()
-        })
-    });
+    let (mut devnet, keyed) =
+        start_pruned_devnet(&workspace, " --key first --receipt first.receipt");
 
     let position = format!("--member 0 --position {}-{}", keyed["height"], keyed["index"]);
     let request = format!("request --cluster net --archive {ARCHIVES} {position} --receipt copy");
@@ -90,4 +83,76 @@ fn archive_gives_the_receipt_that_a_validator_gave() {
     let request = format!("request --profile profile.toml --archive history.archive --id {id}");
     assert_contains(&workspace.expect_json(0, &format!("{request} --member 0")), expected);
     assert_eq!(workspace.expect_json(1, &format!("{request} --member 1"))["status"], "unknown");
+}
+
+#[test]
+fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = start_pruned_devnet(&workspace, "").0;
+    let saved = workspace.expect_json(0, &format!("{TRANSFER} --reference RECENT"));
+    let (height, timeout) = (&saved["height"], "--cluster net --timeout 300");
+    let (feed, statement) =
+        (format!("feed --member 0 {timeout}"), format!("statement --account 0 {timeout}"));
+    for command in [&feed, &format!("{feed} --reference RECENT"), &statement] {
+        let output = workspace.run_command(command);
+        assert!(
+            output.stdout.contains("RECENT") && output.stdout.contains("pruned_height"),
+            "{command}: {}",
+            output.stderr
+        );
+    }
+    workspace.expect_error(
+        1,
+        &format!("{feed} --reference ABSENT"),
+        "the earlier heights are pruned",
+    );
+    workspace.expect_error(1, &format!("{feed} --cursor 1-0"), "pruned");
+    workspace.expect_error(1, &format!("{statement} --from-height 1"), "pruned");
+    workspace.expect_json(
+        0,
+        &format!("balance --account 0 --validator 3 --min-height {height} {timeout}"),
+    );
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    for (path, expected) in [
+        ("members/0/feed?reference=RECENT", "pruned_height"),
+        ("accounts/0/statement", "pruned_height"),
+        ("accounts/0/statement?format=csv", "history_pruned"),
+    ] {
+        let response = http.get(format!("{}/v1/{path}", devnet.get_field(3, "api_url"))).send();
+        assert!(response.unwrap().text().unwrap().contains(expected), "{path}");
+    }
+
+    // The newest archive is enough, also without the genesis accounts.
+    workspace.expect_json(
+        0,
+        &format!("history export {CONFIG} --from-height {height} --output last.archive"),
+    );
+    fs::remove_file(workspace.get_path("net/accounts.bin")).unwrap();
+    let last = format!("{statement} --from-height {height} --to-height {height}");
+    assert_eq!(
+        workspace.expect_json(0, &format!("{last} --archive last.archive")),
+        workspace.expect_json(0, &last)
+    );
+    workspace.expect_error(
+        2,
+        &format!("{statement} --from-height 1 --archive last.archive"),
+        "add the previous archive",
+    );
+    workspace.expect_json(0, &format!("{statement} --to-height 1 --archive {ARCHIVES}"));
+}
+
+/// Also returns the result of the transfer, with `transfer_options`, after which validators prune.
+fn start_pruned_devnet(
+    workspace: &Workspace,
+    transfer_options: &str,
+) -> (Devnet, serde_json::Value) {
+    let settings = RETENTION.map(|setting| format!("--set storage.{setting}"));
+    let devnet = workspace.start_devnet(&settings.join(" "));
+    let saved = workspace.expect_json(0, &format!("{TRANSFER}{transfer_options}"));
+    wait_until("every validator has pruned", || {
+        (0..4).all(|index| {
+            workspace.get_path(&format!("net/validator-{index}/data/retention")).exists()
+        })
+    });
+    (devnet, saved)
 }

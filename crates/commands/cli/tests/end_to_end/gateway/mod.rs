@@ -25,7 +25,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
 #[derive(Clone)]
 pub struct Caller {
     http: Client,
-    url: String,
+    pub url: String,
     pub token: String,
 }
 

@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 
-use super::{CREATE, start_gateway};
+use super::{CREATE, Caller, start_gateway};
 use crate::harness::{Workspace, lock_machine};
 
 const TIME_ZONE: &str = "Pacific/Kiritimati";
@@ -119,4 +119,69 @@ fn every_source_gives_the_same_history() {
     let command =
         format!("{balances} --cluster net --archive all.archive --at-time 2999-01-01T00:00Z");
     workspace.expect_error(2, &command, "before the requested height or time");
+}
+
+#[test]
+fn statement_has_every_row_and_an_open_period_is_not_final() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    workspace
+        .write_file("load.csv", format!("offset_ms,from,to,amount\n{}", "0,0,1,1\n".repeat(2100)));
+    workspace.expect_json(0, "bench --cluster net --transfers load.csv");
+
+    // The ledger is idle, so nothing shows yet that this time is final.
+    let now = Timestamp::now();
+    let balance = read_output(&workspace, &format!("balance --account 1 --at-time {now}"));
+    assert_eq!(parse_line(&balance, 0)["balance"], "1000002100");
+    let latest = read_output(&workspace, "balances --output latest.csv");
+    assert!(parse_line(&latest, 0)["timestamp_ms"].as_i64().unwrap() > now.as_millisecond());
+
+    let height = &parse_line(&latest, 0)["height"];
+    let path = format!("/v1/accounts/0/statement?format=csv&to_height={height}");
+    let validator = Caller { url: devnet.get_field(1, "api_url").into(), ..caller.clone() };
+    for (limit, expected_rows) in [("", 2100), ("&limit=5000", 2100), ("&limit=7", 7)] {
+        let [csv, validator_csv] =
+            [&caller, &validator].map(|server| server.get_bytes(&format!("{path}{limit}")));
+        assert_eq!(csv.iter().filter(|&&byte| byte == b'\n').count(), 1 + expected_rows);
+        assert!(csv == validator_csv);
+    }
+    let options = "--format spreadsheet --delimiter semicolon --time-zone Asia/Tokyo";
+    let route =
+        "/v1/accounts/0/statement?format=spreadsheet&delimiter=semicolon&time_zone=Asia/Tokyo";
+    assert!(
+        read_output(&workspace, &format!("statement --account 0 {options}")).as_bytes()
+            == caller.get_bytes(route)
+    );
+
+    let tomorrow = now.to_zoned_datetime(TimeZone::UTC).date().tomorrow().unwrap();
+    let statement = "statement --cluster net --account 0 --output statement.csv --to-date";
+    for (date, is_final, entries) in [
+        (&*tomorrow.to_string(), false, 2100),
+        ("9999-12-31", false, 2100),
+        ("2020-01-31", true, 0),
+    ] {
+        let summary = workspace.expect_json(0, &format!("{statement} {date} --time-zone UTC"));
+        assert_eq!(json!([summary["is_final"], summary["entries"]]), json!([is_final, entries]));
+    }
+    let close =
+        format!("balances --cluster net --output close.csv --at-date {tomorrow} --time-zone UTC");
+    workspace.expect_error(2, &close, "are not final");
+    let route = format!("/v1/accounts/0/statement?to_date={tomorrow}&time_zone=UTC");
+    assert_eq!(caller.get_json(&route)["is_final"], false);
+    for route in
+        [format!("{route}&format=csv"), format!("/v1/accounts?at_date={tomorrow}&time_zone=UTC")]
+    {
+        assert_eq!(caller.get_json(&route)["code"], "period_not_ended");
+    }
+    for (zone, expected_code) in
+        [("Europe/Berlim", 2), ("\"Europe/Berlin\"", 2), ("Europe/Berlin", 0)]
+    {
+        let mut command = workspace.build_command(&format!("{statement} 2020-01-31"));
+        assert_eq!(
+            command.env("TZ", zone).output().unwrap().status.code(),
+            Some(expected_code),
+            "{zone}"
+        );
+    }
 }

@@ -1,0 +1,258 @@
+//! Fills a data directory with the traffic of 400 uneven members, and times their history reads.
+//!
+//! `cargo run --release -p silverbrook-storage --example measure_history -- DIRECTORY TRANSFERS`
+//!
+//! Each transfer of the largest member, about a ninth of all, is a call with an idempotency key. An
+//! existing `DIRECTORY` is read again. The reads are timed twice: alone, and beside a writer that
+//! adds 30,000 transfers a second.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use rayon::prelude::*;
+use silverbrook_api::Cursor;
+use silverbrook_storage::{
+    BalanceAnchor, FeedQuery, LaneQuery, Options, Snapshot, StatementQuery, Storage,
+};
+use silverbrook_types::*;
+
+const MEMBER_COUNT: u32 = 400;
+const ACCOUNT_COUNT: u32 = 2_000_000;
+/// With `BATCH_INTERVAL_MS`, 30,000 transfers a second.
+const BATCH_TRANSFERS: u64 = 3_000;
+const BATCH_INTERVAL_MS: u64 = 100;
+/// Batches for each fsync while the history is filled.
+const FILL_GROUP_SIZE: u64 = 100;
+const ROOT: GenesisRoot = GenesisRoot([1; 32]);
+
+type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
+
+fn main() -> Result<()> {
+    let [_, directory, transfer_count] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("pass a directory and a number of transfers".into());
+    };
+    let last_height = Height(transfer_count.parse::<u64>()? / BATCH_TRANSFERS);
+    let (storage, _) = Storage::open(Path::new(directory), ROOT, Options::default())?;
+    let create_account =
+        |id| Account { owner: MemberIndex((id % MEMBER_COUNT) as u16), balance: Amount(0) };
+    let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+    let owners = storage.record_owners(&accounts);
+    let mut writer = Writer::new(&storage, owners)?;
+    report_duration("fill and index", || {
+        while storage.get_finalized_height() < last_height {
+            writer.append_batches(FILL_GROUP_SIZE)?;
+        }
+        while search_reference(&storage, 1).is_err() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok((storage.get_finalized_height().0 * BATCH_TRANSFERS) as usize)
+    })?;
+    time_reads(&storage, &accounts, last_height)?;
+
+    println!("beside the writer:");
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let mut due_at = Instant::now();
+            while !is_done.load(Ordering::Relaxed) {
+                writer.append_batches(1)?;
+                due_at += Duration::from_millis(BATCH_INTERVAL_MS);
+                std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
+            }
+            Ok(())
+        });
+        std::thread::sleep(Duration::from_secs(1));
+        let result = time_reads(&storage, &accounts, storage.get_finalized_height());
+        is_done.store(true, Ordering::Relaxed);
+        result.and(load.join().expect("the writer does not panic"))
+    })
+}
+
+fn search_reference(storage: &Storage, number: u64) -> Result<usize> {
+    let (cursor, reference) = (Cursor::default(), Some(Reference::Number(number)));
+    let (member, to_height) = (MemberIndex(0), storage.get_finalized_height());
+    Ok(storage
+        .read_feed(&FeedQuery { member, cursor, to_height, reference, limit: 100 })?
+        .entries
+        .len())
+}
+
+fn time_reads(storage: &Storage, accounts: &[Account], last_height: Height) -> Result<()> {
+    report_duration("one balance at the time of height 1", || {
+        let to_height = storage.find_height_by_time(BATCH_INTERVAL_MS)?;
+        let (account, from_height) = (AccountId(0), to_height.next());
+        let query = StatementQuery { account, from_height, to_height, cursor: None, limit: 1 };
+        storage
+            .read_statement(&query, BalanceAnchor { height: last_height, balance: Amount(0) })?;
+        Ok(1)
+    })?;
+    report_duration("search by reference", || search_reference(storage, 7 * BATCH_TRANSFERS))?;
+    for member in [399, 398] {
+        report_duration(&format!("whole feed of member {member}"), || {
+            read_chain(member, last_height, |query| {
+                let (page, end) = storage.read_transfer_page(query)?;
+                let page: TransferPage = borsh::from_slice(&encode(&page))?;
+                page.verify(query.member, query.start, &storage.read_certificate(end)?.statement)?;
+                Ok((page.links.iter().map(|link| link.entries.len()).sum(), end))
+            })
+        })?;
+    }
+    report_duration("all balances at height 0", || {
+        let mut snapshot =
+            Snapshot { height: last_height, accounts: accounts.to_vec(), quotas: Vec::new() };
+        while snapshot.height > Height(0) {
+            storage.rewind_snapshot(&mut snapshot, Height(0))?;
+        }
+        Ok(snapshot.accounts.len())
+    })
+}
+
+/// `read_page` returns a page's entry count and last height.
+fn read_chain(
+    member: u16,
+    last_height: Height,
+    read_page: impl Fn(LaneQuery) -> Result<(usize, Height)>,
+) -> Result<usize> {
+    let (member, mut start, mut total_count) = (MemberIndex(member), LaneStart::default(), 0);
+    while start.after < last_height {
+        let (count, end) = read_page(LaneQuery {
+            member,
+            start,
+            last_height,
+            entry_limit: limits::MAX_PAGE_ENTRIES,
+        })?;
+        (total_count, start.after) = (total_count + count, end);
+    }
+    Ok(total_count)
+}
+
+fn report_duration(name: &str, read: impl FnOnce() -> Result<usize>) -> Result<()> {
+    let started_at = Instant::now();
+    let entry_count = read()?;
+    println!("{name}: {entry_count} entries in {:.2?}", started_at.elapsed());
+    Ok(())
+}
+
+/// Storage checks no signature, proof or state root, so this makes none.
+struct Writer<'a> {
+    storage: &'a Storage,
+    owners: AccountOwners,
+    genesis: FinalityCertificate,
+    parent: Arc<LaneState>,
+}
+
+impl<'a> Writer<'a> {
+    fn new(storage: &'a Storage, owners: AccountOwners) -> Result<Self> {
+        let member = Member::new(
+            "",
+            0,
+            &ValidatorKeys::from_seed(&[1; 32]),
+            &TransferKey::from_seed(&[1; 32]),
+        );
+        let committee = Committee::new(&GenesisDescriptor::from_members(vec![member]))?;
+        let genesis = FinalityCertificate::genesis(&committee).into_inner();
+        // This many batches include a checkpoint.
+        let heights = (1..=storage.get_finalized_height().0).rev().take(100);
+        let mut recent = heights
+            .map(|height| Ok(storage.read_batch(Height(height))?))
+            .collect::<Result<Vec<_>>>()?;
+        recent.reverse();
+        let header = recent.last().map_or(genesis.statement, |finalized| *finalized.header());
+        Ok(Self {
+            storage,
+            parent: LaneState::recover(header, &recent, &owners)?.into(),
+            owners,
+            genesis,
+        })
+    }
+
+    fn append_batches(&mut self, count: u64) -> Result<()> {
+        let first_height = self.parent.header.height.next();
+        let batches: Vec<_> =
+            (0..count).into_par_iter().map(|offset| create_batch(first_height + offset)).collect();
+        let records = batches
+            .into_iter()
+            .map(|batch| self.create_record(batch))
+            .collect::<Result<Vec<_>>>()?;
+        Ok(self.storage.append(&records)?)
+    }
+
+    fn create_record(&mut self, batch: Batch) -> Result<Record> {
+        let FinalityHeader { batch_id, batch_digest, state_root, receipt_root, .. } =
+            self.genesis.statement;
+        let height = self.parent.header.height.next();
+        let timestamp_ms = height.0 * BATCH_INTERVAL_MS;
+        let outcomes = vec![Outcome::Applied; batch.count_operations()];
+        let proved = ProvedBatch {
+            epoch: Default::default(),
+            batch_id,
+            round: Round(height.0),
+            timestamp_ms,
+            batch: &batch,
+            batch_digest,
+            outcomes: &outcomes,
+            state_root,
+            receipt_root,
+            history_root: None,
+        };
+        let state = self.parent.derive_next(HeaderVersion::V2, proved, &mut self.owners)?;
+        let certificate = Certificate { statement: state.header, ..self.genesis.clone() };
+        let batch = FinalizedBatch::new(certificate, batch.into(), outcomes, &self.parent).into();
+        let transition = Transition {
+            genesis_root: ROOT,
+            height,
+            previous_root: state_root,
+            new_root: state_root,
+        };
+        let value =
+            BatchProof { batch_id, batch_digest, transition, outcomes: vec![], stark: vec![] };
+        let proof =
+            Signed { value, signer: ValidatorIndex(0), signature: Default::default() }.into();
+        self.parent = state.into();
+        Ok(Record::Finalized { batch, proof })
+    }
+}
+
+fn create_batch(height: Height) -> Batch {
+    let mut transfers = BTreeMap::<_, Vec<_>>::new();
+    for _ in 0..BATCH_TRANSFERS {
+        let (from, to, amount) =
+            (draw_account(), draw_account(), Amount(rand::random_range(1..10_000)));
+        let member = MemberIndex((from.0 % MEMBER_COUNT) as u16);
+        transfers.entry(member).or_default().push(Transfer {
+            from,
+            to,
+            amount,
+            ..Transfer::default()
+        });
+    }
+    let (mut references, expiry_ms) = (height.0 * BATCH_TRANSFERS.., height.0 * BATCH_INTERVAL_MS);
+    let requests = transfers.into_iter().map(|(member, transfers)| {
+        let calls = transfers.into_iter().zip(&mut references).map(|(transfer, reference)| Call {
+            key: Some(KeyDigest(rand::random())),
+            operations: vec![Operation::Transfer(Transfer { reference, ..transfer })],
+            ..Call::default()
+        });
+        let key = RequestKey { member, id: RequestId(rand::random()) };
+        let mut request =
+            Request::from_calls(key, expiry_ms, Lane::Keys, height, Salt::default(), calls);
+        request.extension.take_if(|_| member != MemberIndex(0));
+        SignedRequest { request, signature: Default::default() }
+    });
+    Batch::new(requests.collect())
+}
+
+/// The shares of members 0 to 398 follow Zipf's law. Member 399 has 1 in 20,000.
+fn draw_account() -> AccountId {
+    let mut rng = rand::rng();
+    let member = match rng.random_ratio(1, 20_000) {
+        true => MEMBER_COUNT - 1,
+        false => f64::from(MEMBER_COUNT).powf(rng.random()) as u32 - 1,
+    };
+    AccountId(member + MEMBER_COUNT * rng.random_range(0..ACCOUNT_COUNT / MEMBER_COUNT))
+}
