@@ -59,6 +59,9 @@ impl<'a> ArchiveReplay<'a> {
         let mut snapshot = Snapshot { height, accounts, quotas };
         if !is_from_genesis {
             snapshot.undo_batches(series.read_batches())?;
+            let first_height = series.heights.start;
+            let count_opened = |height| Err(storage::StorageError::Pruned { height, first_height });
+            snapshot.undo_seals(session.client.epochs(), height, count_opened)?;
         }
         Ok(Self { series, state: State::new(snapshot.accounts, snapshot.quotas)? })
     }

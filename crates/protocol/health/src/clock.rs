@@ -4,6 +4,8 @@ use jiff::SignedDuration;
 use silverbrook_types::Time;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 
+const DAY_SECONDS: u64 = 86_400;
+
 /// A reading of another clock.
 #[derive(Clone, Copy)]
 pub struct ClockSample {
@@ -40,7 +42,14 @@ pub fn describe_offset(offset_ms: i64) -> String {
 /// Rounds to seconds.
 pub(crate) fn format_duration(duration_ms: u64) -> String {
     let seconds = duration_ms.saturating_add(500) / 1000;
-    format!("{:#}", SignedDuration::from_secs(seconds as i64))
+    let (day_count, rest) =
+        (seconds / DAY_SECONDS, SignedDuration::from_secs((seconds % DAY_SECONDS) as i64));
+    let days = format!("{day_count}day{}", if day_count == 1 { "" } else { "s" });
+    match day_count {
+        0 => format!("{rest:#}"),
+        _ if rest.is_zero() => days,
+        _ => format!("{days} {rest:#}"),
+    }
 }
 
 /// The offset from the local clock to the median of it and the peers' clocks. More than `max_faulty`

@@ -256,7 +256,14 @@ fn process_that_lost_its_links_to_a_duplicate_names_that_cause_first() {
     (1..7).for_each(|index| cluster.stop_validator(index));
     cluster.validators[0].state.is_isolated = true;
     cluster.expect_diagnoses(0, &[DuplicateKey, NoQuorum], &[]);
-    cluster.monotonic_ms += 20_000;
+    // It keeps polling for these 20 s, or it would count as paused.
+    for _ in 0..10 {
+        cluster.monotonic_ms += 2000;
+        let now = cluster.get_time(0);
+        cluster.validators[0]
+            .exchange
+            .poll_messages(now, Report::default(), |_| Suspicion::default());
+    }
     cluster.expect_diagnoses(0, &[NoQuorum], &[]);
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use silverbrook_storage::{Storage, StorageError, extend_archives, prune_history};
 
+use crate::driver_handle::DriverHandle;
 use crate::identity::Identity;
 use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
@@ -18,6 +19,7 @@ const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// A terabyte takes 35 hours.
 const SCAN_BYTES_PER_SECOND: f64 = 8e6;
+const MAX_IDLE_MS: u64 = 24 * 3_600_000;
 /// The scan pauses after reading this much.
 const SCAN_STEP_BYTES: usize = 1 << 20;
 
@@ -27,6 +29,7 @@ pub(crate) struct Handles {
     pub supervisor: Supervisor,
     pub metrics: Arc<Metrics>,
     pub storage: Storage,
+    pub driver: DriverHandle,
     pub read_store: Arc<ReadStore>,
 }
 
@@ -91,10 +94,17 @@ fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), St
     // What earlier runs archived may be pruned even if this export fails.
     let exported = extend_archives(&config.data_dir, epochs, archive_directory, &progress);
     let policy = config.storage.create_prune_policy();
+    // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
+    let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
+    if policy.max_age_days.is_some()
+        && newest.is_ok_and(|newest| newest.statement.timestamp_ms + MAX_IDLE_MS < policy.now_ms)
+    {
+        handles.driver.request_heartbeat();
+    }
     let pruned = prune_history(&config.data_dir, epochs, archive_directory, policy, &progress);
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
-        tracing::info!(new_archives, first_height = %pruned.first_height, "archived the history");
+        tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
     }
     Ok(())
 }

@@ -105,6 +105,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     supervisor.spawn_thread("applier", Priority::Serving, apply)?;
 
     start_maintenance(&Arc::new(maintenance::Handles {
+        driver: driver.clone(),
         metrics: metrics.clone(),
         config: config.clone(),
         identity: identity.clone(),

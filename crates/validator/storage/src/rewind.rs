@@ -1,6 +1,6 @@
 //! All balances at a past height, from those at a later one, and the index or archives.
 
-use silverbrook_types::{AccountId, FinalizedBatch, Height, Outcome};
+use silverbrook_types::{AccountId, CertifiedSeal, EpochHistory, FinalizedBatch, Height, Outcome};
 
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
 use crate::{Result, Snapshot, Storage};
@@ -20,9 +20,56 @@ impl Storage {
         snapshot.height = Height(heights.start).previous();
         Ok(())
     }
+
+    /// The number of accounts that were opened above `after`, through `last`.
+    pub fn count_opened_accounts(&self, after: Height, last: Height) -> Result<usize> {
+        if after == last {
+            return Ok(0);
+        }
+        let view = self.collect_view(after.next()..=last)?;
+        Ok(view.sum_changes(ACCOUNT_COUNT_KEY, after.next().0..last.next().0)? as usize)
+    }
 }
 
 impl Snapshot {
+    /// Completes a rewind from `start_height`, by undoing what seals did to the quotas.
+    /// `count_opened` gives the number of accounts opened between a height and the snapshot's.
+    pub fn undo_seals(
+        &mut self,
+        epochs: &EpochHistory,
+        start_height: Height,
+        count_opened: impl Fn(Height) -> Result<usize>,
+    ) -> Result<()> {
+        let seals = epochs.list_all_seals();
+        let count_through = |height| seals.partition_point(|seal| seal.header().height <= height);
+        let (kept, undone) =
+            seals[..count_through(start_height)].split_at(count_through(self.height));
+        let new_member_count: usize =
+            undone.iter().map(|undone| undone.seal.count_new_members()).sum();
+        self.quotas.truncate(self.quotas.len() - new_member_count);
+        for change in undone.iter().flat_map(|undone| undone.seal.list_quota_changes()) {
+            let (member, genesis) = (change.member, epochs.genesis());
+            let Some(quota) = self.quotas.get_mut(member.as_usize()) else { continue };
+            let find_change = |earlier: &CertifiedSeal| {
+                let mut changes = earlier.seal.list_quota_changes().into_iter();
+                Some((
+                    changes.rfind(|change| change.member == member)?.quota,
+                    earlier.header().height,
+                ))
+            };
+            let (granted, opened_count) = match kept.iter().rev().find_map(find_change) {
+                Some((granted, height)) => (granted, count_opened(height)?),
+                None => (
+                    genesis.members.get(member.as_usize()).map_or(0, |entry| entry.account_quota),
+                    self.accounts.len() - genesis.account_count as usize,
+                ),
+            };
+            let opened = self.accounts.iter().rev().take(opened_count);
+            *quota = granted - opened.filter(|account| account.owner == member).count() as u32;
+        }
+        Ok(())
+    }
+
     /// Undoes consecutive certified `batches`, the last of which has the snapshot's height.
     pub fn undo_batches(
         &mut self,

@@ -1,7 +1,7 @@
 //! `init`: a member's configuration for an assembled genesis, and its validator's first start.
 
 use std::fmt::Write;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
@@ -10,7 +10,7 @@ use silverbrook_ceremony::assembly::assemble_descriptor;
 use silverbrook_ceremony::contribution::{Declaration, check_contributions, parse_port};
 use silverbrook_ceremony::first_start::FirstStartMarker;
 use silverbrook_cli_support::profile::{PROFILE_FILE, Profile, ValidatorUrls};
-use silverbrook_client::parse_api_url;
+use silverbrook_client::{is_proxy_url, parse_api_url};
 use silverbrook_node::{AccessConfig, NodeConfig, init_data_dir};
 use silverbrook_types::{FormatVersion, GenesisRoot, ValidatorIndex, ValidatorKeys};
 
@@ -39,7 +39,8 @@ const COMMENTS: &[(&str, &str)] = &[
     ("preferred_validator", "The validator that is called first."),
     (
         "validator_urls",
-        "Every validator's API, in genesis order. Beyond loopback, an http URL is called over TLS too.",
+        "Every validator's API, in genesis order. Beyond loopback, an http URL is called over TLS too.\n\
+         # Only at a URL that ends in #proxy is a certificate from the system's authorities accepted.",
     ),
     (
         "data_dir",
@@ -94,10 +95,9 @@ const COMMENTS: &[(&str, &str)] = &[
     ("max_calls_per_second", "For each client address."),
     ("proof_margin", "Heights of batch proofs kept below the aggregate, for peers that lag."),
     ("snapshot_interval_heights", "History is pruned only below a snapshot."),
-    ("archive_interval_seconds", "Set `archive_dir` to archive the new history this often."),
     (
-        "min_history_days",
-        "Never pruned. Set `max_history_days` or `max_history_mib` to prune older, archived history.",
+        "archive_interval_seconds",
+        "Set `archive_dir` to archive the new history this often, and `max_history_days` to prune it.",
     ),
 ];
 
@@ -153,10 +153,10 @@ impl Arguments {
             marker.check_unused(own)?;
         }
 
-        let api_url = parse_api_url(&own.api_url)?;
+        let api_url = parse_api_url(&mark_proxy(&own.api_url))?;
         let api_host = api_url.host_str().unwrap_or_default();
-        let default_api_listen = match (api_url.scheme(), api_url.port()) {
-            ("https", None) => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT).into(),
+        let default_api_listen = match (is_proxy_url(&api_url), api_url.port()) {
+            (true, _) => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT).into(),
             (_, port) => select_listen_address(api_host, port.unwrap_or(HTTP_PORT)),
         };
         let peer_port = parse_port(&own.peer_address).expect("the contribution was verified");
@@ -190,7 +190,7 @@ impl Arguments {
             reader_key_file: None,
             preferred_validator: Some(ValidatorIndex(own.index.0)),
             validator_urls: ValidatorUrls::All(
-                declarations.iter().map(|d| d.api_url.clone()).collect(),
+                declarations.iter().map(|declaration| mark_proxy(&declaration.api_url)).collect(),
             ),
         };
         let config_text = add_comments(&toml::to_string_pretty(&config)?);
@@ -244,12 +244,23 @@ fn write_profile(path: &Path, profile: &Profile) -> anyhow::Result<()> {
     write_file(path, add_comments(&toml::to_string_pretty(profile)?))
 }
 
+/// A member that declares an `https` URL on port 443 declares a proxy, as one with `#proxy` does.
+fn mark_proxy(declared_url: &str) -> String {
+    let is_implied = parse_api_url(declared_url)
+        .is_ok_and(|url| url.scheme() == "https" && url.port().is_none() && !is_proxy_url(&url));
+    format!("{declared_url}{}", if is_implied { "#proxy" } else { "" })
+}
+
 /// All interfaces of the host's address family, unless the host is reachable only over loopback.
 fn select_listen_address(host: &str, port: u16) -> SocketAddr {
     let address = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
         Ok(address) if address.is_loopback() => address,
         Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        // A name may have addresses of either family, and `[::]` accepts both.
+        Err(_) if TcpListener::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() => {
+            Ipv6Addr::UNSPECIFIED.into()
+        }
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     SocketAddr::new(address, port)

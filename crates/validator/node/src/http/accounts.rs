@@ -149,12 +149,15 @@ impl Api {
             if height == Some(Height(0)) {
                 snapshot = handles.storage.read_snapshot(Height(0))?.unwrap_or(snapshot);
             }
-            while snapshot.height > certificate.statement.height {
+            let (start_height, height) = (snapshot.height, certificate.statement.height);
+            while snapshot.height > height {
                 if caller.is_closed() {
                     return Err(ApiError::new_not_ready());
                 }
-                handles.storage.rewind_snapshot(&mut snapshot, certificate.statement.height)?;
+                handles.storage.rewind_snapshot(&mut snapshot, height)?;
             }
+            let count_opened = |after| handles.storage.count_opened_accounts(after, height);
+            snapshot.undo_seals(&handles.identity.epochs, start_height, count_opened)?;
             let Snapshot { accounts, quotas, .. } = snapshot;
             let bytes =
                 encode(&Certified { certificate, value: AccountTable { accounts, quotas } });

@@ -60,9 +60,17 @@ fn pruning_follows_an_archive_and_keeps_what_state_sync_needs() {
 }
 
 #[test]
+fn default_prune_keeps_the_longest_month_until_the_next_one_ends() {
+    let ledger = Ledger::generate_with_interval(100, 3, 24 * HOUR_MS);
+    let policy = PrunePolicy { min_age_days: DEFAULT_MIN_HISTORY_DAYS, ..PRUNE_ALL };
+    let first_height = Validator::new(&ledger, 1..101, 90).archive_and_prune(policy).first_height;
+    assert!((2..100 - 2 * 31).contains(&first_height.0), "{first_height}");
+}
+
+#[test]
 fn neither_age_nor_size_nor_a_wrong_clock_prunes_below_the_minimum_age() {
     let ledger = Ledger::generate_with_interval(100, 3, 12 * HOUR_MS);
-    let default = PrunePolicy { min_age_days: DEFAULT_MIN_HISTORY_DAYS, ..PRUNE_ALL };
+    let default = PrunePolicy { min_age_days: 35, ..PRUNE_ALL };
     let by_size = |bytes| PrunePolicy { max_age_days: None, max_bytes: Some(bytes), ..default };
     let now_ms = ledger.get_batch(90).header().timestamp_ms;
     for (policy, expected_height, expected_limit) in [

@@ -89,6 +89,14 @@ fn archive_gives_the_receipt_that_a_validator_gave() {
 fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
     let devnet = start_pruned_devnet(&workspace, "").0;
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let fetch_text = |index, path: &str| {
+        let response = http.get(format!("{}/v1/{path}", devnet.get_field(index, "api_url"))).send();
+        response.unwrap().text().unwrap()
+    };
+    wait_until("every validator has noticed its prune", || {
+        (0..4).all(|index| fetch_text(index, "headers?from=1").contains("history_pruned"))
+    });
     let saved = workspace.expect_json(0, &format!("{TRANSFER} --reference RECENT"));
     let (height, timeout) = (&saved["height"], "--cluster net --timeout 300");
     let (feed, statement) =
@@ -112,14 +120,12 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
         0,
         &format!("balance --account 0 --validator 3 --min-height {height} {timeout}"),
     );
-    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
     for (path, expected) in [
         ("members/0/feed?reference=RECENT", "pruned_height"),
         ("accounts/0/statement", "pruned_height"),
         ("accounts/0/statement?format=csv", "history_pruned"),
     ] {
-        let response = http.get(format!("{}/v1/{path}", devnet.get_field(3, "api_url"))).send();
-        assert!(response.unwrap().text().unwrap().contains(expected), "{path}");
+        assert!(fetch_text(3, path).contains(expected), "{path}");
     }
 
     // The newest archive is enough, also without the genesis accounts.
