@@ -137,7 +137,19 @@ impl AssembleArguments {
         let declarations =
             contributions.iter().map(|signed| signed.declaration.clone()).collect_vec();
         let total_quota = check_total_quota(&declarations, self.max_total_quota)?;
-        let accounts = read_accounts(&self.accounts_file, contributions.len())?;
+        let accounts = read_accounts(&self.accounts_file, silverbrook_types::limits::MAX_MEMBERS)?;
+        let owners = accounts.iter().map(|account| account.owner);
+        let absent = owners
+            .filter(|owner| owner.as_usize() >= contributions.len())
+            .sorted()
+            .dedup()
+            .join(", ");
+        ensure_input!(
+            absent.is_empty(),
+            "{} has accounts of members without a contribution: {absent}; add their contributions, \
+             or correct the `member` column",
+            self.accounts_file.display()
+        );
         let genesis = assemble_descriptor(&declarations, &accounts)?;
         tracing::info!(
             "the members may open {total_quota} accounts, which would take {} of each validator's \
