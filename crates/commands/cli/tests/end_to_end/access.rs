@@ -13,6 +13,7 @@ const PUBLIC_PATHS: &[&str] = &[
     "/metrics",
     "/ready",
     "/v1/audit-bundle",
+    "/v1/epochs",
     "/v1/genesis",
     "/v1/headers",
     "/v1/status",

@@ -153,7 +153,8 @@ fn start_pruned_devnet(
     transfer_options: &str,
 ) -> (Devnet, serde_json::Value) {
     let settings = RETENTION.map(|setting| format!("--set storage.{setting}"));
-    let devnet = workspace.start_devnet(&settings.join(" "));
+    let devnet =
+        workspace.start_devnet(&(settings.join(" ") + " --set access.trust_loopback=true"));
     let saved = workspace.expect_json(0, &format!("{TRANSFER}{transfer_options}"));
     wait_until("every validator has pruned", || {
         (0..4).all(|index| {
