@@ -8,7 +8,7 @@ mod archive_replay;
 #[cfg(feature = "adversary")]
 mod byzantine;
 mod commands;
-mod pending;
+mod paying;
 mod submitter;
 
 use std::io::{IsTerminal, Write};

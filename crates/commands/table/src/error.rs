@@ -10,6 +10,8 @@ const MAX_QUOTED_CHARACTERS: usize = 40;
 pub enum TableError {
     #[error("no header above the data; expected CSV that starts with `{expected}`")]
     MissingHeader { expected: String },
+    #[error("this is a spreadsheet workbook; save it as \"CSV UTF-8\"")]
+    Workbook,
     #[error("line {line_number}: {cause}")]
     InvalidHeader { line_number: usize, cause: String },
     #[error(transparent)]

@@ -10,6 +10,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_LINES: usize = 20;
 /// `ref` and `link` resemble `reference` and `linked`; `region` and `line` do not.
 const MIN_NAME_SIMILARITY: f64 = 0.84;
+/// Too many other names, such as `paid`, contain `id`.
+const MIN_COMPARED_NAME_LENGTH: usize = 3;
 
 pub(crate) struct Header {
     pub schema: Schema,
@@ -103,7 +105,8 @@ impl Header {
 }
 
 fn resembles_name(name: &str, known: &str) -> bool {
-    name.contains(known) || strsim::jaro_winkler(name, known) > MIN_NAME_SIMILARITY
+    known.len() >= MIN_COMPARED_NAME_LENGTH
+        && (name.contains(known) || strsim::jaro_winkler(name, known) > MIN_NAME_SIMILARITY)
 }
 
 fn normalize_name(name: &str) -> String {

@@ -19,6 +19,9 @@ pub use self::error::{LineErrors, TableError};
 use self::header::find_header;
 pub use self::row::Row;
 
+/// The first bytes of an `.xlsx` or `.ods` file, and of an `.xls` file.
+const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
+
 /// The column names of a table. [`Row`] addresses a column by name.
 #[derive(Clone, Copy)]
 pub struct Schema {
@@ -33,6 +36,9 @@ pub fn parse_table<T>(
     schema: Schema,
     mut convert_row: impl FnMut(&Row) -> Result<T, String>,
 ) -> Result<Vec<T>, TableError> {
+    if WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)) {
+        return Err(TableError::Workbook);
+    }
     let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let (header, body_text) = find_header(&text, schema)?;

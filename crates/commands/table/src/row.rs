@@ -29,7 +29,10 @@ impl Row<'_> {
 
     /// Parses a whole number into the unsigned integer type `T`.
     pub fn parse_number<T: TryFrom<u64>>(&self, column: &str) -> Result<T, String> {
-        self.parse_optional_number(column)?.ok_or_else(|| format!("`{column}` is empty"))
+        self.convert_number(column, |separator| {
+            let index = self.body.header.find_column(column);
+            index.is_some_and(|index| self.body.is_thousands_separator(index, separator))
+        })
     }
 
     /// Like [`Self::parse_number`], but an empty value is `None`.
@@ -37,14 +40,27 @@ impl Row<'_> {
         &self,
         column: &str,
     ) -> Result<Option<T>, String> {
+        (!self.get_text(column).is_empty()).then(|| self.parse_number(column)).transpose()
+    }
+
+    /// Like [`Self::parse_number`], but `1,500` is always 1500. The caller must confirm that reading.
+    pub fn parse_grouped_number<T: TryFrom<u64>>(&self, column: &str) -> Result<T, String> {
+        self.convert_number(column, |_| true)
+    }
+
+    pub fn has_column(&self, column: &str) -> bool {
+        self.body.header.find_column(column).is_some()
+    }
+
+    fn convert_number<T: TryFrom<u64>>(
+        &self,
+        column: &str,
+        is_thousands_separator: impl Fn(char) -> bool,
+    ) -> Result<T, String> {
         let text = self.get_text(column);
         if text.is_empty() {
-            return Ok(None);
+            return Err(format!("`{column}` is empty"));
         }
-        let is_thousands_separator = |separator| {
-            let index = self.body.header.find_column(column);
-            index.is_some_and(|index| self.body.is_thousands_separator(index, separator))
-        };
         let value = match parse_number(text) {
             Some(Number::Ambiguous { value, separator }) if !is_thousands_separator(separator) => {
                 return Err(format!(
@@ -64,7 +80,7 @@ impl Row<'_> {
             }
             None => None,
         };
-        value.map(Some).ok_or_else(|| {
+        value.ok_or_else(|| {
             format!(
                 "`{column}` is {}, expected a whole number from 0 to {}, without a fraction or a \
                  unit",

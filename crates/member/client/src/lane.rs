@@ -1,34 +1,45 @@
-//! Verified reads of a member's lane: the history of its keys.
+//! Verified reads of a member's chains: the history of its keys, and its feed.
 
 use std::time::Duration;
 
-use silverbrook_api::{Certified, MAX_LANE_PAGE_BYTES, paths};
-use silverbrook_types::{FinalityHeader, Height, KeyPage, Lane, LaneStart, MemberIndex};
+use borsh::BorshDeserialize;
+use silverbrook_api::{Certified, LaneQuery, MAX_LANE_PAGE_BYTES, paths};
+use silverbrook_types::{
+    FeedTransfer, FinalityHeader, Height, KeyPage, KeyedRequest, Lane, LaneError, LanePage,
+    LaneStart, MemberIndex, TransferPage,
+};
 
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
+use crate::history::append_query;
 use crate::{Client, ClientError, ProofError};
 
 /// Enough for the largest page at 15 Mbit/s.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// A validator that ends a page early with fewer calls is not asked first again.
-const MIN_CALLS_PER_PAGE: usize = 1_000;
+/// A validator that ends a page early with fewer entries is not asked first again.
+const MIN_ENTRIES_PER_PAGE: usize = 1_000;
 
 pub struct LaneReader {
     client: Client,
     member: MemberIndex,
     lane: Lane,
+    timeout: Duration,
 }
 
 /// Every link from the requested start through the height of `header`.
-pub struct VerifiedKeyPage {
-    pub page: KeyPage,
+pub struct VerifiedPage<T = KeyedRequest> {
+    pub page: LanePage<T>,
     pub header: FinalityHeader,
 }
 
 impl LaneReader {
     /// Takes a route of its own, so that a slow page does not move the member's submissions.
     pub fn new(client: &Client, member: MemberIndex, lane: Lane) -> Self {
-        Self { client: client.copy_route(), member, lane }
+        Self { client: client.copy_route(), member, lane, timeout: READ_TIMEOUT }
+    }
+
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Waits up to `wait` for a link. A page that is caught up reaches every height that the client
@@ -37,41 +48,75 @@ impl LaneReader {
         &self,
         start: LaneStart,
         wait: Duration,
-    ) -> Result<VerifiedKeyPage, ClientError> {
-        let (member, lane, minimum) = (self.member, self.lane, self.client.get_verified_height());
-        let LaneStart { after, since_ms } = start;
-        let call = move |client: Client, validator| async move {
-            let path = format!(
-                "{}?after={after}&since_ms={since_ms}&min_height={minimum}&wait_ms={}",
-                paths::format_lane(member, lane),
-                wait.as_millis()
-            );
-            let read = client.get_endpoint(validator).get_borsh(&path, MAX_LANE_PAGE_BYTES);
-            let Certified::<KeyPage> { certificate, value: page } = read.await?;
-            let header = client.verify_certificate(certificate).await?.statement;
-            page.verify(member, lane, start, &header).map_err(ProofError::from)?;
-            let minimum = if page.is_caught_up { minimum } else { after.next() };
-            if header.height < minimum {
-                return Err(ProofError::Stale { actual: header.height, minimum }.into());
-            }
+    ) -> Result<VerifiedPage, ClientError> {
+        let (member, lane) = (self.member, self.lane);
+        let check_page = move |page: &KeyPage, header: &FinalityHeader| {
+            page.verify(member, lane, start, header)?;
             let requests = page.links.iter().flat_map(|link| &link.entries);
-            if !page.is_caught_up
-                && requests.map(|request| request.calls.len()).sum::<usize>() < MIN_CALLS_PER_PAGE
-            {
-                client.route.skip_validator(validator, &client.shared.suspensions);
-            }
-            Ok(Some(VerifiedKeyPage { page, header }))
+            Ok(requests.map(|request| request.calls.len()).sum())
         };
-        let schedule = Schedule::new(READ_TIMEOUT, wait + MIN_HEDGE_DELAY);
+        self.read_chain(&paths::format_lane(member, lane), start, None, wait, check_page).await
+    }
+
+    /// Like [`Self::read_page`], for the member's feed. The page may end once it has `limit` entries.
+    pub async fn read_feed_page(
+        &self,
+        start: LaneStart,
+        limit: Option<usize>,
+    ) -> Result<VerifiedPage<FeedTransfer>, ClientError> {
+        let member = self.member;
+        let check_page = move |page: &TransferPage, header: &FinalityHeader| {
+            page.verify(member, start, header)?;
+            Ok(page.links.iter().map(|link| link.entries.len()).sum())
+        };
+        let path = paths::format_feed_proof(member);
+        self.read_chain(&path, start, limit, Duration::ZERO, check_page).await
+    }
+
+    pub async fn read_ledger_time_ms(&self) -> Result<u64, ClientError> {
+        Ok(self.client.get_certificate(Height(0), READ_TIMEOUT).await?.statement.timestamp_ms)
+    }
+
+    /// `check_page` verifies a page, and returns the number of its entries.
+    async fn read_chain<T: BorshDeserialize + Send + 'static>(
+        &self,
+        path: &str,
+        LaneStart { after, since_ms }: LaneStart,
+        limit: Option<usize>,
+        wait: Duration,
+        check_page: impl Fn(&LanePage<T>, &FinalityHeader) -> Result<usize, LaneError>
+        + Copy
+        + Send
+        + Sync
+        + 'static,
+    ) -> Result<VerifiedPage<T>, ClientError> {
+        let (min_height, wait_ms) = (self.client.get_verified_height(), wait.as_millis() as u64);
+        let query = LaneQuery { after, since_ms, min_height, limit, wait_ms: Some(wait_ms) };
+        let path = append_query(path, &query);
+        let call = move |client: Client, validator| {
+            let path = path.clone();
+            async move {
+                let endpoint = client.get_endpoint(validator);
+                let Certified { certificate, value: page } =
+                    endpoint.get_borsh(&path, MAX_LANE_PAGE_BYTES).await?;
+                let header = client.verify_certificate(certificate).await?.statement;
+                let entry_count = check_page(&page, &header).map_err(ProofError::from)?;
+                let minimum = if page.is_caught_up { min_height } else { after.next() };
+                if header.height < minimum {
+                    return Err(ProofError::Stale { actual: header.height, minimum }.into());
+                }
+                if !page.is_caught_up && entry_count < limit.unwrap_or(MIN_ENTRIES_PER_PAGE) {
+                    client.route.skip_validator(validator, &client.shared.suspensions);
+                }
+                Ok(Some(VerifiedPage { page, header }))
+            }
+        };
+        let schedule = Schedule::new(self.timeout, wait + MIN_HEDGE_DELAY);
         let verified =
             self.client.call_with_failover(schedule, &LastError::default(), call).await?;
         if verified.page.is_caught_up {
             self.client.find_newer_height(&verified.header).await;
         }
         Ok(verified)
-    }
-
-    pub async fn read_ledger_time_ms(&self) -> Result<u64, ClientError> {
-        Ok(self.client.get_certificate(Height(0), READ_TIMEOUT).await?.statement.timestamp_ms)
     }
 }

@@ -69,7 +69,7 @@ pub use history::{
     Day, HistoryReader, LedgerPoint, Period, PeriodError, PeriodHeights, Rfc3339Time, Zone,
 };
 pub use keyring::KeySource;
-pub use lane::{LaneReader, VerifiedKeyPage};
+pub use lane::{LaneReader, VerifiedPage};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedCall, VerifiedReceipt};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, Problem};
-use silverbrook_client::{ClientError, LaneReader, VerifiedKeyPage, get_unix_time_ms};
+use silverbrook_client::{ClientError, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Height, KeyDigest, KeyPage, LaneStart, Outcome};
 use tokio::time::{Instant, sleep};
@@ -98,7 +98,7 @@ impl Follower {
     async fn read_page(&mut self) -> Result<bool> {
         let since_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms);
         match self.poll_lane(LaneStart { after: self.cursor.height, since_ms }).await {
-            Ok(VerifiedKeyPage { page, header }) => {
+            Ok(VerifiedPage { page, header }) => {
                 let (is_caught_up, mut records) = (page.is_caught_up, convert_page(page));
                 deduct_rejected_amounts(&self.state, &mut records).await?;
                 self.records.append(&mut records);
@@ -124,10 +124,7 @@ impl Follower {
         }
     }
 
-    async fn poll_lane(
-        &self,
-        start: LaneStart,
-    ) -> std::result::Result<VerifiedKeyPage, ClientError> {
+    async fn poll_lane(&self, start: LaneStart) -> std::result::Result<VerifiedPage, ClientError> {
         if !self.state.view.borrow().is_caught_up {
             return self.reader.read_page(start, Duration::ZERO).await;
         }

@@ -14,6 +14,7 @@ mod init;
 mod node;
 mod open_account;
 mod request;
+mod runs;
 mod statement;
 mod status;
 mod storage;
@@ -61,8 +62,10 @@ pub enum Command {
     Backup(storage::BackupArguments),
     /// Transfer credits, and wait for the verified receipt
     Transfer(transfer::Arguments),
-    /// Submit a CSV file of transfers. Rerunning it never executes a row twice
+    /// Pay a CSV file of transfers, each row once
     Submit(submit::Arguments),
+    /// List the runs that `submit` has paid, with their totals
+    Runs(runs::Arguments),
     /// Open an account with balance zero
     OpenAccount(open_account::Arguments),
     /// Read one verified balance
@@ -110,6 +113,7 @@ impl Command {
             Self::Backup(arguments) => arguments.run(),
             Self::Transfer(arguments) => block_on(arguments.run()),
             Self::Submit(arguments) => block_on(arguments.run()),
+            Self::Runs(arguments) => block_on(arguments.run()),
             Self::OpenAccount(arguments) => block_on(arguments.run()),
             Self::Balance(arguments) => block_on(arguments.run()),
             Self::Balances(arguments) => block_on(arguments.run()),

@@ -13,12 +13,10 @@ use silverbrook_types::{
     Height, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest, Transfer,
 };
 
-use super::transfer::find_pending_commands;
 use super::verify::{describe_calls, describe_receipt};
 use crate::error::{InputContext, ensure_input};
 use crate::files::{OutputFile, print_json};
 use crate::history::{HistoryArguments, HistorySource};
-use crate::pending::remove_pending_file;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -155,13 +153,7 @@ impl Arguments {
         let signed =
             source.session.client.epochs().verify_past_request(signed).blame_input("--resubmit")?;
         let client = source.session.get_member_client(signed.request.key.member)?;
-        let commands = find_pending_commands(&source.session, &signed.request);
-        let pending = commands.claim_file(|stored: &SignedRequest| *stored == signed)?;
         let completion = client.submit_request(signed, self.history.timeout).await;
-        if !matches!(completion, Completion::Unknown { .. }) {
-            // The same `transfer` command is a new payment from now on.
-            remove_pending_file(pending.map(|(file, _)| file));
-        }
         let (status, message) = match completion {
             Completion::Saved(saved) => return Ok(saved.receipt().clone()),
             Completion::Expired => ("expired", "the request expired and never executes".to_owned()),

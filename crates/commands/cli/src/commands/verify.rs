@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use itertools::Itertools;
 use serde_json::{Value, json};
 use silverbrook_client::{ProofFile, VerifiedCall, VerifiedClaim, VerifiedReceipt};
+use silverbrook_runs::explain_rejection;
 use silverbrook_types::{Call, FinalityHeader, GenesisRoot, Operation, Outcome, RequestKey};
 
-use super::transfer::explain_rejection;
 use crate::files::{print_json, read_limited_file};
 
 #[derive(clap::Args)]

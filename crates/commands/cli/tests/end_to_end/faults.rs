@@ -77,12 +77,16 @@ fn evidence_of_junk_proofs_verifies_offline_and_only_for_its_own_ledger() {
     workspace.expect_error(2, "evidence --genesis-file net/genesis.json other.json", "other.json");
 }
 
-/// Runs the product with three bugs: `transfer` ignores its key, `submit` ignores `--repeat`, and the
-/// backup of validator 0 is never updated.
+/// Runs the product with three bugs: `transfer` ignores its key, `submit` takes a repeat for its first
+/// run, and the backup of validator 0 is never updated.
 const FAULTY_PRODUCT: &str = r#"#!/usr/bin/env bash
 [[ $* == "backup create "*" backup-0" && -e backup-0 ]] && exit
 for argument; do
-  [[ $argument == --key=* || $argument == --repeat ]] || arguments+=("$argument")
+  if [[ $1 == transfer && $argument == --key=* ]]; then
+    arguments+=("--key=other-$$-$RANDOM" --repeat)
+  else
+    arguments+=("${argument%-again}")
+  fi
 done
 exec "BINARY" "${arguments[@]}"
 "#;

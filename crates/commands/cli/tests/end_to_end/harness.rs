@@ -107,6 +107,15 @@ impl Workspace {
         );
     }
 
+    /// Returns the flags that the refusal of a command gives for the first meaning with `meaning`.
+    #[track_caller]
+    pub fn expect_advice(&self, arguments: &str, meaning: &str) -> String {
+        let Output { code, stderr: log, .. } = self.run_command(arguments);
+        assert!(code == 2 && log.contains("nothing was paid now"), "{log}");
+        let mut choices = log.lines().filter_map(|line| line.split_once(" give: "));
+        choices.find(|(text, _)| text.contains(meaning)).expect(&log).1.to_owned()
+    }
+
     pub fn start_command(&self, arguments: &str) -> Process {
         self.start_process([BINARY].into_iter().chain(arguments.split(' ')))
     }

@@ -9,25 +9,28 @@ use serde_json::{Value, json};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 const ACCOUNTS: &str = "account,member,balance\n0,0,100000\n1,1,0\n2,0,0\n";
+const SUBMIT: &str = "submit --cluster net --transfers";
 
 fn get_balance(workspace: &Workspace) -> u64 {
     let result = workspace.expect_json(0, "balance --cluster net --account 1");
     result["balance"].as_str().unwrap().parse().unwrap()
 }
 
-/// Runs without any local state of earlier runs, as from a copy of the profile.
+/// What follows runs as on another host, with only a copy of the profile.
+fn wipe_index(workspace: &Workspace) {
+    std::fs::remove_dir_all(workspace.get_path("net/payment-index")).unwrap();
+}
+
 fn submit_file(workspace: &Workspace, expected_code: i32, arguments: &str) -> Value {
-    let result = workspace
-        .expect_json(expected_code, &format!("submit --cluster net --transfers {arguments}"));
-    std::fs::remove_dir_all(workspace.get_path("net/key-cache")).unwrap();
+    let result = workspace.expect_json(expected_code, &format!("{SUBMIT} {arguments}"));
+    wipe_index(workspace);
     result
 }
 
-fn count_pending_files(workspace: &Workspace) -> usize {
-    let entries = workspace.get_path("net/pending").read_dir().into_iter().flatten();
-    entries
-        .filter(|it| !it.as_ref().unwrap().file_name().to_string_lossy().starts_with('.'))
-        .count()
+/// The lines of a receipts file without their latencies.
+pub fn read_positions(workspace: &Workspace, name: &str) -> Vec<String> {
+    let receipts = workspace.read_file(name);
+    receipts.lines().map(|line| line.rsplit_once(',').unwrap().0.to_owned()).collect()
 }
 
 #[test]
@@ -52,15 +55,25 @@ fn settlement_run_stops_first_and_its_corrections_pay_only_the_unpaid_rows() {
     let partial = submit_file(
         &workspace,
         1,
-        "jan.csv --allow-partial --rejected rejected.csv --report report.csv",
+        "jan.csv --key jan --allow-partial --rejected rejected.csv --report report.csv",
     );
     assert_eq!((&partial["paid_now"], &partial["paid_now_amount"]), (&json!(2), &json!("103")));
-    let rejected = "from,to,amount,reference,linked,source_line,reason\n\
-        0,99,20,'=cmd(),false,3,unknown_account: account 0 or account 99 does not exist\n\
-        2,1,4000,,false,5,insufficient_funds: account 2 holds less than 4000\n";
-    assert_eq!(
-        ["stopped.csv", "rejected.csv"].map(|name| workspace.read_file(name)),
-        [rejected; 2]
+    let expected_starts = [
+        "from,to,amount,reference,linked,source_line,reason,id,source_run",
+        "0,99,20,'=cmd(),false,3,unknown_account: account 0 or account 99 does not exist,row-",
+        "2,1,4000,,false,5,insufficient_funds: account 2 holds less than 4000,row-",
+    ];
+    let [stopped, rejected] = ["stopped.csv", "rejected.csv"].map(|name| workspace.read_file(name));
+    for text in [&stopped, &rejected] {
+        assert!(
+            text.lines().zip_eq(expected_starts).all(|(line, start)| line.starts_with(start)),
+            "{text}"
+        );
+    }
+    workspace.expect_error(
+        2,
+        &format!("{submit} --dry-run --report report.csv"),
+        "report.csv exists",
     );
     let report = workspace.read_file("report.csv");
     let cells = report.lines().nth(3).unwrap().split(',').collect_vec();
@@ -76,33 +89,39 @@ fn settlement_run_stops_first_and_its_corrections_pay_only_the_unpaid_rows() {
     workspace
         .expect_json(0, "transfer --cluster net --from 0 --to 2 --amount 12000 --reference top-up");
     workspace.write_file("rejected.csv", rejected.replace("0,99,", "0,1,"));
-    assert_eq!(
-        submit_file(&workspace, 0, "rejected.csv --dry-run")["statuses"],
-        json!({ "applied": 2 })
-    );
-    write_rows("jan_v2.csv", "2,1,4000,\n0,1,3,4711\n0,1,20,=cmd()\n0,1,100,RE-2027-0001\n");
-    assert_eq!(submit_file(&workspace, 0, "jan_v2.csv")["paid_now_amount"], "4020");
-    let rerun = submit_file(&workspace, 0, "jan_v2.csv");
+    let dry_run = submit_file(&workspace, 0, "rejected.csv --dry-run");
+    assert_eq!((&dry_run["run"], &dry_run["would_pay_amount"]), (&json!("jan"), &json!("4020")));
+    workspace.expect_error(2, &format!("{SUBMIT} rejected.csv --key feb"), "of the run jan");
+    assert_eq!(submit_file(&workspace, 0, "rejected.csv")["paid_now_amount"], "4020");
+    write_rows("jan.csv", "2,1,4000,\n0,1,3,4711\n0,1,20,=cmd()\n0,1,100,RE-2027-0001\n");
+    let rerun = submit_file(&workspace, 0, "jan.csv --key jan");
     assert_eq!((&rerun["paid_now"], &rerun["saved_earlier"]), (&json!(0), &json!(4)));
-    write_rows("jan.csv", "0,1,101,RE-2027-0001\n");
-    workspace.expect_error(2, submit, "line 2: this row was paid");
-    workspace.write_file(
-        "jan.csv",
-        "from,to,amount,reference,linked\n0,1,1,A,true\n0,1,100,RE-2027-0001,\n",
-    );
-    workspace.expect_error(2, submit, "line 2: this row was paid");
-    assert_eq!(get_balance(&workspace), 4123);
-
-    for (flags, expected) in [("--repeat", 4), ("--key march", 4), ("--key march", 0)] {
-        assert_eq!(
-            submit_file(&workspace, 0, &format!("jan_v2.csv {flags}"))["paid_now"],
-            expected
+    for flags in ["", " --key Jan", " --key other"] {
+        workspace.expect_error(
+            2,
+            &format!("{submit}{flags}"),
+            "the run jan paid 4 rows with a total of 4123",
         );
     }
-    write_rows("jan.csv", "0,1,1,\n");
-    submit_file(&workspace, 0, "jan.csv --key april");
-    workspace.expect_error(2, submit, "under a --key");
-    assert_eq!(get_balance(&workspace), 3 * 4123 + 1);
+    assert_eq!(get_balance(&workspace), 4123);
+
+    for (flags, expected) in [("--key feb", 4), ("--key feb", 0), ("--repeat", 4)] {
+        assert_eq!(submit_file(&workspace, 0, &format!("jan.csv {flags}"))["paid_now"], expected);
+    }
+    workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 9 --reference INV-9");
+    write_rows("jan.csv", "0,1,9,inv 9\n0,1,1,INV-10\n");
+    let flags = workspace.expect_advice(submit, "pay the other 1 with a total of 1");
+    assert_eq!(submit_file(&workspace, 0, &format!("jan.csv {flags}"))["paid_outside_run"], 1);
+    let transfer =
+        "transfer --cluster net --from 0 --to 1 --amount 1 --reference INV-10 --key urgent";
+    workspace.expect_advice(transfer, "retry");
+    for flags in [" --repeat", ""] {
+        workspace.expect_json(0, &format!("{transfer}{flags}"));
+    }
+    assert_eq!(get_balance(&workspace), 3 * 4123 + 11);
+    let runs = workspace.expect_json(0, "runs --cluster net --member 0");
+    let totals = runs["runs"].as_array().unwrap().iter().map(|run| &run["paid_amount"]);
+    assert_eq!(totals.collect_vec(), ["4123", "4123", "4123", "1"]);
 }
 
 #[test]
@@ -127,24 +146,26 @@ fn interrupted_and_concurrent_runs_and_repeats_pay_each_row_once() {
     };
 
     interrupt_run("");
-    let runs =
-        ["a", "b"].map(|name| workspace.start_command(&format!("{submit} --receipts {name}.csv")));
+    let flags = workspace.expect_advice(submit, "retry");
+    let runs = ["a", "b"]
+        .map(|name| workspace.start_command(&format!("{submit} {flags} --receipts {name}.csv")));
     for mut run in runs {
         assert_eq!(run.expect_json(0)["statuses"], json!({ "applied": ROW_COUNT }));
     }
-    let [first, second] = ["a.csv", "b.csv"].map(|name| {
-        let receipts = workspace.read_file(name);
-        receipts.lines().map(|line| line.rsplit_once(',').unwrap().0.to_owned()).collect_vec()
-    });
+    let [first, second] = ["a.csv", "b.csv"].map(|name| read_positions(&workspace, name));
     assert_eq!((first, get_balance(&workspace)), (second, ROW_COUNT));
 
     interrupt_run(" --repeat");
-    assert_ne!(submit_file(&workspace, 0, "pay.csv --repeat")["saved_earlier"], 0);
-    assert_eq!((get_balance(&workspace), count_pending_files(&workspace)), (2 * ROW_COUNT, 0));
+    let flags = workspace.expect_advice(&format!("{submit} --repeat"), "retry");
+    assert_ne!(
+        submit_file(&workspace, 0, &format!("pay.csv {flags} --repeat"))["saved_earlier"],
+        0
+    );
+    assert_eq!(get_balance(&workspace), 2 * ROW_COUNT);
 }
 
 #[test]
-fn rerun_of_an_interrupted_transfer_resolves_it_and_a_later_one_pays_again() {
+fn rerun_of_an_interrupted_transfer_on_another_host_pays_once_and_a_later_one_pays_again() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
     let mut devnet = workspace.start_devnet("--accounts-file accounts.csv");
@@ -158,18 +179,27 @@ fn rerun_of_an_interrupted_transfer_resolves_it_and_a_later_one_pays_again() {
     let mut first = start_transfer();
     first.send_signal(Signal::KILL);
     first.wait_for_exit();
-    // The third is a payment of its own, because the second is still running.
-    let (mut second, mut third) = (start_transfer(), start_transfer());
+    wipe_index(&workspace);
+    let mut second = start_transfer();
     devnet.restart_validator(&workspace, 2);
-    assert_eq!(
-        [&mut second, &mut third].map(|run| run.expect_json(0)["saved_earlier"].take()),
-        [true, false]
-    );
-    assert_eq!(get_balance(&workspace), 14);
+    // The ledger orders one of the two requests.
+    if second.wait_for_exit() != Some(0) {
+        assert!(second.read_log().contains("an equal command was applied"));
+        let flags = workspace.expect_advice(transfer, "retry");
+        assert_eq!(workspace.expect_json(0, &format!("{transfer} {flags}"))["saved_earlier"], true);
+    }
+    assert_eq!(get_balance(&workspace), 7);
+    for mut process in [(); 3].map(|()| workspace.start_command(transfer)) {
+        assert_eq!(process.expect_json(0)["saved_earlier"], false);
+    }
 
     let full_device = File::options().write(true).open("/dev/full").unwrap();
     let output = workspace.build_command(transfer).stdout(full_device).output().unwrap();
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && log.contains("the request is paid"), "{log}");
-    assert_eq!((get_balance(&workspace), count_pending_files(&workspace)), (21, 0));
+    wipe_index(&workspace);
+    let flags = workspace.expect_advice(transfer, "new one");
+    workspace.expect_json(0, &format!("{transfer} {flags}"));
+    workspace.expect_json(0, transfer);
+    assert_eq!(get_balance(&workspace), 7 * 7);
 }

@@ -158,7 +158,7 @@ fn find_later_start<T>(
     problem.first_height.filter(|&height| Some(height) > first_height)
 }
 
-fn append_query(path: &str, query: &impl Serialize) -> String {
+pub(crate) fn append_query(path: &str, query: &impl Serialize) -> String {
     let query = serde_urlencoded::to_string(query).expect("a query is a struct of scalars");
     format!("{path}?{query}")
 }

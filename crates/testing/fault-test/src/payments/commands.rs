@@ -45,7 +45,7 @@ enum Scenario {
     ResortedFile,
     /// `submit` with a rejected row, and again with that row corrected and one added.
     CorrectedFile,
-    /// `submit`, and then `submit --repeat`, which must pay again.
+    /// `submit`, and then the same rows as another run, which must pay again.
     RepeatedFile,
 }
 
@@ -80,11 +80,12 @@ impl<'a> CommandUser<'a> {
 
     async fn run_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {
         let transfer = self.run.draw_transfer(self.member, &mut self.rng);
+        let key_option = format!("--key=file-{}", self.file_count);
         match scenario {
             Scenario::KeyedTransfer => {
                 let key = format!("invoice-{}", transfer.reference);
                 let indices = [self.add_payment(Interface::Transfer, Some(key), transfer)];
-                self.interrupt_and_rerun(Interface::Transfer, &indices).await?;
+                self.interrupt_and_rerun(Interface::Transfer, &indices, "").await?;
             }
             Scenario::GatewayKey => {
                 let index = self.run.record.lock().find_repeatable_payment(self.member);
@@ -95,30 +96,39 @@ impl<'a> CommandUser<'a> {
             Scenario::UnkeyedTransfer => {
                 let indices = [self.add_payment(Interface::Transfer, None, transfer)];
                 if !self.run_command(Interface::Transfer, &indices, "", true).await?[0].is_final() {
-                    self.pay_until_final(Interface::Transfer, &indices, "").await?;
+                    self.pay_until_final(Interface::Transfer, &indices, "--skip-paid").await?;
                 }
             }
             Scenario::ResortedFile => {
                 let indices = self.add_random_rows();
-                self.interrupt_and_rerun(Interface::Submit, &indices).await?;
+                self.interrupt_and_rerun(Interface::Submit, &indices, &key_option).await?;
             }
             Scenario::CorrectedFile => {
                 let mut indices = self.add_random_rows();
                 indices.push(self.add_row(Transfer { amount: OVERDRAFT, ..transfer }));
-                self.pay_until_final(Interface::Submit, &indices, "--allow-partial").await?;
+                self.pay_until_final(
+                    Interface::Submit,
+                    &indices,
+                    &format!("{key_option} --allow-partial"),
+                )
+                .await?;
                 indices.pop();
                 let added = Transfer { reference: Amount(self.rng.random()), ..transfer };
                 indices.extend([transfer, added].map(|row| self.add_row(row)));
                 self.replace_local_files(&mut indices)?;
-                self.pay_until_final(Interface::Submit, &indices, "").await?;
+                self.pay_until_final(Interface::Submit, &indices, &key_option).await?;
             }
             Scenario::RepeatedFile => {
                 let indices = self.add_random_rows();
-                if self.pay_until_final(Interface::Submit, &indices, "").await? {
+                if self.pay_until_final(Interface::Submit, &indices, &key_option).await? {
                     let repeats =
                         indices.iter().map(|&index| self.add_row(self.get_transfer(index)));
-                    self.pay_until_final(Interface::Submit, &repeats.collect_vec(), "--repeat")
-                        .await?;
+                    self.pay_until_final(
+                        Interface::Submit,
+                        &repeats.collect_vec(),
+                        &format!("{key_option}-again --repeat"),
+                    )
+                    .await?;
                 }
             }
         }
@@ -130,13 +140,14 @@ impl<'a> CommandUser<'a> {
         &mut self,
         interface: Interface,
         indices: &[usize],
+        options: &str,
     ) -> anyhow::Result<()> {
         let mut indices = indices.to_vec();
         self.directory.save_copy()?;
-        self.run_command(interface, &indices, "", true).await?;
+        self.run_command(interface, &indices, options, true).await?;
         for _ in 0..2 {
             self.replace_local_files(&mut indices)?;
-            self.pay_until_final(interface, &indices, "").await?;
+            self.pay_until_final(interface, &indices, options).await?;
         }
         Ok(())
     }
@@ -294,5 +305,6 @@ fn convert_failure(output: &Output, is_interrupted: bool) -> Response {
 }
 
 fn reports_pruning(output: &Output) -> bool {
-    get_last_line(&output.stderr).contains("pruned")
+    let log = String::from_utf8_lossy(&output.stderr);
+    log.lines().skip_while(|line| !line.starts_with("error: ")).any(|line| line.contains("pruned"))
 }

@@ -1,54 +1,42 @@
-//! `submit`: a member's CSV file of transfers. Each row has a key on the ledger, so it is paid at
-//! most once, whatever file holds it and wherever the command runs.
+//! `submit`: pays a member's CSV file of transfers as one run.
 
-mod payment;
-mod plan;
-mod prediction;
 mod release1;
 mod report;
 
-use std::cell::Cell;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use futures_util::{StreamExt, stream};
-use itertools::Itertools;
-use silverbrook_client::{Client, DEFAULT_EXPIRY};
-use silverbrook_submitter::{IdempotencyKey, Resolution, Run, Submission, Submitter};
-use silverbrook_types::{Height, Lane, MemberIndex, Outcome};
-
-use self::payment::{
-    Payment, Prefix, check_links, collect_payments, describe_first_run, get_prefix,
-    split_into_requests,
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_runs::{
+    Intent, PaymentFile, RunEnd, RunName, RunOptions, RunResult, finish_run, format_flags, pay_run,
 };
-use self::plan::{Ambiguity, EarlierRuns};
-use self::prediction::{Prediction, predict_outcomes};
-use self::release1::{JournalReader, JournalRecords};
-use self::report::{OutputArguments, Report, sum_amounts};
+use silverbrook_types::MemberIndex;
+
+use self::release1::JournalReader;
+use self::report::{OutputArguments, Report};
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, InputError, ensure_input};
-use crate::pending::{PendingCommands, remove_pending_file};
+use crate::files::read_file;
+use crate::paying::{PaymentContext, convert_error};
 use crate::progress::create_progress_bar;
 use crate::session::{LedgerArguments, Session};
-use crate::submitter::{CommandSubmitter, RetentionArguments, advise_on_expiry};
-use crate::table::receipts::RowStatus;
-use crate::table::transfers::{PaymentRow, read_payments};
-
-/// Up to this many requests, waiting for each in turn takes only seconds.
-const MAX_SEQUENTIAL_REQUESTS: usize = 8;
-const UNORDERED_CONCURRENCY: usize = 32;
+use crate::submitter::advise_on_expiry;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     ledger: LedgerArguments,
-    /// Columns from,to,amount, and optionally reference and linked (true joins a row to the next)
+    /// Columns from,to,amount, and optionally reference, id and linked (true joins a row to the next)
     #[arg(long, value_name = "CSV")]
     transfers: PathBuf,
+    /// Names the run, such as rent-2027-02. The same name retries or corrects it, from any host
+    /// [default: a new run with a generated name]
+    #[arg(long, value_name = "NAME")]
+    key: Option<RunName>,
     #[command(flatten)]
     outputs: OutputArguments,
-    /// Predict the outcomes from the current balances, and send nothing
+    /// Show what would be paid at the current balances, and send nothing
     #[arg(long)]
     dry_run: bool,
     /// Refuse the file unless it has this many rows
@@ -60,19 +48,16 @@ pub struct Arguments {
     /// Pay the other rows although some would be rejected
     #[arg(long)]
     allow_partial: bool,
-    /// Names this run, such as rent-2027-02. Each row is paid once under each name
-    #[arg(long, value_name = "NAME", conflicts_with = "repeat")]
-    key: Option<IdempotencyKey>,
-    /// Pay all rows although they were paid before. An interrupted repeat is resumed instead
+    /// Pay the rows that resemble payments outside this run: they are new payments
     #[arg(long)]
     repeat: bool,
-    /// Leave out every row that equals a paid one, and pay all others, where that is in doubt
-    #[arg(long, conflicts_with = "repeat")]
+    /// Leave out the rows that resemble a payment with their payee and amount: they are that payment
+    #[arg(long)]
     skip_paid: bool,
     /// A journal that release 1 wrote for these rows [default: CSV.journal]
     #[arg(long, value_name = "DIR")]
     journal: Option<PathBuf>,
-    /// Requests of up to 1,024 rows in flight. Above 1, rows may execute out of file order
+    /// Requests of up to 1,024 rows in flight, at most 32. Above 1, rows may execute out of file order
     /// [default: 32 for a large file whose debits are all covered by the current balances, else 1]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     concurrency: Option<u16>,
@@ -82,226 +67,129 @@ pub struct Arguments {
     /// Stop if one request has no final status after this long
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
-    #[command(flatten)]
-    retention: RetentionArguments,
-}
-
-/// Sends the unpaid rows of one run.
-struct RunSender<'a> {
-    submitter: &'a Submitter,
-    earlier: &'a EarlierRuns,
-    run: Run,
-    timeout: Duration,
+    /// Assert that no row was paid by a run that was pruned before this host read it
+    #[arg(long)]
+    ignore_pruned_keys: bool,
+    /// Assert the same only for the runs that are older than this
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..))]
+    key_retention_days: Option<u16>,
 }
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
-        let files = self.outputs.create_files()?;
-        let rows = self.read_rows()?;
-        let payments = collect_payments(&rows, self.get_scope());
-        let signer =
-            session.load_debit_signer(self.member, rows[0].transfer.from, self.timeout).await?;
-        let (member, client) = (signer.member(), session.get_member_client(signer.member())?);
-        let JournalRecords { runs: mut earlier, latencies_us, interrupted_run } =
-            self.read_journals(&session, &client, member, &payments).await?;
+        let outputs = self.outputs.create_files(self.dry_run)?;
+        let file = self.read_payment_file()?;
+        let options = self.create_options(&file)?;
+        let first_account = file.rows()[0].transfer.from;
+        let signer = session.load_debit_signer(self.member, first_account, self.timeout).await?;
+        let context = PaymentContext::open(&session, &signer, self.timeout)?;
+        self.import_journals(&session, &context, &file).await?;
 
-        let config = self.retention.create_config(Lane::Rows, DEFAULT_EXPIRY.min(self.timeout / 2));
-        let CommandSubmitter { submitter, .. } =
-            &CommandSubmitter::start(&session, &signer, config)?;
-        let height = submitter.synchronize_cache(self.timeout).await?;
-        earlier.read_cache(submitter.cache(), &payments)?;
-        let repeats = PendingCommands::new(
-            &session,
-            &(member, describe_first_run(&payments, self.get_scope())),
-        );
-        let (mut pending_file, pending_run) = repeats.claim_file(|_: &Run| true)?.unzip();
-        let run = match pending_run.or(interrupted_run) {
-            Some(run) => run,
-            None => self.select_run(&earlier, &payments, height).map_err(|ambiguity| {
-                let line_number = rows[ambiguity.get_row_index()].line_number;
-                let path = self.transfers.display();
-                InputError(format!("{path}: line {line_number}: {ambiguity}. Nothing was paid now"))
-            })?,
-        };
-
-        let unpaid = payments.iter().filter(|payment| !earlier.is_paid(payment, run)).collect_vec();
-        self.check_history(submitter, unpaid.is_empty())?;
-        let prediction = predict_outcomes(&client, member, &unpaid, self.timeout).await?;
-        // A row that would only be rejected again keeps its first rejection.
-        let due = unpaid.into_iter().zip(&prediction.outcomes).filter(|(payment, outcomes)| {
-            earlier.get_record(payment, run).is_none_or(|record| record.outcomes != **outcomes)
-        });
-        let due = due.collect_vec();
-        let (row_count, mut report) = (rows.len(), Report::new(rows, self.dry_run));
-        for payment in &payments {
-            if let Some(record) = earlier.get_record(payment, run) {
-                let latency_us = latencies_us.get(&record.request_id).copied().unwrap_or(0);
-                report.set_record(payment, record, true, latency_us);
-            }
-        }
-        due.iter().for_each(|(payment, outcomes)| report.set_prediction(payment, outcomes));
-        let is_partial =
-            !due.iter().map(|(_, outcomes)| outcomes[0] == Outcome::Applied).all_equal();
-        let is_stopped = is_partial && !self.allow_partial;
-        if !self.dry_run && !is_stopped {
-            if pending_file.is_none() && run.repeat_height.is_some() {
-                pending_file = repeats.create_file(&run);
-            }
-            let requests = split_into_requests(due.iter().map(|(payment, _)| *payment));
-            let concurrency = self.select_concurrency(requests.len(), &prediction);
-            let sender = RunSender { submitter, earlier: &earlier, run, timeout: self.timeout };
-            sender.send_requests(&requests, concurrency, &mut report).await?;
-        }
-
-        let failure_count = report.publish(&self.transfers, files, client.get_verified_height());
+        let progress = create_progress_bar(file.rows().len());
+        let report_progress = |row_count| progress.inc(row_count as u64);
+        let result =
+            pay_run(&context.ledger, &context.index, &file, &options, report_progress).await;
+        progress.finish_and_clear();
+        let result = result.map_err(convert_error)?;
+        let report = Report { file: &file, result: &result, is_dry_run: self.dry_run };
+        let failure_count = report.publish(&self.transfers, outputs);
         if self.dry_run {
-            ensure!(failure_count == 0, "{failure_count} of {row_count} rows would not apply");
+            ensure!(
+                failure_count == 0,
+                "{failure_count} of {} rows would not apply",
+                result.rows.len()
+            );
             return Ok(());
         }
-        ensure!(
-            !is_stopped,
-            "nothing was paid now, because some rows would be rejected. Correct them and submit \
-             the whole file again, or give --allow-partial to pay the others"
-        );
-        let failure = format!("{failure_count} of {row_count} rows have no `applied` receipt");
-        if report.has_status(RowStatus::Expired) {
-            bail!("{failure}: a request expired; {}", advise_on_expiry(&client).await);
+        // The exit code reports the payment: a failure here would invite a second one.
+        if let Err(error) = finish_run(&context.ledger, &context.index, &result).await {
+            tracing::warn!("after the result: {error}");
         }
-        ensure!(
-            !report.has_status(RowStatus::Unknown),
-            "{failure}. Run the same command again to continue; no row executes twice"
-        );
-        remove_pending_file(pending_file);
-        ensure!(
-            failure_count == 0,
-            "{failure}. Correct them and submit the file again; paid rows are skipped"
-        );
+        if failure_count > 0 {
+            bail!(self.describe_failure(&context, &result, failure_count).await);
+        }
         Ok(())
     }
 
-    fn get_scope(&self) -> Option<Prefix> {
-        self.key.as_ref().map(|key| get_prefix(key.compute_digest()))
-    }
-
-    fn read_rows(&self) -> Result<Vec<PaymentRow>, InputError> {
-        let (rows, path) = (read_payments(&self.transfers)?, self.transfers.display());
-        check_links(&rows).blame_input(&path)?;
-        let (count, total) = (rows.len(), sum_amounts(&rows));
+    fn read_payment_file(&self) -> Result<PaymentFile, InputError> {
+        let (bytes, path) = (read_file(&self.transfers)?, self.transfers.display());
+        let file = PaymentFile::parse(&bytes, self.expect_total).blame_input(&path)?;
+        let count = file.rows().len();
         let expected_count = self.expect_rows.unwrap_or(count);
         ensure_input!(
             count == expected_count,
             "{path} has {count} rows, but --expect-rows is {expected_count}"
         );
-        let expected_total = self.expect_total.unwrap_or(total);
-        ensure_input!(
-            total == expected_total,
-            "the amounts in {path} sum to {total}, but --expect-total is {expected_total}"
-        );
-        Ok(rows)
+        Ok(file)
     }
 
-    async fn read_journals(
+    fn create_options(&self, file: &PaymentFile) -> Result<RunOptions, InputError> {
+        let retention_start_ms = self.key_retention_days.map_or(0, |days| {
+            let retention = Duration::from_hours(24) * days.into();
+            get_unix_time_ms().saturating_sub(retention.as_millis() as u64)
+        });
+        let intent = Intent {
+            name: file.select_run(self.key.clone()).blame_input(self.transfers.display())?,
+            is_repeat: self.repeat,
+            skips_paid: self.skip_paid,
+            earliest_payment_ms: if self.ignore_pruned_keys {
+                u64::MAX
+            } else {
+                retention_start_ms
+            },
+        };
+        Ok(RunOptions {
+            intent,
+            nonce: rand::random(),
+            is_dry_run: self.dry_run,
+            allows_partial: self.allow_partial,
+            concurrency: self.concurrency.map(usize::from),
+            timeout: self.timeout,
+        })
+    }
+
+    async fn import_journals(
         &self,
         session: &Session,
-        client: &Client,
-        member: MemberIndex,
-        payments: &[Payment],
-    ) -> anyhow::Result<JournalRecords> {
-        if self.key.is_some() {
-            return Ok(JournalRecords::default());
-        }
+        context: &PaymentContext,
+        file: &PaymentFile,
+    ) -> anyhow::Result<()> {
         let default_path =
-            self.transfers.canonicalize().map(|it| it.with_added_extension("journal"));
+            self.transfers.canonicalize().map(|path| path.with_added_extension("journal"));
         let (timeout, is_dry_run, is_repeat) = (self.timeout, self.dry_run, self.repeat);
-        let reader = JournalReader { client, member, payments, timeout, is_dry_run, is_repeat };
+        let reader = JournalReader { context, rows: file.rows(), timeout, is_dry_run, is_repeat };
         let registry = session.state_directory.join("submitted");
         reader.read_journals(self.journal.clone().or(default_path.ok()), &registry).await
     }
 
-    fn select_run(
+    async fn describe_failure(
         &self,
-        earlier: &EarlierRuns,
-        payments: &[Payment],
-        height: Height,
-    ) -> Result<Run, Ambiguity> {
-        if self.repeat {
-            return earlier.select_repeat(payments, height);
-        }
-        let run = earlier.select_run(payments, describe_first_run(payments, self.get_scope()));
-        if !self.skip_paid {
-            earlier.check_similar_rows(payments, run)?;
-            earlier.check_overlap(payments, run)?;
-        }
-        Ok(run)
-    }
-
-    fn check_history(&self, submitter: &Submitter, is_all_paid: bool) -> anyhow::Result<()> {
-        let has_gap = submitter.get_status().gap_end_ms.is_some();
-        ensure!(
-            !has_gap || is_all_paid || self.retention.ignore_pruned_keys,
-            "nothing was paid now: the validators have pruned rows that this member submitted \
-             within the key retention, so rows of this file may be paid. Check an archive, and \
-             then give --ignore-pruned-keys"
-        );
-        Ok(())
-    }
-
-    fn select_concurrency(&self, request_count: usize, prediction: &Prediction) -> usize {
-        if self.concurrency.is_some() || request_count <= MAX_SEQUENTIAL_REQUESTS {
-            return self.concurrency.map_or(1, usize::from);
-        }
-        let Some(account) = prediction.uncovered_account else { return UNORDERED_CONCURRENCY };
-        tracing::info!(
-            "the debits of account {account} exceed its balance, so the order of the rows matters; \
-             sending one request at a time"
-        );
-        1
-    }
-}
-
-impl RunSender<'_> {
-    async fn send_requests(
-        &self,
-        requests: &[Vec<&Payment>],
-        concurrency: usize,
-        report: &mut Report,
-    ) -> anyhow::Result<()> {
-        let progress = create_progress_bar(requests.iter().flatten().map(|it| it.rows.len()).sum());
-        // After a request without a receipt, later ones are not signed: they may depend on it.
-        let is_stopped = Cell::new(false);
-        let sends = requests.iter().take_while(|_| !is_stopped.get()).map(async |payments| {
-            let start = Instant::now();
-            let submissions = payments.iter().map(|payment| self.create_submission(payment));
-            let result = self.submitter.submit_request(submissions.collect(), self.timeout).await;
-            (payments, result, start.elapsed().as_micros() as u64)
-        });
-        let mut results = stream::iter(sends).buffered(concurrency);
-        while let Some((payments, result, latency_us)) = results.next().await {
-            let (resolutions, request_ids) = result?;
-            for (payment, resolution) in payments.iter().zip(resolutions) {
-                progress.inc(payment.rows.len() as u64);
-                if let Some(Resolution::Saved(record)) = resolution {
-                    let is_saved_earlier = !request_ids.contains(&record.request_id);
-                    report.set_record(payment, &record, is_saved_earlier, latency_us);
-                } else {
-                    let is_expired = resolution == Some(Resolution::Expired);
-                    report.set_status(
-                        payment,
-                        if is_expired { RowStatus::Expired } else { RowStatus::Unknown },
-                    );
-                    is_stopped.set(true);
-                }
+        context: &PaymentContext,
+        result: &RunResult,
+        failure_count: usize,
+    ) -> String {
+        let failure =
+            format!("{failure_count} of {} rows have no `applied` receipt", result.rows.len());
+        let flags = format_flags(Some(&result.name), false, false);
+        let cause = match &result.end {
+            RunEnd::Partial => {
+                return "nothing was paid now, because some rows would be rejected. Correct them and \
+                        submit the whole file again, or give --allow-partial to pay the others"
+                    .to_owned();
             }
-        }
-        progress.finish_and_clear();
-        Ok(())
-    }
-
-    /// Any use of the key after the one that this run has seen counts as this run's.
-    fn create_submission(&self, payment: &Payment) -> Submission {
-        let record = self.earlier.records.get(&payment.key);
-        let first_height = record.map_or(Height(0), |record| record.height.next());
-        Submission::for_run(payment.key, payment.call.clone(), self.run, first_height)
+            RunEnd::Finished => {
+                return format!(
+                    "{failure}. Correct them, and submit the file of --rejected, or the whole file \
+                     with {flags}"
+                );
+            }
+            RunEnd::Expired => {
+                format!("a request expired; {}", advise_on_expiry(context.ledger.client()).await)
+            }
+            RunEnd::Unknown(cause) => cause.clone(),
+            RunEnd::Failed(error) => error.to_string(),
+        };
+        format!("{failure}; to continue the run, repeat this command with {flags}. Cause: {cause}")
     }
 }

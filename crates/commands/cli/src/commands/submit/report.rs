@@ -6,36 +6,20 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 use serde_json::json;
 use silverbrook_cli_support::output_guard::has_header;
-use silverbrook_submitter::CallRecord;
-use silverbrook_types::{Height, Outcome};
+use silverbrook_runs::{
+    Payer, PaymentFile, PaymentRow, REJECTED_COLUMNS, RowState, RunResult, explain_rejection,
+    format_time,
+};
+use silverbrook_types::Outcome;
 
-use super::payment::Payment;
-use crate::commands::transfer::explain_rejection;
 use crate::error::InputError;
 use crate::files::OutputFile;
 use crate::submitter::print_payment_result;
 use crate::table::receipts::{RowStatus, write_receipts};
-use crate::table::transfers::PaymentRow;
 use crate::table::write_rows;
 
 /// Rejected rows beyond this many are only counted in the log.
 const MAX_LOGGED_REJECTIONS: usize = 20;
-const REPORT_COLUMNS: [&str; 12] = [
-    "line",
-    "from",
-    "to",
-    "amount",
-    "reference",
-    "linked",
-    "status",
-    "reason",
-    "paid_now",
-    "time",
-    "height",
-    "index",
-];
-const REJECTED_COLUMNS: [&str; 7] =
-    ["from", "to", "amount", "reference", "linked", "source_line", "reason"];
 
 #[derive(clap::Args)]
 pub struct OutputArguments {
@@ -45,7 +29,7 @@ pub struct OutputArguments {
     /// Write each row with its line, status, reason, time and position
     #[arg(long, value_name = "CSV")]
     report: Option<PathBuf>,
-    /// Write the rejected rows with their reasons, ready to correct and submit
+    /// Write the rejected rows with their reasons and their run, ready to correct and submit
     #[arg(long, value_name = "CSV")]
     rejected: Option<PathBuf>,
 }
@@ -55,189 +39,159 @@ pub struct OutputFiles(Vec<(OutputFile, Writer)>);
 
 type Writer = fn(&Report, &mut OutputFile) -> csv::Result<()>;
 
-pub struct Report {
-    rows: Vec<RowResult>,
-    is_dry_run: bool,
-}
-
-struct RowResult {
-    row: PaymentRow,
-    status: RowStatus,
-    /// The expected outcome of a row that was not sent.
-    prediction: Option<Outcome>,
-    timestamp_ms: u64,
-    is_saved_earlier: bool,
+pub struct Report<'a> {
+    pub file: &'a PaymentFile,
+    pub result: &'a RunResult,
+    pub is_dry_run: bool,
 }
 
 impl OutputArguments {
-    pub fn create_files(&self) -> Result<OutputFiles, InputError> {
-        let outputs: [(_, _, Writer); 3] = [
-            (&self.receipts, "row,status,", Report::write_receipts),
-            (&self.report, "line,from,to,amount,reference,linked,status,", Report::write_report),
-            (
-                &self.rejected,
-                "from,to,amount,reference,linked,source_line,",
-                Report::write_rejected_rows,
-            ),
+    /// The report of a dry run never replaces that of a payment.
+    pub fn create_files(&self, is_dry_run: bool) -> Result<OutputFiles, InputError> {
+        let report_headers =
+            [true, is_dry_run].map(|is_dry_run| list_report_columns(is_dry_run)[..9].join(","));
+        let outputs: [(_, &[String], Writer); 3] = [
+            (&self.receipts, &["row,status,".to_owned()], |report, file| {
+                report.write_receipts(file)
+            }),
+            (&self.report, &report_headers, |report, file| report.write_report(file)),
+            (&self.rejected, &[REJECTED_COLUMNS[..6].join(",")], |report, file| {
+                report.file.write_rejected_rows(report.result, file)
+            }),
         ];
-        let files = outputs.into_iter().filter_map(|(path, header, writer)| {
-            Some(
-                OutputFile::create(path.as_deref()?, has_header(header)).map(|file| (file, writer)),
-            )
+        let files = outputs.into_iter().filter_map(|(path, headers, writer)| {
+            let is_earlier_output =
+                |bytes: &[u8]| headers.iter().any(|header| has_header(header)(bytes));
+            Some(OutputFile::create(path.as_deref()?, is_earlier_output).map(|file| (file, writer)))
         });
         files.try_collect().map(OutputFiles)
     }
 }
 
-impl Report {
-    /// Every row starts as not sent.
-    pub fn new(rows: Vec<PaymentRow>, is_dry_run: bool) -> Self {
-        let create_result = |row| RowResult {
-            row,
-            status: RowStatus::Refused,
-            prediction: None,
-            timestamp_ms: 0,
-            is_saved_earlier: false,
-        };
-        Self { rows: rows.into_iter().map(create_result).collect(), is_dry_run }
-    }
-
-    pub fn set_record(
-        &mut self,
-        payment: &Payment,
-        record: &CallRecord,
-        is_saved_earlier: bool,
-        latency_us: u64,
-    ) {
-        let outcomes = (record.first_index..).zip(&record.outcomes);
-        for (result, (index, &outcome)) in self.rows[payment.rows.clone()].iter_mut().zip(outcomes)
-        {
-            result.status = RowStatus::Saved { outcome, height: record.height, index, latency_us };
-            (result.timestamp_ms, result.is_saved_earlier) =
-                (record.timestamp_ms, is_saved_earlier);
-        }
-    }
-
-    pub fn set_status(&mut self, payment: &Payment, status: RowStatus) {
-        self.rows[payment.rows.clone()]
-            .iter_mut()
-            .for_each(|result| (result.status, result.prediction) = (status, None));
-    }
-
-    /// Marks the rows as due, in place of any earlier rejection.
-    pub fn set_prediction(&mut self, payment: &Payment, outcomes: &[Outcome]) {
-        for (result, &outcome) in self.rows[payment.rows.clone()].iter_mut().zip(outcomes) {
-            (result.status, result.prediction) = (RowStatus::Refused, Some(outcome));
-            (result.timestamp_ms, result.is_saved_earlier) = (0, false);
-        }
-    }
-
-    pub fn has_status(&self, status: RowStatus) -> bool {
-        self.rows.iter().any(|result| result.status == status)
-    }
-
+impl Report<'_> {
     /// Writes the files and the summary. Returns the number of rows that did not apply.
-    pub fn publish(&self, path: &Path, files: OutputFiles, read_height: Height) -> usize {
+    pub fn publish(&self, path: &Path, files: OutputFiles) -> usize {
+        let name = &self.result.name;
         for (mut file, write) in files.0 {
             let written = write(self, &mut file).map_err(anyhow::Error::from);
             if let Err(error) = written.and_then(|()| file.commit()) {
-                tracing::error!(
-                    "{error:#}; a rerun without --repeat writes the file and pays nothing twice"
-                );
+                tracing::error!("{error:#}; a retry of the run {name} writes the file");
             }
         }
-        let rejections = self.rows.iter().filter_map(|it| Some((it, it.describe_rejection()?)));
-        for (result, rejection) in rejections.take(MAX_LOGGED_REJECTIONS) {
-            tracing::warn!("{}: line {}: {rejection}", path.display(), result.row.line_number);
+        let rejections = self.iterate_rows().filter_map(|(row, state)| {
+            Some((row.line_number, row.describe_rejection(state.get_outcome()?)?))
+        });
+        for (line_number, rejection) in rejections.take(MAX_LOGGED_REJECTIONS) {
+            tracing::warn!("{}: line {line_number}: {rejection}", path.display());
         }
-        let paid = self.rows.iter().filter(|result| result.is_paid_now());
-        let (paid_count, paid_amount) = (paid.clone().count(), sum_amounts(paid.map(|it| &it.row)));
-        let earlier_count = self.rows.iter().filter(|result| result.is_saved_earlier).count();
-        let summary = match paid_count {
-            0 => "nothing was paid now".to_owned(),
-            _ => format!("{paid_count} rows with a total of {paid_amount} were paid now"),
+        let (paid_count, paid_amount) = self.sum_rows(is_paid_now);
+        let (due_count, due_amount) = self.sum_rows(is_due);
+        let (skipped_count, _) = self.sum_rows(|state| state.get_payer() == Some(Payer::Other));
+        let (earlier_count, _) = self.sum_rows(|state| {
+            matches!(state, RowState::Saved { payer: Payer::ThisRun | Payer::Other, .. })
+        });
+        let summary = match self.is_dry_run {
+            true => format!("{due_count} rows with a total of {due_amount} would be paid"),
+            false => format!("{paid_count} rows with a total of {paid_amount} were paid now"),
         };
-        if earlier_count > 0 {
-            tracing::warn!(
-                "{summary}: {earlier_count} rows were saved by an earlier run, and were not sent \
-                 again. --repeat pays a file's rows again"
-            );
+        match earlier_count {
+            0 => tracing::info!("{summary}"),
+            _ => tracing::warn!(
+                "{summary}; {earlier_count} rows were saved earlier, and are not sent again"
+            ),
         }
-        let statuses = self.rows.iter().map(|result| self.get_status_name(result));
+        let statuses = self.result.rows.iter().map(|&state| self.get_status_name(state));
         let counts: BTreeMap<_, _> = statuses.counts().into_iter().collect();
-        let heights = self.rows.iter().filter_map(|result| Some(result.status.get_position()?.0));
-        let result = json!({
+        let positions =
+            self.result.rows.iter().filter_map(|&state| convert_state(state).get_position());
+        let mut result = json!({
             "dry_run": self.is_dry_run,
-            "rows": self.rows.len(),
-            "total_amount": sum_amounts(self.rows.iter().map(|it| &it.row)).to_string(),
+            "run": name.to_string(),
+            "rows": self.result.rows.len(),
+            "total_amount": self.file.sum_amounts().to_string(),
             "statuses": counts,
             "paid_now": paid_count,
             "paid_now_amount": paid_amount.to_string(),
             "saved_earlier": earlier_count,
-            "height": if self.is_dry_run { read_height } else { heights.max().unwrap_or_default() },
+            "paid_outside_run": skipped_count,
+            "height": positions.max().unwrap_or_default().0,
         });
+        if self.is_dry_run {
+            result["height"] = json!(self.result.height);
+            result["would_pay"] = due_count.into();
+            result["would_pay_amount"] = due_amount.to_string().into();
+        }
         print_payment_result(&result, &summary);
-        self.rows.len() - counts.get(Outcome::Applied.as_str()).unwrap_or(&0)
+        self.result.rows.len() - counts.get(Outcome::Applied.as_str()).unwrap_or(&0)
     }
 
-    fn get_status_name(&self, result: &RowResult) -> &'static str {
-        result
-            .prediction
-            .filter(|_| self.is_dry_run)
-            .map_or(result.status.as_str(), Outcome::as_str)
+    fn iterate_rows(&self) -> impl Iterator<Item = (&PaymentRow, RowState)> {
+        self.file.rows().iter().zip(self.result.rows.iter().copied())
     }
 
-    fn write_receipts(&self, file: &mut OutputFile) -> csv::Result<()> {
-        write_receipts(file, self.rows.iter().map(|result| result.status).enumerate())
+    /// The count and the total amount.
+    fn sum_rows(&self, is_included: impl Fn(RowState) -> bool) -> (usize, u128) {
+        let rows = self.iterate_rows().filter(|&(_, state)| is_included(state));
+        rows.fold((0, 0), |(count, sum), (row, _)| {
+            (count + 1, sum + u128::from(row.transfer.amount.0))
+        })
     }
 
-    fn write_report(&self, file: &mut OutputFile) -> csv::Result<()> {
-        let rows = self.rows.iter().map(|result| {
-            let time = jiff::Timestamp::from_millisecond(result.timestamp_ms as i64).ok();
-            let time = time.filter(|_| result.timestamp_ms > 0).map(|time| format!("{time:.3}"));
-            let outcome = (self.get_status_name(result), result.get_reason(), result.is_paid_now());
-            (
-                result.row.line_number,
-                result.row.format_cells(),
-                outcome,
-                time,
-                result.status.get_position().unzip(),
-            )
-        });
-        write_rows(file, &REPORT_COLUMNS, rows)
-    }
-
-    fn write_rejected_rows(&self, file: &mut OutputFile) -> csv::Result<()> {
-        let rows = self.rows.iter().filter_map(|result| {
-            Some((result.row.format_cells(), result.row.line_number, result.describe_rejection()?))
-        });
-        write_rows(file, &REJECTED_COLUMNS, rows)
-    }
-}
-
-impl RowResult {
-    fn get_outcome(&self) -> Option<Outcome> {
-        if let RowStatus::Saved { outcome, .. } = self.status {
-            Some(outcome)
-        } else {
-            self.prediction
+    fn get_status_name(&self, state: RowState) -> &'static str {
+        match state {
+            RowState::Unsent(outcome) if self.is_dry_run => outcome.as_str(),
+            state => convert_state(state).as_str(),
         }
     }
 
-    fn get_reason(&self) -> Option<String> {
-        explain_rejection(&self.row.transfer, self.get_outcome()?)
+    fn write_receipts(&self, file: &mut OutputFile) -> csv::Result<()> {
+        write_receipts(file, self.result.rows.iter().map(|&state| convert_state(state)).enumerate())
     }
 
-    fn describe_rejection(&self) -> Option<String> {
-        Some(format!("{}: {}", self.get_outcome()?.as_str(), self.get_reason()?))
-    }
-
-    fn is_paid_now(&self) -> bool {
-        !self.is_saved_earlier
-            && matches!(self.status, RowStatus::Saved { outcome: Outcome::Applied, .. })
+    fn write_report(&self, file: &mut OutputFile) -> csv::Result<()> {
+        let rows = self.iterate_rows().map(|(row, state)| {
+            let time = match state {
+                RowState::Saved { time, .. } => Some(format_time(time.timestamp_ms)),
+                _ => None,
+            };
+            let reason =
+                state.get_outcome().and_then(|outcome| explain_rejection(&row.transfer, outcome));
+            let outcome = match self.is_dry_run && is_due(state) {
+                true => ("would_apply", reason, true),
+                false => (self.get_status_name(state), reason, is_paid_now(state)),
+            };
+            let position = convert_state(state).get_position().unzip();
+            (row.line_number, row.format_cells(), outcome, time, position)
+        });
+        write_rows(file, &list_report_columns(self.is_dry_run), rows)
     }
 }
 
-pub fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a PaymentRow>) -> u128 {
-    rows.into_iter().map(|row| u128::from(row.transfer.amount.0)).sum()
+fn list_report_columns(is_dry_run: bool) -> Vec<&'static str> {
+    let row = ["line", "from", "to", "amount", "reference", "linked"];
+    let payment = if is_dry_run { "would_pay" } else { "paid_now" };
+    [row, ["status", "reason", payment, "time", "height", "index"]].concat()
+}
+
+fn convert_state(state: RowState) -> RowStatus {
+    match state {
+        RowState::Saved { outcome, time, index, payer } => {
+            let latency_us = match payer {
+                Payer::ThisCommand { latency } => latency.as_micros() as u64,
+                Payer::ThisRun | Payer::Other => 0,
+            };
+            RowStatus::Saved { outcome, height: time.height, index, latency_us }
+        }
+        RowState::Unsent(_) => RowStatus::Refused,
+        RowState::Expired => RowStatus::Expired,
+        RowState::Unknown => RowStatus::Unknown,
+    }
+}
+
+fn is_paid_now(state: RowState) -> bool {
+    matches!(state.get_payer(), Some(Payer::ThisCommand { .. }))
+}
+
+fn is_due(state: RowState) -> bool {
+    state == RowState::Unsent(Outcome::Applied)
 }

@@ -22,6 +22,7 @@ use walkdir::WalkDir;
 
 use crate::gateway::{COMMAND, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+use crate::settlement::read_positions;
 
 /// Keeps an empty directory in Git, and is not copied.
 const PLACEHOLDER_NAME: &str = ".gitkeep";
@@ -181,10 +182,18 @@ fn ledger_resumes_with_its_history_and_repeats_no_payment() {
     let Fixtures { workspace, expected, .. } = &fixtures;
     let devnet = fixtures.resume_ledger();
 
-    workspace.expect_json(1, &format!("{SUBMIT} --receipts new-receipts.csv"));
-    assert_eq!(workspace.read_file("new-receipts.csv"), workspace.read_file("receipts.csv"));
+    // Without its journal, as on another host, the file is recognized from the ledger's history.
+    workspace.write_file("copy.csv", workspace.read_file("payments.csv"));
+    workspace.expect_error(2, &SUBMIT.replace("payments", "copy"), "by release 1");
+    let flags = workspace.expect_advice(SUBMIT, "retry");
+    workspace.expect_json(1, &format!("{SUBMIT} {flags} --receipts new-receipts.csv"));
+    assert_eq!(
+        read_positions(workspace, "new-receipts.csv"),
+        read_positions(workspace, "receipts.csv")
+    );
     workspace.write_file("payments.csv", "from,to,amount,reference\n0,2,10,1\n");
-    assert_eq!(workspace.expect_json(0, SUBMIT)["saved_earlier"], 1);
+    let flags = workspace.expect_advice(SUBMIT, "as paid");
+    assert_eq!(workspace.expect_json(0, &format!("{SUBMIT} {flags}"))["saved_earlier"], 1);
     fs::remove_file(workspace.get_path("payments.csv.journal/request-000000")).unwrap();
     workspace.expect_error(1, SUBMIT, "request-000000 is missing");
     let (gateway, caller) = start_gateway(workspace, RESTART);

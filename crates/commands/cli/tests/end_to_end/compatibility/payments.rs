@@ -26,12 +26,16 @@ fn ledger_of_release_2_resumes_and_pays_each_interrupted_command_once() {
     assert_contains(&post_desk_transfer(workspace, RESTART), &expected["payments"]["call"]);
     let (_gateway, caller) = start_gateway(workspace, RESTART);
     assert_contains(&caller.post_json("/v1/accounts", "open", ""), &expected["opened"]);
-    let pending_height = workspace.expect_json(0, PENDING_TRANSFER)["height"].as_u64().unwrap();
+    let retry_command = |code, command: &str| {
+        let flags = workspace.expect_advice(command, "retry");
+        workspace.expect_json(code, &format!("{} {flags}", command.trim_end_matches(" --repeat")))
+    };
+    let pending_height = retry_command(0, PENDING_TRANSFER)["height"].as_u64().unwrap();
     assert_eq!(pending_height + 1, expected["height"]);
     for (command, code, paid_count) in
         [(SUBMIT, 1, 0), (REPEATED_SUBMIT, 0, 0), (HALF_PAID_SUBMIT, 0, 6)]
     {
-        assert_eq!(workspace.expect_json(code, command)["paid_now"], paid_count, "{command}");
+        assert_eq!(retry_command(code, command)["paid_now"], paid_count, "{command}");
     }
     check_continuation(&fixtures, &devnet, "0,8999999999999978128\n1,21352\n2,613\n3,0\n4,7\n");
 }

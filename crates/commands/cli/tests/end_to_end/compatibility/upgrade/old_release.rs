@@ -74,7 +74,7 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
         submit.send_signal(Signal::KILL);
         submit.wait_for_exit();
         run.bench.wait_for_exit();
-        run.workspace.expect_json(0, SUBMIT);
+        run.workspace.expect_json(0, &format!("{SUBMIT} --skip-paid"));
         // Aggregation takes ten times as long as the rest of a run.
         if seed % 5 == 0 {
             audit_ledger(&run.workspace);

@@ -1,0 +1,46 @@
+//! `runs`: the runs that `submit` has paid for a member.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use silverbrook_runs::{RunSummary, format_time};
+use silverbrook_types::MemberIndex;
+
+use crate::arguments::parse_seconds;
+use crate::files::print_json;
+use crate::paying::PaymentContext;
+use crate::session::LedgerArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// With --cluster, the member that paid
+    #[arg(long, value_name = "INDEX")]
+    member: Option<MemberIndex>,
+    /// For each read
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let session = self.ledger.open_session()?;
+        let signer = session.load_signer(self.member)?;
+        let PaymentContext { ledger, index, .. } =
+            PaymentContext::open(&session, &signer, self.timeout)?;
+        let height = index.synchronize_runs(&ledger).await?.height;
+        let runs: Value = index.list_runs()?.iter().map(describe_run).collect();
+        print_json(&json!({ "runs": runs, "height": height }))
+    }
+}
+
+fn describe_run(run: &RunSummary) -> Value {
+    json!({
+        "run": run.name.to_string(),
+        "paid_rows": run.row_count,
+        "paid_amount": run.amount.to_string(),
+        "first_time": format_time(run.first_timestamp_ms),
+        "last_time": format_time(run.last_timestamp_ms),
+    })
+}

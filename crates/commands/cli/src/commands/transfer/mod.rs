@@ -1,0 +1,304 @@
+//! `transfer`: one transfer, or a linked group.
+
+mod pending;
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{anyhow, bail};
+use serde_json::{Value, json};
+use silverbrook_api::Cursor;
+use silverbrook_client::{DEFAULT_EXPIRY, ProofFile, RequestSigner};
+use silverbrook_runs::{
+    CallEnd, CallOptions, Doubt, Ledger, RunError, SavedCall, check_keyed_call, compute_call_key,
+    explain_rejection, finish_call, pay_call,
+};
+use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
+use silverbrook_types::{
+    AccountId, Amount, Call, Lane, MemberIndex, Operation, Outcome, Reference, SignedRequest,
+    Transfer, encode,
+};
+use tokio::time::Instant;
+
+use self::pending::{PendingFile, find_paid_command};
+use crate::arguments::parse_seconds;
+use crate::error::{InputContext, InputError};
+use crate::files::OutputFile;
+use crate::paying::{PaymentContext, convert_error};
+use crate::session::{LedgerArguments, Session};
+use crate::submitter::{
+    CommandSubmitter, RetentionArguments, advise_on_expiry, print_payment_result,
+};
+
+#[derive(clap::Args)]
+#[command(allow_negative_numbers = true)]
+pub struct Arguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// The account to debit
+    #[arg(long, value_name = "ID")]
+    from: AccountId,
+    /// The account to credit
+    #[arg(long, value_name = "ID")]
+    to: AccountId,
+    /// Whole credits
+    #[arg(long, value_name = "N")]
+    amount: Amount,
+    /// Your own identifier of up to 35 characters, which statements show
+    #[arg(long, value_name = "TEXT", default_value = "0")]
+    reference: Reference,
+    /// A further transfer that applies together with the others or not at all. May be repeated
+    #[arg(long, value_name = "FROM:TO:AMOUNT", value_parser = parse_link)]
+    link: Vec<(AccountId, AccountId, Amount)>,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+/// The options of a command that sends one request.
+#[derive(clap::Args)]
+pub struct SubmissionArguments {
+    /// With --cluster, the member that signs [default for a transfer: the owner of --from]
+    #[arg(long, value_name = "INDEX")]
+    pub member: Option<MemberIndex>,
+    /// An idempotency key, as for the gateway. A rerun with it returns the first result, from any host
+    #[arg(long)]
+    key: Option<IdempotencyKey>,
+    /// With a new --key: this is a new payment, although it resembles an earlier one
+    #[arg(long, requires = "key")]
+    repeat: bool,
+    /// This is a retry: if it resembles an earlier payment, return that one's result
+    #[arg(long, conflicts_with = "repeat")]
+    skip_paid: bool,
+    /// Save the receipt, which `verify` checks offline
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// Report `unknown` after this long. The request expires after three quarters of it, or 60 s
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    timeout: Duration,
+    #[command(flatten)]
+    retention: RetentionArguments,
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Self { ledger, from, to, amount, reference, link, submission } = self;
+        let session = ledger.open_session()?;
+        let signer = session.load_debit_signer(submission.member, from, submission.timeout).await?;
+        let mut call = Call::default();
+        for (index, &(from, to, amount)) in [(from, to, amount)].iter().chain(&link).enumerate() {
+            let transfer = Transfer { from, to, amount, reference: 0, linked: index < link.len() };
+            call.push_transfer(transfer, reference.clone());
+        }
+        submission.submit_call(&session, &signer, call).await
+    }
+}
+
+impl SubmissionArguments {
+    /// Prints the result, and fails unless every operation applied.
+    pub async fn submit_call(
+        &self,
+        session: &Session,
+        signer: &RequestSigner,
+        call: Call,
+    ) -> anyhow::Result<()> {
+        let is_own_receipt = |bytes: &[u8]| {
+            self.key.iter().any(|key| ProofFile::holds_call(bytes, key.compute_digest()))
+        };
+        let create_file = |path| OutputFile::create(path, is_own_receipt);
+        let receipt_file = self.receipt.as_deref().map(create_file).transpose()?;
+        signer.check_operations(call.operations.clone()).blame_input("cannot sign")?;
+        let context = PaymentContext::open(session, signer, self.timeout)?;
+        let PaymentContext { ledger, index, .. } = &context;
+        let _lock = match self.key {
+            None => context.lock_call(compute_call_key(&call), self.timeout).await?,
+            Some(_) => None,
+        };
+        let (pending_file, interrupted) =
+            find_paid_command(session, ledger, &call, self.timeout).await?.unzip();
+        let mut result = json!({
+            "status": "unknown", "height": null, "index": null, "member": signer.member(), "request_id": null,
+        });
+        let end = match (interrupted.filter(|_| !self.repeat), &self.key) {
+            (Some(saved), _) if self.skip_paid => CallEnd::SavedEarlier(saved),
+            (Some(saved), _) => {
+                return Err(convert_error(Doubt::from_unreported_call(&saved, &call).into()));
+            }
+            (None, Some(key)) => {
+                self.send_with_key(session, signer, &context, key, &call, &mut result).await?
+            }
+            (None, None) => self.send_without_key(&context, &call, &mut result).await?,
+        };
+        let failure = match &end {
+            CallEnd::Unknown(cause) => Some(cause.clone()),
+            CallEnd::Expired => {
+                result["status"] = "expired".into();
+                let advice = advise_on_expiry(ledger.client()).await;
+                Some(format!("the request expired and never executes; {advice}"))
+            }
+            CallEnd::Saved(saved) => describe_result(saved, false, &call, &mut result),
+            CallEnd::SavedEarlier(saved) => describe_result(saved, true, &call, &mut result),
+        };
+        print_payment_result(
+            &result,
+            failure.as_deref().unwrap_or("the request is paid (applied)"),
+        );
+
+        // The exit code reports the transfer: a failure below would invite a second payment.
+        if let Err(error) = finish_call(ledger, index, &call, &end).await {
+            tracing::warn!("after the result: {error}");
+        }
+        if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
+            pending_file.into_iter().for_each(PendingFile::remove);
+            if let Some(file) = receipt_file
+                && let Err(error) = self.write_receipt(file, &context, saved).await
+            {
+                tracing::error!("{error:#}; fetch the receipt with `silverbrook request`");
+            }
+        }
+        failure.map_or(Ok(()), |message| Err(anyhow!(message)))
+    }
+
+    async fn send_with_key(
+        &self,
+        session: &Session,
+        signer: &RequestSigner,
+        PaymentContext { ledger, index, .. }: &PaymentContext,
+        key: &IdempotencyKey,
+        call: &Call,
+        result: &mut Value,
+    ) -> anyhow::Result<CallEnd> {
+        let config = self.retention.create_config(Lane::Keys, self.get_expiry());
+        let CommandSubmitter { submitter, .. } = &CommandSubmitter::start(session, signer, config)?;
+        if let Err(error) = submitter.synchronize_cache(self.timeout).await {
+            return Ok(advise_retry(error));
+        }
+        let similar = check_keyed_call(ledger, index, call, self.repeat, self.skip_paid).await;
+        if let Some(similar) = similar.transpose() {
+            // The key's own record decides before any resemblance.
+            match submitter.find_call(key, self.timeout).await {
+                Ok(Some(_)) => {}
+                Ok(None) => return convert_end(similar.map(CallEnd::SavedEarlier)),
+                Err(error) => return Ok(advise_retry(error)),
+            }
+        }
+        let submissions = vec![Submission::new(key, call.clone())];
+        let (mut resolutions, request_ids) =
+            submitter.submit_request(submissions, self.timeout).await?;
+        result["request_id"] = json!(request_ids.last());
+        Ok(match resolutions.remove(0) {
+            Some(Resolution::Saved(record)) if request_ids.contains(&record.request_id) => {
+                CallEnd::Saved(SavedCall::from(&*record))
+            }
+            Some(Resolution::Saved(record)) => CallEnd::SavedEarlier(SavedCall::from(&*record)),
+            Some(Resolution::Expired) => CallEnd::Expired,
+            Some(Resolution::Conflict(_)) => {
+                bail!(InputError(
+                    "--key was used for other operations, so nothing was paid now".to_owned()
+                ))
+            }
+            Some(Resolution::Pruned) => CallEnd::Unknown(
+                "nothing was sent, because --key may have been paid before the key retention, in \
+                 history that the validators have pruned, or by release 1. Check a statement or an \
+                 archive, and if it is unpaid, give a new UUIDv7 as --key"
+                    .to_owned(),
+            ),
+            Some(Resolution::LimitExceeded { .. }) => unreachable!("the submission has no limit"),
+            None => advise_retry(format!("no result within {:?}", self.timeout)),
+        })
+    }
+
+    async fn send_without_key(
+        &self,
+        PaymentContext { ledger, index, .. }: &PaymentContext,
+        call: &Call,
+        result: &mut Value,
+    ) -> anyhow::Result<CallEnd> {
+        let (expiry, deadline) = (self.get_expiry(), Instant::now() + self.timeout);
+        let options = CallOptions { skips_paid: self.skip_paid, expiry, deadline };
+        let mut last_request = None;
+        let log_request = |signed: SignedRequest| {
+            result["request_id"] = json!(signed.request.key.id);
+            let signed_request = last_request.insert(hex::encode(encode(&signed)));
+            tracing::info!(%signed_request, "submitting");
+        };
+        let end = convert_end(pay_call(ledger, index, call, options, log_request).await)?;
+        if let CallEnd::Unknown(_) = end {
+            result["signed_request"] = last_request.into();
+        }
+        Ok(end)
+    }
+
+    async fn write_receipt(
+        &self,
+        file: OutputFile,
+        PaymentContext { ledger, .. }: &PaymentContext,
+        saved: &SavedCall,
+    ) -> anyhow::Result<()> {
+        let client = ledger.client();
+        let position = Cursor { height: saved.time.height, index: saved.first_index };
+        let call = client.get_call_receipt(ledger.member(), position, self.timeout).await?;
+        file.commit_bytes(&ProofFile::from_call(client.epochs(), &call).encode())
+    }
+
+    fn get_expiry(&self) -> Duration {
+        DEFAULT_EXPIRY.min(self.timeout * 3 / 4)
+    }
+}
+
+/// If the ledger cannot be read, an earlier attempt may have been applied.
+fn convert_end(end: Result<CallEnd, RunError>) -> anyhow::Result<CallEnd> {
+    match end {
+        Ok(CallEnd::Unknown(cause)) => Ok(advise_retry(cause)),
+        Err(RunError::Client(error)) => Ok(advise_retry(error)),
+        end => end.map_err(convert_error),
+    }
+}
+
+fn advise_retry(cause: impl Display) -> CallEnd {
+    CallEnd::Unknown(format!("{cause}. Repeat this command, on any host: it executes at most once"))
+}
+
+/// Fills `result`, and returns the message for a rejection.
+fn describe_result(
+    saved: &SavedCall,
+    is_saved_earlier: bool,
+    call: &Call,
+    result: &mut Value,
+) -> Option<String> {
+    let index =
+        saved.outcomes.iter().position(|&outcome| outcome != Outcome::LinkedFailed).unwrap_or(0);
+    let (outcome, status) = (saved.outcomes[index], saved.outcomes[index].as_str());
+    result["status"] = status.into();
+    result["height"] = saved.time.height.0.into();
+    result["index"] = saved.first_index.into();
+    result["request_id"] = json!(saved.request_id);
+    result["saved_earlier"] = is_saved_earlier.into();
+    match saved.outcomes[..] {
+        [Outcome::Opened(account)] => result["account"] = account.0.into(),
+        [_] => {}
+        _ => {
+            result["outcomes"] =
+                saved.outcomes.iter().map(|outcome| outcome.as_str()).collect::<Value>()
+        }
+    }
+    if is_saved_earlier {
+        tracing::warn!("this is the result of an earlier command; no second payment was made");
+    }
+    let reason = match &call.operations[index] {
+        Operation::Transfer(transfer) => explain_rejection(transfer, outcome)?,
+        Operation::OpenAccount if outcome == Outcome::QuotaExceeded => {
+            "the member has opened all accounts of its quota".to_owned()
+        }
+        Operation::OpenAccount => return None,
+    };
+    result["reason"] = reason.as_str().into();
+    Some(format!("the ledger rejected the request: {status}: {reason}"))
+}
+
+fn parse_link(text: &str) -> anyhow::Result<(AccountId, AccountId, Amount)> {
+    match text.split(':').collect::<Vec<_>>()[..] {
+        [from, to, amount] => Ok((from.parse()?, to.parse()?, amount.parse()?)),
+        _ => bail!("expected FROM:TO:AMOUNT"),
+    }
+}

@@ -1,0 +1,175 @@
+//! A [`Ledger`] that the validators serve, with every page verified.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
+use silverbrook_client::{
+    Client, ClientError, HistoryReader, LaneReader, RequestSigner, VerifiedPage, get_unix_time_ms,
+};
+use silverbrook_types::limits::MAX_PAGE_ENTRIES;
+use silverbrook_types::{
+    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart,
+    MemberIndex, Outcome, RequestKey, SignedRequest, Transfer,
+};
+
+use crate::{Ledger, LedgerTime, Page};
+
+/// Up to this many accounts are read one by one instead of with the whole table.
+const MAX_SINGLE_READS: usize = 256;
+
+pub struct ClientLedger {
+    client: Client,
+    signer: RequestSigner,
+    lanes: LaneReader,
+    history: HistoryReader,
+    timeout: Duration,
+}
+
+impl ClientLedger {
+    /// `timeout` applies to each read.
+    pub fn new(
+        client: Client,
+        signer: RequestSigner,
+        history: HistoryReader,
+        timeout: Duration,
+    ) -> Self {
+        let lanes = LaneReader::new(&client, signer.member(), Lane::Rows).with_timeout(timeout);
+        Self { client, signer, lanes, history, timeout }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The applied transfers above `after` in the heights of release 1, which are on no chain. The
+    /// page ends at a height of at most `last`.
+    async fn read_release_1_feed(
+        &self,
+        after: Height,
+        last: Height,
+    ) -> Result<Page<FeedTransfer>, ClientError> {
+        let (mut links, mut cursor, mut end) =
+            (Vec::new(), Cursor { height: after.next(), index: 0 }, last);
+        while cursor.height <= end {
+            let (to_height, limit) = (Some(end), Some(MAX_PAGE_ENTRIES));
+            let query =
+                FeedQuery { cursor: Some(cursor), to_height, limit, ..FeedQuery::default() };
+            match self.history.read_feed(self.member(), &query).await {
+                Err(ClientError::Pruned(Problem { first_height: Some(height), .. }))
+                    if height > cursor.height =>
+                {
+                    cursor = Cursor { height, index: 0 };
+                }
+                result => {
+                    let page = result?;
+                    links.extend(
+                        page.entries.into_iter().filter_map(|entry| convert_record(entry.record)),
+                    );
+                    // Further reads only complete the height in which this one ended.
+                    (cursor, end) = (page.next_cursor, end.min(page.next_cursor.height));
+                }
+            }
+        }
+        let end = LedgerTime { height: end, timestamp_ms: 0 };
+        Ok(Page { links, end, gap: None, is_caught_up: false, first_lane_height: last.next() })
+    }
+}
+
+impl Ledger for ClientLedger {
+    fn member(&self) -> MemberIndex {
+        self.signer.member()
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        get_unix_time_ms()
+    }
+
+    async fn read_lane(
+        &self,
+        after: Height,
+        wait: Duration,
+    ) -> Result<Page<KeyedRequest>, ClientError> {
+        read_kept_links(after, |start| self.lanes.read_page(start, wait)).await
+    }
+
+    async fn read_feed(
+        &self,
+        after: Height,
+        limit: Option<usize>,
+    ) -> Result<Page<FeedTransfer>, ClientError> {
+        let page = read_kept_links(after, |start| self.lanes.read_feed_page(start, limit)).await?;
+        if after.next() < page.first_lane_height {
+            return self.read_release_1_feed(after, page.first_lane_height.previous()).await;
+        }
+        Ok(page)
+    }
+
+    async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
+        if ids.len() <= MAX_SINGLE_READS {
+            let reads = ids.iter().map(|&id| self.client.get_account(id, Height(0), self.timeout));
+            return Ok(try_join_all(reads).await?.iter().map(|read| read.account()).collect());
+        }
+        let table = self.client.get_all_accounts(Height(0), self.timeout).await?;
+        Ok(ids.iter().map(|id| table.accounts().get(id.0 as usize).copied()).collect())
+    }
+
+    fn sign_calls(
+        &self,
+        calls: Vec<Call>,
+        checked_height: Height,
+        expiry_ms: u64,
+    ) -> Result<SignedRequest, ClientError> {
+        self.signer.sign_calls(calls, Lane::Rows, checked_height, expiry_ms)
+    }
+
+    async fn send_request(
+        &self,
+        request: SignedRequest,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        self.client.resolve_request(request.into(), timeout).await.map(drop)
+    }
+}
+
+/// Skips the links that more validators than may be faulty have pruned. The page proves which.
+async fn read_kept_links<T, F: Future<Output = Result<VerifiedPage<T>, ClientError>>>(
+    after: Height,
+    read_page: impl Fn(LaneStart) -> F,
+) -> Result<Page<T>, ClientError> {
+    let mut start = LaneStart { after, since_ms: 0 };
+    let VerifiedPage { page, header } = loop {
+        match read_page(start).await {
+            Err(ClientError::Pruned(problem)) if problem.min_since_ms > Some(start.since_ms) => {
+                start.since_ms = problem.min_since_ms.unwrap_or_default();
+            }
+            result => break result?,
+        }
+    };
+    let previous = LedgerTime { height: page.start.height, timestamp_ms: page.start.timestamp_ms };
+    Ok(Page {
+        links: page.links,
+        end: LedgerTime { height: header.height, timestamp_ms: header.timestamp_ms },
+        gap: Some(previous).filter(|link| link.height > after),
+        is_caught_up: page.is_caught_up,
+        first_lane_height: header.lanes.map_or(header.height.next(), |lanes| lanes.first_height),
+    })
+}
+
+/// `None` for a rejected transfer.
+fn convert_record(record: TransferRecord) -> Option<LaneLink<FeedTransfer>> {
+    let TransferFields { from, to, amount, reference, linked } = record.transfer;
+    let entry = FeedTransfer {
+        index: record.index,
+        request: RequestKey { member: record.member, id: record.request_id },
+        transfer: Transfer { from, to, amount, reference: reference.parse().ok()?, linked },
+        text_reference: None,
+        outcome: Some(Outcome::Applied).filter(|outcome| outcome.as_str() == record.status)?,
+        payee: None,
+    };
+    Some(LaneLink {
+        height: record.height,
+        timestamp_ms: record.timestamp_ms,
+        entries: vec![entry],
+    })
+}

@@ -1,0 +1,384 @@
+//! The refusal of a command that may be a retry or a new payment, with the flags for each meaning.
+
+use std::fmt;
+
+use itertools::Itertools;
+use silverbrook_types::{Call, Operation, Reference};
+
+use crate::error::Result;
+use crate::record::{SavedTransfer, Source};
+use crate::similarity::Findings;
+use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCall};
+
+/// In the flags of a [`Choice`], this stands for a name that the user has not used before.
+pub const NEW_NAME: &str = "NEW-NAME";
+const MAX_LISTED_ROWS: usize = 20;
+const MAX_LISTED_RUNS: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+pub struct Doubt {
+    cause: String,
+    details: Vec<String>,
+    pub choices: Vec<Choice>,
+}
+
+#[derive(Debug)]
+pub struct Choice {
+    pub meaning: Meaning,
+    /// They replace the command's `--key`, `--repeat` and `--skip-paid`.
+    pub flags: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Meaning {
+    /// The file is that of this run.
+    Retry(RunName),
+    /// The file is that of an older run, whose rows have recurred since.
+    OtherRetry,
+    /// The file is of rejected rows, and the rest of its run has changed since.
+    StaleRejectedRows,
+    /// The rest of a pruned run is due.
+    PrunedRemainder,
+    /// No row of the file is paid.
+    NewRun,
+    /// The file belongs to its run, and repeats no payment outside it.
+    NewRows,
+    /// The earlier payments stand for the rows that resemble them.
+    PaidRows {
+        due_count: usize,
+        due_amount: u128,
+    },
+    /// Some rows are paid, and others only resemble a payment.
+    MixedRows,
+    PaidCall,
+    NewCall,
+}
+
+/// Describes the doubts about one file.
+pub(crate) struct DoubtBuilder<'a> {
+    pub index: &'a Index,
+    pub file: &'a PaymentFile,
+    pub intent: &'a Intent,
+    pub run: &'a RunSummary,
+}
+
+impl Doubt {
+    /// An equal command was applied as `earlier`, and may have been interrupted.
+    pub fn from_unreported_call(earlier: &SavedCall, call: &Call) -> Self {
+        let transfers = call.operations.iter().filter_map(Operation::as_transfer);
+        let amount: u128 = transfers.map(|transfer| u128::from(transfer.amount.0)).sum();
+        let cause = format!(
+            "an equal command was applied on {} at height {}, with an amount of {amount}. It was \
+             interrupted, or ran on another host",
+            format_time(earlier.time.timestamp_ms),
+            earlier.time.height
+        );
+        Self::new(cause).add_call_choices(true)
+    }
+
+    pub(crate) fn from_pruned_attempt(attempt: LedgerTime) -> Self {
+        let cause = format!(
+            "an equal command was interrupted after {}, and the validators have pruned that \
+             history. Check in an archive whether it was applied",
+            format_time(attempt.timestamp_ms)
+        );
+        Self::new(cause).add_call_choices(false)
+    }
+
+    pub(crate) fn from_similar_call(index: &Index, findings: &Findings) -> Result<Self> {
+        let mut doubt = Self::new("this transfer resembles an earlier payment".to_owned());
+        doubt.add_findings(index, findings, |_| "it".to_owned())?;
+        Ok(doubt.add_call_choices(findings.is_paired()))
+    }
+
+    fn new(cause: String) -> Self {
+        Self { cause, details: Vec::new(), choices: Vec::new() }
+    }
+
+    fn add_call_choices(mut self, can_skip: bool) -> Self {
+        if can_skip {
+            self.add_choice(Meaning::PaidCall, format_flags(None, false, true));
+        }
+        self.add_new_name_choice(Meaning::NewCall);
+        self
+    }
+
+    fn add_choice(&mut self, meaning: Meaning, flags: String) {
+        self.choices.push(Choice { meaning, flags });
+    }
+
+    fn add_new_name_choice(&mut self, meaning: Meaning) {
+        self.add_choice(meaning, format!("--key={NEW_NAME} --repeat"));
+    }
+
+    /// Never adds `--repeat`, which would hide a payment that was made since the run began.
+    fn add_run_choice(&mut self, meaning: Meaning, run: &RunSummary) {
+        self.add_choice(meaning, format_flags(Some(&run.name), false, false));
+    }
+
+    /// Lists the first rows and their runs, and returns those runs.
+    fn add_findings(
+        &mut self,
+        index: &Index,
+        findings: &Findings,
+        describe_row: impl Fn(usize) -> String,
+    ) -> Result<Vec<RunSummary>> {
+        let transfers = (findings.conflicts.iter().chain(&findings.pairs))
+            .map(|(row_index, saved)| Ok((*row_index, describe_transfer(index, saved)?)));
+        let pruned = (findings.pruned.iter()).map(|(row_index, run)| {
+            Ok((*row_index, format!("a pruned row of the run {}", run.name)))
+        });
+        let lines = pruned.chain(transfers).map_ok(|(row_index, payment)| {
+            format!("{} resembles {payment}", describe_row(row_index))
+        });
+        self.add_details(lines, count_rows(findings))?;
+        let runs: Vec<_> = iterate_runs(index, findings).take(MAX_LISTED_RUNS).try_collect()?;
+        self.details.extend(runs.iter().map(describe_run));
+        Ok(runs)
+    }
+
+    fn add_details(
+        &mut self,
+        lines: impl Iterator<Item = Result<String>>,
+        line_count: usize,
+    ) -> Result<()> {
+        lines.take(MAX_LISTED_ROWS).process_results(|lines| self.details.extend(lines))?;
+        if line_count > MAX_LISTED_ROWS {
+            self.details.push(format!("and {} more", line_count - MAX_LISTED_ROWS));
+        }
+        Ok(())
+    }
+}
+
+impl DoubtBuilder<'_> {
+    pub fn describe_pruned_run(&self) -> Doubt {
+        let mut doubt = Doubt::new(format!(
+            "{}. The validators pruned those rows before this host read them",
+            describe_run(self.run)
+        ));
+        doubt.add_new_name_choice(Meaning::PrunedRemainder);
+        doubt.add_new_name_choice(Meaning::NewRun);
+        doubt
+    }
+
+    pub fn describe_gap(&self, gap: LedgerTime) -> Doubt {
+        let mut doubt = Doubt::new(format!(
+            "the validators pruned this member's runs up to {} before this host read them, so this \
+             file may be paid. Check an archive, or submit it on a host that has read them",
+            format_time(gap.timestamp_ms)
+        ));
+        let Intent { name, is_repeat, skips_paid, .. } = self.intent;
+        let flags = format_flags(name.as_ref(), *is_repeat, *skips_paid) + " --ignore-pruned-keys";
+        doubt.add_choice(Meaning::NewRows, flags.trim_start().to_owned());
+        doubt.add_new_name_choice(Meaning::PrunedRemainder);
+        doubt
+    }
+
+    /// A repeat without a name may be the retry of the last one, unless this host saw that
+    /// finish before the ledger's time `start_ms`.
+    pub fn check_repeat_is_reported(&self, outside: &Findings, start_ms: u64) -> Result<()> {
+        for run in iterate_runs(self.index, outside) {
+            let run = run?;
+            if run.is_repeat
+                && run.name.text.is_none()
+                && (run.last_timestamp_ms > start_ms || !self.index.is_reported(&run.name.id.0)?)
+            {
+                let mut doubt = Doubt::new(format!(
+                    "{}. It was a --repeat of these rows that did not finish, or ran on another host",
+                    describe_run(&run)
+                ));
+                doubt.add_run_choice(Meaning::Retry(run.name.clone()), &run);
+                doubt.add_new_name_choice(Meaning::NewRun);
+                return Err(doubt.into());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn describe_missing_rows(
+        &self,
+        missing: &[&SavedTransfer],
+        edited: &Findings,
+        outside: &Findings,
+    ) -> Result<Doubt> {
+        let mut doubt = Doubt::new(format!(
+            "{}. {} of them are changed or missing in this file",
+            describe_run(self.run),
+            missing.len()
+        ));
+        let lines = missing.iter().map(|saved| {
+            let mut rows = edited.conflicts.iter().chain(&edited.pairs);
+            let row = rows.find(|(_, other)| other.get_position() == saved.get_position());
+            let subject = row.map_or("no row".to_owned(), |(index, _)| self.describe_row(*index));
+            Ok(format!("{subject} resembles {}", describe_transfer(self.index, saved)?))
+        });
+        doubt.add_details(lines, missing.len())?;
+        doubt.add_findings(self.index, outside, |index| self.describe_row(index))?;
+        if self.file.origin.is_some() {
+            doubt.add_run_choice(Meaning::StaleRejectedRows, self.run);
+            return Ok(doubt);
+        }
+        let name = Some(&self.run.name);
+        if edited.is_paired() && outside.is_paired() {
+            let flags = format_flags(name, self.intent.is_repeat, true);
+            doubt.add_choice(self.sum_due_rows(missing, edited, outside), flags);
+        }
+        if edited.is_paired() && !outside.is_empty() {
+            doubt.add_choice(Meaning::NewRows, format_flags(name, true, true));
+        }
+        doubt.add_new_name_choice(Meaning::NewRun);
+        doubt.add_new_name_choice(Meaning::MixedRows);
+        Ok(doubt)
+    }
+
+    pub fn describe_similar_rows(
+        &self,
+        missing: &[&SavedTransfer],
+        edited: &Findings,
+        outside: &Findings,
+    ) -> Result<Doubt> {
+        let mut doubt = Doubt::new(format!(
+            "{} of {} rows resemble earlier payments",
+            count_rows(outside),
+            self.file.rows.len()
+        ));
+        let runs = doubt.add_findings(self.index, outside, |index| self.describe_row(index))?;
+        let name = self.intent.name.as_ref();
+        if !runs.is_empty() && self.run.row_count == 0 && self.file.origin.is_none() {
+            runs.iter().for_each(|run| doubt.add_run_choice(Meaning::Retry(run.name.clone()), run));
+            doubt.add_choice(Meaning::OtherRetry, "--key=ITS-NAME".to_owned());
+        }
+        if outside.is_paired() {
+            doubt.add_choice(
+                self.sum_due_rows(missing, edited, outside),
+                format_flags(name, false, true),
+            );
+        }
+        let is_one_row = outside.is_paired() && outside.pairs.len() == 1;
+        for meaning in
+            std::iter::once(Meaning::NewRows).chain((!is_one_row).then_some(Meaning::MixedRows))
+        {
+            match name {
+                Some(_) => doubt.add_choice(meaning, format_flags(name, true, !missing.is_empty())),
+                None => doubt.add_new_name_choice(meaning),
+            }
+        }
+        Ok(doubt)
+    }
+
+    /// What `--skip-paid` would pay: the file, less the run's rows that it holds and the paired ones.
+    fn sum_due_rows(
+        &self,
+        missing: &[&SavedTransfer],
+        edited: &Findings,
+        outside: &Findings,
+    ) -> Meaning {
+        let paired = edited.pairs.iter().chain(&outside.pairs).map(|(_, saved)| &**saved);
+        let get_amount = |saved: &SavedTransfer| u128::from(saved.transfer.amount.0);
+        let missing_amount: u128 = missing.iter().copied().map(get_amount).sum();
+        Meaning::PaidRows {
+            due_count: self.file.rows.len() + missing.len()
+                - self.run.row_count as usize
+                - paired.clone().count(),
+            due_amount: self.file.sum_amounts() + missing_amount
+                - self.run.amount
+                - paired.map(get_amount).sum::<u128>(),
+        }
+    }
+
+    fn describe_row(&self, row_index: usize) -> String {
+        let row = &self.file.rows[row_index];
+        format!("line {} (amount {})", row.line_number, row.transfer.amount)
+    }
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}.", self.cause)?;
+        self.details.iter().try_for_each(|line| write!(formatter, "\n  {line}"))?;
+        self.choices
+            .iter()
+            .try_for_each(|Choice { meaning, flags }| write!(formatter, "\n{meaning}: {flags}"))
+    }
+}
+
+impl fmt::Display for Meaning {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Retry(name) => {
+                return write!(formatter, "To retry or correct the run {name}, give");
+            }
+            Self::PaidRows { due_count, due_amount } => {
+                return write!(
+                    formatter,
+                    "To count those rows as paid, and pay the other {due_count} with a total of \
+                     {due_amount}, give"
+                );
+            }
+            Self::OtherRetry => "To retry another run, which `silverbrook runs` lists, give",
+            Self::StaleRejectedRows => "To finish the run, submit its whole corrected file with",
+            Self::PrunedRemainder => {
+                "To finish a pruned run, copy the rows that an archive shows as unpaid to a new file, and give"
+            }
+            Self::NewRun => "To pay all rows as a new run, give",
+            Self::NewRows => "If they are new payments, give",
+            Self::MixedRows => "If only some are paid, remove those from the file, and give",
+            Self::PaidCall => "If this is a retry of it, give",
+            Self::NewCall => "If this is a new one, give",
+        })
+    }
+}
+
+/// The flags of `submit` that say what a file is, quoted for a shell.
+pub fn format_flags(name: Option<&RunName>, is_repeat: bool, skips_paid: bool) -> String {
+    let key = name.map(|name| {
+        let text = name.to_string();
+        format!("--key={}", shlex::try_quote(&text).unwrap_or_default())
+    });
+    let flags =
+        [key.as_deref(), is_repeat.then_some("--repeat"), skips_paid.then_some("--skip-paid")];
+    flags.into_iter().flatten().join(" ")
+}
+
+/// RFC 3339, in UTC.
+pub fn format_time(timestamp_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(timestamp_ms as i64).unwrap_or_default();
+    format!("{time:.3}")
+}
+
+fn count_rows(findings: &Findings) -> usize {
+    findings.pairs.len() + findings.conflicts.len() + findings.pruned.len()
+}
+
+/// The runs in `findings`, those with the most rows first.
+fn iterate_runs(index: &Index, findings: &Findings) -> impl Iterator<Item = Result<RunSummary>> {
+    let transfers = findings.pairs.iter().chain(&findings.conflicts);
+    let ids = transfers.filter_map(|(_, saved)| saved.get_run());
+    let counts = ids.chain(findings.pruned.iter().map(|(_, run)| run.name.id)).counts();
+    let ids = counts.into_iter().sorted_by_key(|&(id, count)| (count, id.0)).rev();
+    ids.map(|(id, _)| Ok(index.read_run(id)?.summary))
+}
+
+fn describe_run(run: &RunSummary) -> String {
+    let RunSummary { name, row_count, amount, last_timestamp_ms, .. } = run;
+    let time = format_time(*last_timestamp_ms);
+    format!("the run {name} paid {row_count} rows with a total of {amount}, the last on {time}")
+}
+
+fn describe_transfer(index: &Index, saved: &SavedTransfer) -> Result<String> {
+    let source = match saved.source {
+        Source::Run(id) => format!("the run {}", index.read_run(id)?.summary.name),
+        Source::Command => "`transfer`".to_owned(),
+        Source::Release1 => "release 1".to_owned(),
+        Source::Program => "`transfer`, a gateway or another program".to_owned(),
+    };
+    let reference = match saved.get_reference() {
+        Reference::Number(0) => String::new(),
+        reference => format!(" for {:?}", reference.to_string()),
+    };
+    let (transfer, time) = (saved.transfer, format_time(saved.time.timestamp_ms));
+    Ok(format!(
+        "{} from account {} to account {}{reference}, paid on {time} by {source}",
+        transfer.amount, transfer.from, transfer.to
+    ))
+}

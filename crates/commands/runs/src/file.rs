@@ -1,0 +1,264 @@
+//! The payments CSV, and the file of rejected rows, which is one that names its run.
+
+use std::collections::HashMap;
+use std::io::Write;
+
+use itertools::Itertools;
+use silverbrook_api::create_csv_writer;
+use silverbrook_table::{Row, Schema, parse_table};
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::{
+    AccountId, Amount, Height, Outcome, Reference, Transfer, format_cell, parse_cell,
+};
+
+use crate::payment::Payment;
+use crate::{RunName, RunResult};
+
+pub const REJECTED_COLUMNS: [&str; 9] =
+    ["from", "to", "amount", "reference", "linked", "source_line", "reason", "id", "source_run"];
+const SCHEMA: Schema = Schema {
+    required: &["from", "to", "amount"],
+    optional: &["reference", "linked", "id", "offset_ms", "source_line", "reason", "source_run"],
+};
+
+/// Has at least one row, and no two payments with one id.
+pub struct PaymentFile {
+    pub(crate) rows: Vec<PaymentRow>,
+    pub(crate) payments: Vec<Payment>,
+    /// Set for a file of rejected rows.
+    pub(crate) origin: Option<Origin>,
+}
+
+/// `reference` replaces that of `transfer`.
+#[derive(Clone, Debug)]
+pub struct PaymentRow {
+    pub line_number: usize,
+    pub transfer: Transfer,
+    pub reference: Reference,
+    pub id: Option<Box<str>>,
+}
+
+/// The run that had not paid the rows of a file of rejected rows at `height`.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Origin {
+    /// `None` for a file of format version 2.
+    pub run: Option<RunName>,
+    pub height: Height,
+}
+
+impl PaymentFile {
+    /// With `expected_total`, an amount such as `1,500` is read as a whole number. Any other reading
+    /// has a lower sum, so the total confirms that one.
+    pub fn parse(bytes: &[u8], expected_total: Option<u128>) -> Result<Self, String> {
+        let mut first_origin = None;
+        let rows = parse_table(bytes, SCHEMA, |row| {
+            let origin = parse_origin(row)?;
+            if *first_origin.get_or_insert_with(|| origin.clone()) != origin {
+                return Err("`source_run` differs from that of the first row; submit the rows of \
+                            each run, and any new rows, in a file of their own"
+                    .to_owned());
+            }
+            parse_row(row, expected_total.is_some())
+        });
+        let file = Self::new(rows.map_err(|error| error.to_string())?, first_origin.flatten())?;
+        let total = file.sum_amounts();
+        match expected_total.filter(|&expected| expected != total) {
+            Some(expected) => {
+                Err(format!("the amounts sum to {total}, but --expect-total is {expected}"))
+            }
+            None => Ok(file),
+        }
+    }
+
+    pub fn rows(&self) -> &[PaymentRow] {
+        &self.rows
+    }
+
+    pub fn sum_amounts(&self) -> u128 {
+        self.rows.iter().map(|row| u128::from(row.transfer.amount.0)).sum()
+    }
+
+    /// The run that this file or `key` names.
+    pub fn select_run(&self, key: Option<RunName>) -> Result<Option<RunName>, String> {
+        match (self.origin.as_ref().and_then(|origin| origin.run.clone()), key) {
+            (Some(run), Some(key)) if run != key => Err(format!(
+                "these are rejected rows of the run {run}, but --key is {key}; leave out --key"
+            )),
+            (run, key) => Ok(run.or(key)),
+        }
+    }
+
+    /// Writes the rows that were or would be rejected, as a file that [`Self::parse`] reads.
+    pub fn write_rejected_rows(&self, result: &RunResult, output: impl Write) -> csv::Result<()> {
+        let mut writer = create_csv_writer().from_writer(output);
+        writer.write_record(REJECTED_COLUMNS)?;
+        let origin = format_cell(&format!("{}@{}", result.name, result.height));
+        for (payment, &key) in self.payments.iter().zip(&result.keys) {
+            for (row, state) in
+                self.get_rows(payment).iter().zip(&result.rows[payment.rows.clone()])
+            {
+                if let Some(reason) =
+                    state.get_outcome().and_then(|outcome| row.describe_rejection(outcome))
+                {
+                    let id = format_cell(&payment.format_id(row, key));
+                    writer.serialize((row.format_cells(), row.line_number, reason, id, &origin))?;
+                }
+            }
+        }
+        Ok(writer.flush()?)
+    }
+
+    pub(crate) fn new(rows: Vec<PaymentRow>, origin: Option<Origin>) -> Result<Self, String> {
+        let last = rows.last().ok_or("no transfers below the header")?;
+        if last.transfer.linked {
+            let line_number = last.line_number;
+            return Err(format!("line {line_number}: the last row is linked, but no row follows"));
+        }
+        let (mut payments, mut id_lines, mut start) = (Vec::new(), HashMap::new(), 0);
+        for group in rows.split_inclusive(|row| !row.transfer.linked) {
+            let (payment, line_number) = (Payment::new(start, group), group[0].line_number);
+            if group.len() > MAX_REQUEST_OPERATIONS {
+                return Err(format!(
+                    "line {line_number}: a linked group has {} rows, but the limit is \
+                     {MAX_REQUEST_OPERATIONS}",
+                    group.len()
+                ));
+            }
+            if let Some(other) = payment.id.and_then(|id| id_lines.insert(id.key, line_number)) {
+                let id = group.iter().filter_map(|row| row.id.as_deref()).take(1).join("");
+                return Err(format!("line {line_number}: `id` is {id:?}, as on line {other}"));
+            }
+            start += group.len();
+            payments.push(payment);
+        }
+        Ok(Self { rows, payments, origin })
+    }
+
+    pub(crate) fn get_rows(&self, payment: &Payment) -> &[PaymentRow] {
+        &self.rows[payment.rows.clone()]
+    }
+}
+
+impl PaymentRow {
+    /// The cells of `from,to,amount,reference,linked`, which are read back exactly.
+    pub fn format_cells(&self) -> (u32, u32, u64, String, bool) {
+        let Transfer { from, to, amount, linked, .. } = self.transfer;
+        let reference = match &self.reference {
+            Reference::Number(0) => String::new(),
+            reference => format_cell(&reference.to_string()),
+        };
+        (from.0, to.0, amount.0, reference, linked)
+    }
+
+    /// The status with its reason, or `None` if `outcome` is no rejection.
+    pub fn describe_rejection(&self, outcome: Outcome) -> Option<String> {
+        Some(format!("{}: {}", outcome.as_str(), explain_rejection(&self.transfer, outcome)?))
+    }
+}
+
+/// `None` if `outcome` is no rejection of a transfer.
+pub fn explain_rejection(
+    &Transfer { from, to, amount, .. }: &Transfer,
+    outcome: Outcome,
+) -> Option<String> {
+    Some(match outcome {
+        Outcome::Invalid if amount == Amount(0) => "the amount is zero".to_owned(),
+        Outcome::Invalid => format!("account {from} is both `from` and `to`"),
+        Outcome::UnknownAccount => format!("account {from} or account {to} does not exist"),
+        Outcome::NotOwner => format!("account {from} belongs to another member"),
+        Outcome::InsufficientFunds => format!("account {from} holds less than {amount}"),
+        Outcome::LinkedFailed => "another transfer of its linked group is rejected".to_owned(),
+        Outcome::Applied | Outcome::Opened(_) | Outcome::QuotaExceeded => return None,
+    })
+}
+
+fn parse_row(row: &Row, has_control_total: bool) -> Result<PaymentRow, String> {
+    let parse_amount =
+        if has_control_total { Row::parse_grouped_number } else { Row::parse_number };
+    let transfer = Transfer {
+        from: AccountId(row.parse_number("from")?),
+        to: AccountId(row.parse_number("to")?),
+        amount: Amount(parse_amount(row, "amount")?),
+        reference: 0,
+        linked: row.parse_flag("linked")?,
+    };
+    let reference = parse_reference(row.get_text("reference"))?;
+    let id = Some(parse_text(row.get_text("id"))).filter(|id| !id.is_empty()).map(Box::from);
+    Ok(PaymentRow { line_number: row.line_number, transfer, reference, id })
+}
+
+fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
+    let text = parse_text(row.get_text("source_run"));
+    if text.is_empty() {
+        let is_rejected_row = row.has_column("source_line");
+        return Ok(is_rejected_row.then_some(Origin { run: None, height: Height(0) }));
+    }
+    let origin = text.rsplit_once('@').and_then(|(name, height)| {
+        Some(Origin { run: Some(name.parse().ok()?), height: height.parse().ok()? })
+    });
+    origin.map(Some).ok_or(format!("`source_run` is {text:?}, expected NAME@HEIGHT"))
+}
+
+/// Keeps the text, unless it is what a spreadsheet makes of a number.
+fn parse_reference(cell: &str) -> Result<Reference, String> {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    if let Some((mantissa, exponent)) = cell.to_ascii_uppercase().split_once("E+")
+        && is_digits(&mantissa.replacen(['.', ','], "", 1))
+        && is_digits(exponent)
+    {
+        return Err(
+            "`reference` is in exponent notation, which has lost digits; format the column as text"
+                .to_owned(),
+        );
+    }
+    let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| cell.strip_suffix(suffix));
+    match (integer.map(str::parse), parse_text(cell)) {
+        (Some(Ok(number @ Reference::Number(_))), _) => Ok(number),
+        (_, text) if text.is_empty() => Ok(Reference::default()),
+        (_, text) => text.parse::<Reference>().map_err(|error| error.to_string()),
+    }
+}
+
+/// Also reads `="0004711"`, with which an export makes a spreadsheet keep a value as text.
+fn parse_text(cell: &str) -> String {
+    match cell.strip_prefix("=\"").and_then(|text| text.strip_suffix('"')) {
+        Some(text) => text.replace("\"\"", "\""),
+        None => parse_cell(cell),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_file(text: &str, expected_total: Option<u128>) -> Result<Vec<PaymentRow>, String> {
+        PaymentFile::parse(text.as_bytes(), expected_total).map(|file| file.rows)
+    }
+
+    #[test]
+    fn control_total_settles_an_ambiguous_amount() {
+        let text = "from;to;amount\n0;1;1.500\n0;1;7\n";
+        assert!(parse_file(text, None).unwrap_err().contains("ambiguous"));
+        assert_eq!(parse_file(text, Some(1507)).unwrap()[0].transfer.amount, Amount(1500));
+        assert!(
+            parse_file("from;to;amount\n0;1;1.000\n", Some(1)).unwrap_err().contains("sum to 1000")
+        );
+    }
+
+    #[test]
+    fn text_formula_is_read_as_its_text() {
+        let rows = parse_file("from,to,amount,reference\n0,1,5,=\"0004711\"\n", None).unwrap();
+        assert_eq!(rows[0].reference.to_string(), "0004711");
+    }
+
+    #[test]
+    fn repeated_id_and_mixed_runs_are_refused() {
+        for (text, expected) in [
+            ("from,to,amount,id\n0,1,5,a\n0,2,6,a\n", "line 3: `id` is \"a\", as on line 2"),
+            ("from,to,amount,source_run\n0,1,5,a@1\n0,2,6,b@1\n", "line 3: `source_run` differs"),
+            ("from,to,amount,source_run\n0,1,5,a@1\n0,2,6,\n", "line 3: `source_run` differs"),
+        ] {
+            assert!(parse_file(text, None).unwrap_err().starts_with(expected), "{text}");
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! A local index of the member's runs and payments, in SQLite, which several commands use at once.
+//!
+//! The ledger is the record, so the index may be lost or old. It alone knows which results this
+//! host has reported; without that, an equal command is in doubt.
+
+mod runs;
+mod sync;
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::types::FromSqlError;
+use rusqlite::{Connection, ErrorCode, Params, Row, Transaction, TransactionBehavior};
+use silverbrook_types::{Height, KeyDigest, encode};
+
+use crate::error::Result;
+use crate::fingerprint::Fingerprint;
+use crate::name::RunId;
+use crate::record::{SavedTransfer, compute_position};
+use crate::{LedgerTime, SavedCall};
+
+/// Each column named `value` is in Borsh.
+const SCHEMA: &str = "
+    PRAGMA synchronous = NORMAL;
+    PRAGMA journal_mode = TRUNCATE;
+    PRAGMA cache_size = -262144;
+    CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS transfers (position INTEGER PRIMARY KEY, run BLOB, value BLOB);
+    CREATE INDEX IF NOT EXISTS transfers_by_run ON transfers (run) WHERE run IS NOT NULL;
+    CREATE TABLE IF NOT EXISTS fingerprints (
+        fingerprint INTEGER, position INTEGER, PRIMARY KEY (fingerprint, position)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS runs (
+        id BLOB PRIMARY KEY, recorded_height INTEGER, is_pruned INTEGER, value BLOB);
+    CREATE INDEX IF NOT EXISTS runs_by_recorded_height ON runs (recorded_height);
+    CREATE TABLE IF NOT EXISTS calls (position INTEGER PRIMARY KEY, key BLOB, value BLOB);
+    CREATE INDEX IF NOT EXISTS calls_by_key ON calls (key);
+    CREATE TABLE IF NOT EXISTS attempts (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS reported (id BLOB PRIMARY KEY) WITHOUT ROWID;
+";
+
+pub struct Index {
+    connection: Connection,
+}
+
+/// How much of the ledger the index holds.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    lane_height: Height,
+    feed_height: Height,
+    /// The last link of the lane that was pruned before it was read.
+    pub gap: LedgerTime,
+    /// The highest `covered_height` of a checkpoint.
+    covered_height: Height,
+}
+
+impl Progress {
+    /// The gap, unless checkpoints have named all of its runs.
+    pub fn get_uncovered_gap(&self) -> Option<LedgerTime> {
+        Some(self.gap).filter(|gap| gap.height > self.covered_height)
+    }
+}
+
+impl Index {
+    /// Starts empty if the file is missing or damaged. An empty `path` gives a temporary index. A
+    /// command waits up to `timeout` for another's transaction.
+    pub fn open(path: &Path, timeout: Duration) -> Result<Self> {
+        let open_connection = || {
+            let connection = Connection::open(path)?;
+            connection.busy_timeout(timeout)?;
+            connection.set_prepared_statement_cache_capacity(32);
+            connection.execute_batch(SCHEMA).map(|()| connection)
+        };
+        let connection = open_connection().or_else(|error| match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+                tracing::warn!("{} is damaged, and is rebuilt from the ledger", path.display());
+                std::fs::remove_file(path).map_or(Err(error), |()| open_connection())
+            }
+            _ => Err(error),
+        });
+        Ok(Self { connection: connection? })
+    }
+
+    /// Records that the user has seen that the run or request with `id` is paid.
+    pub(crate) fn mark_reported(&self, id: &[u8]) -> Result<()> {
+        self.execute_statement("INSERT OR IGNORE INTO reported VALUES (?)", [id])
+    }
+
+    /// Records that the user has seen the final result of a call with `key`.
+    pub(crate) fn mark_call_reported(
+        &self,
+        key: KeyDigest,
+        saved: Option<&SavedCall>,
+    ) -> Result<()> {
+        self.run_transaction(TransactionBehavior::Immediate, || {
+            saved.into_iter().try_for_each(|saved| self.mark_reported(&saved.request_id.0))?;
+            self.execute_statement("DELETE FROM attempts WHERE key = ?", [key.0])
+        })
+    }
+
+    pub(crate) fn is_reported(&self, id: &[u8]) -> Result<bool> {
+        self.has_row("SELECT 1 FROM reported WHERE id = ?", [id])
+    }
+
+    /// Records that a call with `key` may execute above `time`.
+    pub(crate) fn add_attempt(&self, key: KeyDigest, time: LedgerTime) -> Result<()> {
+        self.execute_statement("REPLACE INTO attempts VALUES (?, ?)", (key.0, encode(&time)))
+    }
+
+    pub(crate) fn find_attempt(&self, key: KeyDigest) -> Result<Option<LedgerTime>> {
+        self.read_value("SELECT value FROM attempts WHERE key = ?", [key.0])
+    }
+
+    /// The last applied call with `key`.
+    pub(crate) fn find_call(&self, key: KeyDigest) -> Result<Option<SavedCall>> {
+        self.read_value("SELECT value FROM calls WHERE key = ? ORDER BY position DESC", [key.0])
+    }
+
+    pub(crate) fn read_progress(&self) -> Result<Progress> {
+        Ok(self.read_value("SELECT value FROM progress", [])?.unwrap_or_default())
+    }
+
+    /// The paid and rejected rows of `run` above the height `after`, in ledger order.
+    pub(crate) fn list_rows(&self, run: RunId, after: Height) -> Result<Vec<SavedTransfer>> {
+        let query = "SELECT value FROM transfers WHERE run = ? AND position >= ? ORDER BY position";
+        self.list_values(query, (run.0, compute_position(after.next(), 0)))
+    }
+
+    /// The lowest stored fingerprint that is not below `start`.
+    pub(crate) fn seek_fingerprint(&self, start: Fingerprint) -> Result<Option<Fingerprint>> {
+        let query = "SELECT min(fingerprint) FROM fingerprints WHERE fingerprint >= ?";
+        let found: Option<i64> =
+            self.connection.prepare_cached(query)?.query_row([start.0], |row| row.get(0))?;
+        Ok(found.map(Fingerprint))
+    }
+
+    /// Visits the paid transfers with `fingerprint`, newest first.
+    pub(crate) fn visit_transfers(
+        &self,
+        fingerprint: Fingerprint,
+        visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let query = "SELECT value FROM fingerprints CROSS JOIN transfers USING (position)
+                     WHERE fingerprint = ? ORDER BY fingerprints.position DESC";
+        self.visit_values(query, [fingerprint.0], visit)
+    }
+
+    /// Gives all reads of `read` one state of the index.
+    pub(crate) fn read_snapshot<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.run_transaction(TransactionBehavior::Deferred, read)
+    }
+
+    fn run_transaction<T>(
+        &self,
+        behavior: TransactionBehavior,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let transaction = Transaction::new_unchecked(&self.connection, behavior)?;
+        let value = work()?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    fn execute_statement(&self, statement: &str, parameters: impl Params) -> Result<()> {
+        self.connection.prepare_cached(statement)?.execute(parameters)?;
+        Ok(())
+    }
+
+    fn has_row(&self, query: &str, parameters: impl Params) -> Result<bool> {
+        Ok(self.connection.prepare_cached(query)?.exists(parameters)?)
+    }
+
+    fn read_value<T: BorshDeserialize>(
+        &self,
+        query: &str,
+        parameters: impl Params,
+    ) -> Result<Option<T>> {
+        let mut statement = self.connection.prepare_cached(query)?;
+        Ok(statement.query_map(parameters, decode_value)?.next().transpose()?)
+    }
+
+    fn list_values<T: BorshDeserialize>(
+        &self,
+        query: &str,
+        parameters: impl Params,
+    ) -> Result<Vec<T>> {
+        let mut statement = self.connection.prepare_cached(query)?;
+        Ok(statement.query_map(parameters, decode_value)?.collect::<Result<_, _>>()?)
+    }
+
+    fn visit_values<T: BorshDeserialize>(
+        &self,
+        query: &str,
+        parameters: impl Params,
+        mut visit: impl FnMut(T) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let mut statement = self.connection.prepare_cached(query)?;
+        for value in statement.query_map(parameters, decode_value)? {
+            if visit(value?)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode_value<T: BorshDeserialize>(row: &Row) -> rusqlite::Result<T> {
+    Ok(borsh::from_slice(row.get_ref(0)?.as_blob()?).map_err(FromSqlError::other)?)
+}

@@ -1,0 +1,100 @@
+//! The summaries of runs, and the checkpoints that carry them past pruning.
+
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_types::{Height, encode};
+
+use super::Index;
+use crate::error::Result;
+use crate::name::RunId;
+use crate::record::Checkpoint;
+use crate::{LedgerTime, RunSummary};
+
+/// A run is recorded again once its last record is this old.
+const CHECKPOINT_INTERVAL_MS: u64 = 3_600_000;
+/// Holds about 150 runs, in three quarters of a request's calls.
+const MAX_CHECKPOINT_BYTES: usize = 24 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredRun {
+    pub summary: RunSummary,
+    /// Whether the index lacks some of the paid rows.
+    pub is_pruned: bool,
+    /// The links above this height suffice for `summary`. `None` if the lane has no paid row.
+    pub(super) recorded: Option<LedgerTime>,
+}
+
+impl Index {
+    /// Every run that has paid a row, oldest first.
+    pub fn list_runs(&self) -> Result<Vec<RunSummary>> {
+        let mut runs = self.list_summaries("SELECT value FROM runs")?;
+        runs.retain(|run| run.row_count > 0);
+        runs.sort_by_key(|run| (run.first_timestamp_ms, run.name.id.0));
+        Ok(runs)
+    }
+
+    pub(crate) fn list_pruned_runs(&self) -> Result<Vec<RunSummary>> {
+        self.list_summaries("SELECT value FROM runs WHERE is_pruned")
+    }
+
+    /// An unknown run has paid nothing.
+    pub(crate) fn read_run(&self, id: RunId) -> Result<StoredRun> {
+        let stored = self.read_value("SELECT value FROM runs WHERE id = ?", [id.0])?;
+        let summary = RunSummary::new(id.into());
+        Ok(stored.unwrap_or(StoredRun { summary, is_pruned: false, recorded: None }))
+    }
+
+    /// Takes the runs whose records are the oldest. The index holds the lane through `checked`.
+    pub(crate) fn create_checkpoint(&self, checked: Height, now_ms: u64) -> Result<Checkpoint> {
+        let progress = self.read_progress()?;
+        let height = progress.lane_height.max(checked);
+        let mut checkpoint = Checkpoint { height, covered_height: height, runs: Vec::new() };
+        let mut byte_count = 0;
+        let query =
+            "SELECT value FROM runs WHERE recorded_height NOT NULL ORDER BY recorded_height";
+        self.visit_values(query, [], |run: StoredRun| {
+            let recorded = run.recorded.unwrap_or_default();
+            byte_count += encode(&run.summary).len();
+            if recorded.timestamp_ms + CHECKPOINT_INTERVAL_MS > now_ms
+                || byte_count > MAX_CHECKPOINT_BYTES
+            {
+                checkpoint.covered_height = recorded.height;
+                return Ok(ControlFlow::Break(()));
+            }
+            checkpoint.runs.push(run.summary);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if progress.get_uncovered_gap().is_some() {
+            checkpoint.covered_height = Height(0);
+        }
+        Ok(checkpoint)
+    }
+
+    pub(super) fn apply_checkpoint(&self, checkpoint: Checkpoint, timestamp_ms: u64) -> Result<()> {
+        for mut summary in checkpoint.runs {
+            let mut run = self.read_run(summary.name.id)?;
+            for saved in self.list_rows(summary.name.id, checkpoint.height)? {
+                summary.add_transfer(&saved, &saved.list_fingerprints());
+            }
+            // A writer with a gap of its own may know fewer rows.
+            if summary.row_count >= run.summary.row_count {
+                run.is_pruned |= summary.row_count > run.summary.row_count;
+                run.recorded = Some(LedgerTime { height: checkpoint.height, timestamp_ms });
+                self.write_run(&StoredRun { summary, ..run })?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_run(&self, run: &StoredRun) -> Result<()> {
+        let recorded_height = run.recorded.map(|time| time.height.0 as i64);
+        let columns = (run.summary.name.id.0, recorded_height, run.is_pruned, encode(run));
+        self.execute_statement("REPLACE INTO runs VALUES (?, ?, ?, ?)", columns)
+    }
+
+    fn list_summaries(&self, query: &str) -> Result<Vec<RunSummary>> {
+        let runs = self.list_values::<StoredRun>(query, [])?;
+        Ok(runs.into_iter().map(|run| run.summary).collect())
+    }
+}

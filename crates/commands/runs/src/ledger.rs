@@ -1,0 +1,69 @@
+//! What this crate needs from a ledger, for one member.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_client::ClientError;
+use silverbrook_types::{
+    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, LaneLink, MemberIndex,
+    SignedRequest,
+};
+
+/// A height with its timestamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerTime {
+    pub height: Height,
+    pub timestamp_ms: u64,
+}
+
+/// Every link that the validators keep, from the requested height through `end`.
+pub struct Page<T> {
+    pub links: Vec<LaneLink<T>>,
+    pub end: LedgerTime,
+    /// The last of the requested links that are pruned.
+    pub gap: Option<LedgerTime>,
+    pub is_caught_up: bool,
+    /// Release 1 ordered the heights below this one, and recorded no runs.
+    pub first_lane_height: Height,
+}
+
+#[expect(async_fn_in_trait, reason = "a command drives these futures on one thread")]
+pub trait Ledger {
+    fn member(&self) -> MemberIndex;
+
+    /// This host's clock.
+    fn get_time_ms(&self) -> u64;
+
+    /// Reads the lane `rows` above `after`, and waits up to `wait` for a link.
+    async fn read_lane(
+        &self,
+        after: Height,
+        wait: Duration,
+    ) -> Result<Page<KeyedRequest>, ClientError>;
+
+    /// Reads the feed above `after`, which is below a finalized height. The page may end once it
+    /// has `limit` entries.
+    async fn read_feed(
+        &self,
+        after: Height,
+        limit: Option<usize>,
+    ) -> Result<Page<FeedTransfer>, ClientError>;
+
+    /// Returns `None` for an account that does not exist.
+    async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError>;
+
+    /// Signs a request of the lane `rows`.
+    fn sign_calls(
+        &self,
+        calls: Vec<Call>,
+        checked_height: Height,
+        expiry_ms: u64,
+    ) -> Result<SignedRequest, ClientError>;
+
+    /// Sends `request` until it is saved or has expired.
+    async fn send_request(
+        &self,
+        request: SignedRequest,
+        timeout: Duration,
+    ) -> Result<(), ClientError>;
+}

@@ -1,0 +1,39 @@
+//! Pays files of transfers, and single transfers without an idempotency key, exactly once.
+//!
+//! A run has a name and a row may have an id, and the ledger records both. [`pay_run`] matches a
+//! file against the rows that its run has paid, and sends the others. [`pay_call`] sends one call.
+//!
+//! Invariants:
+//! - Identity alone decides that a row is paid. A resemblance to an earlier payment only raises a
+//!   [`Doubt`], which the user resolves with a flag.
+//! - A request executes only if its plan has seen every earlier request that could change it.
+//! - Losing or restoring the local [`Index`] can add a doubt, but not a payment.
+
+mod call;
+mod client_ledger;
+mod doubt;
+mod error;
+mod file;
+mod fingerprint;
+mod index;
+mod ledger;
+mod name;
+mod payment;
+mod plan;
+mod prediction;
+mod record;
+mod run;
+mod sender;
+mod similarity;
+
+pub use call::{CallEnd, CallOptions, check_keyed_call, compute_call_key, finish_call, pay_call};
+pub use client_ledger::ClientLedger;
+pub use doubt::{Choice, Doubt, Meaning, NEW_NAME, format_flags, format_time};
+pub use error::RunError;
+pub use file::{PaymentFile, PaymentRow, REJECTED_COLUMNS, explain_rejection};
+pub use index::Index;
+pub use ledger::{Ledger, LedgerTime, Page};
+pub use name::RunName;
+pub use plan::Intent;
+pub use record::{RunSummary, SavedCall};
+pub use run::{Payer, RowState, RunEnd, RunOptions, RunResult, finish_run, pay_run};

@@ -1,0 +1,232 @@
+//! Decides which rows of a file are paid, or that the user has to.
+//!
+//! 1. A row is paid if its run has paid a row with its identity and contents.
+//! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
+//! 3. No unpaid row resembles a payment outside the run.
+//! 4. No run that could change these answers is unknown because of pruning.
+//!
+//! `--skip-paid` counts the resembling rows of rules 2 and 3 as paid. `--repeat` waives rule 3.
+
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+use silverbrook_types::{Height, KeyDigest, Transfer};
+
+use crate::doubt::DoubtBuilder;
+use crate::error::Result;
+use crate::payment::{Payment, compute_contents};
+use crate::record::SavedTransfer;
+use crate::run::RowRecord;
+use crate::similarity::{Findings, Identity, search_index, search_transfers};
+use crate::{Index, PaymentFile, RunName};
+
+/// What the flags say about a file.
+#[derive(Clone, Debug, Default)]
+pub struct Intent {
+    /// Without one, the file starts a run with a generated name.
+    pub name: Option<RunName>,
+    /// The rows differ from every payment outside the run.
+    pub is_repeat: bool,
+    /// A row that resembles a payment with its payee and amount is that payment.
+    pub skips_paid: bool,
+    /// No row of the file was paid before this time, so runs that were pruned before it are irrelevant.
+    pub earliest_payment_ms: u64,
+}
+
+pub(crate) struct Plan {
+    /// For each row, its payment, or else its last rejection.
+    pub records: Vec<Option<RowRecord>>,
+    /// For each payment. That of a paid one is unspecified.
+    pub keys: Vec<KeyDigest>,
+}
+
+/// The rows of one call.
+type SavedGroup<'a> = &'a [SavedTransfer];
+
+/// `start_ms` is the ledger's time when the command started.
+pub(crate) fn plan_run(
+    index: &Index,
+    file: &PaymentFile,
+    run: &RunName,
+    intent: &Intent,
+    start_ms: u64,
+) -> Result<Plan> {
+    let stored = index.read_run(run.id)?;
+    let mut summary = stored.summary;
+    summary.name = run.clone();
+    let doubts = DoubtBuilder { index, file, intent, run: &summary };
+    if stored.is_pruned {
+        return Err(doubts.describe_pruned_run().into());
+    }
+    let saved_rows = index.list_rows(run.id, Height(0))?;
+    let groups = saved_rows.split_inclusive(|saved| !saved.transfer.linked);
+    let (paid, rejected): (Vec<_>, Vec<_>) =
+        groups.partition(|group| group[0].outcome.is_payment());
+    let mut plan = Plan { records: vec![None; file.rows.len()], keys: Vec::new() };
+
+    let (missing, mut edited) = plan.match_identities(file, &paid);
+    let unidentified = plan.list_unpaid(file, &edited);
+    let identified: HashSet<_> = edited
+        .pairs
+        .iter()
+        .chain(&edited.conflicts)
+        .map(|(_, saved)| saved.get_position())
+        .collect();
+    let unclaimed =
+        missing.iter().copied().filter(|saved| !identified.contains(&saved.get_position()));
+    let similar = search_transfers(file, &unidentified, &unclaimed.collect_vec());
+    edited.pairs.extend(similar.pairs);
+    edited.conflicts.extend(similar.conflicts);
+
+    let mut outside = Findings::default();
+    if !(intent.is_repeat && intent.name.is_some()) {
+        outside = search_index(index, file, &plan.list_unpaid(file, &edited), Identity::Run(run))?;
+    }
+    if intent.is_repeat {
+        doubts.check_repeat_is_reported(&std::mem::take(&mut outside), start_ms)?;
+    }
+    if !(missing.is_empty() || intent.skips_paid && edited.is_paired()) {
+        return Err(doubts.describe_missing_rows(&missing, &edited, &outside)?.into());
+    }
+    if !(outside.is_empty() || intent.skips_paid && outside.is_paired()) {
+        return Err(doubts.describe_similar_rows(&missing, &edited, &outside)?.into());
+    }
+    for (row_index, saved) in edited.pairs.iter().chain(&outside.pairs) {
+        plan.records[*row_index] = Some(RowRecord::new(saved));
+    }
+
+    let gap = index.read_progress()?.get_uncovered_gap();
+    if let Some(gap) = gap.filter(|gap| gap.timestamp_ms >= intent.earliest_payment_ms)
+        && plan.records.iter().any(Option::is_none)
+    {
+        return Err(doubts.describe_gap(gap).into());
+    }
+    plan.assign_keys(file, run, &paid);
+    plan.match_rejections(file, rejected);
+    Ok(plan)
+}
+
+impl Plan {
+    pub fn is_paid(&self, payment: &Payment) -> bool {
+        self.records[payment.rows.start].is_some_and(|record| record.outcome.is_payment())
+    }
+
+    /// Rule 1. Returns the paid rows that the file must hold but does not, and the rows that have
+    /// the id of one of them.
+    fn match_identities<'a>(
+        &mut self,
+        file: &PaymentFile,
+        paid: &[SavedGroup<'a>],
+    ) -> (Vec<&'a SavedTransfer>, Findings) {
+        let by_id: HashMap<_, _> =
+            file.payments.iter().filter_map(|payment| Some((payment.id?.key, payment))).collect();
+        let (mut missing, mut edited, mut unmatched) =
+            (Vec::new(), Findings::default(), Vec::new());
+        for &group in paid {
+            match group[0].key.and_then(|key| by_id.get(&key)) {
+                Some(payment) if payment.contents == compute_group_contents(group) => {
+                    self.set_records(file, payment, group);
+                }
+                Some(payment) => {
+                    missing.extend(group);
+                    let pairs = pair_by_amount(file, payment, group);
+                    match pairs {
+                        Some(pairs) => edited.pairs.extend(
+                            pairs.into_iter().map(|(index, saved)| (index, saved.clone().into())),
+                        ),
+                        None => {
+                            edited.conflicts.push((payment.rows.start, group[0].clone().into()))
+                        }
+                    }
+                }
+                None => unmatched.push(group),
+            }
+        }
+        if let Some(origin) = &file.origin {
+            // The rows that were paid before the file was written are not in it, even if equal.
+            unmatched.retain(|group| group[0].time.height > origin.height);
+        } else if !unmatched.is_empty() {
+            let unpaid = self.list_unpaid(file, &edited).into_iter().rev();
+            let mut by_contents =
+                unpaid.into_group_map_by(|payment| (payment.contents, payment.has_stable_id()));
+            // Two stable ids that differ name two payments, so those groups have fewer choices.
+            unmatched.sort_by_key(|group| !group[0].has_stable_id());
+            unmatched.retain(|group| {
+                let contents = compute_group_contents(group);
+                let mut choices =
+                    [false, true].into_iter().take(if group[0].has_stable_id() { 1 } else { 2 });
+                let payment = choices.find_map(|has_stable_id| {
+                    by_contents.get_mut(&(contents, has_stable_id))?.pop()
+                });
+                payment.map(|payment| self.set_records(file, payment, group)).is_none()
+            });
+        }
+        missing.extend(unmatched.into_iter().flatten());
+        (missing, edited)
+    }
+
+    /// Numbers identical rows so that none gets the key of a paid one.
+    fn assign_keys(&mut self, file: &PaymentFile, run: &RunName, paid: &[SavedGroup]) {
+        let ids = file.payments.iter().filter_map(|payment| Some(payment.id?.key));
+        let used_keys: HashSet<_> =
+            paid.iter().filter_map(|group| group[0].key).chain(ids).collect();
+        let mut occurrences = HashMap::new();
+        let select_key = |payment: &Payment| match payment.id {
+            Some(id) => id.key,
+            None if self.is_paid(payment) => KeyDigest::default(),
+            None => (occurrences.entry(payment.contents).or_insert(0..))
+                .map(|occurrence| payment.compute_key(file.get_rows(payment), run, occurrence))
+                .find(|key| !used_keys.contains(key))
+                .expect("the range of occurrences is unbounded"),
+        };
+        self.keys = file.payments.iter().map(select_key).collect();
+    }
+
+    fn match_rejections(&mut self, file: &PaymentFile, rejected: Vec<SavedGroup>) {
+        let mut by_contents =
+            rejected.into_iter().into_group_map_by(|group| compute_group_contents(group));
+        for payment in self.list_unpaid(file, &Findings::default()).into_iter().rev() {
+            if let Some(group) = by_contents.get_mut(&payment.contents).and_then(Vec::pop) {
+                self.set_records(file, payment, group);
+            }
+        }
+    }
+
+    /// The unpaid payments that have no row in `findings`.
+    fn list_unpaid<'a>(&self, file: &'a PaymentFile, findings: &Findings) -> Vec<&'a Payment> {
+        let found = findings.pairs.iter().chain(&findings.conflicts);
+        let found_rows: HashSet<_> = found.map(|&(row_index, _)| row_index).collect();
+        let is_unpaid = |payment: &&Payment| {
+            !self.is_paid(payment) && !payment.rows.clone().any(|index| found_rows.contains(&index))
+        };
+        file.payments.iter().filter(is_unpaid).collect()
+    }
+
+    /// `group` has the contents of `payment`.
+    fn set_records(&mut self, file: &PaymentFile, payment: &Payment, group: SavedGroup) {
+        for (row_index, saved) in pair_by_amount(file, payment, group).into_iter().flatten() {
+            self.records[row_index] = Some(RowRecord::new(saved));
+        }
+    }
+}
+
+/// Pairs the rows of `payment` with those of `group`, if they have the same payees and amounts.
+fn pair_by_amount<'a>(
+    file: &PaymentFile,
+    payment: &Payment,
+    group: SavedGroup<'a>,
+) -> Option<Vec<(usize, &'a SavedTransfer)>> {
+    let get_credit = |transfer: &Transfer| (transfer.to, transfer.amount);
+    let get_order = |transfer: &Transfer| (get_credit(transfer), transfer.from);
+    let rows = payment.rows.clone().sorted_by_key(|&index| get_order(&file.rows[index].transfer));
+    let pairs =
+        rows.zip(group.iter().sorted_by_key(|saved| get_order(&saved.transfer))).collect_vec();
+    let is_equal = |&(index, saved): &(usize, &SavedTransfer)| {
+        get_credit(&file.rows[index].transfer) == get_credit(&saved.transfer)
+    };
+    (payment.rows.len() == group.len() && pairs.iter().all(is_equal)).then_some(pairs)
+}
+
+fn compute_group_contents(group: SavedGroup) -> KeyDigest {
+    compute_contents(group.iter().map(|saved| (&saved.transfer, saved.get_reference())))
+}

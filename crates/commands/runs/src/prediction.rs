@@ -1,0 +1,104 @@
+//! Predicts a file's outcomes from the current balances.
+
+use std::collections::HashMap;
+use std::error::Error;
+
+use itertools::Itertools;
+use silverbrook_executor::compute_outcomes;
+use silverbrook_state::State;
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_REQUEST_OPERATIONS};
+use silverbrook_types::{
+    Account, AccountId, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+};
+
+use crate::error::Result;
+use crate::payment::Payment;
+use crate::{Ledger, PaymentFile, RunError};
+
+pub(crate) struct Prediction {
+    /// For each row of the file, when the unpaid ones execute in order.
+    pub outcomes: Vec<Outcome>,
+    /// Whether each account's balance covers all its debits, so that no row can lack funds.
+    pub is_order_independent: bool,
+}
+
+type Accounts = Vec<(AccountId, Option<Account>)>;
+
+pub(crate) async fn predict_outcomes(
+    ledger: &impl Ledger,
+    file: &PaymentFile,
+    unpaid: &[&Payment],
+) -> Result<Prediction> {
+    let row_indices = unpaid.iter().flat_map(|payment| payment.rows.clone());
+    let transfers = row_indices.clone().map(|index| file.rows[index].transfer).collect_vec();
+    let ids = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+    let ids = ids.sorted_unstable().dedup().collect_vec();
+    let accounts = ids.iter().copied().zip(ledger.read_accounts(&ids).await?).collect();
+    let is_order_independent = are_debits_covered(&accounts, &transfers);
+    let predicted = execute_transfers(accounts, ledger.member(), &transfers)
+        .map_err(|error| RunError::Prediction(error.to_string()))?;
+    let mut outcomes = vec![Outcome::Applied; file.rows.len()];
+    row_indices.zip(predicted).for_each(|(index, outcome)| outcomes[index] = outcome);
+    Ok(Prediction { outcomes, is_order_independent })
+}
+
+/// Executes on a state of only these accounts, renumbered so that the unknown ones come last.
+fn execute_transfers(
+    mut accounts: Accounts,
+    member: MemberIndex,
+    transfers: &[Transfer],
+) -> Result<Vec<Outcome>, Box<dyn Error>> {
+    accounts.sort_by_key(|(_, account)| account.is_none());
+    let new_ids: HashMap<_, _> =
+        accounts.iter().map(|(id, _)| *id).zip((0..).map(AccountId)).collect();
+    let existing = accounts.iter().filter_map(|(_, account)| *account).collect();
+    let mut state = State::new(existing, vec![0; MAX_MEMBERS])?;
+    let (mut outcomes, mut batch) = (Vec::new(), Vec::new());
+    for &transfer in transfers {
+        let (from, to) = (new_ids[&transfer.from], new_ids[&transfer.to]);
+        let operation = Operation::Transfer(Transfer { from, to, ..transfer });
+        batch.push(MemberOperation { member, operation });
+        let is_full = batch.len() + MAX_REQUEST_OPERATIONS > MAX_BATCH_OPERATIONS;
+        if (is_full && !transfer.linked) || outcomes.len() + batch.len() == transfers.len() {
+            let batch_outcomes = compute_outcomes(&state, &batch)?;
+            state.apply_outcomes(&batch, &batch_outcomes)?;
+            outcomes.extend(batch_outcomes);
+            batch.clear();
+        }
+    }
+    Ok(outcomes)
+}
+
+fn are_debits_covered(accounts: &Accounts, transfers: &[Transfer]) -> bool {
+    let balances = accounts.iter().filter_map(|&(id, account)| Some((id, account?.balance.0)));
+    let mut balances: HashMap<_, _> = balances.collect();
+    transfers.iter().all(|transfer| {
+        balances.get_mut(&transfer.from).is_none_or(|balance| {
+            balance.checked_sub(transfer.amount.0).map(|rest| *balance = rest).is_some()
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_types::Amount;
+
+    use super::*;
+
+    #[test]
+    fn order_matters_once_debits_exceed_the_balance_even_if_credits_cover_them() {
+        let accounts = [(0, 10), (1, 5)].map(|(id, balance)| {
+            (AccountId(id), Some(Account { owner: MemberIndex(0), balance: Amount(balance) }))
+        });
+        let is_covered = |rows: &[(u32, u32, u64)]| {
+            let transfers = rows.iter().map(|&(from, to, amount)| {
+                let (from, to, amount) = (AccountId(from), AccountId(to), Amount(amount));
+                Transfer { from, to, amount, ..Transfer::default() }
+            });
+            are_debits_covered(&accounts.to_vec(), &transfers.collect_vec())
+        };
+        assert!(is_covered(&[(0, 1, 4), (1, 0, 5), (0, 1, 6), (7, 0, 99)]));
+        assert!(!is_covered(&[(0, 1, 10), (1, 0, 3), (1, 0, 3)]));
+        assert!(!is_covered(&[(0, 1, 1), (0, 1, u64::MAX)]));
+    }
+}

@@ -1,0 +1,222 @@
+//! What the ledger and the index record about runs and transfers.
+//!
+//! A request's [`Header`] is split over the annotations of its calls without operations.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use silverbrook_submitter::CallRecord;
+use silverbrook_types::limits::MAX_ANNOTATION_BYTES;
+use silverbrook_types::{
+    Call, Height, KeyDigest, KeyedCall, KeyedRequest, Outcome, Reference, RequestId, TextReference,
+    Transfer, encode,
+};
+
+use crate::fingerprint::{Fingerprint, is_stable_reference};
+use crate::name::RunId;
+use crate::payment::IdKind;
+use crate::{LedgerTime, RunName};
+
+/// A run's summary keeps this many fingerprints of each kind.
+const SAMPLES_PER_KIND: usize = 4;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Header {
+    /// The first request that follows a plan.
+    Opening { name: RunName, is_repeat: bool, checkpoint: Checkpoint },
+    /// Each further one.
+    Continuation(RunId),
+    /// A command's single call.
+    Call(Checkpoint),
+}
+
+/// Records earlier runs again, so that they outlast the pruning of their own heights.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    /// `runs` count the rows through this height.
+    pub height: Height,
+    /// Every run through this height is in a checkpoint above it.
+    pub covered_height: Height,
+    pub runs: Vec<RunSummary>,
+}
+
+/// What a run has paid.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RunSummary {
+    pub name: RunName,
+    pub(crate) is_repeat: bool,
+    pub first_timestamp_ms: u64,
+    pub last_timestamp_ms: u64,
+    pub row_count: u64,
+    pub amount: u128,
+    /// The lowest fingerprints of each kind, by which a file of a pruned run is recognized.
+    pub(crate) samples: [Vec<Fingerprint>; 3],
+}
+
+/// The result of one call.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SavedCall {
+    pub time: LedgerTime,
+    pub first_index: u32,
+    pub request_id: RequestId,
+    pub outcomes: Vec<Outcome>,
+}
+
+/// A transfer that the member signed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SavedTransfer {
+    pub time: LedgerTime,
+    pub index: u32,
+    pub request_id: RequestId,
+    pub transfer: Transfer,
+    pub text_reference: Option<TextReference>,
+    pub outcome: Outcome,
+    pub source: Source,
+    /// For a row of a run.
+    pub key: Option<KeyDigest>,
+    pub id_kind: Option<IdKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Source {
+    Run(RunId),
+    /// `transfer` without a key.
+    Command,
+    /// Any client of release 1.
+    Release1,
+    /// A gateway, `transfer --key` or another program.
+    Program,
+}
+
+/// The annotation of a row in format version 2, which had no header.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Version2Annotation {
+    tag: u8,
+    list_digest: [u8; 8],
+    call_count: u32,
+    scope: Option<RunId>,
+    repeat_height: Option<Height>,
+}
+
+impl Header {
+    /// `None` for the request of another program.
+    pub fn decode(request: &KeyedRequest) -> Option<Self> {
+        let parts = request.calls.iter().filter(|call| call.outcomes.is_empty());
+        let bytes = parts.flat_map(|call| call.annotation.iter().copied()).collect_vec();
+        if !bytes.is_empty() {
+            return borsh::from_slice(&bytes).ok();
+        }
+        let run: Version2Annotation = borsh::from_slice(&request.calls.first()?.annotation).ok()?;
+        let name = run.scope.unwrap_or_else(|| RunId::compute("version 2 run", &run)).into();
+        let is_repeat = run.repeat_height.is_some();
+        Some(Self::Opening { name, is_repeat, checkpoint: Checkpoint::default() })
+    }
+
+    /// Calls without operations, among whose keys are all of `guard_keys`, which is not empty.
+    pub fn encode_calls(&self, guard_keys: &[KeyDigest]) -> Vec<Call> {
+        let bytes = encode(self);
+        let parts = bytes.chunks(MAX_ANNOTATION_BYTES).pad_using(guard_keys.len(), |_| &[]);
+        let create_call = |(index, part): (usize, &[u8])| {
+            let derive_key = || KeyDigest::compute("header part", &(guard_keys[0], index as u32));
+            let key = guard_keys.get(index).copied().unwrap_or_else(derive_key);
+            Call { key: Some(key), annotation: part.to_vec(), ..Call::default() }
+        };
+        parts.enumerate().map(create_call).collect()
+    }
+
+    pub fn get_run(&self) -> Option<RunId> {
+        match self {
+            Self::Opening { name, .. } => Some(name.id),
+            Self::Continuation(id) => Some(*id),
+            Self::Call(_) => None,
+        }
+    }
+}
+
+impl RunSummary {
+    pub(crate) fn new(name: RunName) -> Self {
+        Self {
+            name,
+            is_repeat: false,
+            first_timestamp_ms: u64::MAX,
+            last_timestamp_ms: 0,
+            row_count: 0,
+            amount: 0,
+            samples: Default::default(),
+        }
+    }
+
+    /// Counts `saved`, whose fingerprints are `fingerprints`, if it is paid.
+    pub(crate) fn add_transfer(&mut self, saved: &SavedTransfer, fingerprints: &[Fingerprint]) {
+        if !saved.outcome.is_payment() {
+            return;
+        }
+        self.first_timestamp_ms = self.first_timestamp_ms.min(saved.time.timestamp_ms);
+        self.last_timestamp_ms = self.last_timestamp_ms.max(saved.time.timestamp_ms);
+        self.row_count += 1;
+        self.amount += u128::from(saved.transfer.amount.0);
+        for &fingerprint in fingerprints {
+            let samples = &mut self.samples[fingerprint.kind() as usize];
+            if let Err(index) = samples.binary_search(&fingerprint) {
+                samples.insert(index, fingerprint);
+                samples.truncate(SAMPLES_PER_KIND);
+            }
+        }
+    }
+}
+
+impl SavedCall {
+    pub(crate) fn new(time: LedgerTime, request_id: RequestId, call: KeyedCall) -> Self {
+        Self { time, first_index: call.first_index, request_id, outcomes: call.outcomes }
+    }
+
+    pub fn is_applied(&self) -> bool {
+        matches!(self.outcomes[..], [Outcome::Applied | Outcome::Opened(_), ..])
+    }
+}
+
+impl From<&CallRecord> for SavedCall {
+    fn from(record: &CallRecord) -> Self {
+        let CallRecord { height, timestamp_ms, first_index, request_id, .. } = *record;
+        let time = LedgerTime { height, timestamp_ms };
+        Self { time, first_index, request_id, outcomes: record.outcomes.clone() }
+    }
+}
+
+impl SavedTransfer {
+    /// Increases with the ledger's total order.
+    pub fn get_position(&self) -> i64 {
+        compute_position(self.time.height, self.index)
+    }
+
+    pub fn get_reference(&self) -> Reference {
+        Reference::new(self.transfer.reference, self.text_reference.as_ref())
+    }
+
+    pub fn get_run(&self) -> Option<RunId> {
+        if let Source::Run(id) = self.source { Some(id) } else { None }
+    }
+
+    pub fn has_stable_id(&self) -> bool {
+        self.id_kind == Some(IdKind::Stable)
+    }
+
+    /// Empty for a rejected transfer. Programs pay so many equal amounts that only a reference
+    /// relates one of their transfers to a row.
+    pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
+        if !self.outcome.is_payment() {
+            return Vec::new();
+        }
+        let reference = self.get_reference();
+        let by_id = self.id_kind.and(self.key).map(Fingerprint::from_id);
+        let by_reference = Fingerprint::from_reference(&self.transfer, &reference);
+        let is_stable = is_stable_reference(&reference);
+        let by_amount = (self.source != Source::Program || (by_reference.is_some() && !is_stable))
+            .then(|| Fingerprint::from_amount(&self.transfer, is_stable));
+        [by_id, by_reference, by_amount].into_iter().flatten().collect()
+    }
+}
+
+/// A height has at most 40 bits, and an index within a batch fewer than 20.
+pub(crate) fn compute_position(height: Height, index: u32) -> i64 {
+    (height.0 << 20 | u64::from(index)) as i64
+}

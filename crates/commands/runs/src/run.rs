@@ -1,0 +1,334 @@
+//! Pays the unpaid rows of a file.
+//!
+//! Each request carries one of the member's guard keys, and the first request after a plan carries
+//! all of them. So the ledger orders that request only if the plan has seen every row of every run,
+//! and then orders no request of an older plan. A command that is preempted plans again.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use itertools::Itertools;
+use silverbrook_client::DEFAULT_EXPIRY;
+use silverbrook_types::limits::{MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
+use silverbrook_types::{Height, KeyDigest, KeyedRequest, Outcome, RequestId};
+use tokio::time::Instant;
+
+use crate::error::Result;
+use crate::name::RunId;
+use crate::plan::plan_run;
+use crate::prediction::predict_outcomes;
+use crate::record::{Header, SavedTransfer};
+use crate::sender::{RequestEnd, Sender};
+use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall};
+
+/// Also the most requests in flight. Every writer of a lane must use the same value.
+const GUARD_KEY_COUNT: usize = 32;
+/// Up to this many rows, waiting for each request in turn takes only seconds.
+const MAX_SEQUENTIAL_ROWS: usize = 8 * MAX_REQUEST_OPERATIONS;
+
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    pub intent: Intent,
+    /// Random. It becomes the name of a run that `intent` gives none.
+    pub nonce: [u8; 8],
+    pub is_dry_run: bool,
+    /// Sends the rows although only some of them would apply.
+    pub allows_partial: bool,
+    /// Requests in flight. The default is 1 unless the order of the rows cannot matter.
+    pub concurrency: Option<usize>,
+    /// For each request.
+    pub timeout: Duration,
+}
+
+pub struct RunResult {
+    pub name: RunName,
+    /// `rows` shows the ledger at this height.
+    pub height: Height,
+    pub rows: Vec<RowState>,
+    pub end: RunEnd,
+    /// For each payment.
+    pub(crate) keys: Vec<KeyDigest>,
+}
+
+#[derive(Debug)]
+pub enum RunEnd {
+    /// Every row is saved, or in a dry run predicted.
+    Finished,
+    /// Nothing was sent, because only some rows would apply.
+    Partial,
+    Expired,
+    /// A request may still execute. With the cause.
+    Unknown(String),
+    /// After some requests were saved.
+    Failed(RunError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowState {
+    /// With the predicted outcome.
+    Unsent(Outcome),
+    Saved {
+        outcome: Outcome,
+        time: LedgerTime,
+        index: u32,
+        payer: Payer,
+    },
+    Expired,
+    Unknown,
+}
+
+/// What sent a saved row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payer {
+    ThisCommand {
+        latency: Duration,
+    },
+    ThisRun,
+    /// A payment that `--skip-paid` counts.
+    Other,
+}
+
+/// The ledger's result for one row.
+#[derive(Clone, Copy)]
+pub(crate) struct RowRecord {
+    pub outcome: Outcome,
+    time: LedgerTime,
+    index: u32,
+    request_id: RequestId,
+    run: Option<RunId>,
+}
+
+struct RunPayment<'a, L> {
+    ledger: &'a L,
+    index: &'a Index,
+    file: &'a PaymentFile,
+    options: &'a RunOptions,
+    result: RunResult,
+    /// Of this command's saved requests.
+    latencies: HashMap<RequestId, Duration>,
+    /// The ledger's time at the first plan.
+    start_ms: Option<u64>,
+    /// For the next saved request.
+    deadline: Instant,
+}
+
+/// Fails only if it has sent nothing that executed or may execute. Calls `report_progress` with
+/// the number of rows in each saved request.
+pub async fn pay_run(
+    ledger: &impl Ledger,
+    index: &Index,
+    file: &PaymentFile,
+    options: &RunOptions,
+    report_progress: impl Fn(usize),
+) -> Result<RunResult> {
+    let name = options.intent.name.clone().unwrap_or(RunId(options.nonce).into());
+    let (rows, keys, end) = (Vec::new(), Vec::new(), RunEnd::Finished);
+    let result = RunResult { name, height: Height(0), rows, end, keys };
+    let (latencies, deadline) = (HashMap::new(), Instant::now() + options.timeout);
+    let mut payment =
+        RunPayment { ledger, index, file, options, result, latencies, start_ms: None, deadline };
+    let end = loop {
+        match payment.plan_and_send(&report_progress).await.transpose() {
+            Some(end) => break end,
+            None if Instant::now() > payment.deadline => break Err(RunError::Contended),
+            None => tracing::info!("another command has paid rows; checking the file again"),
+        }
+    };
+    match end {
+        Err(error) if payment.latencies.is_empty() => Err(error),
+        end => Ok(RunResult { end: end.unwrap_or_else(RunEnd::Failed), ..payment.result }),
+    }
+}
+
+/// Follows the report of `result`. Reads the run into the index, where it outlasts pruning.
+pub async fn finish_run(ledger: &impl Ledger, index: &Index, result: &RunResult) -> Result<()> {
+    if result.rows.iter().all(|row| row.get_payer().is_some()) {
+        index.mark_reported(&result.name.id.0)?;
+    }
+    if matches!(result.end, RunEnd::Finished) {
+        index.synchronize_feed(ledger, index.synchronize_runs(ledger).await?.height).await?;
+    }
+    Ok(())
+}
+
+impl<L: Ledger> RunPayment<'_, L> {
+    /// Returns `None` if another command preempted this one.
+    async fn plan_and_send(&mut self, report_progress: impl Fn(usize)) -> Result<Option<RunEnd>> {
+        let Self { ledger, index, file, options, .. } = *self;
+        let checked = index.synchronize_runs(ledger).await?;
+        index.synchronize_feed(ledger, checked.height).await?;
+        let (name, start_ms) =
+            (self.result.name.clone(), *self.start_ms.get_or_insert(checked.timestamp_ms));
+        let (plan, checkpoint) = index.read_snapshot(|| {
+            Ok((
+                plan_run(index, file, &name, &options.intent, start_ms)?,
+                index.create_checkpoint(checked.height, ledger.get_time_ms())?,
+            ))
+        })?;
+        let unpaid = file.payments.iter().filter(|payment| !plan.is_paid(payment)).collect_vec();
+        let prediction = predict_outcomes(ledger, file, &unpaid).await?;
+
+        let (mut due, mut rows) = (Vec::new(), Vec::with_capacity(file.rows.len()));
+        for (payment_index, payment) in file.payments.iter().enumerate() {
+            let records = plan.records[payment.rows.clone()].iter().flatten();
+            let predicted = prediction.outcomes[payment.rows.clone()].iter().copied();
+            // A row that would only be rejected again keeps its first rejection.
+            if records.clone().map(|record| record.outcome).eq(predicted.clone()) {
+                rows.extend(records.map(|record| self.convert_record(record)));
+            } else {
+                rows.extend(predicted.map(RowState::Unsent));
+                due.push(payment_index);
+            }
+        }
+        (self.result.rows, self.result.keys, self.result.height) =
+            (rows, plan.keys, checked.height);
+        if options.is_dry_run || due.is_empty() {
+            return Ok(Some(RunEnd::Finished));
+        }
+        let due_rows =
+            due.iter().flat_map(|&payment_index| file.payments[payment_index].rows.clone());
+        let is_partial =
+            !due_rows.clone().map(|index| prediction.outcomes[index].is_payment()).all_equal();
+        if is_partial && !options.allows_partial && self.latencies.is_empty() {
+            return Ok(Some(RunEnd::Partial));
+        }
+        let is_unordered =
+            due_rows.count() > MAX_SEQUENTIAL_ROWS && prediction.is_order_independent;
+        let concurrency =
+            options.concurrency.unwrap_or(if is_unordered { GUARD_KEY_COUNT } else { 1 });
+        tracing::info!("paying the run {name}");
+        let header = Header::Opening { name, is_repeat: options.intent.is_repeat, checkpoint };
+        self.send_payments(&due, header, checked, concurrency, report_progress).await
+    }
+
+    async fn send_payments(
+        &mut self,
+        mut due: &[usize],
+        opening: Header,
+        checked: LedgerTime,
+        concurrency: usize,
+        report_progress: impl Fn(usize),
+    ) -> Result<Option<RunEnd>> {
+        let guard_keys: [_; GUARD_KEY_COUNT] =
+            std::array::from_fn(|index| KeyDigest::compute("run guard", &(index as u32)));
+        let is_run_request = |request: &KeyedRequest| {
+            Header::decode(request).is_some_and(|header| header.get_run().is_some())
+        };
+        let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked));
+        let (mut opening, mut free_guards) = (Some(opening), vec![&guard_keys[..]]);
+        let mut end = Some(RunEnd::Finished);
+        loop {
+            // After a request without a receipt, later ones are not signed: they may depend on it.
+            while matches!(end, Some(RunEnd::Finished))
+                && !due.is_empty()
+                && let Some(guards) = free_guards.pop()
+            {
+                let header = opening.take().unwrap_or(Header::Continuation(self.result.name.id));
+                let header_calls = header.encode_calls(guards);
+                let payments;
+                (payments, due) =
+                    due.split_at(self.count_fitting_payments(due, header_calls.len()));
+                let calls = payments.iter().map(|&payment_index| {
+                    let payment = &self.file.payments[payment_index];
+                    payment
+                        .create_call(self.file.get_rows(payment), self.result.keys[payment_index])
+                });
+                let (calls, expiry) = (calls.chain(header_calls), DEFAULT_EXPIRY.min(timeout / 2));
+                sender.start_request(
+                    (payments, guards),
+                    calls.collect(),
+                    expiry,
+                    Instant::now() + timeout,
+                )?;
+            }
+            let request_ends = sender.wait_for_ends(is_run_request).await;
+            if request_ends.is_empty() {
+                return Ok(end);
+            }
+            for ((payments, guards), request_end) in request_ends {
+                match request_end {
+                    RequestEnd::Saved(calls, latency) => {
+                        free_guards.extend(guards.chunks(1).take(concurrency));
+                        report_progress(calls.iter().map(|call| call.outcomes.len()).sum());
+                        self.record_calls(payments, calls, latency);
+                    }
+                    RequestEnd::Preempted => end = None,
+                    RequestEnd::Expired => {
+                        self.set_states(payments, RowState::Expired);
+                        end = Some(RunEnd::Expired);
+                    }
+                    RequestEnd::Unknown(cause) => {
+                        self.set_states(payments, RowState::Unknown);
+                        end = Some(RunEnd::Unknown(cause));
+                    }
+                }
+            }
+        }
+    }
+
+    /// How many of `due` fit in one request beside the calls of its header.
+    fn count_fitting_payments(&self, due: &[usize], header_call_count: usize) -> usize {
+        let mut row_count = 0;
+        let fitting =
+            due.iter().take(MAX_REQUEST_CALLS - header_call_count).take_while(|&&index| {
+                row_count += self.file.payments[index].rows.len();
+                row_count <= MAX_REQUEST_OPERATIONS
+            });
+        fitting.count()
+    }
+
+    fn record_calls(&mut self, payments: &[usize], calls: Vec<SavedCall>, latency: Duration) {
+        self.deadline = Instant::now() + self.options.timeout;
+        self.latencies.insert(calls[0].request_id, latency);
+        self.result.height = calls[0].time.height;
+        for (&payment_index, call) in payments.iter().zip(calls) {
+            let states = &mut self.result.rows[self.file.payments[payment_index].rows.clone()];
+            for ((state, outcome), index) in
+                states.iter_mut().zip(call.outcomes).zip(call.first_index..)
+            {
+                let payer = Payer::ThisCommand { latency };
+                *state = RowState::Saved { outcome, time: call.time, index, payer };
+            }
+        }
+    }
+
+    fn set_states(&mut self, payments: &[usize], state: RowState) {
+        for &payment_index in payments {
+            self.result.rows[self.file.payments[payment_index].rows.clone()].fill(state);
+        }
+    }
+
+    fn convert_record(&self, record: &RowRecord) -> RowState {
+        let payer = match self.latencies.get(&record.request_id) {
+            Some(&latency) => Payer::ThisCommand { latency },
+            None if record.run == Some(self.result.name.id) => Payer::ThisRun,
+            None => Payer::Other,
+        };
+        RowState::Saved { outcome: record.outcome, time: record.time, index: record.index, payer }
+    }
+}
+
+impl RowState {
+    /// The saved or predicted outcome.
+    pub fn get_outcome(self) -> Option<Outcome> {
+        match self {
+            Self::Unsent(outcome) | Self::Saved { outcome, .. } => Some(outcome),
+            Self::Expired | Self::Unknown => None,
+        }
+    }
+
+    /// `None` unless the row is paid.
+    pub fn get_payer(self) -> Option<Payer> {
+        match self {
+            Self::Saved { outcome: Outcome::Applied, payer, .. } => Some(payer),
+            _ => None,
+        }
+    }
+}
+
+impl RowRecord {
+    pub fn new(saved: &SavedTransfer) -> Self {
+        let SavedTransfer { outcome, time, index, request_id, .. } = *saved;
+        Self { outcome, time, index, request_id, run: saved.get_run() }
+    }
+}

@@ -1,0 +1,198 @@
+//! Sends requests, and learns their results from the lane.
+//!
+//! Requests that share a key exclude each other unless the later one's `checked_height` covers the
+//! earlier one. The sender raises that height only over links without a conflicting request, so a
+//! request executes only while its plan is current, and signing it again is safe.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
+use silverbrook_client::ClientError;
+use silverbrook_types::limits::KEY_WINDOW_MS;
+use silverbrook_types::{Call, KeyedRequest, RequestId, SignedRequest};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{Ledger, LedgerTime, Page, SavedCall};
+
+/// How long a validator holds a poll of the lane.
+const POLL_WAIT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Sending ends this long before the deadline, so that its error is known by then.
+const SEND_MARGIN: Duration = Duration::from_millis(20);
+
+/// `T` identifies a request to the caller.
+pub(crate) struct Sender<'a, L, T> {
+    ledger: &'a L,
+    /// The lane has no conflicting request through this height.
+    checked: LedgerTime,
+    pending: Vec<PendingRequest<'a, T>>,
+}
+
+pub(crate) enum RequestEnd {
+    /// With the result of each call, and the time since the request was first sent.
+    Saved(Vec<SavedCall>, Duration),
+    /// Another command's request was ordered first, so this one never executes.
+    Preempted,
+    Expired,
+    /// With the cause.
+    Unknown(String),
+}
+
+struct PendingRequest<'a, T> {
+    tag: T,
+    calls: Vec<Call>,
+    /// Of each signature so far. At most one of them executes.
+    ids: Vec<RequestId>,
+    /// The timestamp of the last signature's `checked_height`.
+    checked_ms: u64,
+    expiry_ms: u64,
+    start: Instant,
+    deadline: Instant,
+    sending: MaybeDone<LocalBoxFuture<'a, Result<(), ClientError>>>,
+}
+
+impl<'a, L: Ledger, T> Sender<'a, L, T> {
+    /// The plan has seen the lane through `checked`.
+    pub fn new(ledger: &'a L, checked: LedgerTime) -> Self {
+        Self { ledger, checked, pending: Vec::new() }
+    }
+
+    /// The request is sent while [`Self::wait_for_ends`] runs.
+    pub fn start_request(
+        &mut self,
+        tag: T,
+        calls: Vec<Call>,
+        expiry: Duration,
+        deadline: Instant,
+    ) -> Result<SignedRequest, ClientError> {
+        let mut request = PendingRequest {
+            tag,
+            calls,
+            ids: Vec::new(),
+            checked_ms: 0,
+            expiry_ms: self.ledger.get_time_ms() + expiry.as_millis() as u64,
+            start: Instant::now(),
+            deadline,
+            sending: MaybeDone::Gone,
+        };
+        let signed = request.sign_and_send(self.ledger, self.checked)?;
+        self.pending.push(request);
+        Ok(signed)
+    }
+
+    /// Returns the requests that have ended, and nothing only if none is pending. `is_conflict`
+    /// recognizes another command's request that excludes all pending ones.
+    pub async fn wait_for_ends(
+        &mut self,
+        is_conflict: impl Fn(&KeyedRequest) -> bool,
+    ) -> Vec<(T, RequestEnd)> {
+        let mut ends = Vec::new();
+        while ends.is_empty()
+            && let Some(deadline) = self.pending.iter().map(|request| request.deadline).min()
+        {
+            let page = self.read_page(deadline).await;
+            if let Err(cause) = page.and_then(|page| self.apply_page(page, &is_conflict, &mut ends))
+            {
+                let requests = self.pending.drain(..);
+                ends.extend(
+                    requests.map(|request| (request.tag, RequestEnd::Unknown(cause.clone()))),
+                );
+            }
+        }
+        ends
+    }
+
+    /// Sends the pending requests meanwhile.
+    async fn read_page(&mut self, deadline: Instant) -> Result<Page<KeyedRequest>, String> {
+        let mut last_error = None;
+        let read = async {
+            loop {
+                match self.ledger.read_lane(self.checked.height, POLL_WAIT).await {
+                    Ok(page) => return page,
+                    Err(error) => last_error = Some(error),
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let send = join_all(self.pending.iter_mut().map(|request| &mut request.sending));
+        let page = tokio::select! {
+            biased;
+            page = send.then(|_| std::future::pending()) => page,
+            page = timeout_at(deadline, read) => page,
+        };
+        page.map_err(|_| {
+            let mut results = self.pending.iter().map(|request| &request.sending);
+            let send_error = results.find_map(|result| match result {
+                MaybeDone::Done(Err(error)) => Some(error.clone()),
+                _ => None,
+            });
+            send_error
+                .or(last_error)
+                .map_or("no result in time".to_owned(), |error| error.to_string())
+        })
+    }
+
+    fn apply_page(
+        &mut self,
+        page: Page<KeyedRequest>,
+        is_conflict: impl Fn(&KeyedRequest) -> bool,
+        ends: &mut Vec<(T, RequestEnd)>,
+    ) -> Result<(), String> {
+        if page.gap.is_some() {
+            return Err(
+                "the validators have pruned the heights that may hold the result".to_owned()
+            );
+        }
+        let mut is_preempted = false;
+        for link in page.links {
+            let time = LedgerTime { height: link.height, timestamp_ms: link.timestamp_ms };
+            for saved in link.entries {
+                match self.pending.iter().position(|request| request.ids.contains(&saved.id)) {
+                    Some(index) => {
+                        let request = self.pending.remove(index);
+                        let calls = saved
+                            .calls
+                            .into_iter()
+                            .map(|call| SavedCall::new(time, saved.id, call));
+                        ends.push((
+                            request.tag,
+                            RequestEnd::Saved(calls.collect(), request.start.elapsed()),
+                        ));
+                    }
+                    None => is_preempted |= is_conflict(&saved),
+                }
+            }
+        }
+        if is_preempted {
+            // `checked` stays below the conflict, so a later request is preempted too.
+            ends.extend(self.pending.drain(..).map(|request| (request.tag, RequestEnd::Preempted)));
+            return Ok(());
+        }
+        self.checked = page.end;
+        let expired =
+            self.pending.extract_if(.., |request| request.expiry_ms < page.end.timestamp_ms);
+        ends.extend(expired.map(|request| (request.tag, RequestEnd::Expired)));
+        for request in &mut self.pending {
+            if request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms {
+                request.sign_and_send(self.ledger, page.end).map_err(|error| error.to_string())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a, T> PendingRequest<'a, T> {
+    fn sign_and_send(
+        &mut self,
+        ledger: &'a impl Ledger,
+        checked: LedgerTime,
+    ) -> Result<SignedRequest, ClientError> {
+        let signed = ledger.sign_calls(self.calls.clone(), checked.height, self.expiry_ms)?;
+        self.ids.push(signed.request.key.id);
+        self.checked_ms = checked.timestamp_ms;
+        let timeout = (self.deadline - Instant::now()).saturating_sub(SEND_MARGIN);
+        self.sending = maybe_done(ledger.send_request(signed.clone(), timeout).boxed_local());
+        Ok(signed)
+    }
+}

@@ -1,0 +1,311 @@
+//! A mock ledger with the validators' key window and executor, under virtual time.
+//!
+//! It delays requests and reads, serves short pages, stalls, and prunes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use silverbrook_client::ClientError;
+use silverbrook_executor::compute_outcomes;
+use silverbrook_mempool::KeyWindow;
+use silverbrook_runs::{Ledger, LedgerTime, Page};
+use silverbrook_state::State;
+use silverbrook_types::*;
+use tokio::time::{Instant, sleep};
+
+use crate::PlantedBug;
+
+pub const MEMBER: MemberIndex = MemberIndex(0);
+/// Accounts 0 and 1 never lack funds. This one starts empty.
+pub const SMALL_ACCOUNT: u32 = 2;
+pub const PAYEES: std::ops::Range<u32> = 3..9;
+pub const DAY: Duration = Duration::from_hours(24);
+const START_MS: u64 = 1_800_000_000_000;
+const BATCH_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct MockLedger {
+    state: Rc<RefCell<LedgerState>>,
+    /// The ledger attributes this handle's requests to the command with this index.
+    command_index: usize,
+}
+
+struct LedgerState {
+    rng: StdRng,
+    bug: Option<PlantedBug>,
+    start: Instant,
+    accounts: State,
+    window: KeyWindow,
+    /// By height.
+    timestamps_ms: Vec<u64>,
+    lane: Vec<LaneLink<KeyedRequest>>,
+    feed: Vec<LaneLink<FeedTransfer>>,
+    pruned_height: Height,
+    /// With the time of arrival and the command's index.
+    mempool: Vec<(Instant, usize, Request)>,
+    stall_end: Instant,
+    /// Each applied transfer that the model has not yet taken, with the command's index.
+    payments: Vec<(usize, Transfer)>,
+}
+
+impl MockLedger {
+    pub fn new(seed: u64, bug: Option<PlantedBug>) -> Self {
+        let accounts = (0..PAYEES.end).map(|id| Account {
+            owner: if id <= SMALL_ACCOUNT { MEMBER } else { MemberIndex(1) },
+            balance: Amount(if id < SMALL_ACCOUNT { 1 << 60 } else { 0 }),
+        });
+        let state = LedgerState {
+            rng: StdRng::seed_from_u64(!seed),
+            bug,
+            start: Instant::now(),
+            accounts: State::new(accounts.collect(), vec![0; 2]).unwrap(),
+            window: KeyWindow::default(),
+            timestamps_ms: vec![START_MS],
+            lane: Vec::new(),
+            feed: Vec::new(),
+            pruned_height: Height(0),
+            mempool: Vec::new(),
+            stall_end: Instant::now(),
+            payments: Vec::new(),
+        };
+        Self { state: Rc::new(state.into()), command_index: 0 }
+    }
+
+    pub fn connect_command(&self, command_index: usize) -> Self {
+        Self { state: self.state.clone(), command_index }
+    }
+
+    /// Orders batches while `work` runs.
+    pub async fn run_beside<T>(&self, work: impl Future<Output = T>) -> T {
+        let order_batches = async {
+            loop {
+                sleep(BATCH_INTERVAL).await;
+                self.state.borrow_mut().order_batch();
+            }
+        };
+        tokio::select! {
+            biased;
+            value = work => value,
+            value = order_batches => value,
+        }
+    }
+
+    /// Waits until no request can execute any more.
+    pub async fn drain_mempool(&self) {
+        while !self.state.borrow().mempool.is_empty() {
+            sleep(BATCH_INTERVAL).await;
+            self.state.borrow_mut().order_batch();
+        }
+    }
+
+    /// Executes `call` at once, as a gateway would.
+    pub fn execute_call(&self, call: Call) {
+        let request = self.sign_calls(vec![call], Height(0), u64::MAX).unwrap().request;
+        self.state.borrow_mut().append_batch(vec![(self.command_index, request)]);
+    }
+
+    pub fn stall_ordering(&self, duration: Duration) {
+        self.state.borrow_mut().stall_end = Instant::now() + duration;
+    }
+
+    pub fn prune_history(&self, min_age: Duration) {
+        let cutoff_ms = self.get_time_ms() - min_age.as_millis() as u64;
+        let mut state = self.state.borrow_mut();
+        let count = state.timestamps_ms.partition_point(|&time_ms| time_ms < cutoff_ms);
+        state.pruned_height = state.pruned_height.max(Height(count as u64).previous());
+    }
+
+    pub fn has_pruned_lane(&self) -> bool {
+        let state = self.state.borrow();
+        state.lane.first().is_some_and(|link| link.height <= state.pruned_height)
+    }
+
+    pub fn get_balance(&self, account: u32) -> u64 {
+        self.state.borrow().accounts.accounts()[account as usize].balance.0
+    }
+
+    pub fn take_payments(&self) -> Vec<(usize, Transfer)> {
+        std::mem::take(&mut self.state.borrow_mut().payments)
+    }
+
+    async fn delay_response(&self) {
+        let delay_ms = self.state.borrow_mut().rng.random_range(1..60);
+        sleep(Duration::from_millis(delay_ms)).await;
+    }
+}
+
+impl Ledger for MockLedger {
+    fn member(&self) -> MemberIndex {
+        MEMBER
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.state.borrow().get_time_ms()
+    }
+
+    async fn read_lane(
+        &self,
+        after: Height,
+        wait: Duration,
+    ) -> Result<Page<KeyedRequest>, ClientError> {
+        sleep(wait.min(BATCH_INTERVAL)).await;
+        let mut page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
+        page.gap.take_if(|_| self.state.borrow().bug == Some(PlantedBug::IgnoresPruning));
+        self.delay_response().await;
+        Ok(page)
+    }
+
+    async fn read_feed(
+        &self,
+        after: Height,
+        limit: Option<usize>,
+    ) -> Result<Page<FeedTransfer>, ClientError> {
+        self.delay_response().await;
+        let mut state = self.state.borrow_mut();
+        let mut page = state.read_page(|state| &state.feed, after, limit.unwrap_or(usize::MAX));
+        if limit.is_none() && state.bug == Some(PlantedBug::IgnoresTransfers) {
+            page.links.clear();
+        }
+        Ok(page)
+    }
+
+    async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
+        self.delay_response().await;
+        let state = self.state.borrow();
+        Ok(ids.iter().map(|id| state.accounts.accounts().get(id.0 as usize).copied()).collect())
+    }
+
+    fn sign_calls(
+        &self,
+        mut calls: Vec<Call>,
+        mut checked_height: Height,
+        expiry_ms: u64,
+    ) -> Result<SignedRequest, ClientError> {
+        let mut state = self.state.borrow_mut();
+        match state.bug {
+            Some(PlantedBug::OmitsGuardKeys) => {
+                let guards = calls.iter_mut().filter(|call| call.operations.is_empty());
+                guards.for_each(|call| call.key = Some(KeyDigest(state.rng.random())));
+            }
+            Some(PlantedBug::OverstatesCheckedHeight) => checked_height = state.get_height() + 100,
+            _ => {}
+        }
+        let key = RequestKey { member: MEMBER, id: RequestId(state.rng.random()) };
+        let request =
+            Request::from_calls(key, expiry_ms, Lane::Rows, checked_height, Salt::default(), calls);
+        assert!(request.iterate_keys().all_unique());
+        assert!(request.iterate_calls().count() <= limits::MAX_REQUEST_CALLS);
+        assert!((1..=limits::MAX_REQUEST_OPERATIONS).contains(&request.operations.len()));
+        Ok(SignedRequest { request, signature: Default::default() })
+    }
+
+    async fn send_request(&self, signed: SignedRequest, _: Duration) -> Result<(), ClientError> {
+        let mut state = self.state.borrow_mut();
+        let max_delay_ms = if state.rng.random_bool(0.05) { 15_000 } else { 400 };
+        let arrival =
+            Instant::now() + Duration::from_millis(state.rng.random_range(0..max_delay_ms));
+        state.mempool.push((arrival, self.command_index, signed.request));
+        Ok(())
+    }
+}
+
+impl LedgerState {
+    fn get_time_ms(&self) -> u64 {
+        START_MS + self.start.elapsed().as_millis() as u64
+    }
+
+    fn get_height(&self) -> Height {
+        Height(self.timestamps_ms.len() as u64 - 1)
+    }
+
+    fn order_batch(&mut self) {
+        let (now, time_ms) = (Instant::now(), self.get_time_ms());
+        if now < self.stall_end {
+            return;
+        }
+        let mut selection = self.window.start_selection();
+        let arrived = self.mempool.extract_if(.., |(arrival, ..)| *arrival <= now);
+        let requests = (arrived.sorted_by_key(|(arrival, ..)| *arrival))
+            .filter(|(.., request)| {
+                request.check_expiry(time_ms).is_ok() && selection.try_add(request)
+            })
+            .map(|(_, command_index, request)| (command_index, request))
+            .collect();
+        self.append_batch(requests);
+    }
+
+    fn append_batch(&mut self, requests: Vec<(usize, Request)>) {
+        let (height, timestamp_ms) = (self.get_height().next(), self.get_time_ms());
+        self.timestamps_ms.push(timestamp_ms);
+        let keys = requests.iter().flat_map(|(_, request)| request.iterate_keys()).collect();
+        self.window.append_batch(BatchKeys { height, timestamp_ms, keys });
+        self.window.finalize_height(height);
+        let (mut keyed, mut transfers) = (Vec::new(), Vec::new());
+        for (command_index, request) in &requests {
+            let operations = request.iterate_operations().collect_vec();
+            let outcomes = compute_outcomes(&self.accounts, &operations).unwrap();
+            self.accounts.apply_outcomes(&operations, &outcomes).unwrap();
+            let executed = ExecutedRequest {
+                request,
+                first_index: transfers.len() as u32,
+                outcomes: &outcomes,
+            };
+            keyed.extend(executed.collect_keyed_calls().map(|(_, calls)| calls));
+            for (offset, (operation, &outcome)) in
+                request.operations.iter().zip(&outcomes).enumerate()
+            {
+                let transfer = *operation.as_transfer().unwrap();
+                self.payments.extend(outcome.is_payment().then_some((*command_index, transfer)));
+                transfers.push(FeedTransfer {
+                    index: transfers.len() as u32,
+                    request: request.key,
+                    transfer,
+                    text_reference: request.get_text_reference(offset).cloned(),
+                    outcome,
+                    payee: None,
+                });
+            }
+        }
+        self.lane.extend((!keyed.is_empty()).then_some(LaneLink {
+            height,
+            timestamp_ms,
+            entries: keyed,
+        }));
+        let entries = transfers;
+        self.feed.extend((!entries.is_empty()).then_some(LaneLink {
+            height,
+            timestamp_ms,
+            entries,
+        }));
+    }
+
+    fn read_page<T: Clone>(
+        &mut self,
+        get_chain: fn(&Self) -> &[LaneLink<T>],
+        after: Height,
+        max_link_count: usize,
+    ) -> Page<T> {
+        let link_count = self.rng.random_range(1..50).min(max_link_count);
+        let chain = get_chain(self);
+        let requested = &chain[chain.partition_point(|link| link.height <= after)..];
+        let (pruned, kept) =
+            requested.split_at(requested.partition_point(|link| link.height <= self.pruned_height));
+        let get_time = |height: Height| LedgerTime {
+            height,
+            timestamp_ms: self.timestamps_ms[height.0 as usize],
+        };
+        Page {
+            links: kept.iter().take(link_count).cloned().collect(),
+            end: get_time(
+                kept.get(link_count).map_or(self.get_height(), |next| next.height.previous()),
+            ),
+            gap: pruned.last().map(|link| get_time(link.height)),
+            is_caught_up: kept.len() <= link_count,
+            first_lane_height: Height(1),
+        }
+    }
+}

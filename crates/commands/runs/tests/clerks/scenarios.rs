@@ -1,0 +1,83 @@
+//! Which commands need no flag, and what a refusal says.
+
+use silverbrook_runs::{Index, Intent, Payer, PaymentFile, RunOptions, finish_run, pay_run};
+
+use crate::ledger::{DAY, MockLedger};
+use crate::office::create_index;
+
+/// Submits `rows` of `from,to,amount,reference,id` under the run `name`, if that is not empty.
+/// Returns the number of rows that it paid.
+async fn submit_rows(
+    ledger: &MockLedger,
+    index: &Index,
+    name: &str,
+    rows: &str,
+) -> Result<usize, String> {
+    let file = PaymentFile::parse(format!("from,to,amount,reference,id\n{rows}").as_bytes(), None)?;
+    let options = RunOptions {
+        intent: Intent { name: name.parse().ok(), ..Intent::default() },
+        nonce: rand::random(),
+        is_dry_run: false,
+        allows_partial: true,
+        concurrency: None,
+        timeout: DAY,
+    };
+    let result = ledger.run_beside(pay_run(ledger, index, &file, &options, drop)).await;
+    let result = result.map_err(|error| error.to_string())?;
+    finish_run(ledger, index, &result).await.unwrap();
+    let payers = result.rows.iter().filter_map(|row| row.get_payer());
+    Ok(payers.filter(|payer| matches!(payer, Payer::ThisCommand { .. })).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_file_is_paid_or_refused_with_the_cause() {
+    for (first_name, first, name, second, expected) in [
+        ("", "0,3,5,INV-1,", "", "0,3,5,INV-2,", Ok(1)),
+        ("", "0,3,5,4711,", "", "0,3,5,4712,\n0,4,5,4711,", Ok(2)),
+        ("", "0,3,5,,", "", "0,3,6,,", Ok(1)),
+        ("", "0,3,5,rent,T-1", "", "0,3,5,rent,T-2", Ok(1)),
+        ("rent-2027-02", "0,3,5,rent,", "rent-2027-03", "0,3,5,rent,", Ok(1)),
+        ("feb", "0,3,5,0004711,", "feb", "0,4,1,,\n0,3,5,4711,", Ok(1)),
+        (
+            "feb",
+            "0,3,5,rent,",
+            "",
+            "0,3,5,rent,",
+            Err("the run feb paid 1 rows with a total of 5, the last on 2027-01-15"),
+        ),
+        ("feb", "0,3,5,C-1,", "Feb", "0,3,5,C-1,", Err("the run feb, give: --key=feb")),
+        ("", "0,3,5,C-1,", "feb", "1,3,5,c 1,", Err("--key=feb --repeat")),
+        ("", "0,3,5,C-1,", "", "0,3,6,C-1,", Err("line 2 (amount 6) resembles 5 from account 0")),
+        ("", "0,3,5,12E3,", "", "0,3,5,12000,", Err("pay the other 0 with a total of 0")),
+        ("pay-1", "0,3,5,A,T-1", "pay-2", "0,4,6,B,T-1", Err("by the run pay-1")),
+        ("feb", "0,3,5,A,", "feb", "0,4,5,B,", Err("1 of them are changed or missing")),
+    ] {
+        let ledger = MockLedger::new(0, None);
+        assert_eq!(submit_rows(&ledger, &create_index(), first_name, first).await, Ok(1));
+        match (submit_rows(&ledger, &create_index(), name, second).await, expected) {
+            (Err(message), Err(expected)) => assert!(message.contains(expected), "{message}"),
+            (actual, expected) => assert_eq!(actual, expected.map_err(String::from), "{second}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_host_knows_every_run_of_three_pruned_years() {
+    const RUN_COUNT: usize = 3 * 365;
+    let (ledger, index) = (MockLedger::new(0, None), create_index());
+    let format_rows = |day| format!("0,3,5,fee,\n0,4,7,INV-{day},");
+    for day in 0..RUN_COUNT {
+        assert_eq!(
+            submit_rows(&ledger, &index, &format!("day-{day}"), &format_rows(day)).await,
+            Ok(2)
+        );
+        tokio::time::sleep(DAY).await;
+        ledger.prune_history(35 * DAY);
+    }
+    let index = create_index();
+    let refusal = submit_rows(&ledger, &index, "", "0,4,7,INV-3,").await.unwrap_err();
+    assert!(refusal.contains("the run day-3 paid 2 rows with a total of 12"), "{refusal}");
+    assert_eq!(submit_rows(&ledger, &index, "day-9999", &format_rows(9999)).await, Ok(2));
+    let totals: Vec<_> = index.list_runs().unwrap().iter().map(|run| run.amount).collect();
+    assert_eq!(totals, [12; RUN_COUNT + 1]);
+}
