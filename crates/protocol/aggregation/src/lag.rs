@@ -15,7 +15,7 @@ const LAG_MS_PER_INTERVAL_MS: u64 = 30;
 const DECAY_FACTOR: u64 = 6;
 /// While capacity is short, each batch outside the aggregate also asks for this much of the interval.
 /// The lag shows a new backlog only 30 s later, so on its own it would make the interval oscillate.
-const INTERVAL_MS_PER_BATCH: u64 = 4;
+const INTERVAL_MS_PER_BATCH: u64 = 8;
 /// Positions finalized this close together share one entry.
 const RESOLUTION_MS: u64 = 200;
 
@@ -104,7 +104,7 @@ mod tests {
             (59_000, 15_000, 200),
             (60_000, 15_000, 0),
         ] {
-            throttle.record_backlog(now_ms, lag_ms, 50);
+            throttle.record_backlog(now_ms, lag_ms, 25);
             assert_eq!(throttle.get_interval_ms(), expected_ms);
         }
     }

@@ -325,7 +325,7 @@ impl Scheduler {
                 >= self.timing.get_backoff_ms(now_ms, is_urgent)
         });
         if matches!(self.state, WorkerState::Idle)
-            && let Some(task) = self.choose_task(&tasks, 2)
+            && let Some(task) = self.choose_task(&tasks, 3)
         {
             self.broadcast_message(Message::Claim(task.span));
             self.state = WorkerState::Claimed { task, claim_time_ms: now_ms };

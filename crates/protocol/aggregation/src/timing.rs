@@ -24,7 +24,7 @@ const MAX_EFFECTIVE_THREADS: u16 = 8;
 const MEASUREMENT_HALF_LIFE_STEPS: u64 = 40;
 /// The backoff grows with the idle time up to this, so that work stays on few validators.
 const MAX_IDLE_MS: u64 = 30_000;
-const MAX_URGENT_IDLE_MS: u64 = 2_000;
+const URGENT_BACKOFF_DIVISOR: u64 = 16;
 /// One more validator joins in per this time.
 const RANK_DELAY_MS: u64 = 125;
 const MIN_RANK_COUNT: usize = 16;
@@ -78,9 +78,9 @@ impl Timing {
     /// one, it waits less for the validators that have worked more recently.
     pub fn get_backoff_ms(&self, now_ms: u64, is_urgent: bool) -> u64 {
         let step_ms = self.get_step_ms(now_ms);
-        let idle_ms =
-            self.get_idle_ms(now_ms).min(if is_urgent { MAX_URGENT_IDLE_MS } else { MAX_IDLE_MS });
-        step_ms / 8 + (step_ms + self.get_rank_delay_ms()) * idle_ms / MAX_IDLE_MS
+        let idle_ms = self.get_idle_ms(now_ms).min(MAX_IDLE_MS);
+        let backoff_ms = step_ms / 8 + (step_ms + self.get_rank_delay_ms()) * idle_ms / MAX_IDLE_MS;
+        if is_urgent { backoff_ms / URGENT_BACKOFF_DIVISOR } else { backoff_ms }
     }
 
     pub fn get_claim_timeout_ms(&self, now_ms: u64) -> u64 {
