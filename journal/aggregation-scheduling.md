@@ -181,3 +181,23 @@ Attempts to shorten it, simulated, as median and worst peak lag:
 The only evidence against a connected coordinator is a missing aggregate, and a correct one needs up to 16 s for that.
 So two faulty coordinators in a row exceed 30 s at any safe timeout. Meeting the target needs several coordinators at
 once, at a multiple of the work. A coordinator that makes a little progress still raises the timeout, as before.
+
+## Restoring the first limits
+
+The limits raised above, and those dropped with the coordinator, are back: a step ratio of 1.1, or 1.3 under overload, starvation and constant
+requests; genesis in 30, 15 and 10 s; a requested height in 2.2 s; intervals within 0.3 s of each other, and 0 after 25 s. They now run on 10 seeds.
+
+| Waste or delay, from traces of the jobs | Change |
+| --- | --- |
+| Under overload everyone hedged, and duplicated claimed work while unclaimed work waited | Claim first, and hedge only when idle |
+| At the end of a backlog, three hedgers repeated each task: 1.33 with steps of 30 s | Hedge only a task that has been ready for 1.5 steps |
+| A task that had been ready for long was hedged just after its claim: 1.40 when starved | Wait as long after the first claim |
+| A measurement expired at once to an optimistic guess, so its owner distrusted honest claims | It halves towards the guess every 40 steps |
+| Slow validators extended after every leaf or two | The extension's lag grows with the step time |
+| A start or a request waited for that lag and for the backoff | Neither applies in full to requested positions |
+| With no backoff at all, 400 validators claimed one task and all downloaded its inputs: 1.17 | A sixteenth of the backoff, and downloads only after the claim has held |
+| The throttle's floor came from each validator's own step time, so values differed and lasted | It comes from the backlog, which all share and which is 0 when idle |
+
+The lag under sustained overload, with steps of 14 s, is close to its limit of 120 s. With a floor of 4 ms a batch, the first seed over it was the 12th,
+and with 5 ms and steeper weights for claims the 46th. With 8 ms the median is 111 s, and the 83rd seed still reaches 126 s. Capping the extension's
+lag at 30 s made it worse. The waiting costs about 1 s of lag under collusion: 23.7 s against 22.7 s.

@@ -121,3 +121,17 @@ With real proofs, one run each, all at 10 to 11 batches a second:
 
 **The target of 0.4 core is missed.** The cost follows the batches more than the transfers: 100 validators at 30,000/s took 0.66 core at 11
 batches a second and 0.89 at 25, or 16 ms a batch, of which verifying the proof is 9 to 14.
+
+## Why the prefault test was flaky
+
+At its first size of 256 MiB, it failed in 60 of 96 runs on 4 busy cores. mimalloc takes blocks from chunks of 32 MiB, each thread starts its search at
+another chunk, and none prefers a mapped one. Blocks of 1 MiB left the last chunk nearly unmapped whenever small allocations had shifted them by a block or two.
+
+| Prefault | Failed runs |
+| --- | --- |
+| Blocks of 32 MiB less 64 KiB, which mimalloc rounds up to two chunks | 96 of 96 |
+| Blocks of 31 MiB, which skip the free 24 MiB of the first chunk | 287 of 288 |
+| The same after 31 MiB of small blocks | 281 of 288 |
+| Small blocks while the large ones are held, allocated under a lock | 15 of 96 |
+| Small blocks only until the first chunk is full | 1 of 288 |
+| The same, but also in partly used chunks between the large blocks (in use) | 0 of 600 |
