@@ -190,21 +190,18 @@ impl BatchStore {
         self.events.pop_front()
     }
 
-    /// Rule O3: the last batch that a block after `parent_tip` may order. `None` unless the chain is
-    /// valid through `parent_tip`.
+    /// The tip that a leader proposes after `parent_tip`. `None` unless the chain is valid that far.
+    ///
+    /// It includes batches that have become too old. The leader cannot withdraw those, and its
+    /// followers would never replace it for a batch that they have not seen.
     pub fn find_orderable_tip(&self, parent_tip: BatchId, limits: &VoteLimits) -> Option<BatchId> {
-        let parent_count = self.count_through(parent_tip)?;
-        let added =
-            self.chain.range(parent_count..).take(self.valid_count.checked_sub(parent_count)?);
-        let orderable = added.take_while(|Entry { batch, .. }| {
-            batch.height <= limits.max_height && limits.timestamps_ms.contains(&batch.timestamp_ms)
-        });
-        Some(self.get_last_of(parent_count + orderable.count()).id)
+        let limits = VoteLimits { timestamps_ms: 0..=*limits.timestamps_ms.end(), ..*limits };
+        self.find_last_within(parent_tip, &limits)
     }
 
     /// Rule O3: whether a block may order `tip` after `parent_tip`.
     pub fn may_order(&self, parent_tip: BatchId, tip: BatchId, limits: &VoteLimits) -> bool {
-        let last = self.find_orderable_tip(parent_tip, limits);
+        let last = self.find_last_within(parent_tip, limits);
         self.is_ancestor(parent_tip, tip) && last.is_some_and(|last| self.is_ancestor(tip, last))
     }
 
@@ -272,6 +269,17 @@ impl BatchStore {
     fn get_last_of(&self, count: usize) -> BatchRef {
         let last = self.chain.range(..count).next_back();
         last.map_or(self.root.get_batch_ref(), |entry| entry.batch.get_ref())
+    }
+
+    /// The end of the run of valid batches after `parent_tip` that meet `limits`.
+    fn find_last_within(&self, parent_tip: BatchId, limits: &VoteLimits) -> Option<BatchId> {
+        let parent_count = self.count_through(parent_tip)?;
+        let added =
+            self.chain.range(parent_count..).take(self.valid_count.checked_sub(parent_count)?);
+        let orderable = added.take_while(|Entry { batch, .. }| {
+            batch.height <= limits.max_height && limits.timestamps_ms.contains(&batch.timestamp_ms)
+        });
+        Some(self.get_last_of(parent_count + orderable.count()).id)
     }
 
     fn find_entry(&self, id: BatchId) -> Option<&Entry> {

@@ -221,14 +221,20 @@ fn o3_limits_apply_to_every_batch_that_a_block_adds_and_to_no_other() {
     let [first, second, third] = create_branch(ROOT, 1);
     let mut store = create_store(&[&first, &second, &third]);
     store.follow_branch(certify_tip(third.id), TERM);
-    let find_tip = |max_height, timestamps_ms| {
-        store.find_orderable_tip(first.id, &VoteLimits { max_height, timestamps_ms })
-    };
-    assert_eq!(find_tip(third.height, 2..=3), Some(third.id));
-    assert_eq!(find_tip(third.height, 2..=2), Some(second.id));
-    assert_eq!(find_tip(second.height, 2..=3), Some(second.id));
-    assert_eq!(find_tip(third.height, 3..=3), Some(first.id));
-    assert_eq!(find_tip(ROOT.height, 9..=9), Some(first.id));
+    // With the last tip that gets a vote, and the one that a leader proposes.
+    for (max_height, timestamps_ms, voted, proposed) in [
+        (third.height, 2..=3, &third, &third),
+        (third.height, 2..=2, &second, &second),
+        (second.height, 2..=3, &second, &second),
+        (third.height, 3..=3, &first, &third),
+        (ROOT.height, 9..=9, &first, &first),
+    ] {
+        let limits = VoteLimits { max_height, timestamps_ms };
+        for tip in [&first, &second, &third] {
+            assert_eq!(store.may_order(first.id, tip.id, &limits), tip.height <= voted.height);
+        }
+        assert_eq!(store.find_orderable_tip(first.id, &limits), Some(proposed.id));
+    }
 }
 
 #[test]
