@@ -21,6 +21,9 @@ use crate::{Result, Storage, StorageError};
 const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_PAGE_LINKS: usize = 8192;
 const MAX_PAGE_COST: usize = 4_000_000;
+/// A small member has one entry in a batch of thousands, so decoding batches is most of its cost.
+const MAX_READ_THREADS: usize = 4;
+const MAX_BATCHES_PER_THREAD: usize = 16;
 const CACHED_TABLE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
@@ -54,11 +57,11 @@ impl Storage {
         })
     }
 
-    fn read_lane_page<T: BorshSerialize>(
+    fn read_lane_page<T: BorshSerialize + Send>(
         &self,
         chain: ChainIndex,
         query: LaneQuery,
-        collect_entries: impl Fn(&FinalizedBatch) -> Result<Vec<T>>,
+        collect_entries: impl Fn(&FinalizedBatch) -> Result<Vec<T>> + Sync,
     ) -> Result<(LanePage<T>, Height)> {
         let mut table = self.get_lane_table(query.last_height)?;
         let (mut start, mut end, mut links) =
@@ -70,9 +73,10 @@ impl Storage {
             let lanes = self.read_certificate(end)?.statement.lanes;
             let first = after.next().max(lanes.map_or(end, |lanes| lanes.first_height));
             let (mut entry_count, mut byte_count, mut cost) = (0, 0, 0);
-            for height in
-                self.find_heights(get_chain_key(chain), first..=end, MAX_PAGE_LINKS + 1)?
-            {
+            let heights =
+                self.find_heights(get_chain_key(chain), first..=end, MAX_PAGE_LINKS + 1)?;
+            let mut prefetched = Vec::new().into_iter();
+            for (index, &height) in heights.iter().enumerate() {
                 if entry_count >= query.entry_limit.max(1)
                     || byte_count >= MAX_PAGE_BYTES
                     || links.len() >= MAX_PAGE_LINKS
@@ -82,13 +86,23 @@ impl Storage {
                     table = self.get_lane_table(end)?;
                     break;
                 }
-                let finalized = self.read_batch(height)?;
-                let entries = collect_entries(&finalized)?;
-                entry_count += entries.len();
-                byte_count += borsh::object_length(&entries).unwrap_or(MAX_PAGE_BYTES);
-                cost += compute_cost(&finalized);
-                let timestamp_ms = finalized.header().timestamp_ms;
-                links.push(LaneLink { height, timestamp_ms, entries });
+                if prefetched.len() == 0 {
+                    // Reading ahead by half of what was read bounds the waste when the page fills.
+                    let count = (index / 2).clamp(1, MAX_READ_THREADS * MAX_BATCHES_PER_THREAD);
+                    let read_link = |height| {
+                        let finalized = self.read_batch(height)?;
+                        let (timestamp_ms, entries) =
+                            (finalized.header().timestamp_ms, collect_entries(&finalized)?);
+                        Ok((LaneLink { height, timestamp_ms, entries }, compute_cost(&finalized)))
+                    };
+                    let group = &heights[index..heights.len().min(index + count)];
+                    prefetched = map_in_parallel(group, read_link)?.into_iter();
+                }
+                let (link, link_cost) = prefetched.next().expect("a group is not empty");
+                entry_count += link.entries.len();
+                byte_count += borsh::object_length(&link.entries).unwrap_or(MAX_PAGE_BYTES);
+                cost += link_cost;
+                links.push(link);
             }
         }
         let (proof, is_caught_up) = (table.get_proof(chain), end == query.last_height);
@@ -174,6 +188,25 @@ impl Storage {
         cache.insert_table(height, table.clone());
         Ok(table)
     }
+}
+
+/// The threads inherit the caller's priority, which a shared pool's would not.
+fn map_in_parallel<T: Send>(
+    heights: &[Height],
+    read: impl Fn(Height) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let read_all =
+        |heights: &[Height]| heights.iter().copied().map(&read).collect::<Result<Vec<_>>>();
+    let mut chunks = heights.chunks(heights.len().div_ceil(MAX_READ_THREADS));
+    let first_chunk = chunks.next().unwrap_or_default();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| read_all(chunk))).collect();
+        let mut values = read_all(first_chunk)?;
+        for thread in threads {
+            values.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        Ok(values)
+    })
 }
 
 impl TableCache {
