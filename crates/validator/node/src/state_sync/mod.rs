@@ -34,7 +34,7 @@ use tokio::sync::watch;
 
 use self::client::Client;
 use self::protocol::{MAX_REQUEST_BYTES, Message, Request, Response, SyncError, Transport};
-use self::server::{RequestQueue, SERVING_BUDGET, answer_request};
+use self::server::{RequestQueue, answer_request};
 #[cfg(feature = "adversary")]
 use crate::adversary::{Kind, is_active};
 use crate::driver_handle::{DriverHandle, Input};
@@ -98,7 +98,7 @@ impl StateSyncHandle {
         let shared = Arc::new(Shared {
             handles: handles.clone(),
             peers: handles.driver.subscribe_peers(),
-            requests: Mutex::default(),
+            requests: Mutex::new(RequestQueue::new(handles.started_at)),
             expected_responses: Mutex::default(),
             responses,
         });
@@ -152,7 +152,6 @@ impl Shared {
     fn run_server(&self, signals: &Receiver<()>) {
         let Handles { supervisor, storage, identity, .. } = &*self.handles;
         let pop_request = || self.requests.lock().pop(Instant::now());
-        let mut budget = SERVING_BUDGET;
         while supervisor.receive(signals).is_some() {
             while !supervisor.is_stopping()
                 && let Some((peer, request)) = pop_request()
@@ -164,10 +163,7 @@ impl Shared {
                 };
                 let response = answer_request(storage, &identity.epochs, request);
                 let byte_count = self.send_message(peer, &Message::Response(response));
-                let now_ms = self.handles.started_at.elapsed().as_millis() as u64;
-                budget
-                    .charge(now_ms, self.requests.lock().charge(Instant::now(), peer, byte_count));
-                let delay = Duration::from_millis(budget.get_overdraft_ms(now_ms));
+                let delay = self.requests.lock().charge(Instant::now(), peer, byte_count);
                 supervisor.get_stop_receiver().recv_timeout(delay).ok();
             }
         }

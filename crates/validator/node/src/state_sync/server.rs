@@ -14,19 +14,24 @@ use super::protocol::{
 
 const USAGE_DECAY: Duration = Duration::from_secs(60);
 /// Bytes to all peers together: an eighth of a 1 Gbit/s link.
-pub(super) const SERVING_BUDGET: TokenBucket = TokenBucket::new(16_000_000, 32_000_000);
+const SERVING_BUDGET: TokenBucket = TokenBucket::new(16_000_000, 32_000_000);
 /// What a request costs however small its response, for the disk reads behind it.
 const MIN_REQUEST_COST_BYTES: usize = 64 << 10;
 
 /// Holds at most one request per peer, and serves the peer that has used least.
-#[derive(Default)]
 pub(super) struct RequestQueue {
     pending: HashMap<ValidatorIndex, Request>,
     /// Bytes served to each peer, decayed up to the given time.
     usage: HashMap<ValidatorIndex, (f64, Instant)>,
+    budget: TokenBucket,
+    started_at: Instant,
 }
 
 impl RequestQueue {
+    pub fn new(started_at: Instant) -> Self {
+        Self { pending: HashMap::new(), usage: HashMap::new(), budget: SERVING_BUDGET, started_at }
+    }
+
     pub fn push(&mut self, peer: ValidatorIndex, request: Request) {
         self.pending.insert(peer, request);
     }
@@ -36,11 +41,13 @@ impl RequestQueue {
         self.pending.remove_entry(&peer)
     }
 
-    /// Charges `peer` for a response. Returns its cost in bytes.
-    pub fn charge(&mut self, now: Instant, peer: ValidatorIndex, byte_count: usize) -> u64 {
+    /// Charges `peer` for a response. Returns the time to wait before the next response to any peer.
+    pub fn charge(&mut self, now: Instant, peer: ValidatorIndex, byte_count: usize) -> Duration {
         let cost = byte_count.max(MIN_REQUEST_COST_BYTES) as u64;
         self.usage.insert(peer, (self.get_usage(now, peer) + cost as f64, now));
-        cost
+        let now_ms = (now - self.started_at).as_millis() as u64;
+        self.budget.charge(now_ms, cost);
+        Duration::from_millis(self.budget.get_overdraft_ms(now_ms))
     }
 
     fn get_usage(&self, now: Instant, peer: ValidatorIndex) -> f64 {

@@ -19,7 +19,7 @@ use tempfile::TempDir;
 
 use super::client::Client;
 use super::protocol::{Offer, Request, Response, SyncError, Transport};
-use super::server::{RequestQueue, SERVING_BUDGET, answer_request};
+use super::server::{RequestQueue, answer_request};
 
 const LAST_HEIGHT: u64 = 300;
 const AGGREGATE_HEIGHT: u64 = 290;
@@ -419,12 +419,10 @@ fn out_of_range_requests_are_refused() {
 fn greedy_peer_gets_only_the_serving_budget_in_thirty_seconds_also_for_empty_responses() {
     // The budget is 32 MB plus 16 MB a second, and a response costs at least 64 KiB.
     for (response_bytes, expected_counts) in [(1_000_000, 500..=513), (0, 7_700..=7_830)] {
-        let (mut queue, mut budget) = (RequestQueue::default(), SERVING_BUDGET);
-        let (start, mut now_ms, mut response_count) = (Instant::now(), 0, 0);
-        while now_ms < 30_000 && response_count <= *expected_counts.end() {
-            let now = start + Duration::from_millis(now_ms);
-            budget.charge(now_ms, queue.charge(now, ValidatorIndex(0), response_bytes));
-            now_ms += budget.get_overdraft_ms(now_ms);
+        let (mut queue, start) = (RequestQueue::new(Instant::now()), Instant::now());
+        let (mut now, mut response_count) = (start, 0);
+        while now < start + Duration::from_secs(30) && response_count <= *expected_counts.end() {
+            now += queue.charge(now, ValidatorIndex(0), response_bytes);
             response_count += 1;
         }
         assert!(expected_counts.contains(&response_count), "{response_count} responses");
@@ -433,7 +431,7 @@ fn greedy_peer_gets_only_the_serving_budget_in_thirty_seconds_also_for_empty_res
 
 #[test]
 fn greedy_peer_is_served_last() {
-    let (mut queue, now) = (RequestQueue::default(), Instant::now());
+    let (mut queue, now) = (RequestQueue::new(Instant::now()), Instant::now());
     let (greedy, light) = (ValidatorIndex(0), ValidatorIndex(1));
     queue.charge(now, greedy, 200 << 20);
     [greedy, greedy, light].into_iter().for_each(|peer| queue.push(peer, Request::Offer));
