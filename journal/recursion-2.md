@@ -66,6 +66,12 @@ With two keys, that benchmark peaked at 1.65 GB and took 27.8 to 28.5 s. With on
   have one origin. Chunks do not check owners: a batch cannot name a member past its count, so such an account cannot be debited.
 - The genesis chunk and the bridge share one wrapper that starts the history from constants.
 
+## Mutants
+
+22 model-made mutants dropped or weakened one rule each: in the batch slot, the accumulator, the bridge, the fixed ports and the security
+accounting. They ran without the tests that compare keys, which any change fails. One survived, the range check of the member count, and
+now has a test.
+
 ## Not built
 
 A slot spends about 40 gates a query on the bits of an index, in gates of the extension field. A table for that, or steps under

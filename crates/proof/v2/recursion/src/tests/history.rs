@@ -52,6 +52,14 @@ fn member_count_cannot_decrease() {
     assert_eq!(check_chain(&[&slot], &[0]), ["member count"]);
 }
 
+/// Otherwise many small increases could wrap the field, and so lower the count.
+#[test]
+fn member_count_out_of_range_is_refused() {
+    let mut slot = create_batch_slot(&HISTORY.1[3]);
+    (slot.start_member_count, slot.public_values.member_count) = (Val::NEG_ONE, Val::NEG_ONE);
+    assert!(check_chain(&[&slot], &[0]).contains(&"member count"));
+}
+
 #[test]
 fn batch_cannot_change_what_its_predecessor_ended_with() {
     let forgeries: [fn(&mut BatchSlot); 4] = [
