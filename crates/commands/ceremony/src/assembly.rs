@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use silverbrook_cli_support::error::{InputError, ensure_input};
-use silverbrook_cli_support::genesis_directory::create_descriptor;
+use silverbrook_cli_support::genesis_directory::{Circuit, create_descriptor};
 use silverbrook_types::{Account, Digest, GenesisDescriptor};
 
 use crate::contribution::Declaration;
@@ -25,7 +25,13 @@ pub fn assemble_descriptor(
     if admin_keys.iter().all(Option::is_none) {
         admin_keys.clear();
     }
-    Ok(GenesisDescriptor { launch_nonce, admin_keys, ..create_descriptor(members, accounts)? })
+    // Contributions of releases 1 and 2 have no admin keys, and still yield the same genesis root.
+    let circuit = if admin_keys.is_empty() { Circuit::V1 } else { Circuit::default() };
+    Ok(GenesisDescriptor {
+        launch_nonce,
+        admin_keys,
+        ..create_descriptor(circuit, members, accounts)?
+    })
 }
 
 /// Returns the sum of the quotas. A member declares its own quota, but every validator provides the

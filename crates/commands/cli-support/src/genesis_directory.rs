@@ -5,7 +5,7 @@ use std::io::{Seek, SeekFrom};
 use std::path::PathBuf;
 
 use borsh::BorshDeserialize;
-use silverbrook_audit::get_proof_parameters;
+pub use silverbrook_selector::Circuit;
 use silverbrook_state::State;
 use silverbrook_types::{
     Account, AccountId, GenesisDescriptor, Member, decode_accounts_file, encode_accounts_file,
@@ -22,12 +22,13 @@ pub struct GenesisDirectory(pub PathBuf);
 
 /// Commits to `accounts`, whose balances sum to at most `MAX_SUPPLY`.
 pub fn create_descriptor(
+    circuit: Circuit,
     members: Vec<Member>,
     accounts: &[Account],
 ) -> Result<GenesisDescriptor, InputError> {
     let quotas = members.iter().map(|member| member.account_quota).collect();
     let state = State::new(accounts.to_vec(), quotas).blame_input("genesis")?;
-    let descriptor = state.describe_genesis(members, get_proof_parameters());
+    let descriptor = state.describe_genesis(members, circuit.get_proof_parameters());
     descriptor.validate().blame_input("genesis")?;
     Ok(descriptor)
 }

@@ -9,7 +9,7 @@ use silverbrook_cli_support::cluster_directory::{CONFIG_FILE, ClusterDirectory, 
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{read_file, write_file};
 use silverbrook_cli_support::genesis_directory::{
-    ACCOUNTS_FILE, DESCRIPTOR_FILE, create_descriptor,
+    ACCOUNTS_FILE, Circuit, DESCRIPTOR_FILE, create_descriptor,
 };
 use silverbrook_cli_support::keys::{
     ADMIN_KEY_FILE, KeyKind, Seed, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, write_key_file,
@@ -45,6 +45,9 @@ pub struct ClusterSettings {
     /// Accounts that each member may open
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     pub account_quota: u32,
+    /// The circuit of a new ledger. 1 is that of earlier releases, for tests of an upgrade [default: 2]
+    #[arg(long, value_name = "1|2")]
+    pub circuit: Option<Circuit>,
     /// Validator i serves its API on PORT + 2i, and its peers on the next port [default: 7400]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
@@ -153,7 +156,8 @@ impl ClusterSettings {
             let transfer_key = TransferKey::from_seed(&derive_seed(TRANSFER_KEY_FILE, index));
             Member::new(format!("member-{index}"), self.account_quota, &keys, &transfer_key)
         });
-        let mut genesis = create_descriptor(members.collect(), &accounts)?;
+        let mut genesis =
+            create_descriptor(self.circuit.unwrap_or_default(), members.collect(), &accounts)?;
         let derive_admin_key =
             |index| AdminKey::from_seed(&derive_seed(ADMIN_KEY_FILE, index)).get_public_key();
         genesis.admin_keys = (0..count).map(derive_admin_key).map(Some).collect();
@@ -206,6 +210,11 @@ impl ClusterSettings {
             self.accounts.is_none_or(|accounts| accounts == genesis.account_count),
             "--accounts differs from the {} genesis accounts of the ledger in {path}; {advice}",
             genesis.account_count
+        );
+        ensure_input!(
+            self.circuit
+                .is_none_or(|circuit| circuit.get_proof_parameters() == genesis.proof_parameters),
+            "--circuit differs from the genesis circuit of the ledger in {path}; {advice}"
         );
         if let Some(file) = &self.accounts_file {
             ensure_input!(

@@ -62,6 +62,18 @@ pub struct HeadersQuery {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryPathQuery {
+    /// The height to prove.
+    #[param(value_type = u64)]
+    pub height: Height,
+    /// The height of the audit bundle.
+    #[param(value_type = u64)]
+    pub audited_height: Height,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct LaneQuery {
     /// The page starts above this height: that of the previous page's certificate.

@@ -35,6 +35,8 @@ pub const HEIGHTS: &str = "/v1/heights";
 pub const PAST_ACCOUNTS: &str = "/v1/heights/{height}/accounts";
 /// `GET` with `HeadersQuery`. Returns a Borsh `Vec<FinalityHeader>` of consecutive heights.
 pub const HEADERS: &str = "/v1/headers";
+/// `GET` with `HistoryPathQuery`. Returns the bytes of a history path.
+pub const HISTORY_PATH: &str = "/v1/history-path";
 /// `GET` with `from_epoch`. Returns the Borsh `EpochPage` that starts with that epoch's seal.
 pub const EPOCHS: &str = "/v1/epochs";
 /// `GET`. Returns the JSON `GenesisDescriptor`.

@@ -1,6 +1,6 @@
 //! The checks that a bundle can fail. Each message starts with the name of its check.
 
-use silverbrook_recursion::{Checkpoint, RangeError};
+use silverbrook_selector::{Checkpoint, RangeError, UnknownParametersError};
 use silverbrook_state::StateError;
 use silverbrook_types::{
     Digest, FormatError, GenesisError, GenesisRoot, Height, SealError, StateRoot, VerificationError,
@@ -27,11 +27,9 @@ pub enum AuditError {
     #[display("genesis descriptor: {_0}")]
     #[from]
     Descriptor(GenesisError),
-    #[display(
-        "proof parameters: the ledger uses {actual}, but this release has {expected}; audit with \
-         the release that created the ledger"
-    )]
-    ProofParameters { expected: Digest, actual: Digest },
+    #[display("proof parameters: {_0}")]
+    #[from]
+    ProofParameters(UnknownParametersError),
     #[display("genesis state: {_0}")]
     #[from]
     GenesisState(StateError),
@@ -62,6 +60,15 @@ pub enum AuditError {
         "certificate state root: the validators signed {certified}, but the proof gives {proved}"
     )]
     CertifiedRoot { certified: StateRoot, proved: StateRoot },
+    #[display(
+        "certificate history root: the validators did not sign {proved}, which the proof gives"
+    )]
+    CertifiedHistory { proved: Digest },
+    #[display(
+        "aggregate epoch: the proof has another circuit, switch height or member count than the \
+         seals give"
+    )]
+    EpochMismatch,
     #[display("no check ran, because a thread could not be started: {_0}")]
     Thread(String),
 }

@@ -3,14 +3,16 @@
 //! A bundle shows that some valid history leads to one state. This check covers the history that
 //! was certified, at a cost linear in its length, and trusts no quorum for any rule.
 
+use silverbrook_circuit2::compute_leaf;
+use silverbrook_circuit2::history::{PathError, append_leaf};
 use silverbrook_executor::{ExecutionError, compute_outcomes};
 use silverbrook_mempool::{KeyWindow, OrderedRequests};
 use silverbrook_state::State;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
-    AccountOwners, BatchError, BatchKeys, EpochHistory, FinalityHeader, FinalizedBatch,
-    HeaderVersion, Height, LaneError, LaneState, LaneTable, Outcome, ProvedBatch, RequestKey,
-    StateRoot,
+    AccountOwners, BatchError, BatchKeys, Digest, EpochHistory, FinalityHeader, FinalizedBatch,
+    GenesisRoot, HeaderVersion, Height, HistoryEntry, LaneError, LaneState, LaneTable, Outcome,
+    ProvedBatch, RequestKey, StateRoot, Transition,
 };
 
 /// Takes consecutive batches whose certificates, batch digests and receipt roots are verified.
@@ -29,6 +31,7 @@ struct Replay {
     state: State,
     lanes: LaneState,
     owners: AccountOwners,
+    history: Option<HistoryEntry>,
 }
 
 /// A quorum certified a batch that breaks a rule, so more than a third of the validators are faulty.
@@ -57,6 +60,8 @@ pub enum RuleViolation {
     Outcome { index: usize, certified: Outcome, replayed: Outcome },
     #[error("its state root is {certified}, but its operations give {replayed}")]
     StateRoot { certified: StateRoot, replayed: StateRoot },
+    #[error("its history root is not that of the replayed batches")]
+    HistoryRoot,
 }
 
 impl HistoryVerifier {
@@ -68,6 +73,7 @@ impl HistoryVerifier {
             lanes: LaneState { header, table: LaneTable::default() },
             owners: genesis_state.accounts().iter().map(|account| account.owner).collect(),
             state: genesis_state,
+            history: None,
         })?;
         Some(Self { parent: Some(header), replay: Some(replay), ..Self::without_replay(epochs) })
     }
@@ -109,7 +115,11 @@ impl HistoryVerifier {
         let epoch = self.epochs.get_epoch_at(header.height);
         let (request_result, replay_result) = rayon::join(
             || finalized.batch.check(&epoch.members, header.timestamp_ms),
-            || self.replay.iter_mut().try_for_each(|replay| replay.apply_batch(finalized)),
+            || {
+                self.replay.iter_mut().try_for_each(|replay| {
+                    replay.apply_batch(self.epochs.genesis_root(), finalized)
+                })
+            },
         );
         request_result?;
         self.check_idempotency_keys(finalized)?;
@@ -147,9 +157,37 @@ impl HistoryVerifier {
 }
 
 impl Replay {
-    fn apply_batch(&mut self, finalized: &FinalizedBatch) -> Result<(), RuleViolation> {
+    /// Returns the history root after `finalized`, which is not executed yet. A history never ends.
+    fn append_history(
+        &mut self,
+        genesis_root: GenesisRoot,
+        finalized: &FinalizedBatch,
+    ) -> Result<Option<Digest>, PathError> {
+        let FinalityHeader { height, state_root: new_root, history_root, .. } = *finalized.header();
+        if history_root.is_none() && self.history.is_none() {
+            return Ok(None);
+        }
+        let transition =
+            Transition { genesis_root, height, previous_root: self.state.root(), new_root };
+        let input = finalized.batch.collect_input();
+        let statement =
+            input.create_statement(self.state.quotas().len(), transition, &finalized.outcomes);
+        let (entry, root) = append_leaf(self.history.as_ref(), compute_leaf(&statement)?.1)?;
+        self.history = Some(entry);
+        Ok(Some(root))
+    }
+
+    fn apply_batch(
+        &mut self,
+        genesis_root: GenesisRoot,
+        finalized: &FinalizedBatch,
+    ) -> Result<(), RuleViolation> {
+        let history_root = self.append_history(genesis_root, finalized);
         execute_operations(&mut self.state, finalized)?;
         let header = finalized.header();
+        if history_root != Ok(header.history_root) {
+            return Err(RuleViolation::HistoryRoot);
+        }
         let version = if header.lanes.is_some() { HeaderVersion::V2 } else { HeaderVersion::V1 };
         let proved = ProvedBatch {
             epoch: header.epoch,

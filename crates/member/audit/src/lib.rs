@@ -3,27 +3,31 @@
 //!
 //! Invariants:
 //! - The genesis root is the only trusted input. Verifying keys come from this binary.
-//! - A bundle's supply and state root rest on the proof alone. Its timestamp, its header digest and
-//!   the states that were certified at lower heights rest on the quorum.
+//! - A bundle's supply, state root and history root rest on the proof alone. Its timestamp and its
+//!   header digest rest on the quorum. So does a state that was certified at a lower height, until
+//!   [`AuditReport::verify_inclusion`] has checked its path.
 //! - No input causes a panic, and an error names the check that failed.
 
 mod error;
 mod follower;
 mod history;
+mod inclusion;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use silverbrook_recursion::{Checkpoint, KEY_SET, RangeProof};
+pub use silverbrook_circuit2::history::InclusionProof;
+use silverbrook_selector::{Checkpoint, CircuitSelector, RangeProof};
 use silverbrook_state::compute_state_root;
 use silverbrook_types::limits::MAX_SEAL_CHAIN_BYTES;
 use silverbrook_types::{
-    Amount, BinaryFormat, Digest, EpochHistory, FinalityCertificate, GenesisDescriptor,
-    GenesisRoot, Height, SealChain, StateRoot,
+    Amount, BinaryFormat, Digest, EpochHistory, FinalityCertificate, FinalityHeader,
+    GenesisDescriptor, GenesisRoot, Height, SealChain, StateRoot,
 };
 
 pub use self::error::AuditError;
 pub use self::follower::{AuditedHeader, FollowError, Follower, HistoryViolation};
 pub use self::history::{HistoryError, HistoryVerifier, RuleViolation};
+pub use self::inclusion::{InclusionError, MAX_PATH_BYTES, decode_path, encode_path};
 
 pub const MAX_BUNDLE_BYTES: usize = 1_000_000 + MAX_SEAL_CHAIN_BYTES;
 const FORMAT: BinaryFormat =
@@ -51,11 +55,16 @@ pub struct AuditReport {
     pub total_supply: Amount,
     /// Identifies the history: two valid bundles of one height with different digests show a fork.
     pub header_digest: Digest,
+    pub genesis_state_root: StateRoot,
+    /// `None` under circuit 1.
+    pub history: Option<AuditedHistory>,
 }
 
-/// Returns the digest that a genesis descriptor records as `proof_parameters`.
-pub fn get_proof_parameters() -> Digest {
-    KEY_SET.get_proof_parameters()
+/// The accumulator of the state roots from `first_height` to the audited height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct AuditedHistory {
+    pub root: Digest,
+    pub first_height: Height,
 }
 
 /// Decodes and verifies a bundle of the ledger `genesis_root`.
@@ -123,8 +132,9 @@ impl Bundle {
     }
 
     fn run_checks(&self, epochs: &EpochHistory) -> Result<AuditReport, AuditError> {
+        let selector = CircuitSelector::new(epochs)?;
         self.verify_descriptor()?;
-        let (height, state_root) = self.verify_aggregate(epochs.genesis_root())?;
+        let (height, state_root) = self.verify_aggregate(&selector)?;
         let certificate = match &self.certificate {
             Some(certificate) => epochs.verify_certificate(certificate.clone())?,
             None if height == Height(0) => epochs.get_genesis_certificate(),
@@ -146,15 +156,40 @@ impl Bundle {
             state_root,
             total_supply: self.descriptor.total_supply,
             header_digest: header.compute_digest(),
+            genesis_state_root: self.descriptor.state_root,
+            history: self.check_history(&selector, &header)?,
         })
+    }
+
+    /// Checks the parts of the aggregate's last checkpoint that circuit 2 adds.
+    fn check_history(
+        &self,
+        selector: &CircuitSelector,
+        header: &FinalityHeader,
+    ) -> Result<Option<AuditedHistory>, AuditError> {
+        let end = self.aggregate.statement.end;
+        let mut member_count =
+            selector.epochs().get_epoch(header.epoch)?.members.member_count() as u32;
+        let mut history = None;
+        if let Checkpoint::History(end) = end {
+            if header.height > Height(0) && header.history_root != Some(end.history_root) {
+                return Err(AuditError::CertifiedHistory { proved: end.history_root });
+            }
+            // A bundle does not hold the seal of its last height, which may add members.
+            if header.is_seal {
+                member_count = member_count.max(end.member_count);
+            }
+            history = Some(AuditedHistory {
+                root: end.history_root,
+                first_height: end.switch_height.next(),
+            });
+        }
+        let is_expected = end == selector.create_checkpoint(header, member_count);
+        is_expected.then_some(history).ok_or(AuditError::EpochMismatch)
     }
 
     fn verify_descriptor(&self) -> Result<(), AuditError> {
         let descriptor = &self.descriptor;
-        let (expected, actual) = (get_proof_parameters(), descriptor.proof_parameters);
-        if actual != expected {
-            return Err(AuditError::ProofParameters { expected, actual });
-        }
         // The genesis proof covers the account root and ends at whichever state root it is given.
         let expected = compute_state_root(
             descriptor.account_root.0,
@@ -170,9 +205,10 @@ impl Bundle {
     /// Returns the proved height and state root.
     fn verify_aggregate(
         &self,
-        genesis_root: GenesisRoot,
+        selector: &CircuitSelector,
     ) -> Result<(Height, StateRoot), AuditError> {
-        let statement = self.aggregate.statement;
+        let (statement, genesis_root) =
+            (self.aggregate.statement, selector.epochs().genesis_root());
         if statement.genesis_root != genesis_root {
             return Err(AuditError::OtherLedger {
                 expected: genesis_root,
@@ -182,10 +218,12 @@ impl Bundle {
         if statement.start != Checkpoint::create_origin(&self.descriptor) {
             return Err(AuditError::Start(statement.start));
         }
-        let Checkpoint::State { height, root } = statement.end else {
-            return Err(AuditError::IncompleteGenesis);
+        let (height, root) = match statement.end {
+            Checkpoint::Genesis(_) => return Err(AuditError::IncompleteGenesis),
+            Checkpoint::State { height, root } => (height, root),
+            Checkpoint::History(end) => (end.height, end.root),
         };
-        KEY_SET.verify_range(&self.aggregate)?;
+        selector.verify_range(&self.aggregate)?;
         Ok((height, root))
     }
 }

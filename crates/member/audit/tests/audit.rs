@@ -72,6 +72,8 @@ fn valid_bundle_reports_the_certified_state() {
         state_root: FIXTURE.ledger.state.root(),
         total_supply: FIXTURE.ledger.descriptor.total_supply,
         header_digest: bundle.certificate.as_ref().unwrap().statement.compute_digest(),
+        genesis_state_root: FIXTURE.ledger.descriptor.state_root,
+        history: None,
     };
     assert_eq!(verify_bundle(FIXTURE.genesis_root, &bundle.encode()), Ok(expected));
 }

@@ -90,10 +90,19 @@ impl<P: TestProver> TestLedger<P> {
         state_root: StateRoot,
         signer_count: u16,
     ) -> FinalityCertificate {
-        let committee = Committee::new(&self.descriptor).expect("the descriptor is valid");
-        let genesis_header = FinalityCertificate::genesis(&committee).statement;
+        let genesis_header =
+            FinalityHeader::genesis(silverbrook_types::LedgerId::new(&self.descriptor));
         let statement =
             FinalityHeader { height, state_root, timestamp_ms: 100 * height.0, ..genesis_header };
+        self.certify_header(statement, signer_count)
+    }
+
+    pub fn certify_header(
+        &self,
+        statement: FinalityHeader,
+        signer_count: u16,
+    ) -> FinalityCertificate {
+        let committee = Committee::new(&self.descriptor).expect("the descriptor is valid");
         let message = statement.get_signing_digest(committee.domain());
         let votes: Vec<_> =
             (0..signer_count).map(|index| create_keys(index).sign_vote(message)).collect();

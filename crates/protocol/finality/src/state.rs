@@ -403,6 +403,7 @@ impl Finality {
         let (parent, proof) = (std::mem::replace(&mut self.tip, result), proof.signed().clone());
         let outcomes = proof.value.outcomes.clone();
         let batch = FinalizedBatch::new(certificate.into_inner(), batch, outcomes, &parent);
+        self.tip_history.clone_from(&history);
         let batch = Arc::new(FinalizedBatch { history, ..batch });
         self.outputs.push_back(Output::Store(Record::Finalized { batch, proof }));
         self.link_proofs();

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use silverbrook_storage::StorageError;
-use silverbrook_types::{Digest, Epoch, GenesisError, Height, StateRoot};
+use silverbrook_types::{Epoch, GenesisError, Height, StateRoot};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -15,13 +15,10 @@ pub enum NodeError {
     Config(String),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
-    #[error(
-        "genesis has the proof parameters {expected}, but this release has {actual}; run a release \
-         with the same circuits as the one that assembled genesis"
-    )]
-    ProofParameters { expected: Digest, actual: Digest },
     #[error(transparent)]
-    StaleKeys(#[from] silverbrook_recursion::StaleKeysError),
+    ProofParameters(#[from] silverbrook_selector::UnknownParametersError),
+    #[error(transparent)]
+    StaleKeys(#[from] silverbrook_selector::StaleKeysError),
     #[error(
         "no validator has the keys of {} in epoch {epoch}: they were rotated, the member was removed \
          or has not been added yet, or they belong to another ledger", key_file.display()

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use silverbrook_selector::CircuitSelector;
 use silverbrook_types::{
     Account, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
     decode_accounts_file,
@@ -13,19 +14,26 @@ use crate::{KeyKind, NodeConfig, NodeError};
 /// The node starts again when its key changes, so `keys` are those of the latest epoch or retired.
 pub(crate) struct Identity {
     pub epochs: EpochHistory,
+    pub circuits: CircuitSelector,
     pub index: ValidatorIndex,
     pub keys: Arc<ValidatorKeys>,
 }
 
 impl Identity {
     /// Finds the one of `candidates` that is a validator's key in the latest epoch.
-    pub fn find(epochs: &EpochHistory, candidates: &[Arc<ValidatorKeys>]) -> Option<Self> {
+    pub fn find(circuits: &CircuitSelector, candidates: &[Arc<ValidatorKeys>]) -> Option<Self> {
+        let epochs = circuits.epochs();
         let latest = epochs.get_latest();
         candidates.iter().find_map(|keys| {
             let public_key = keys.get_public_key();
             let (index, _) =
                 latest.descriptor.iterate_validators().find(|(_, key)| **key == public_key)?;
-            Some(Self { epochs: epochs.clone(), index, keys: keys.clone() })
+            Some(Self {
+                epochs: epochs.clone(),
+                circuits: circuits.clone(),
+                index,
+                keys: keys.clone(),
+            })
         })
     }
 

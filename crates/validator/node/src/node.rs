@@ -20,7 +20,7 @@ use crate::finalized::get_finalized_head;
 use crate::http::AccessControl;
 use crate::identity::{Identity, read_genesis, read_validator_keys};
 use crate::metrics::Metrics;
-use crate::proof_system::{StarkProofSystem, check_packing_width, check_proof_parameters};
+use crate::proof_system::{StarkProofSystem, check_packing_width, select_circuits};
 use crate::read_store::CertifiedState;
 use crate::supervisor::{Priority, Supervisor, build_runtime};
 use crate::wiring::{Resources, start_services};
@@ -99,7 +99,7 @@ impl Node {
         let started_at = Instant::now();
         let (epochs, keys) = (read_genesis(&config)?, read_validator_keys(&config)?);
         check_packing_width(config.threads)?;
-        check_proof_parameters(epochs.genesis())?;
+        let circuits = select_circuits(&epochs)?;
         fit_descriptor_limit(&mut config)?;
         let (supervisor, threads) = (Supervisor::new(), config.threads);
         let genesis_root = epochs.genesis_root();
@@ -108,7 +108,7 @@ impl Node {
         let (storage, mut recovered) = Storage::open(&config.data_dir, genesis_root, options)?;
         let membership = Arc::new(Membership::load(epochs.clone(), &storage)?);
         let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;
-        let find_identity = || Identity::find(&epochs, &keys);
+        let find_identity = || Identity::find(&circuits, &keys);
         api_runtime
             .block_on(fetch_epochs_until(&membership, &config, || find_identity().is_some()));
         let identity = Arc::new(find_identity().ok_or_else(|| NodeError::NotValidator {
@@ -125,7 +125,8 @@ impl Node {
         recovered.state.owners = storage.record_owners(accounts.state.accounts());
         let metrics = Arc::new(Metrics::new());
         let account_count = accounts.state.account_count();
-        let proof_system = jobs.install(|| StarkProofSystem::new(metrics.clone(), account_count));
+        let proof_system =
+            jobs.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
         let epoch = epochs.get_epoch_at(head.height.next());
         let context = Context {
             committee: epoch.committee.clone(),

@@ -152,6 +152,7 @@ pub fn describe_result(result: &anyhow::Result<AuditReport>) -> Value {
             "total_supply": report.total_supply,
             "timestamp_ms": report.timestamp_ms,
             "header_digest": report.header_digest,
+            "history_root": report.history.map(|history| history.root),
         }),
         Err(error) => json!({
             "valid": false,

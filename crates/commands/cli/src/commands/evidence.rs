@@ -32,7 +32,7 @@ impl Arguments {
         epochs.append_seals(&seals.0).blame_input(self.file.display())?;
         let epoch = epochs.get_latest();
         let offender = evidence.get_offender();
-        let is_valid = verify_evidence(&evidence, epochs.genesis(), &epoch.committee)?;
+        let is_valid = verify_evidence(&evidence, &epochs, &epoch.committee)?;
         print_json(&json!({
             "valid": is_valid,
             "kind": match evidence {

@@ -10,6 +10,7 @@ mod evidence;
 mod export_proof;
 mod feed;
 mod gateway;
+mod inclusion;
 mod init;
 mod node;
 mod open_account;
@@ -82,7 +83,7 @@ pub enum Command {
     ExportProof(export_proof::Arguments),
     /// Check that a finalized state conserves the supply, trusting only the genesis root
     Audit(audit::Arguments),
-    /// Check a saved receipt or balance proof offline
+    /// Check a saved receipt or balance proof offline, or also against the audited history
     Verify(verify::Arguments),
     /// Check stored evidence of a validator's misbehaviour offline
     Evidence(evidence::Arguments),

@@ -1,13 +1,19 @@
-//! `verify`: checks a saved receipt or balance proof, offline.
+//! `verify`: checks a saved receipt or balance proof offline, and that it lies on an audited history.
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use itertools::Itertools;
 use serde_json::{Value, json};
 use silverbrook_client::{ProofFile, VerifiedCall, VerifiedClaim, VerifiedReceipt};
 use silverbrook_runs::explain_rejection;
-use silverbrook_types::{Call, FinalityHeader, GenesisRoot, Operation, Outcome, RequestKey};
 
+use silverbrook_types::{
+    Call, FinalityHeader, GenesisRoot, Height, Operation, Outcome, RequestKey, StateRoot,
+};
+
+use super::inclusion::InclusionArguments;
+use crate::error::InputError;
 use crate::files::{print_json, read_limited_file};
 
 #[derive(clap::Args)]
@@ -16,17 +22,58 @@ pub struct Arguments {
     #[arg(long, value_name = "HEX")]
     genesis_root: GenesisRoot,
     /// A file from `--receipt` or `balance --proof`
-    file: PathBuf,
+    #[arg(required_unless_present = "height")]
+    file: Option<PathBuf>,
+    /// Instead of FILE, check the header of this height against the audited history
+    #[arg(long, value_name = "H", conflicts_with = "file", requires_all = ["state_root", "history"])]
+    height: Option<Height>,
+    /// The state root in that header
+    #[arg(long, value_name = "HEX", requires = "height", conflicts_with = "file")]
+    state_root: Option<StateRoot>,
+    #[command(flatten)]
+    inclusion: InclusionArguments,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let bytes = read_limited_file(&self.file, ProofFile::MAX_BYTES)?;
-        let claim = ProofFile::decode(&bytes).and_then(|file| file.verify(self.genesis_root));
-        print_json(&match &claim {
-            Ok(VerifiedClaim::Receipt(receipt)) => describe_receipt(receipt),
-            Ok(VerifiedClaim::Call(call)) => describe_calls(std::slice::from_ref(call)),
-            Ok(VerifiedClaim::Account(verified)) => json!({
+        let result = self.verify_claim();
+        match &result {
+            Ok(description) => print_json(description)?,
+            Err(error) if error.is::<InputError>() => {}
+            Err(error) => print_json(&json!({ "valid": false, "error": format!("{error:#}") }))?,
+        }
+        result.map(drop)
+    }
+
+    fn verify_claim(&self) -> anyhow::Result<Value> {
+        let (mut description, height, state_root) = match &self.file {
+            Some(path) => {
+                let file = ProofFile::decode(&read_limited_file(path, ProofFile::MAX_BYTES)?)?;
+                let (description, header) = describe_claim(&file.verify(self.genesis_root)?);
+                (description, header.height, header.state_root)
+            }
+            None => {
+                let (height, root) =
+                    self.height.zip(self.state_root).context("give FILE or --height")?;
+                (
+                    json!({ "valid": true, "kind": "header", "height": height, "state_root": root }),
+                    height,
+                    root,
+                )
+            }
+        };
+        description["audited_height"] =
+            json!(self.inclusion.verify_state(self.genesis_root, height, state_root)?);
+        Ok(description)
+    }
+}
+
+fn describe_claim(claim: &VerifiedClaim) -> (Value, FinalityHeader) {
+    match claim {
+        VerifiedClaim::Receipt(receipt) => (describe_receipt(receipt), *receipt.header()),
+        VerifiedClaim::Call(call) => (describe_calls(std::slice::from_ref(call)), *call.header()),
+        VerifiedClaim::Account(verified) => {
+            let description = json!({
                 "valid": true,
                 "kind": "balance",
                 "height": verified.header().height,
@@ -34,10 +81,9 @@ impl Arguments {
                 "account": verified.id(),
                 "owner": verified.account().map(|account| account.owner),
                 "balance": verified.account().map(|account| account.balance),
-            }),
-            Err(error) => json!({ "valid": false, "error": error.to_string() }),
-        })?;
-        Ok(claim.map(drop)?)
+            });
+            (description, *verified.header())
+        }
     }
 }
 

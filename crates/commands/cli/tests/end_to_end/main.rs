@@ -1,6 +1,7 @@
 //! The binary as its users run it, with real validator processes, sockets, disks and proofs.
 
 mod access;
+mod audited_history;
 mod bad_input;
 mod ceremony;
 mod commands;

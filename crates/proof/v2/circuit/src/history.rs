@@ -62,9 +62,7 @@ pub enum PathError {
     #[error("it leads to the history root {actual}, expected {expected}")]
     Root { expected: EncodedNode, actual: EncodedNode },
     /// The path is valid, so it contradicts the header.
-    #[error(
-        "the history has the state root {proved} at this height, but the header has {certified}"
-    )]
+    #[error("the history has the state root {proved} at this height, not {certified}")]
     StateRoot { certified: StateRoot, proved: StateRoot },
 }
 
@@ -102,7 +100,9 @@ pub fn decode_entry(entry: &HistoryEntry) -> Result<(HistoryPath, PublicValues<V
 pub fn is_entry_of(header: &FinalityHeader, entry: Option<&HistoryEntry>) -> bool {
     let is_valid = |(root, entry): (_, &HistoryEntry)| {
         decode_entry(entry)
-            .and_then(|(path, _)| path.verify_header(&entry.leaf, header, root))
+            .and_then(|(path, _)| {
+                path.verify_state(&entry.leaf, header.height, header.state_root, root)
+            })
             .is_ok()
     };
     header.history_root.is_some() == entry.is_some()
@@ -129,17 +129,26 @@ impl InclusionProof {
         Ok(Self { leaf: entry.leaf, siblings: path.siblings.map(encode_node) })
     }
 
-    /// Checks that the accumulator with `history_root` has the state root of `header` at its height.
-    pub fn verify_header(
+    pub fn extract_entry(&self) -> HistoryEntry {
+        let levels = list_left_levels(self.leaf.transition.height);
+        HistoryEntry {
+            leaf: self.leaf,
+            left_siblings: levels.map(|level| self.siblings[level]).collect(),
+        }
+    }
+
+    /// Checks that the accumulator with `history_root` has `state_root` at `height`.
+    pub fn verify_state(
         &self,
-        header: &FinalityHeader,
+        height: Height,
+        state_root: StateRoot,
         history_root: EncodedNode,
     ) -> Result<(), PathError> {
         let mut path = HistoryPath::create_first(self.leaf.transition.height);
         for (sibling, &encoded) in path.siblings.iter_mut().zip(&self.siblings) {
             *sibling = decode_node(encoded)?;
         }
-        path.verify_header(&self.leaf, header, history_root)
+        path.verify_state(&self.leaf, height, state_root, history_root)
     }
 }
 
@@ -170,18 +179,19 @@ impl HistoryPath {
         }
     }
 
-    fn verify_header(
+    fn verify_state(
         &self,
         leaf: &HistoryLeaf,
-        header: &FinalityHeader,
+        height: Height,
+        state_root: StateRoot,
         expected: EncodedNode,
     ) -> Result<(), PathError> {
-        check_height(header.height, self.height)?;
+        check_height(height, self.height)?;
         let actual = encode_node(self.compute_root(&PublicValues::from_leaf(leaf)?));
         if actual != expected {
             return Err(PathError::Root { expected, actual });
         }
-        let (certified, proved) = (header.state_root, leaf.transition.new_root);
+        let (certified, proved) = (state_root, leaf.transition.new_root);
         (certified == proved).then_some(()).ok_or(PathError::StateRoot { certified, proved })
     }
 

@@ -45,7 +45,8 @@ impl Ledger {
             let (keys, transfer_key) = derive_keys(index);
             Member::new(format!("member-{index}"), 1, &keys, &transfer_key)
         });
-        let genesis = create_descriptor(members.collect(), &value.accounts).unwrap();
+        let genesis =
+            create_descriptor(Default::default(), members.collect(), &value.accounts).unwrap();
         let committee = Committee::new(&genesis).unwrap();
         let certificate = FinalityCertificate::genesis(&committee).into_inner();
         let (model, headers) = (Model::new(&value), vec![certificate.statement]);

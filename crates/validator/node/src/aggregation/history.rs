@@ -1,16 +1,18 @@
 //! Proves and verifies ranges of this validator's own finalized history.
 //!
-//! A genesis unit takes `LEAF_LENGTH` positions, so that it is one job. Each batch takes one.
+//! A genesis unit takes `leaf_length` positions, so that it is one job. Each batch takes one.
 
 use std::error::Error;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 
-use silverbrook_aggregation::{Job, LEAF_LENGTH, Position, RangeProof, Verdict, Verifier};
-use silverbrook_circuit::OperationsDigest;
-use silverbrook_recursion::{self as recursion, Checkpoint, Child, GenesisPlan, RangeStatement};
+use borsh::BorshDeserialize;
+use silverbrook_aggregation::{Job, Position, RangeProof, Verdict, Verifier};
+use silverbrook_selector::{
+    self as selector, AggregationInput, Checkpoint, CircuitSelector, GenesisPlan, RangeStatement,
+};
 use silverbrook_storage::Storage;
-use silverbrook_types::{Account, GenesisDescriptor, GenesisRoot, Height, SignedProof, encode};
+use silverbrook_types::{Account, FinalizedBatch, GenesisDescriptor, Height, SignedProof, encode};
 
 use crate::identity::{Identity, read_genesis_accounts};
 use crate::metrics::Metrics;
@@ -23,7 +25,9 @@ pub(super) struct History {
     accounts_file: PathBuf,
     metrics: Arc<Metrics>,
     descriptor: GenesisDescriptor,
-    genesis_root: GenesisRoot,
+    circuits: CircuitSelector,
+    /// That of the genesis circuit, so that positions do not change at a switch.
+    pub leaf_length: u64,
     /// The position of height 0.
     genesis_end: Position,
     /// The start of each genesis unit. Only a position inside the genesis proof needs them.
@@ -32,8 +36,8 @@ pub(super) struct History {
 
 /// One child of a job's proof.
 enum Input {
-    Range(recursion::RangeProof),
-    Batch(Arc<SignedProof>, OperationsDigest),
+    Range(selector::RangeProof),
+    Batch { start: Checkpoint, finalized: Arc<FinalizedBatch>, proof: Arc<SignedProof> },
 }
 
 impl History {
@@ -43,13 +47,15 @@ impl History {
         accounts_file: PathBuf,
         metrics: Arc<Metrics>,
     ) -> Self {
+        let leaf_length = identity.circuits.genesis_circuit().get_leaf_length();
         let descriptor = identity.epochs.genesis().clone();
         Self {
             storage: Arc::downgrade(storage),
             accounts_file,
             metrics,
-            genesis_root: identity.epochs.genesis_root(),
-            genesis_end: GenesisPlan::count_units(&descriptor) as u64 * LEAF_LENGTH,
+            circuits: identity.circuits.clone(),
+            genesis_end: GenesisPlan::count_units(&descriptor) as u64 * leaf_length,
+            leaf_length,
             descriptor,
             unit_starts: OnceLock::new(),
         }
@@ -68,15 +74,13 @@ impl History {
         if job.ranges.is_empty() && job.span.start < self.genesis_end {
             let accounts = self.read_genesis_accounts()?;
             let plan = GenesisPlan::new(&self.descriptor, &accounts)?;
-            return Ok(encode(&recursion::prove_genesis_unit(
-                &plan,
-                (job.span.start / LEAF_LENGTH) as usize,
-            )?));
+            let unit_index = (job.span.start / self.leaf_length) as usize;
+            return Ok(encode(&self.circuits.prove_genesis_unit(&plan, unit_index)?));
         }
         let (mut inputs, mut position) = (Vec::new(), job.span.start);
         while position < job.span.end {
             if let Some(range) = job.ranges.iter().find(|range| range.span.start == position) {
-                inputs.push(Input::Range(borsh::from_slice(&range.bytes)?));
+                inputs.extend(decode_proofs(&range.bytes)?.into_iter().map(Input::Range));
                 position = range.span.end;
             } else {
                 position += 1;
@@ -84,36 +88,36 @@ impl History {
             }
         }
         let children: Vec<_> = inputs.iter().map(Input::as_child).collect();
-        Ok(encode(&recursion::KEY_SET.aggregate(&children)?))
+        Ok(self.circuits.aggregate(&children)?.iter().flat_map(encode).collect())
     }
 
     /// An error is this validator's own.
     fn is_valid(&self, range: &RangeProof) -> Result<bool> {
-        let Ok(proof) = borsh::from_slice(&range.bytes) else { return Ok(false) };
+        let Ok(proofs) = decode_proofs(&range.bytes) else { return Ok(false) };
         // First, so that only a valid proof can make this validator hash the genesis accounts.
-        if recursion::KEY_SET.verify_range(&proof).is_err() {
-            return Ok(false);
-        }
+        let Some(statement) = self.circuits.verify_ranges(&proofs) else { return Ok(false) };
         let expected = RangeStatement {
-            genesis_root: self.genesis_root,
+            genesis_root: self.circuits.epochs().genesis_root(),
             start: self.get_checkpoint(range.span.start)?,
             end: self.get_checkpoint(range.span.end)?,
         };
-        Ok(proof.statement == expected)
+        Ok(statement == expected)
     }
 
     fn get_checkpoint(&self, position: Position) -> Result<Checkpoint> {
         Ok(match self.get_height(position) {
-            Some(height @ Height(0)) => {
-                Checkpoint::State { height, root: self.descriptor.state_root }
-            }
+            Some(Height(0)) => self
+                .circuits
+                .create_checkpoint(&self.circuits.epochs().get_genesis_certificate().statement, 0),
             Some(height) => {
-                let certificate = self.get_storage()?.read_certificate(height)?;
-                Checkpoint::State { height, root: certificate.statement.state_root }
+                let finalized = self.get_storage()?.read_batch(height)?;
+                let member_count =
+                    finalized.history.as_ref().map_or(0, |entry| entry.leaf.member_count);
+                self.circuits.create_checkpoint(finalized.header(), member_count.into())
             }
             None if position == 0 => Checkpoint::create_origin(&self.descriptor),
-            None if position.is_multiple_of(LEAF_LENGTH) => {
-                self.get_unit_starts()?[(position / LEAF_LENGTH) as usize]
+            None if position.is_multiple_of(self.leaf_length) => {
+                self.get_unit_starts()?[(position / self.leaf_length) as usize]
             }
             None => return Err(format!("position {position} is inside a genesis unit").into()),
         })
@@ -135,9 +139,8 @@ impl History {
         let storage = self.get_storage()?;
         let proof = storage.read_proof(height)?;
         let proof = proof.ok_or_else(|| format!("the proof of height {height} is not stored"))?;
-        let finalized = storage.read_batch(height)?;
-        let operations = finalized.batch.collect_operations();
-        Ok(Input::Batch(proof, OperationsDigest::compute(&operations, &finalized.outcomes)?))
+        let (start, finalized) = (self.get_checkpoint(position - 1)?, storage.read_batch(height)?);
+        Ok(Input::Batch { start, finalized, proof })
     }
 
     fn read_genesis_accounts(&self) -> Result<Vec<Account>> {
@@ -166,14 +169,18 @@ impl Verifier for History {
 }
 
 impl Input {
-    fn as_child(&self) -> Child<'_> {
+    fn as_child(&self) -> AggregationInput<'_> {
         match self {
-            Self::Range(proof) => Child::Range(proof),
-            Self::Batch(proof, operations_digest) => Child::Batch {
-                transition: &proof.value.transition,
-                operations_digest,
-                proof: &proof.value.stark,
-            },
+            Self::Range(proof) => AggregationInput::Range(proof),
+            Self::Batch { start, finalized, proof } => {
+                AggregationInput::Batch { start: *start, finalized, proof: &proof.value }
+            }
         }
     }
+}
+
+/// A range that spans the switch of circuit is two proofs, one after the other.
+fn decode_proofs(mut bytes: &[u8]) -> std::io::Result<Vec<selector::RangeProof>> {
+    let first = BorshDeserialize::deserialize(&mut bytes)?;
+    Ok(if bytes.is_empty() { vec![first] } else { vec![first, borsh::from_slice(bytes)?] })
 }

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Mutex, RwLock};
 use silverbrook_aggregation::{
-    BRANCH_LEAF_COUNT, Job, LEAF_LENGTH, Message, Output, RangeProof, Scheduler, Span,
+    BRANCH_LEAF_COUNT, Job, Message, Output, RangeProof, Scheduler, Span,
 };
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
-use silverbrook_recursion::{MAX_RANGE_PROOF_BYTES, MAX_STEP_BATCHES, MAX_STEP_RANGES};
+use silverbrook_selector::{MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES};
 use silverbrook_storage::Storage;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Height, ValidatorIndex, encode};
@@ -46,8 +46,7 @@ const URGENT_LAG_MS: u64 = 20_000;
 static JOB_LOCK: Mutex<()> = Mutex::new(());
 
 const _: () = {
-    assert!(MAX_RANGE_PROOF_BYTES < MAX_MESSAGE_BYTES, "a response must fit in one frame");
-    assert!(LEAF_LENGTH <= MAX_STEP_BATCHES as u64, "a leaf must take one step");
+    assert!(2 * MAX_RANGE_PROOF_BYTES < MAX_MESSAGE_BYTES, "a response must fit in one frame");
     assert!(BRANCH_LEAF_COUNT <= MAX_STEP_RANGES as u64, "a branch must take one step");
 };
 
@@ -120,7 +119,8 @@ pub(crate) fn run_aggregation(handles: Arc<Handles>, mut inbox: Inbox) -> Result
         config.threads.get_prover_count().try_into().unwrap_or(u16::MAX),
         history.get_position(handles.finalized_head.borrow().height),
         rand::random(),
-    );
+    )
+    .with_leaf_length(history.leaf_length);
     let (job_sender, job_results) = crossbeam_channel::unbounded();
     let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
     let mut service = Service {
@@ -202,7 +202,7 @@ impl Service {
             crate::memory::retain_memory();
         }
         if self.idle_since.take_if(|since| since.elapsed() >= IDLE_TIMEOUT).is_some() {
-            silverbrook_recursion::clear_proving_keys();
+            silverbrook_selector::clear_proving_keys();
         }
     }
 

@@ -46,6 +46,7 @@ fn classify_public_path(path: &str) -> Option<CallClass> {
         paths::ACTIVITY
         | paths::AUDIT_BUNDLE
         | paths::HEADERS
+        | paths::HISTORY_PATH
         | paths::EPOCHS
         | paths::GENESIS
         | paths::TLS_CERTIFICATE

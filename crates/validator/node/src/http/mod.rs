@@ -5,6 +5,7 @@ mod accounts;
 mod epochs;
 mod export;
 mod history;
+mod history_path;
 mod lanes;
 mod limits;
 mod operator;
@@ -160,6 +161,7 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(history::get_statement))
         .routes(routes!(history::get_feed))
         .routes(routes!(history::get_headers))
+        .routes(routes!(history_path::get_history_path))
         .routes(routes!(lanes::get_key_page))
         .routes(routes!(lanes::get_transfer_page))
         .routes(routes!(lanes::get_call_receipt))

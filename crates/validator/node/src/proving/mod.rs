@@ -13,7 +13,6 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use rayon::ThreadPool;
 use silverbrook_executor::Witness;
-use silverbrook_prover::prove_batch;
 use silverbrook_replica::ProveTask;
 use silverbrook_storage::Storage;
 use silverbrook_types::{BatchId, BatchProof, ChainBatch, Digest, FinalizedBatch, Height};
@@ -222,8 +221,12 @@ impl Scheduler {
         self.ensure_state_copy(Height(0))?;
         if self.idle_pools.is_empty() && !self.warm_up.is_finished() {
             let pool = self.take_pool()?;
-            self.warm_up
-                .start(self.handles.identity.epochs.genesis().account_count as usize, &pool);
+            let Identity { circuits, epochs, .. } = &*self.handles.identity;
+            self.warm_up.start(
+                circuits.get_latest_circuit(),
+                epochs.genesis().account_count as usize,
+                &pool,
+            );
             self.idle_pools.push(pool);
         }
         Ok(())
@@ -308,11 +311,12 @@ impl Scheduler {
             let (handles, finished) = (self.handles.clone(), self.finished.clone());
             let pool = self.take_pool()?;
             self.running_count += 1;
+            let circuit = handles.identity.circuits.get_circuit(queued.witness.transition.height);
             // The proof does not keep `handles`, and with it the lock on storage, past a stop.
             let handles = Arc::downgrade(&handles);
             pool.clone().spawn(move || {
                 let started_at = Instant::now();
-                let stark = prove_batch(&queued.witness);
+                let stark = circuit.prove_batch(&queued.witness);
                 if let Some(handles) = handles.upgrade() {
                     handles.metrics.record_stage("proving_queue", started_at - queued.queued_at);
                     handles.metrics.record_stage("proving", started_at.elapsed());

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::ThreadPool;
-use silverbrook_circuit::SizeClass;
-use silverbrook_prover::get_proving_key;
+use silverbrook_selector::{Circuit, SizeClass};
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::memory::prefault_memory;
@@ -27,13 +26,13 @@ pub(super) struct WarmUp(Arc<AtomicBool>);
 
 impl WarmUp {
     /// Works on `pool`, until it is done, memory is scarce or [`Self::finish`] is called.
-    pub fn start(&self, account_count: usize, pool: &ThreadPool) {
+    pub fn start(&self, circuit: Circuit, account_count: usize, pool: &ThreadPool) {
         let byte_count = compute_byte_count(pool.current_num_threads(), account_count);
         let warm_up = self.clone();
         pool.spawn(move || {
             let classes = SizeClass::ALL.into_iter().filter(|&it| it <= SizeClass::LARGEST_CHOSEN);
             for class in classes.take_while(|_| !warm_up.is_finished()) {
-                get_proving_key(class);
+                circuit.build_proving_key(class);
             }
             prefault_memory(byte_count, || warm_up.is_finished() || is_memory_scarce());
             warm_up.finish();

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use silverbrook_aggregation::{LEAF_LENGTH, Message, RangeProof, Span};
+use silverbrook_aggregation::{Message, RangeProof, Span};
 use silverbrook_api::{ErrorCode, paths};
 use silverbrook_audit::{AuditReport, Bundle, verify_bundle};
 use silverbrook_network::{Event, Lane, Network, NetworkConfig, PeerConfig};
+use silverbrook_selector::Circuit;
 use silverbrook_types::{Height, ValidatorIndex, ValidatorKeys, encode};
 
 use crate::cluster::{
@@ -34,7 +35,7 @@ fn every_validator_serves_a_valid_bundle_across_restarts() {
     expect_problem(cluster.get(0, &path), ErrorCode::BundleNotReady);
 
     // More batches than one step takes, so that workers prove ranges and a later step joins them.
-    let height = Height(LEAF_LENGTH + 1);
+    let height = Height(Circuit::default().get_leaf_length() + 1);
     for id in 0..height.0 as u8 {
         cluster.save(0, &cluster.sign_request(0, id, vec![create_transfer(0, 1, 5)]));
     }
@@ -75,7 +76,7 @@ fn valid_proof_of_another_height_is_not_stored_and_its_sender_is_banned() {
     };
 
     // Validator 3 offers the genesis proof as the aggregate of `height`.
-    let span = Span { start: 0, end: LEAF_LENGTH + height.0 };
+    let span = Span { start: 0, end: Circuit::default().get_leaf_length() + height.0 };
     let proof = RangeProof { span, bytes: Arc::new(encode(&bundle.aggregate)) };
     let peers = cluster.configs[0].peers.iter().zip(&bundle.descriptor.members);
     let peers = peers.map(|(address, member)| PeerConfig {

@@ -240,6 +240,7 @@ fn create_genesis(validator_count: u8) -> (GenesisDescriptor, Vec<Account>) {
     let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
     let state = State::new(accounts.clone(), vec![1; validator_count.into()]).unwrap();
     let members = (0..validator_count).map(create_member).collect();
-    let genesis = state.describe_genesis(members, silverbrook_audit::get_proof_parameters());
+    let genesis = state
+        .describe_genesis(members, silverbrook_selector::Circuit::default().get_proof_parameters());
     (genesis, accounts)
 }

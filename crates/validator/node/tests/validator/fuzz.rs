@@ -34,6 +34,7 @@ fn fuzzed_path_or_query_causes_no_internal_error() {
         format!("{}?limit=1000&wait_ms=0", paths::format_feed(MemberIndex(0))),
         format!("{}?from=1&limit={}", paths::HEADERS, u64::MAX),
         format!("{}?from={}", paths::HEADERS, u64::MAX),
+        format!("{}?height=1&audited_height={}", paths::HISTORY_PATH, u64::MAX),
     ];
     for sample in samples {
         // The leading slash is not mutated, so the URL keeps the validator's host and port.

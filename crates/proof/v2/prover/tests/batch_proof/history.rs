@@ -1,8 +1,9 @@
 //! The accumulator binds every height.
 
 use silverbrook_circuit2::PublicValues;
+use silverbrook_circuit2::compute_leaf;
 use silverbrook_circuit2::encode_public_values;
-use silverbrook_circuit2::history::HistoryPath;
+use silverbrook_circuit2::history::{HistoryPath, InclusionProof, PathError, append_leaf};
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::Digest;
 use silverbrook_state::State;
@@ -64,4 +65,29 @@ fn leaf_binds_every_public_value() {
         cells[index] += Val::new(1);
         assert_ne!(path.compute_root(PublicValues::from_row(&cells)), root, "value {index}");
     }
+}
+
+#[test]
+fn entries_from_a_height_on_yield_its_path_in_every_later_accumulator() {
+    let (_, mut leaf) = compute_leaf(&create_witness(&[], &[]).get_statement()).unwrap();
+    let state_root = leaf.transition.new_root;
+    for first_height in [1, 6, (1 << 20) - 3] {
+        let mut entries = Vec::new();
+        for last_height in (first_height..).take(20).map(Height) {
+            leaf.transition.height = last_height;
+            let (entry, root) = append_leaf(entries.last(), leaf).unwrap();
+            entries.push(entry);
+            for (index, height) in (first_height..=last_height.0).map(Height).enumerate() {
+                let read_entry = |read: Height| {
+                    Ok::<_, PathError>(entries[index..][(read.0 - height.0) as usize].clone())
+                };
+                let proof = InclusionProof::create(height, last_height, read_entry).unwrap();
+                assert_eq!(proof.verify_state(height, state_root, root), Ok(()));
+                assert!(proof.verify_state(height.next(), state_root, root).is_err());
+                assert_eq!(proof.extract_entry(), entries[index]);
+            }
+        }
+    }
+    leaf.transition.height = Height(0);
+    assert_eq!(append_leaf(None, leaf), Err(PathError::GenesisHeight));
 }

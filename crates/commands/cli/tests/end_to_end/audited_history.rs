@@ -1,0 +1,77 @@
+//! `verify` shows that a certified state lies on the audited history.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Workspace, lock_machine};
+
+/// Returns the height of a new transfer, whose receipt is `INDEX.receipt`.
+fn save_transfer(workspace: &Workspace, index: usize) -> Value {
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
+    let command = format!("{transfer} --key {index} --receipt {index}.receipt");
+    workspace.expect_json(0, &command)["height"].clone()
+}
+
+#[test]
+fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let verify = format!("verify --genesis-root {} --timeout 300", devnet.get_genesis_root());
+    let urls = [0, 3].map(|index| format!("--url {}", devnet.get_field(index, "api_url")));
+    let export_bundle = |url: &str, height: &Value| {
+        let export = format!("export-proof {url} --output bundle --min-height {height}");
+        workspace.expect_json(0, &format!("{export} --timeout 300"))["height"].clone()
+    };
+    let first_height = save_transfer(&workspace, 0);
+    workspace.expect_json(0, "balance --cluster net --account 1 --proof balance.proof");
+    export_bundle(&urls[0], &save_transfer(&workspace, 1));
+    let audit = format!("audit --genesis-root {} --bundle bundle", devnet.get_genesis_root());
+    let header = workspace.expect_json(0, &audit);
+    workspace.expect_json(0, "history export --config net/validator-0/node.toml --output archive");
+
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    for index in 0..3 {
+        fs::remove_dir_all(format!("{}/proofs", devnet.get_field(index, "data_dir"))).unwrap();
+    }
+    fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let audited_height = export_bundle(&urls[1], &save_transfer(&workspace, 2));
+    assert!(devnet.read_restart_log().contains("state sync finished"));
+
+    let (url, state_root) = (&urls[1], header["state_root"].as_str().unwrap());
+    for arguments in [
+        format!("0.receipt --bundle bundle {url} --save-path path"),
+        "0.receipt --bundle bundle --path path".into(),
+        format!("0.receipt --bundle bundle --archive archive {url}"),
+        format!("balance.proof {url}"),
+        format!("--height {} --state-root {state_root} {url}", header["height"]),
+    ] {
+        let result = workspace.expect_json(0, &format!("{verify} {arguments}"));
+        assert!(result["audited_height"].as_u64() >= audited_height.as_u64(), "{arguments}");
+    }
+    assert!(workspace.expect_json(0, &format!("{verify} 0.receipt"))["audited_height"].is_null());
+    for (arguments, message) in [
+        ("0.receipt --bundle bundle".into(), "history path: there is none"),
+        ("0.receipt --bundle bundle --archive archive".into(), "the archives lack height"),
+        ("1.receipt --bundle bundle --path path".into(), "history path: it is for height"),
+        (format!("--height {first_height} --state-root {state_root} {url}"), "has the state root"),
+    ] {
+        workspace.expect_error(1, &format!("{verify} {arguments}"), message);
+    }
+}
+
+#[test]
+fn ledger_of_circuit_1_audits_but_has_no_paths() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --circuit 1");
+    let source = format!(
+        "--genesis-root {} --url {}",
+        devnet.get_genesis_root(),
+        devnet.get_field(0, "api_url")
+    );
+    let [_, height] = [0, 1].map(|index| save_transfer(&workspace, index));
+    let audit = format!("audit {source} --min-height {height} --timeout 300");
+    assert!(workspace.expect_json(0, &audit)["history_root"].is_null());
+    workspace.expect_error(1, &format!("verify {source} 0.receipt"), "circuit 1 proved height");
+}

@@ -1,0 +1,79 @@
+//! Shows that a certified state lies on an audited history.
+//!
+//! A quorum that certified a false state can still produce a bundle, of a history without that state.
+//! Only the holder of the false certificate detects this, because it has no path. So a missing path
+//! is a failure.
+
+use silverbrook_circuit2::history::{InclusionProof, PathError};
+use silverbrook_types::{BinaryFormat, FormatError, Height, StateRoot};
+
+use crate::AuditReport;
+
+pub const MAX_PATH_BYTES: usize = 4096;
+const FORMAT: BinaryFormat = BinaryFormat {
+    name: "a history path; create one with `verify --save-path`",
+    magic: b"SBKHPATH",
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InclusionError {
+    #[error(
+        "history height: the bundle ends at height {audited}, below {height}; export a later one"
+    )]
+    NotAudited { height: Height, audited: Height },
+    #[error(
+        "history path: circuit 1 proved height {0}, so it has none; only `history verify` checks it"
+    )]
+    Circuit1(Height),
+    #[error(
+        "history path: there is none for height {0}, so only the quorum vouches for that state"
+    )]
+    MissingPath(Height),
+    #[error("history path: {0}")]
+    Format(FormatError),
+    #[error("history path: {0}")]
+    Path(PathError),
+}
+
+pub fn encode_path(proof: &InclusionProof) -> Vec<u8> {
+    FORMAT.encode_file(proof)
+}
+
+/// Checks only the encoding.
+pub fn decode_path(bytes: &[u8]) -> Result<InclusionProof, InclusionError> {
+    FORMAT.decode_file(bytes).map_err(InclusionError::Format)
+}
+
+impl AuditReport {
+    /// Whether the audited accumulator holds `height`.
+    pub fn has_path(&self, height: Height) -> bool {
+        self.history.is_some_and(|history| (history.first_height..=self.height).contains(&height))
+    }
+
+    /// Checks that the audited history has `state_root` at `height`.
+    pub fn verify_inclusion(
+        &self,
+        height: Height,
+        state_root: StateRoot,
+        path: Option<&[u8]>,
+    ) -> Result<(), InclusionError> {
+        let compare_root = |proved| {
+            let error = PathError::StateRoot { certified: state_root, proved };
+            (proved == state_root).then_some(()).ok_or(InclusionError::Path(error))
+        };
+        match self.history {
+            _ if height == self.height => compare_root(self.state_root),
+            Some(history) if self.has_path(height) => {
+                let path = path.ok_or(InclusionError::MissingPath(height))?;
+                decode_path(path)?
+                    .verify_state(height, state_root, history.root)
+                    .map_err(InclusionError::Path)
+            }
+            _ if height == Height(0) => compare_root(self.genesis_state_root),
+            _ if height > self.height => {
+                Err(InclusionError::NotAudited { height, audited: self.height })
+            }
+            _ => Err(InclusionError::Circuit1(height)),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The batch proof of each circuit, and its cost.
+
+use silverbrook_executor::Witness;
+use silverbrook_types::limits::CIRCUIT_1_PARAMETERS;
+use silverbrook_types::{BatchStatement, Digest, HistoryLeaf};
+
+use crate::{BatchError, SizeClass};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::Display, strum::EnumString)]
+pub enum Circuit {
+    #[strum(serialize = "1")]
+    V1,
+    /// The circuit of new ledgers.
+    #[default]
+    #[strum(serialize = "2")]
+    V2,
+}
+
+impl Circuit {
+    /// What the genesis descriptor of a ledger that begins on this circuit names.
+    pub fn get_proof_parameters(self) -> Digest {
+        match self {
+            Self::V1 => CIRCUIT_1_PARAMETERS,
+            Self::V2 => silverbrook_recursion2::KEY_SET.get_proof_parameters(),
+        }
+    }
+
+    /// Runs on the current Rayon pool.
+    pub fn prove_batch(self, witness: &Witness) -> Vec<u8> {
+        match self {
+            Self::V1 => silverbrook_prover::prove_batch(witness),
+            Self::V2 => silverbrook_prover2::prove_batch(witness),
+        }
+    }
+
+    /// Returns the leaf of `statement`, if this circuit has a history accumulator.
+    pub fn verify_batch(
+        self,
+        statement: &BatchStatement,
+        proof: &[u8],
+    ) -> Result<Option<HistoryLeaf>, BatchError> {
+        let BatchStatement { transition, quota_changes, operations, outcomes, .. } = statement;
+        Ok(match self {
+            Self::V1 if !quota_changes.is_empty() => return Err(BatchError::QuotaChange),
+            Self::V1 => silverbrook_circuit::verify_batch(transition, operations, outcomes, proof)
+                .map(|()| None)?,
+            Self::V2 => Some(silverbrook_circuit2::verify_batch(statement, proof)?),
+        })
+    }
+
+    /// The first verification in `class` would otherwise build its key.
+    pub fn build_verifying_key(self, class: SizeClass) {
+        match self {
+            Self::V1 => _ = silverbrook_circuit::get_verifying_key(class),
+            Self::V2 => _ = silverbrook_circuit2::get_verifying_key(class),
+        }
+    }
+
+    /// The first proof in `class` would otherwise build its key.
+    pub fn build_proving_key(self, class: SizeClass) {
+        match self {
+            Self::V1 => _ = silverbrook_prover::get_proving_key(class),
+            Self::V2 => _ = silverbrook_prover2::get_proving_key(class),
+        }
+    }
+
+    /// The time beyond the fixed cost of any proof, on 8 threads of a processor with AVX-512.
+    pub fn estimate_work_ms(self, class: SizeClass) -> u64 {
+        let tree_rows_per_ms = match self {
+            Self::V1 => 280,
+            Self::V2 => 700,
+        };
+        (class.tree_height() / tree_rows_per_ms) as u64
+    }
+
+    /// The most batches of any size classes that one aggregation step takes.
+    pub fn get_leaf_length(self) -> u64 {
+        match self {
+            // The largest class has one slot fewer than the others.
+            Self::V1 => silverbrook_recursion::MAX_STEP_BATCHES as u64 - 1,
+            Self::V2 => silverbrook_recursion2::MAX_STEP_BATCHES as u64,
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Paths in the history accumulator. They hold only digests, so anyone may read them.
+
+use axum::extract::State;
+use silverbrook_api::server::{ProblemResponse, Query};
+use silverbrook_api::{ErrorCode, HistoryPathQuery, paths};
+use silverbrook_audit::encode_path;
+use silverbrook_circuit2::history::{InclusionProof, PathError};
+use silverbrook_types::Height;
+
+use super::ApiState;
+use super::response::{ApiError, Binary};
+
+/// Read the path of a height in an audited history
+///
+/// With the audit bundle of `audited_height`, it shows which state root the proved history has at `height`.
+#[utoipa::path(get, path = paths::HISTORY_PATH, tag = "ledger", params(HistoryPathQuery),
+    responses(ProblemResponse, (status = 200, description = "The path, for `verify --path`",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn get_history_path(
+    State(api): ApiState,
+    Query(HistoryPathQuery { height, audited_height }): Query<HistoryPathQuery>,
+) -> Result<Vec<u8>, ApiError> {
+    api.get_ready_height()?;
+    let refuse = |detail: String| ApiError::new(ErrorCode::Malformed, detail);
+    if !(Height(1)..=audited_height).contains(&height) {
+        return Err(refuse(format!(
+            "height is {height}, expected 1 to audited_height, {audited_height}"
+        )));
+    }
+    let read = api.run_blocking(move |handles| {
+        InclusionProof::create(height, audited_height, |height| {
+            let entry = handles.storage.read_batch(height)?.history.as_deref().cloned();
+            entry.ok_or_else(|| {
+                refuse(format!("circuit 1 proved height {height}, so it has no path"))
+            })
+        })
+    });
+    Ok(encode_path(&read.await?))
+}
+
+impl From<PathError> for ApiError {
+    fn from(error: PathError) -> Self {
+        Self::new_internal(error)
+    }
+}
