@@ -14,7 +14,7 @@ const FIXED_COST_DIVISOR: usize = 3;
 const BATCH_OPERATIONS_PER_CORE: usize = 2_048;
 /// With this, all of four validators keep their provers warm.
 const MIN_POOL_SIZE: usize = 3;
-/// The ratio of the default `leader_timeout_ms` to the default `batch_interval_ms`.
+/// A host that needs a long batch interval also takes longer for each batch.
 const INTERVALS_PER_TIMEOUT: u64 = 11;
 const CORES_PER_PROVER: usize = 8;
 /// With 32 threads each, the provers of a 32-core host were slower than with 16.

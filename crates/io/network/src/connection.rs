@@ -103,15 +103,18 @@ impl Connection<'_> {
         }
     }
 
-    /// Waits for the end of a mute, and then fails. Closing the connection discards the peer's
-    /// backlog, which would arrive as one burst and get an honest peer muted again.
+    /// Waits for the end of a mute. After a long one it fails, which discards the peer's stale backlog.
     async fn enforce_mute(&self) -> io::Result<()> {
+        const MAX_BACKLOG_AGE: Duration = Duration::from_secs(10);
         let peer = self.mesh.get_peer(self.peer);
-        let get_end_time = || Some(*peer.muted_until.lock()).filter(|&it| it > Instant::now());
+        let get_end_time = || Some(*peer.muted_until.lock()).filter(|&end| end > Instant::now());
         let mut result = Ok(());
         while let Some(end_time) = get_end_time() {
+            if end_time > Instant::now() + MAX_BACKLOG_AGE {
+                result =
+                    Err(io::Error::other("the peer's mute ended, and its backlog is discarded"));
+            }
             timeout_at(end_time, peer.mute_changed.notified()).await.ok();
-            result = Err(io::Error::other("the peer's mute ended, and its backlog is discarded"));
         }
         result
     }

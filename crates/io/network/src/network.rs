@@ -154,8 +154,8 @@ impl Network {
     }
 
     /// Stops reading from `peer` for `duration`, which replaces any earlier one. Flow control then
-    /// stops the peer, so it costs no CPU time. Frames to it are still sent. The frames that it
-    /// sends meanwhile are lost, because the link reconnects when the mute ends.
+    /// stops the peer, so it costs no CPU time. Frames to it are still sent. Its own frames are
+    /// delayed, or lost if `duration` exceeds 10 s.
     pub fn mute_peer(&self, peer: ValidatorIndex, duration: Duration) {
         const MAX_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
         if let Some(peer) = self.mesh.peers.get(peer.as_usize()) {

@@ -58,8 +58,6 @@ pub const KEY_WINDOW_MS: u64 = 10_000;
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// A validator does not vote for a batch further above its durable finalized height.
 pub const MAX_UNFINALIZED_BATCHES: u64 = 64;
-/// A validator does not vote for more unproved batches than the reference prover needs this long for.
-pub const MAX_UNPROVED_WORK_MS: u64 = 2000;
 /// Bound on the groups of a timeout certificate, each of which costs its verifier a pairing.
 pub const MAX_TIMEOUT_GROUPS: usize = 4;
 /// A message that got no answer is sent again after this long.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use silverbrook_types::Height;
 
 /// The longest linger keeps all members together below this rate, whose signatures cost each
-/// validator about a tenth of a core.
-const MAX_REQUESTS_PER_SECOND: f64 = 4_000.0;
+/// validator about a fifth of a core.
+const MAX_REQUESTS_PER_SECOND: f64 = 8_000.0;
 /// Bounds the requests that one member's validator receives, at over 100 µs each.
 const MIN_LINGER: Duration = Duration::from_millis(5);
 /// Until receipts show a sudden load, the ledger gets at most 4 times the maximum rate.
@@ -58,7 +58,7 @@ mod tests {
         let (mut estimator, mut height) = (LingerEstimator::new(400), 0);
         // Ten batches a second, of about 12, 384 and 1,536 requests.
         for (path_length, batch_count, expected_ms) in
-            [(4, 100, 25), (9, 2, 96), (11, 2, 100), (4, 100, 25)]
+            [(4, 100, 12), (9, 2, 24), (11, 2, 50), (4, 100, 12)]
         {
             for _ in 0..batch_count {
                 height += 1;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use silverbrook_circuit2::history::{PathError, append_leaf};
 use silverbrook_memo::memoize;
-use silverbrook_types::limits::{MAX_UNPROVED_WORK_MS, RETRY_INTERVAL_MS};
+use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
     AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Digest, Epoch, FinalityCertificate,
     FinalityHeader, FinalizedBatch, HeaderVersion, Height, HistoryEntry, LaneError, LaneState,
@@ -148,12 +148,13 @@ impl Finality {
         self.slots.iter().any(|slot| slot.batch.id == id && slot.is_verifying)
     }
 
-    /// Rule O4: the highest height up to which the chain's unproved work is within the limit.
-    pub fn get_max_orderable_height(&self) -> Height {
+    /// Rule O4: the highest height up to which the work of each unproved batch, and their sum, are
+    /// within the limits.
+    pub fn get_max_orderable_height(&self, max_batch_work_ms: u64, max_work_ms: u64) -> Height {
         let mut work_ms = 0;
         let orderable = self.slots.range(self.linked_count..).take_while(|slot| {
             work_ms += slot.work_ms;
-            work_ms <= MAX_UNPROVED_WORK_MS
+            slot.work_ms <= max_batch_work_ms && work_ms <= max_work_ms
         });
         self.get_proved_height() + orderable.count() as u64
     }

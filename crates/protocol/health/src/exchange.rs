@@ -7,13 +7,13 @@ use silverbrook_types::{Height, Time, ValidatorIndex};
 use crate::clock::ClockSample;
 use crate::{Message, Report, ReportedState, Suspicion};
 
-const REPORT_INTERVAL_MS: u64 = 2_000;
-/// A peer is unresponsive once it has missed three reports.
-const REPORT_TIMEOUT_MS: u64 = 7_000;
+const MIN_REPORT_INTERVAL_MS: u64 = 2_000;
+/// In a large validator set, the interval keeps each validator to this many reports.
+const MAX_REPORTS_PER_SECOND: u64 = 25;
 /// Two processes with one key replace each other's links, so each has none for seconds at a time.
 const DUPLICATE_CLAIM_RETENTION_MS: u64 = 20_000;
 /// A longer interval between two polls shows that this process was paused.
-const MAX_POLL_INTERVAL_MS: u64 = REPORT_TIMEOUT_MS - 2 * REPORT_INTERVAL_MS;
+const MAX_POLL_INTERVAL_MS: u64 = MIN_REPORT_INTERVAL_MS * 5 / 2;
 
 pub struct ReportExchange {
     /// By validator index. `None` while the link is down, and for this validator.
@@ -112,11 +112,16 @@ impl ReportExchange {
         }
         self.detect_clock_step(now);
         let Time { monotonic_ms, unix_ms } = now;
+        let (interval_ms, link_count) = (self.get_report_interval_ms(), self.links.len() as u64);
         let create_message = |(peer, link): (ValidatorIndex, &mut Option<Link>)| {
             let (link, suspicion) = (link.as_mut()?, get_suspicion(peer));
             let contents = (report.state, suspicion);
+            // Each peer has its own phase, so that the reports do not leave in one burst.
+            let phase_ms = interval_ms * u64::from(peer.0) / link_count;
+            let get_period = |time_ms: u64| (time_ms + phase_ms) / interval_ms;
             let is_due = link.sent.is_none_or(|sent| {
-                sent.contents != contents || now.since(sent.monotonic_ms) >= REPORT_INTERVAL_MS
+                sent.contents != contents
+                    || get_period(sent.monotonic_ms) != get_period(monotonic_ms)
             });
             is_due.then(|| {
                 link.sent = Some(SentReport { monotonic_ms, contents });
@@ -142,18 +147,30 @@ impl ReportExchange {
     pub(crate) fn get_report(&self, now: Time, peer: ValidatorIndex) -> Option<ReceivedReport> {
         let received = self.links.get(peer.as_usize())?.as_ref()?.received;
         received.filter(|received| {
-            now.since(received.clock.received_ms) < REPORT_TIMEOUT_MS || self.has_just_resumed(now)
+            now.since(received.clock.received_ms) < self.get_report_timeout_ms()
+                || self.has_just_resumed(now)
         })
     }
 
     /// Whether this process was paused so recently that its peers' silence says nothing about them.
     pub(crate) fn has_just_resumed(&self, now: Time) -> bool {
         self.is_poll_overdue(now)
-            || self.resumed_ms.is_some_and(|resumed_ms| now.since(resumed_ms) < REPORT_TIMEOUT_MS)
+            || self
+                .resumed_ms
+                .is_some_and(|resumed_ms| now.since(resumed_ms) < self.get_report_timeout_ms())
     }
 
     fn is_poll_overdue(&self, now: Time) -> bool {
         self.last_time.is_some_and(|last| now.since(last.monotonic_ms) > MAX_POLL_INTERVAL_MS)
+    }
+
+    fn get_report_interval_ms(&self) -> u64 {
+        (self.links.len() as u64 * 1000 / MAX_REPORTS_PER_SECOND).max(MIN_REPORT_INTERVAL_MS)
+    }
+
+    /// A peer is unresponsive once it has missed three reports.
+    fn get_report_timeout_ms(&self) -> u64 {
+        self.get_report_interval_ms() * 7 / 2
     }
 
     /// The peers that see two processes with this validator's key, connected or not.

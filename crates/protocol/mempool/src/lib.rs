@@ -1,20 +1,35 @@
-//! Requests that wait for a batch, the deduplication of those that have one, and the record of what
-//! the leader owes each member.
+//! Requests on their way from a client into a batch (rules R1 to R5), without I/O.
 //!
-//! Invariants: no pending request is in the current chain; a request that a client of this
-//! validator submitted stays until it is finalized or expires, also across reverted branches;
-//! memory is bounded, and no member can use up another member's share.
+//! | Part | Runs on | Holds |
+//! | --- | --- | --- |
+//! | [`RequestHistory`] | Every validator | The ids and keys that the chain has used |
+//! | [`Forwarder`] | The validator that a client calls | Its clients' requests, until they are finalized or expire |
+//! | [`WatchList`] | Every validator | The requests that peers have reported as overdue |
+//! | [`LeaderQueue`], [`ReportFetcher`] | The leader | A bounded amount per validator, in fair order |
+//!
+//! Invariants: a backlog stays at the forwarder; memory and the rate of reports are bounded; no
+//! member can use up another member's share.
+
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
+mod deadlines;
+mod fair_queue;
+mod forwarder;
+mod history;
 mod key_window;
+mod leader_queue;
 mod ordered;
-mod pool;
-mod queue;
-mod usage;
+mod report;
+mod report_fetcher;
+mod send_window;
 mod watch_list;
 
+pub use deadlines::{Deadlines, compute_cost, sum_costs};
+pub use forwarder::{Forwarder, Overloaded};
+pub use history::RequestHistory;
 pub use key_window::{KeyError, KeySelection, KeyWindow};
+pub use leader_queue::{Delivery, LeaderQueue, Selected};
 pub use ordered::OrderedRequests;
-pub use pool::{Mempool, Overloaded, Source};
-pub use usage::{Usage, compute_cost};
-pub use watch_list::{WatchLimits, WatchList, Watcher};
+pub use report::ReportId;
+pub use report_fetcher::ReportFetcher;
+pub use watch_list::{WatchActions, WatchList};

@@ -59,13 +59,13 @@ pub enum RecoveryError {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            batch_interval_ms: 90,
+            batch_interval_ms: 50,
             max_batch_operations: MAX_BATCH_OPERATIONS,
             max_unproved_batches: 48,
             prover_pool_size: 32,
             leader_timeout_ms: 1000,
             proof_timeout_ms: 1000,
-            term_duration_ms: 600_000,
+            term_duration_ms: 3_600_000,
             max_pending_operations: 1 << 20,
         }
     }

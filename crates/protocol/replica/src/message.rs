@@ -6,12 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_broadcast::{BroadcastMessage, PayloadKind};
 use silverbrook_consensus::{Certificates, ConsensusMessage, RejoinReport};
 use silverbrook_finality::HistoryResponse;
+use silverbrook_mempool::ReportId;
 use silverbrook_types::{
     BatchId, ChainBatch, FinalityCertificate, FinalityHeader, Height, SignedProof, SignedRequest,
-    Term, Vote, deserialize_requests,
+    Term, ValidatorIndex, Vote, deserialize_requests,
 };
 
-use crate::{Item, Profile};
+use crate::Profile;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message is moved once; boxing would allocate")]
@@ -30,20 +31,27 @@ pub enum Message {
     Withdrawal(BatchId),
     /// The answer to a withdrawn assignment.
     Completion(BatchId),
-    /// Too few shards of a broadcast of the leader have arrived.
+    /// Too few shards of a broadcast have arrived.
     LossReport,
     Pull(Item),
-    /// The answer to a `Pull`.
-    Batch(Arc<ChainBatch>),
+    /// The answer to a `Pull`: a batch and its ancestors, newest first.
+    Batches(Vec<Arc<ChainBatch>>),
     /// The answer to a `Pull` or an `Assignment`.
     Proof(Arc<SignedProof>),
     /// Requests for the leader.
     Forward(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
-    /// A request that the leader has not ordered in time. Each receiver watches it too.
-    Overdue {
-        request: SignedRequest,
-        is_sample: bool,
+    /// Requests that are overdue at the sender. Each receiver watches them.
+    Report(#[borsh(deserialize_with = "deserialize_requests")] Vec<SignedRequest>),
+    /// Reports that the sender watches, and that the leader may lack.
+    Notice(Vec<ReportId>),
+    /// The answer to a `Pull`.
+    WatchedReport {
+        reporter: ValidatorIndex,
+        #[borsh(deserialize_with = "deserialize_requests")]
+        requests: Vec<SignedRequest>,
     },
+    /// The leader asks for finality votes to go to these validators.
+    Collectors([ValidatorIndex; 2]),
     /// Asks for an empty batch on an idle chain.
     HeartbeatRequest,
     /// The leader is waiting for a proof.
@@ -51,7 +59,7 @@ pub enum Message {
     /// Periodic gossip, which repairs any lost certificate.
     Status {
         status: Box<PeerStatus>,
-        is_reply: bool,
+        kind: StatusKind,
     },
     RejoinQuery {
         nonce: u64,
@@ -70,7 +78,28 @@ pub struct PeerStatus {
     pub certificates: Certificates,
     pub highest_finality: FinalityCertificate,
     pub finalized_height: Height,
+    pub proved_height: Height,
     pub profile: Profile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StatusKind {
+    /// Asks for a `Reply`.
+    Probe,
+    Reply,
+    /// For a new link, or for the leader after a change of the profile.
+    Update,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    /// The batch `tip`, and its ancestors above `base_height`.
+    Batches {
+        tip: BatchId,
+        base_height: Height,
+    },
+    Proof(BatchId),
+    Report(ReportId),
 }
 
 impl Message {
@@ -80,12 +109,21 @@ impl Message {
             self,
             Self::Broadcast(_)
                 | Self::Assignment { .. }
-                | Self::Batch(_)
+                | Self::Batches(_)
                 | Self::Proof(_)
                 | Self::Forward(_)
-                | Self::Overdue { .. }
+                | Self::Report(_)
+                | Self::WatchedReport { .. }
                 | Self::History(_)
         )
+    }
+
+    /// What the message counts for in a peer's budget (rule B4).
+    pub(crate) fn count_charged_bytes(&self) -> usize {
+        /// The least that a message counts for, which covers the fixed cost of handling it.
+        const MIN_BYTES: usize = 128;
+        let is_frequent = self.is_vote() || matches!(self, Self::FinalityCertificate(_));
+        if is_frequent { MIN_BYTES } else { borsh::object_length(self).unwrap_or(0).max(MIN_BYTES) }
     }
 
     pub fn is_vote(&self) -> bool {
@@ -112,15 +150,19 @@ impl Message {
                 PayloadKind::Proof => "proof_broadcast",
             },
             Self::Assignment { .. } => "assignment",
-            Self::Pull(Item::Batch(_)) => "block_request",
+            Self::Pull(Item::Batches { .. }) => "block_request",
             Self::Pull(Item::Proof(_)) => "proof_request",
-            Self::Batch(_) => "block_response",
+            Self::Pull(Item::Report(_)) => "report_request",
+            Self::WatchedReport { .. } => "report_response",
+            Self::Batches(_) => "block_response",
             Self::Proof(_) => "proof_response",
             Self::Withdrawal(_) => "withdrawal",
             Self::Completion(_) => "completion",
             Self::LossReport => "loss_report",
             Self::Forward(_) => "forward",
-            Self::Overdue { .. } => "overdue",
+            Self::Report(_) => "overdue",
+            Self::Notice(_) => "notice",
+            Self::Collectors(_) => "collectors",
             Self::HeartbeatRequest => "heartbeat_request",
             Self::Keepalive => "keepalive",
             Self::Status { .. } => "status",

@@ -89,6 +89,8 @@ define_parameters! {
     small_report_percent: [20, 50],
     /// Each sends its reports only to this many random followers, too few to end each other's watches.
     report_recipient_count: [2, 10],
+    /// Each sends one report to all but the leader, so that a quorum could complain of it.
+    sends_equal_reports: [1],
     /// Each forwards this many expired requests of the largest size per second to every honest validator.
     expired_forward_rate: [4, 16],
 

@@ -314,8 +314,7 @@ fn d2_requests_that_share_a_key_do_not_replace_an_honest_leader() {
                 |index| create_keyed_request(&committee, faulty, time_ms + index, Height(1 << 39));
             let requests: Vec<_> = (0..REQUEST_COUNT).map(create_request).collect();
             let request = create_request(REQUEST_COUNT - 1);
-            let (forward, report) =
-                (Message::Forward(requests), Message::Overdue { request, is_sample: false });
+            let (forward, report) = (Message::Forward(requests), Message::Report(vec![request]));
             for &machine in honest {
                 inject_message(&mut scenario, time_ms, faulty, machine, forward.clone());
                 inject_message(&mut scenario, time_ms + 20, faulty, machine, report.clone());
@@ -327,7 +326,6 @@ fn d2_requests_that_share_a_key_do_not_replace_an_honest_leader() {
 }
 
 #[test]
-#[ignore = "known failure: delays of 9 to 12 s"]
 fn d1_branch_that_only_a_quorum_holds_does_not_exceed_the_bound() {
     let strategy = "branch_batch_count=64,branch_reaches_only_quorum=1,branch_resignation_ms=400,\
                     withholds_votes=1,withholds_answers=1";
@@ -340,7 +338,6 @@ fn d1_branch_that_only_a_quorum_holds_does_not_exceed_the_bound() {
 }
 
 #[test]
-#[ignore = "known failure: honest provers are muted"]
 fn d3_retained_proofs_do_not_overload_the_next_leader() {
     let strategy = "branch_batch_count=32,assigns_all_validators=1,branch_resignation_ms=900";
     let create_scenario = |seed| {
@@ -363,7 +360,7 @@ fn create_slow_committee(seed: u64, strategy: &str) -> Scenario {
 }
 
 #[test]
-#[ignore = "known failure: delays of up to 4 s"]
+#[ignore = "known failure: exceeds its bound"]
 fn d5_false_thread_counts_do_not_keep_every_honest_prover_cold() {
     let strategy = "claimed_timeout_ms=1,prover_delay_ms=60000";
     check_seeds(6, |seed| create_slow_committee(seed, strategy), is_within_bound);
@@ -377,7 +374,6 @@ fn control_d5_silent_provers_with_true_thread_counts_stay_within_the_bound() {
 /// Five faulty leaders in a row. The report covers only requests from 25 s after the onset, when the
 /// last change of leader is over 10 s old.
 #[test]
-#[ignore = "known failure: the median delay is 3.1 s"]
 fn d4_faulty_leader_cannot_keep_the_backoff_of_its_predecessors() {
     let create_scenario = |seed| {
         let strategy = "request_delay_ms=2300,certificate_delay_ms=600,withholds_answers=1";
@@ -391,7 +387,7 @@ fn d4_faulty_leader_cannot_keep_the_backoff_of_its_predecessors() {
 
 /// Member 0 sends about 37 requests a second, which cost 185. Its fair share is at least 250.
 #[test]
-#[ignore = "known failure: delays of 3 s"]
+#[ignore = "known failure: exceeds its bound"]
 fn d8_leader_that_keeps_its_term_cannot_delay_requests_one_after_another() {
     let create_scenario = |seed| {
         let strategy = "victim_percent=1,victim_delay_ms=650,staggered_request_count=4";
@@ -408,7 +404,6 @@ fn d8_leader_that_keeps_its_term_cannot_delay_requests_one_after_another() {
 
 /// One batch of size class 7 has 1,872 ms of work, which rule O4 admits.
 #[test]
-#[ignore = "known failure: delays of 3.2 s"]
 fn d6_largest_batch_of_a_faulty_leader_does_not_replace_its_successor() {
     let create_scenario = |seed| {
         let strategy = "branch_batch_count=1,branch_full_batch_count=1,branch_resignation_ms=900";
@@ -444,7 +439,6 @@ fn control_d7_complaints_lapse_at_an_honest_collector() {
 }
 
 #[test]
-#[ignore = "known failure: 30 proofs a batch"]
 fn d9_leader_cannot_make_every_validator_prove_every_batch() {
     let create_scenario = |seed| {
         let mut scenario = create_scenario(seed, 31, 1, "assigns_all_validators=1");

@@ -24,6 +24,7 @@ pub struct Status {
     pub finalized_height: Height,
     /// The highest height that this validator has seen a finality certificate for.
     pub certified_height: Height,
+    /// The operations that this validator knows to be unsaved.
     pub pending_operations: usize,
     pub banned_validators: Vec<ValidatorIndex>,
     pub missing_validators: Vec<ValidatorIndex>,
@@ -42,29 +43,30 @@ pub enum Phase {
 
 impl Replica {
     pub fn get_status(&self) -> Status {
-        let validators = || self.context.committee.validators();
+        let validators = || self.shared.context.committee.validators();
         let is_penalized = |&peer: &ValidatorIndex| {
-            self.peers.is_banned(peer) || self.budgets.are_votes_ignored(self.last_tick_ms, peer)
+            self.shared.peers.is_banned(peer)
+                || self.budgets.are_votes_ignored(self.last_tick_ms, peer)
         };
         Status {
-            phase: match self.consensus.get_phase() {
+            phase: match self.shared.consensus.get_phase() {
                 silverbrook_consensus::Phase::Booting => Phase::Booting,
                 silverbrook_consensus::Phase::Recovering => Phase::Recovering,
                 silverbrook_consensus::Phase::Active => Phase::Active,
             },
             is_ready: self.is_ready(),
-            term: self.consensus.get_term(),
-            leader: self.consensus.get_leader(0),
-            round: self.consensus.get_round(),
-            ordered_height: self.batches.get_tip().height,
-            committed_height: self.batches.get_committed().height,
-            proved_height: self.finality.get_proved_height(),
+            term: self.shared.consensus.get_term(),
+            leader: self.shared.consensus.get_leader(0),
+            round: self.shared.consensus.get_round(),
+            ordered_height: self.shared.batches.get_tip().height,
+            committed_height: self.shared.batches.get_committed().height,
+            proved_height: self.shared.finality.get_proved_height(),
             finalized_height: self.outbox.synced_height(),
-            certified_height: self.certificates.get_certified_height(),
-            pending_operations: self.mempool.count_operations(),
+            certified_height: self.shared.certificates.get_certified_height(),
+            pending_operations: self.count_pending_operations(),
             banned_validators: validators().filter(is_penalized).collect(),
             missing_validators: validators()
-                .filter(|&peer| !self.peers.is_connected(peer))
+                .filter(|&peer| !self.shared.peers.is_connected(peer))
                 .collect(),
             complaint_counts: self.complaint_counts.clone(),
         }
@@ -75,16 +77,27 @@ impl Replica {
         self.boot_height.is_some_and(|height| self.outbox.synced_height() >= height)
     }
 
+    /// Rule V1: whether this validator keeps its prover warm.
+    pub fn is_in_prover_pool(&self) -> bool {
+        self.is_ready() && self.gossip.is_in_prover_pool()
+    }
+
     pub fn get_leader(&self) -> ValidatorIndex {
-        self.consensus.get_leader(0)
+        self.shared.consensus.get_leader(0)
     }
 
     /// The least number of further shards that can complete a batch or a proof.
     pub fn count_missing_shards(&self) -> usize {
-        self.broadcaster.count_missing_shards()
+        self.dissemination.count_missing_shards()
     }
 
     pub fn peers(&self) -> &PeerTable {
-        &self.peers
+        &self.shared.peers
+    }
+
+    fn count_pending_operations(&self) -> usize {
+        let chain = self.shared.batches.iterate_branch(self.shared.batches.get_tip().id);
+        let ordered_count: usize = chain.map(|batch| batch.batch.count_operations()).sum();
+        self.forwarder.count_operations().max(ordered_count + self.queue.count_operations())
     }
 }

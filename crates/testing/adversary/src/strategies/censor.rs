@@ -17,10 +17,11 @@ impl Strategy for Censor {
         &mut self,
         _: &mut Attacker,
         _: ValidatorIndex,
-        message: Message,
+        mut message: Message,
     ) -> Option<Message> {
-        let is_censored =
-            matches!(&message, Message::Overdue { request, .. } if !self.admits_request(request));
-        (!is_censored).then_some(message)
+        if let Message::Report(requests) | Message::WatchedReport { requests, .. } = &mut message {
+            requests.retain(|signed| self.admits_request(signed));
+        }
+        Some(message)
     }
 }

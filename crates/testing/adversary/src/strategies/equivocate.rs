@@ -31,10 +31,10 @@ impl Strategy for Equivocate {
             let vote = attacker.sign_vote(proposed.proposal.value.get_statement());
             attacker.send(vec![from], Message::Consensus(ConsensusMessage::Vote(vote)));
         }
-        if let Message::Pull(Item::Batch(id)) = message
+        if let Message::Pull(Item::Batches { tip: id, .. }) = message
             && let Some(sibling) = self.siblings.iter().find(|sibling| sibling.id == id)
         {
-            attacker.send(vec![from], Message::Batch(sibling.clone()));
+            attacker.send(vec![from], Message::Batches(vec![sibling.clone()]));
         }
         Some(message)
     }

@@ -55,7 +55,7 @@ impl Strategy for Flood {
             })),
             create_junk(PayloadKind::Batch),
             create_junk(PayloadKind::Proof),
-            Message::Pull(Item::Batch(batch.id)),
+            Message::Pull(Item::Batches { tip: batch.id, base_height: Height(0) }),
             Message::Pull(Item::Proof(batch.parent)),
             Message::HistoryRequest(Height(header.height.0.saturating_sub(offset % 4))),
             Message::RejoinQuery { nonce: offset },

@@ -39,7 +39,7 @@ impl Strategy for Replay {
         let newest = attacker.last_finalized.as_ref().and_then(|it| it.0.batch.requests.first());
         let Some(signed) = newest.or(self.finalized_request.as_ref()).cloned() else { return };
         let to = attacker.sample_peers(8);
-        attacker.send(to, Message::Overdue { request: signed.clone(), is_sample: false });
+        attacker.send(to, Message::Report(vec![signed.clone()]));
         attacker.send(vec![attacker.status.leader], Message::Forward(vec![signed.clone()]));
         self.finalized_request = Some(signed);
     }

@@ -64,19 +64,22 @@ impl ColludingLeader {
         message: Message,
     ) -> Option<Message> {
         match message {
-            Message::Forward(requests) => self.delay_requests(attacker, from, requests),
-            Message::Overdue { request, .. } => self.delay_requests(attacker, from, vec![request]),
+            Message::Forward(requests)
+            | Message::Report(requests)
+            | Message::WatchedReport { requests, .. } => {
+                self.delay_requests(attacker, from, requests)
+            }
             Message::Proof(proof) if self.coalition.parameters.reassigns_proof_signers > 0 => {
                 self.reassign_signer(attacker, from, proof)
             }
-            Message::Status { mut status, is_reply }
+            Message::Status { mut status, kind }
                 if self.coalition.parameters.batch_interval_ms > 0 =>
             {
                 // The replica applies the median of the profiles that it has seen.
                 status.profile.batch_interval_ms =
                     self.coalition.parameters.batch_interval_ms as u32;
                 status.profile.min_batch_interval_ms = 0;
-                return Some(Message::Status { status, is_reply });
+                return Some(Message::Status { status, kind });
             }
             message => return Some(message),
         }

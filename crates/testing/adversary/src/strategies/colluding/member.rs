@@ -87,8 +87,20 @@ impl ColludingMember {
         let max_count = if is_small { 1 } else { MAX_REQUEST_OPERATIONS };
         let (count, leader) =
             (max_count.min(parameters.report_operation_count as usize), attacker.status.leader);
-        let is_sample = attacker.rng.random();
-        // The large reports arrive first, and use up what a follower may relay.
+        let shared = self.create_request(attacker, count, VALID_LIFETIME_MS);
+        if count > 0 && parameters.sends_equal_reports > 0 {
+            // Every colluder's replica then complains, and this one's collects the complaints.
+            for colluder in attacker
+                .context
+                .committee
+                .clone()
+                .validators()
+                .filter(|&peer| validators.contains(peer))
+            {
+                attacker.deliver_message(colluder, Message::Report(vec![shared.clone()]));
+            }
+        }
+        // The large reports arrive first.
         let delay_ms = if is_small { 60 } else { 0 };
         let recipient_count = match parameters.report_recipient_count {
             0 => self.honest.len(),
@@ -99,8 +111,11 @@ impl ColludingMember {
             .sample(&mut attacker.rng, recipient_count)
             .filter(|&&it| count > 0 && it != leader)
         {
-            let request = self.create_request(attacker, count, VALID_LIFETIME_MS);
-            attacker.send_after(delay_ms, vec![follower], Message::Overdue { request, is_sample });
+            let request = match parameters.sends_equal_reports {
+                0 => self.create_request(attacker, count, VALID_LIFETIME_MS),
+                _ => shared.clone(),
+            };
+            attacker.send_after(delay_ms, vec![follower], Message::Report(vec![request]));
         }
     }
 

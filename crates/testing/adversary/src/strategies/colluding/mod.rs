@@ -95,7 +95,9 @@ impl Strategy for Colluding {
             self.branch.handle_message(attacker, from, message);
             return None;
         }
-        if self.is_draining && matches!(message, Message::Forward(_) | Message::Overdue { .. }) {
+        if self.is_draining
+            && matches!(message, Message::Forward(_) | Message::Report(_) | Message::Notice(_))
+        {
             return None;
         }
         if let Message::Consensus(ConsensusMessage::Complaint { vote, .. }) = &message
@@ -169,9 +171,13 @@ impl Strategy for Colluding {
                 let delay_ms = u64::from(is_late) * parameters.prover_delay_ms;
                 return attacker.send_after(delay_ms, to, message);
             }
-            Message::Overdue { .. } => !is_leader_honest,
-            Message::Proof(_) | Message::Batch(_) => parameters.withholds_answers > 0,
+            Message::Report(_) => !is_leader_honest,
+            Message::Notice(_) => parameters.sends_equal_reports > 0,
+            Message::Proof(_) | Message::Batches(_) | Message::WatchedReport { .. } => {
+                parameters.withholds_answers > 0
+            }
             Message::Broadcast(_) => parameters.withholds_shards > 0 && !attacker.is_leader(),
+            Message::FinalityCertificate(_) => is_leader_honest && parameters.withholds_votes > 0,
             _ => message.is_vote() && is_leader_honest && parameters.withholds_votes > 0,
         };
         to.retain(|&peer| !is_withheld || self.coalition.validators.contains(peer));

@@ -1,0 +1,62 @@
+//! The cost of a request, and the times that a leader has for one.
+
+use silverbrook_types::limits::{
+    MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS,
+};
+use silverbrook_types::{Request, SignedRequest, Time};
+
+/// A request's envelope and signature cost as many bytes as this many transfers.
+const REQUEST_COST: usize = 4;
+/// Bounds the size of a report in a small validator set.
+const MAX_QUANTUM: usize = 2 * MAX_REQUEST_OPERATIONS;
+
+/// The share of a batch's capacity that `request` takes, in operations.
+pub fn compute_cost(request: &Request) -> usize {
+    let extension_cost =
+        request.count_extension_bytes() / (MAX_BATCH_EXTENSION_BYTES / MAX_BATCH_OPERATIONS);
+    REQUEST_COST + request.operations.len() + extension_cost
+}
+
+pub fn sum_costs(requests: &[SignedRequest]) -> usize {
+    requests.iter().map(|signed| compute_cost(&signed.request)).sum()
+}
+
+/// The values by which a validator judges the current leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Deadlines {
+    /// The leader timeout `T`.
+    pub timeout_ms: u64,
+    /// The proving allowance `A`.
+    pub allowance_ms: u64,
+    /// The cost per second that every member is promised.
+    pub fair_share: u64,
+    /// No delay before this monotonic time counts against the leader.
+    pub start_ms: u64,
+}
+
+impl Deadlines {
+    /// The time since `since_ms` that counts against the leader.
+    pub fn get_age_ms(&self, now: Time, since_ms: u64) -> u64 {
+        now.since(since_ms.max(self.start_ms))
+    }
+
+    /// The time from the arrival of a batch or a report to its finality.
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.timeout_ms + self.allowance_ms
+    }
+
+    /// The cost that one report holds.
+    pub fn get_quantum(&self) -> usize {
+        ((self.fair_share * self.timeout_ms / 2000) as usize).clamp(1, MAX_QUANTUM)
+    }
+
+    /// The further time for a member's backlog of `cost`, beyond the first quantum.
+    pub fn get_queue_delay_ms(&self, cost: usize) -> u64 {
+        cost.saturating_sub(self.get_quantum()) as u64 * 1000 / self.fair_share.max(1)
+    }
+
+    /// The age at which a backlog of `cost` is overdue, and the pause after a report of that cost.
+    pub fn get_report_interval_ms(&self, cost: usize) -> u64 {
+        self.get_deadline_ms() / 2 + self.get_queue_delay_ms(cost)
+    }
+}

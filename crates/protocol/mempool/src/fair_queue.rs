@@ -1,0 +1,60 @@
+//! Self-clocked fair queueing: each flow gets an equal share of the cost, and keeps its order.
+
+use std::collections::BTreeMap;
+
+pub struct FairQueue<Flow, Item> {
+    items: BTreeMap<Position, (Flow, Item)>,
+    /// The finish tag of each flow's last item, while it is queued.
+    last_tags: BTreeMap<Flow, u64>,
+    /// The highest finish tag that has left the queue.
+    virtual_time: u64,
+    next_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    finish_tag: u64,
+    /// The order of arrival.
+    pub sequence: u64,
+}
+
+impl<Flow, Item> Default for FairQueue<Flow, Item> {
+    fn default() -> Self {
+        let (items, last_tags) = Default::default();
+        Self { items, last_tags, virtual_time: 0, next_sequence: 0 }
+    }
+}
+
+impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
+    /// `cost` must not be zero.
+    pub fn push(&mut self, flow: Flow, cost: usize, item: Item) {
+        let last_tag = self.last_tags.entry(flow).or_default();
+        *last_tag = self.virtual_time.max(*last_tag) + cost as u64;
+        let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        self.items.insert(position, (flow, item));
+    }
+
+    pub fn pop(&mut self) -> Option<Item> {
+        self.remove(*self.items.first_key_value()?.0)
+    }
+
+    /// Serves the item at `position`, which must be near the front.
+    pub fn remove(&mut self, position: Position) -> Option<Item> {
+        let (flow, item) = self.items.remove(&position)?;
+        self.virtual_time = self.virtual_time.max(position.finish_tag);
+        if self.last_tags.get(&flow) == Some(&position.finish_tag) {
+            self.last_tags.remove(&flow);
+        }
+        Some(item)
+    }
+
+    /// In the order of service.
+    pub fn iter(&self) -> impl Iterator<Item = (Position, &Item)> {
+        self.items.iter().map(|(&position, (_, item))| (position, item))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+}

@@ -1,0 +1,52 @@
+//! The identity of a report, and the limit on the rate of reports.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_types::{Digest, SignedRequest, Time, ValidatorIndex};
+
+use crate::{Deadlines, sum_costs};
+
+/// A validator watches this many reports of each peer, which span more than their deadline.
+pub const MAX_WATCHES_PER_REPORTER: usize = 3;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ReportId {
+    pub cost: u32,
+    pub reporter: ValidatorIndex,
+    pub digest: Digest,
+}
+
+/// Admits the reports of an honest validator, also if the network delivers several at once.
+#[derive(Clone, Copy, Default)]
+pub struct ReportRateLimiter {
+    next_ms: u64,
+}
+
+impl ReportId {
+    pub fn new(reporter: ValidatorIndex, requests: &[SignedRequest]) -> Self {
+        let cost = sum_costs(requests).try_into().unwrap_or(u32::MAX);
+        Self { cost, reporter, digest: Digest::compute("report", &(reporter, requests)) }
+    }
+}
+
+impl ReportRateLimiter {
+    /// `percent` is the share of the report interval that is charged. Validators' deadlines differ
+    /// slightly, so each hop charges less than the one before.
+    pub fn try_acquire(
+        &mut self,
+        now: Time,
+        id: ReportId,
+        deadlines: &Deadlines,
+        percent: u64,
+    ) -> bool {
+        let deadlines = Deadlines { allowance_ms: 0, ..*deadlines };
+        let get_charge_ms = |cost| deadlines.get_report_interval_ms(cost) * percent / 100;
+        let burst_ms = (MAX_WATCHES_PER_REPORTER as u64 - 1) * get_charge_ms(0);
+        let is_admitted = self.next_ms <= now.monotonic_ms + burst_ms;
+        if is_admitted {
+            self.next_ms = self.next_ms.max(now.monotonic_ms) + get_charge_ms(id.cost as usize);
+        }
+        is_admitted
+    }
+}

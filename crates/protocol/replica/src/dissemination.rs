@@ -1,0 +1,289 @@
+//! How a follower gets the leader's batches and proofs: it relays and collects shards, reports their
+//! loss, and pulls what is missing (rules B1 to B3).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use silverbrook_broadcast::{
+    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Redundancy, Topic,
+};
+use silverbrook_memo::memoize;
+use silverbrook_mempool::sum_costs;
+use silverbrook_peers::TokenBucket;
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
+use silverbrook_types::{
+    BatchError, BatchId, ChainBatch, Height, Recipients, SignedProof, Term, ValidatorIndex,
+};
+
+use crate::outbox::Outbox;
+use crate::puller::{PULL_DELAY_MS, Puller};
+use crate::view::View;
+use crate::{Context, Item, Message};
+
+/// What a validator relays, of the 125 MB/s of the reference link.
+const RELAY_BYTES_PER_SECOND: u64 = 80_000_000;
+
+pub struct Dissemination {
+    broadcaster: Broadcaster,
+    relay_budget: TokenBucket,
+    batch_puller: Puller,
+    proof_puller: Puller,
+    /// The parent of the last pulled batch.
+    pulled_parent: Option<BatchId>,
+    /// The highest proved height that a peer has claimed in this term.
+    claimed_proved_height: Height,
+    /// The oldest unfinished topic with its number of shards, and since when that has been unchanged.
+    unfinished: Option<(Topic, usize)>,
+    unchanged_since_ms: Option<u64>,
+    redundancy: Redundancy,
+    events: VecDeque<DisseminationEvent>,
+    rng: StdRng,
+}
+
+pub enum DisseminationEvent {
+    /// `term` is present if that term's leader broadcast the batch. Its form is checked.
+    Batch {
+        batch: Arc<ChainBatch>,
+        term: Option<Term>,
+    },
+    Proof {
+        leader: ValidatorIndex,
+        proof: Arc<SignedProof>,
+    },
+    Misbehaved {
+        validator: ValidatorIndex,
+        error: PayloadError,
+    },
+}
+
+/// The fault of the validator that sent or signed the payload.
+#[derive(Debug, thiserror::Error)]
+pub enum PayloadError {
+    #[error("malformed payload: {0}")]
+    Encoding(#[from] Arc<std::io::Error>),
+    #[error(transparent)]
+    Broadcast(#[from] BroadcastError),
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error("a payload of height {actual} under a topic of height {expected}")]
+    Height { actual: Height, expected: Height },
+}
+
+impl Dissemination {
+    pub fn new(context: &Context, seed: u64) -> Self {
+        let Context { committee, index, signer, .. } = context.clone();
+        let mut rng = StdRng::seed_from_u64(seed);
+        Self {
+            broadcaster: Broadcaster::new(committee, index, signer, rng.random()),
+            relay_budget: TokenBucket::new(RELAY_BYTES_PER_SECOND, RELAY_BYTES_PER_SECOND / 4),
+            batch_puller: Puller::default(),
+            proof_puller: Puller::default(),
+            pulled_parent: None,
+            claimed_proved_height: Height(0),
+            unfinished: None,
+            unchanged_since_ms: None,
+            redundancy: Redundancy::Low,
+            events: VecDeque::new(),
+            rng,
+        }
+    }
+
+    /// The redundancy that the last payload needed.
+    pub fn redundancy(&self) -> Redundancy {
+        self.redundancy
+    }
+
+    /// The least number of further shards that can complete a batch or a proof.
+    pub fn count_missing_shards(&self) -> usize {
+        self.broadcaster.count_missing_shards()
+    }
+
+    /// Returns whether the message is one that an honest peer of this term would send.
+    pub fn handle_broadcast(
+        &mut self,
+        view: &View,
+        from: ValidatorIndex,
+        message: BroadcastMessage,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let origin = message.origin(from);
+        let is_admissible = origin == view.get_leader()
+            && !view.peers.is_banned(origin)
+            && is_current(view, message.topic());
+        if !is_admissible {
+            self.broadcaster.discard_message(from, &message);
+        }
+        let is_expected = is_admissible && self.broadcaster.handle_message(from, message);
+        while let Some(output) = self.broadcaster.poll_output() {
+            let (validator, result) = match output {
+                BroadcastOutput::Send { to, message } => {
+                    self.relay_shard(view, to, message, outbox);
+                    continue;
+                }
+                BroadcastOutput::Deliver { origin, topic, payload } => {
+                    self.redundancy = topic.redundancy;
+                    (origin, decode_delivery(view, origin, topic, &payload))
+                }
+                BroadcastOutput::Misbehaved { validator, error } => (validator, Err(error.into())),
+            };
+            self.push_event(validator, result);
+        }
+        is_expected
+    }
+
+    /// Takes the answer to a pull, as far as it is a branch below a missing batch.
+    pub fn handle_batches(
+        &mut self,
+        view: &View,
+        from: ValidatorIndex,
+        branch: Vec<Arc<ChainBatch>>,
+    ) {
+        let mut expected =
+            branch.first().map(|tip| tip.id).filter(|&id| self.batch_puller.is_pulling(id));
+        for batch in branch.into_iter().take(MAX_UNFINALIZED_BATCHES as usize) {
+            if expected.replace(batch.parent) != Some(batch.id) {
+                return;
+            }
+            self.pulled_parent = expected;
+            self.batch_puller.expedite(batch.parent);
+            let result = batch.batch.check_form(&view.context.members).map_err(PayloadError::from);
+            self.push_event(from, result.map(|()| DisseminationEvent::Batch { batch, term: None }));
+        }
+    }
+
+    /// A peer claims to hold the proofs up to `height`. A proof is pulled only once it is said to exist.
+    pub fn handle_proved_height(&mut self, height: Height) {
+        self.claimed_proved_height = self.claimed_proved_height.max(height);
+    }
+
+    pub fn start_term(&mut self, view: &View) {
+        self.claimed_proved_height = Height(0);
+        self.prune_topics(view);
+    }
+
+    pub fn prune_topics(&mut self, view: &View) {
+        self.broadcaster.abandon_through(view.finality.tip().height);
+        self.broadcaster.retain(|topic| is_current(view, topic));
+    }
+
+    /// `missing_batch` is the newest batch that the chain needs and the store lacks.
+    pub fn handle_tick(
+        &mut self,
+        view: &View,
+        missing_batch: Option<BatchId>,
+        outbox: &mut Outbox,
+    ) {
+        self.report_loss(view, outbox);
+        let mut pulls = Vec::new();
+        for (tip, target_count) in self.batch_puller.take_due(view.now, missing_batch.as_slice()) {
+            // A branch that did not reach the chain's tip has left the chain below it.
+            let is_fork = self.pulled_parent == Some(tip);
+            let base = if is_fork { view.batches.get_committed() } else { view.batches.get_tip() };
+            pulls.push((Item::Batches { tip, base_height: base.height }, target_count));
+        }
+        let max_height = self.claimed_proved_height.max(view.certificates.get_certified_height());
+        let unproved = view.finality.list_unproved().into_iter().map(|(batch, _)| batch);
+        let missing: Vec<_> = unproved
+            .filter(|batch| batch.height <= max_height && !view.finality.is_verifying(batch.id))
+            .map(|batch| batch.id)
+            .collect();
+        let due = self.proof_puller.take_due(view.now, &missing).into_iter();
+        pulls.extend(due.map(|(id, target_count)| (Item::Proof(id), target_count)));
+        for (item, target_count) in pulls {
+            let peers = view.peers.usable().sample(&mut self.rng, target_count);
+            outbox.send_request(peers, Message::Pull(item));
+        }
+        // A false claim causes pulls only for the batches that exist now.
+        self.claimed_proved_height = self.claimed_proved_height.min(view.batches.get_tip().height);
+    }
+
+    pub fn poll_event(&mut self) -> Option<DisseminationEvent> {
+        self.events.pop_front()
+    }
+
+    fn push_event(
+        &mut self,
+        validator: ValidatorIndex,
+        result: Result<DisseminationEvent, PayloadError>,
+    ) {
+        let event =
+            result.unwrap_or_else(|error| DisseminationEvent::Misbehaved { validator, error });
+        self.events.push_back(event);
+    }
+
+    /// Reports once that a topic of low redundancy has stopped gaining shards. Shards that only arrive
+    /// slowly mean congestion, which more redundancy would increase.
+    fn report_loss(&mut self, view: &View, outbox: &mut Outbox) {
+        let unfinished = self.broadcaster.get_oldest_unfinished();
+        let unfinished = unfinished.filter(|(topic, _)| topic.redundancy == Redundancy::Low);
+        if std::mem::replace(&mut self.unfinished, unfinished) != unfinished {
+            self.unchanged_since_ms = Some(view.now.monotonic_ms);
+        }
+        if unfinished.is_some()
+            && self.unchanged_since_ms.take_if(|ms| view.now.since(*ms) >= PULL_DELAY_MS).is_some()
+        {
+            self.redundancy = Redundancy::Full;
+            outbox.send(view.get_leader(), Message::LossReport);
+        }
+    }
+
+    fn relay_shard(
+        &mut self,
+        view: &View,
+        to: Vec<ValidatorIndex>,
+        message: BroadcastMessage,
+        outbox: &mut Outbox,
+    ) {
+        let distance =
+            message.topic().height.0.abs_diff(view.certificates.get_certified_height().0);
+        let (budget, now_ms) = (&mut self.relay_budget, view.now.monotonic_ms);
+        if distance <= MAX_UNFINALIZED_BATCHES && budget.has_tokens(now_ms) {
+            let byte_count = to.len() * borsh::object_length(&message).unwrap_or(0);
+            budget.charge(now_ms, byte_count as u64);
+            outbox.send(Recipients::Listed(to), Message::Broadcast(message));
+        }
+    }
+}
+
+/// The answer to a pull of batches: `tip`, and as many ancestors above `base_height` as one batch holds.
+pub fn collect_branch(view: &View, tip: BatchId, base_height: Height) -> Vec<Arc<ChainBatch>> {
+    let mut cost = 0;
+    let branch = view.batches.iterate_branch(tip).take_while(|batch| {
+        cost += sum_costs(&batch.batch.requests);
+        batch.id == tip || batch.height > base_height && cost <= MAX_BATCH_OPERATIONS
+    });
+    branch.take(MAX_UNFINALIZED_BATCHES as usize).cloned().collect()
+}
+
+fn decode_delivery(
+    view: &View,
+    leader: ValidatorIndex,
+    Topic { term, height: expected, kind, .. }: Topic,
+    payload: &Arc<Vec<u8>>,
+) -> Result<DisseminationEvent, PayloadError> {
+    let (actual, event) = if kind == PayloadKind::Proof {
+        let proof: Arc<SignedProof> = decode_payload(expected, payload)?;
+        (proof.value.transition.height, DisseminationEvent::Proof { leader, proof })
+    } else {
+        let batch: Arc<ChainBatch> = decode_payload(expected, payload)?;
+        batch.batch.check_form(&view.context.members)?;
+        (batch.height, DisseminationEvent::Batch { batch, term: Some(term) })
+    };
+    (actual == expected).then_some(event).ok_or(PayloadError::Height { actual, expected })
+}
+
+fn decode_payload<T: borsh::BorshDeserialize + 'static>(
+    height: Height,
+    payload: &Arc<Vec<u8>>,
+) -> Result<Arc<T>, Arc<std::io::Error>> {
+    memoize(height.0, payload, || borsh::from_slice(payload).map(Arc::new).map_err(Arc::new))
+}
+
+/// The range of heights is twice as wide as that of `relay_shard`, so that a relay whose certified
+/// height differs from the receiver's is not charged.
+fn is_current(view: &View, topic: Topic) -> bool {
+    let distance = topic.height.0.abs_diff(view.certificates.get_certified_height().0);
+    topic.term == view.consensus.get_term() && distance <= 2 * MAX_UNFINALIZED_BATCHES
+}

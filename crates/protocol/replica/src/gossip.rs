@@ -1,0 +1,146 @@
+//! Status exchanges at a constant rate (rule B3). They repair lost certificates, publish each
+//! validator's profile and measure its round trip.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use silverbrook_types::limits::RETRY_INTERVAL_MS;
+use silverbrook_types::{Throttle, ValidatorIndex};
+
+use crate::outbox::Outbox;
+use crate::settings::{Profile, ProfileTable, Settings};
+use crate::view::View;
+use crate::{Message, PeerStatus, StatusKind};
+
+pub const GOSSIP_INTERVAL_MS: u64 = 100;
+/// The finality certificates that follow one reply.
+const MAX_REPLY_CERTIFICATES: usize = 12;
+
+pub struct Gossip {
+    profiles: ProfileTable,
+    /// The peers that this cycle has yet to probe.
+    unprobed: Vec<ValidatorIndex>,
+    probe_times_ms: BTreeMap<ValidatorIndex, u64>,
+    probe_timer: Throttle,
+    /// The leader that was last told this validator's profile, and that profile.
+    published: Option<(ValidatorIndex, Profile)>,
+    publication_timer: Throttle,
+    /// Rule V1: a private number from 0 to 1, and whether it is below the standby probability.
+    standby_draw: f64,
+    is_in_prover_pool: bool,
+    rng: StdRng,
+}
+
+impl Gossip {
+    pub fn new(profiles: ProfileTable, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        Self {
+            profiles,
+            unprobed: Vec::new(),
+            probe_times_ms: BTreeMap::new(),
+            probe_timer: Throttle::default(),
+            published: None,
+            publication_timer: Throttle::default(),
+            standby_draw: rng.random(),
+            is_in_prover_pool: false,
+            rng,
+        }
+    }
+
+    pub fn profiles(&self) -> &ProfileTable {
+        &self.profiles
+    }
+
+    pub fn own_profile_mut(&mut self) -> &mut Profile {
+        self.profiles.own_mut()
+    }
+
+    pub fn is_in_prover_pool(&self) -> bool {
+        self.is_in_prover_pool
+    }
+
+    pub fn update_settings(&mut self) -> Settings {
+        self.is_in_prover_pool = self.standby_draw < self.profiles.compute_standby_probability();
+        self.profiles.compute_settings()
+    }
+
+    pub fn handle_link(&mut self, view: &View, peer: ValidatorIndex, outbox: &mut Outbox) {
+        self.probe_times_ms.remove(&peer);
+        if view.peers.is_connected(peer) {
+            self.send_status(view, peer, StatusKind::Update, outbox);
+            send_rejoin_query(view, peer, outbox);
+        } else {
+            self.profiles.set_profile(peer, None);
+        }
+    }
+
+    /// The caller has applied the certificates of `status`.
+    pub fn handle_status(
+        &mut self,
+        view: &View,
+        from: ValidatorIndex,
+        (status, kind): (&PeerStatus, StatusKind),
+        outbox: &mut Outbox,
+    ) {
+        self.profiles.set_profile(from, Some(status.profile));
+        match kind {
+            StatusKind::Update => return,
+            StatusKind::Probe => self.send_status(view, from, StatusKind::Reply, outbox),
+            StatusKind::Reply => {
+                let Some(probe_ms) = self.probe_times_ms.remove(&from) else { return };
+                self.profiles.set_round_trip_ms(from, view.now.since(probe_ms));
+            }
+        }
+        // The status itself carries the highest certificate.
+        let certificates = view.certificates.iterate_above(status.finalized_height);
+        for certificate in certificates.take(MAX_REPLY_CERTIFICATES) {
+            if certificate.statement.height < view.certificates.get_certified_height() {
+                outbox.send(from, Message::FinalityCertificate(certificate.clone()));
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, view: &View, outbox: &mut Outbox) {
+        if self.probe_timer.try_acquire(view.now, GOSSIP_INTERVAL_MS) {
+            if self.unprobed.is_empty() {
+                self.unprobed = view.peers.usable().as_slice().to_vec();
+                self.unprobed.shuffle(&mut self.rng);
+            }
+            if let Some(peer) = self.unprobed.pop() {
+                self.probe_times_ms.insert(peer, view.now.monotonic_ms);
+                self.send_status(view, peer, StatusKind::Probe, outbox);
+            }
+        }
+        let (leader, profile) = (view.get_leader(), self.profiles.own());
+        let is_due = self.publication_timer.try_acquire(view.now, 2 * RETRY_INTERVAL_MS);
+        if self.published.is_none_or(|last| last.0 != leader || is_due && last.1 != profile) {
+            self.published = Some((leader, profile));
+            if leader != view.peers.own_index() {
+                self.send_status(view, leader, StatusKind::Update, outbox);
+            }
+        }
+        if is_due && view.consensus.needs_reports() {
+            let peers = view.peers.usable().as_slice();
+            peers.iter().for_each(|&peer| send_rejoin_query(view, peer, outbox));
+        }
+    }
+
+    fn send_status(&self, view: &View, to: ValidatorIndex, kind: StatusKind, outbox: &mut Outbox) {
+        let status = Box::new(PeerStatus {
+            certificates: view.consensus.get_certificates(),
+            highest_finality: view.certificates.highest().clone(),
+            finalized_height: view.finality.tip().height,
+            proved_height: view.finality.get_proved_height(),
+            profile: self.profiles.own(),
+        });
+        outbox.send(to, Message::Status { status, kind });
+    }
+}
+
+fn send_rejoin_query(view: &View, to: ValidatorIndex, outbox: &mut Outbox) {
+    if let Some(nonce) = view.consensus.get_query_nonce(to) {
+        outbox.send(to, Message::RejoinQuery { nonce });
+    }
+}

@@ -1,0 +1,300 @@
+//! The leader's choice of provers (rules V2 and V3). It starts from what the provers publish, and
+//! corrects that by its own measurements.
+//!
+//! The *work* of a batch is the time that its proof takes on the reference machine.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, RngExt};
+use silverbrook_types::{AvailablePeers, BatchId, BatchRef, Committee, Time, ValidatorIndex};
+
+use crate::settings::{MAX_CLAIMED_THREADS, Profile};
+
+/// The nominal round trip and fixed cost of a proof.
+const OVERHEAD_MS: f64 = 50.0;
+/// The assumed time for a cold prover to copy the state.
+const COLD_START_MS: f64 = 500.0;
+/// An assignment is late after this multiple of its predicted time.
+const LATE_FACTOR: f64 = 2.0;
+/// Batches are sized for the prover of this rank, so that enough provers can share the load.
+const SIZING_RANK: usize = 8;
+/// Smaller batches would spend most of a slow prover's time on the fixed cost.
+const MIN_WORK_LIMIT_MS: u64 = 60;
+/// An attempt takes one prover in this many of the idle ones, and at most `MAX_ATTEMPT_WIDTH`.
+const IDLE_PROVERS_PER_ASSIGNMENT: usize = 8;
+const MAX_ATTEMPT_WIDTH: usize = 16;
+/// A prover's slowdown falls by 1 in this time, so that each is tried again.
+const SLOWDOWN_DECAY_MS: f64 = 60_000.0;
+/// Added to the slowdown of a prover that never answers.
+const TIMEOUT_PENALTY: f64 = 10.0;
+
+pub struct ProverScheduler {
+    provers: BTreeMap<ValidatorIndex, Prover>,
+    /// The provers of each unproved batch, and the time at which each is late.
+    attempts: BTreeMap<BatchId, Vec<(ValidatorIndex, u64)>>,
+    sizing_rank: usize,
+    /// The least time after which an assignment without an answer is given up.
+    min_timeout_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct SchedulerLimits<'a> {
+    pub peers: &'a AvailablePeers,
+    pub leader_timeout_ms: u64,
+    /// Rule V4: the least time between two assignments of one prover.
+    pub assignment_interval_ms: u64,
+}
+
+#[derive(Default)]
+struct Prover {
+    thread_count: u16,
+    is_warm: bool,
+    /// The ratio of its measured time to its nominal one, and when that was updated.
+    slowdown: Option<(f64, u64)>,
+    /// Whether the leader has verified a proof of it, and it has not been late since.
+    is_trusted: bool,
+    /// Orders provers with equal predictions. It is private and random.
+    tie_break: u32,
+    assigned_ms: Option<u64>,
+    assignment: Option<Assignment>,
+}
+
+#[derive(Clone, Copy)]
+struct Assignment {
+    id: BatchId,
+    work_ms: u64,
+    late_ms: u64,
+    is_cold: bool,
+    is_withdrawn: bool,
+}
+
+impl ProverScheduler {
+    pub fn new(committee: &Committee, min_timeout_ms: u64, rng: &mut impl Rng) -> Self {
+        let mut create_prover =
+            || Prover { thread_count: 1, tie_break: rng.random(), ..Prover::default() };
+        Self {
+            provers: committee.validators().map(|index| (index, create_prover())).collect(),
+            attempts: BTreeMap::new(),
+            sizing_rank: SIZING_RANK.min(committee.quorum() - committee.max_faulty()),
+            min_timeout_ms,
+        }
+    }
+
+    pub fn set_profile(&mut self, validator: ValidatorIndex, profile: Profile) {
+        if let Some(prover) = self.provers.get_mut(&validator) {
+            prover.thread_count = profile.prover_thread_count.clamp(1, MAX_CLAIMED_THREADS);
+            prover.is_warm = profile.is_prover_warm;
+        }
+    }
+
+    /// Measures `sender`, if it was asked for a proof of `id`. The caller bans it if the proof fails.
+    pub fn record_delivery(&mut self, now: Time, sender: ValidatorIndex, id: BatchId) {
+        self.record_answer(now, sender, |assignment| assignment.id == id);
+        let attempt = self.attempts.get_mut(&id).into_iter().flatten();
+        for (_, late_ms) in attempt.filter(|(prover, _)| *prover == sender) {
+            *late_ms = now.monotonic_ms + self.min_timeout_ms;
+        }
+    }
+
+    /// Measures `sender`, if its assignment of `id` was withdrawn. Nothing verifies the claim, but it
+    /// can make `sender` seem only as fast as the prover whose proof was used.
+    pub fn record_completion(&mut self, now: Time, sender: ValidatorIndex, id: BatchId) {
+        self.record_answer(now, sender, |assignment| {
+            assignment.id == id && assignment.is_withdrawn
+        });
+    }
+
+    pub fn record_verified_proof(&mut self, sender: ValidatorIndex) {
+        self.provers.entry(sender).and_modify(|prover| prover.is_trusted = true);
+    }
+
+    /// The trusted provers, each with the threads that it claims.
+    pub fn iterate_trusted(&self) -> impl Iterator<Item = (ValidatorIndex, u16)> {
+        let trusted = self.provers.iter().filter(|(_, prover)| prover.is_trusted);
+        trusted.map(|(&index, prover)| (index, prover.thread_count))
+    }
+
+    /// Rule V2: the most work that the next batch may have. `None` while no suitable prover is idle
+    /// for a batch of `expected_work_ms`.
+    pub fn find_work_limit(
+        &mut self,
+        now: Time,
+        limits: SchedulerLimits,
+        expected_work_ms: u64,
+    ) -> Option<u64> {
+        self.rank_idle_provers(now, limits, expected_work_ms).first()?;
+        let max_work_ms = limits.leader_timeout_ms / 2;
+        let usable = self.provers.iter().filter(|(index, _)| limits.peers.contains(**index));
+        let mut work_limits_ms: Vec<_> = usable
+            .filter(|(_, prover)| prover.is_warm)
+            .map(|(_, prover)| prover.compute_work_limit_ms(now, limits.leader_timeout_ms))
+            .collect();
+        work_limits_ms.sort_unstable_by_key(|&limit_ms| std::cmp::Reverse(limit_ms));
+        let limit_ms = work_limits_ms.into_iter().take(self.sizing_rank).next_back().unwrap_or(0);
+        Some(limit_ms.max(MIN_WORK_LIMIT_MS).min(max_work_ms))
+    }
+
+    /// Rule V3: the provers that are to start now. `unproved` lists the batches without a proof and
+    /// their work, lowest height first.
+    pub fn assign_provers(
+        &mut self,
+        now: Time,
+        limits: SchedulerLimits,
+        unproved: &[(BatchRef, u64)],
+    ) -> Vec<(Vec<ValidatorIndex>, BatchId)> {
+        let mut assignments = Vec::new();
+        for &(BatchRef { id, .. }, work_ms) in unproved {
+            let earlier = self.attempts.get(&id).map_or(&[][..], Vec::as_slice);
+            let is_timely = |&(prover, late_ms): &_| {
+                now.monotonic_ms < late_ms && limits.peers.contains(prover)
+            };
+            if earlier.iter().any(is_timely) {
+                continue;
+            }
+            let mut chosen = self.rank_idle_provers(now, limits, work_ms);
+            if chosen.is_empty() {
+                break;
+            }
+            let mut width =
+                chosen.len().div_ceil(IDLE_PROVERS_PER_ASSIGNMENT).min(MAX_ATTEMPT_WIDTH);
+            if width > 1
+                && let Some(position) =
+                    chosen.iter().position(|index| self.provers[index].is_trusted)
+            {
+                chosen[..=position].rotate_right(1);
+                width = 2;
+            }
+            chosen.truncate(width);
+            for &index in &chosen {
+                let late_ms = self.provers.entry(index).or_default().assign(now, id, work_ms);
+                self.attempts.entry(id).or_default().push((index, late_ms));
+            }
+            assignments.push((chosen, id));
+        }
+        assignments
+    }
+
+    /// The provers that still work on a batch that is not among `unproved`, once each.
+    pub fn withdraw_assignments(
+        &mut self,
+        unproved: &[(BatchRef, u64)],
+    ) -> Vec<(ValidatorIndex, BatchId)> {
+        let is_needed = |id: BatchId| unproved.iter().any(|(batch, _)| batch.id == id);
+        let mut withdrawals = Vec::new();
+        for (id, attempt) in self.attempts.extract_if(.., |&id, _| !is_needed(id)) {
+            for (index, _) in attempt {
+                if let Some(assignment) = &mut self.provers.entry(index).or_default().assignment
+                    && assignment.id == id
+                    && !std::mem::replace(&mut assignment.is_withdrawn, true)
+                {
+                    withdrawals.push((index, id));
+                }
+            }
+        }
+        withdrawals
+    }
+
+    fn record_answer(
+        &mut self,
+        now: Time,
+        sender: ValidatorIndex,
+        is_answered: impl FnOnce(&mut Assignment) -> bool,
+    ) {
+        let Some(prover) = self.provers.get_mut(&sender) else { return };
+        let Some(assignment) = prover.assignment.take_if(is_answered) else { return };
+        prover.is_trusted &= now.monotonic_ms < assignment.late_ms;
+        if !assignment.is_cold {
+            prover.add_sample(now, assignment.work_ms);
+        }
+    }
+
+    /// The idle provers that are fast enough for `work_ms`, best first.
+    fn rank_idle_provers(
+        &mut self,
+        now: Time,
+        limits: SchedulerLimits,
+        work_ms: u64,
+    ) -> Vec<ValidatorIndex> {
+        let mut ranked = Vec::new();
+        for (&index, prover) in &mut self.provers {
+            prover.expire_assignment(now, self.min_timeout_ms);
+            // A late prover must not keep the others from qualifying.
+            let is_late =
+                prover.assignment.is_some_and(|running| now.monotonic_ms >= running.late_ms);
+            let is_idle = prover.assignment.is_none()
+                && prover
+                    .assigned_ms
+                    .is_none_or(|ms| now.since(ms) >= limits.assignment_interval_ms);
+            if !is_late && limits.peers.contains(index) {
+                ranked.push((
+                    prover.predict_ms(now, work_ms) as u64,
+                    prover.tie_break,
+                    index,
+                    is_idle,
+                ));
+            }
+        }
+        ranked.sort_unstable();
+        let reference = ranked.iter().take(self.sizing_rank).next_back();
+        let reference_ms = reference.map_or(0, |&(predicted_ms, ..)| predicted_ms);
+        let max_ms = (limits.leader_timeout_ms / 3 + work_ms).max(reference_ms * 3 / 2);
+        ranked.retain(|&(predicted_ms, .., is_idle)| is_idle && predicted_ms <= max_ms);
+        ranked.into_iter().map(|(_, _, index, _)| index).collect()
+    }
+}
+
+impl Prover {
+    fn get_slowdown(&self, now: Time) -> f64 {
+        self.slowdown.map_or(1.0, |(slowdown, updated_ms)| {
+            (slowdown - now.since(updated_ms) as f64 / SLOWDOWN_DECAY_MS).max(slowdown.min(1.0))
+        })
+    }
+
+    /// Nominal milliseconds per millisecond of work.
+    fn get_slope(&self) -> f64 {
+        f64::from(MAX_CLAIMED_THREADS) / f64::from(self.thread_count)
+    }
+
+    fn get_nominal_ms(&self, work_ms: u64) -> f64 {
+        OVERHEAD_MS + self.get_slope() * work_ms as f64
+    }
+
+    fn predict_ms(&self, now: Time, work_ms: u64) -> f64 {
+        let start_ms = if self.is_warm { 0.0 } else { COLD_START_MS };
+        start_ms + self.get_slowdown(now) * self.get_nominal_ms(work_ms)
+    }
+
+    /// The most work that it proves within that work plus a third of `leader_timeout_ms`.
+    fn compute_work_limit_ms(&self, now: Time, leader_timeout_ms: u64) -> u64 {
+        let slowdown = self.get_slowdown(now);
+        let spare_ms = leader_timeout_ms as f64 / 3.0 - slowdown * OVERHEAD_MS;
+        (spare_ms / (slowdown * self.get_slope() - 1.0).max(0.0)) as u64
+    }
+
+    /// Returns the time at which the assignment is late.
+    fn assign(&mut self, now: Time, id: BatchId, work_ms: u64) -> u64 {
+        let late_ms = now.monotonic_ms + (LATE_FACTOR * self.predict_ms(now, work_ms)) as u64;
+        self.assigned_ms = Some(now.monotonic_ms);
+        self.assignment =
+            Some(Assignment { id, work_ms, late_ms, is_cold: !self.is_warm, is_withdrawn: false });
+        late_ms
+    }
+
+    fn expire_assignment(&mut self, now: Time, min_timeout_ms: u64) {
+        if self.assignment.take_if(|running| now.since(running.late_ms) > min_timeout_ms).is_some()
+        {
+            self.slowdown = Some((self.get_slowdown(now) + TIMEOUT_PENALTY, now.monotonic_ms));
+            self.is_trusted = false;
+        }
+    }
+
+    /// One sample at most doubles the slowdown, so a stall does not cost the ledger its fast provers.
+    fn add_sample(&mut self, now: Time, work_ms: u64) {
+        let elapsed_ms = now.since(self.assigned_ms.unwrap_or(0)).max(1) as f64;
+        let previous = self.get_slowdown(now);
+        let sample = (elapsed_ms / self.get_nominal_ms(work_ms)).min(LATE_FACTOR * previous);
+        let weight = if self.slowdown.is_some() { 0.3 } else { 1.0 };
+        let slowdown = (previous + weight * (sample - previous)).min(LATE_FACTOR * sample);
+        self.slowdown = Some((slowdown, now.monotonic_ms));
+    }
+}

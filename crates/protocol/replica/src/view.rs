@@ -1,0 +1,55 @@
+//! The state that every part may read. Only the replica changes it.
+
+use std::ops::Deref;
+
+use silverbrook_chain::BatchStore;
+use silverbrook_consensus::Consensus;
+use silverbrook_finality::{CertificateStore, Finality};
+use silverbrook_mempool::{Deadlines, RequestHistory};
+use silverbrook_peers::PeerTable;
+use silverbrook_types::{Height, Time, ValidatorIndex};
+
+use crate::Context;
+use crate::settings::Settings;
+
+pub struct SharedState {
+    pub context: Context,
+    pub settings: Settings,
+    pub deadlines: Deadlines,
+    pub peers: PeerTable,
+    pub batches: BatchStore,
+    pub consensus: Consensus,
+    pub finality: Finality,
+    pub certificates: CertificateStore,
+    pub history: RequestHistory,
+}
+
+/// The shared state at one time.
+pub struct View<'a> {
+    pub now: Time,
+    state: &'a SharedState,
+}
+
+impl SharedState {
+    pub fn at(&self, now: Time) -> View<'_> {
+        View { now, state: self }
+    }
+
+    pub fn get_leader(&self) -> ValidatorIndex {
+        self.consensus.get_leader(0)
+    }
+
+    /// The highest height that is known to be under a quorum certificate.
+    pub fn get_ordered_height(&self) -> Height {
+        let tip = self.batches.get_batch(self.consensus.get_certified().tip);
+        tip.map_or(self.finality.tip().height, |batch| batch.height)
+    }
+}
+
+impl Deref for View<'_> {
+    type Target = SharedState;
+
+    fn deref(&self) -> &SharedState {
+        self.state
+    }
+}
