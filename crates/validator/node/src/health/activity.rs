@@ -35,11 +35,10 @@ pub(crate) struct ActivityLog {
     recent_batches: VecDeque<RecentBatch>,
 }
 
-/// Times are uptimes.
 struct RecentBatch {
-    proposed_ms: u64,
+    /// An uptime.
     finalized_ms: u64,
-    /// The time in which its operations accumulated: that since the previous batch, or the window.
+    /// The time since the previous batch was finalized, or else the window.
     interval_ms: u64,
     operation_count: usize,
 }
@@ -120,21 +119,16 @@ impl ActivityLog {
     /// `proposed_ms` is the uptime at the batch's timestamp. A batch from before the validator
     /// followed the ledger is catch-up, whose speed is not the ledger's throughput.
     fn add_batch(&mut self, proposed_ms: Option<u64>, finalized_ms: u64, operation_count: usize) {
-        let Some(proposed_ms) = proposed_ms.filter(|_| proposed_ms >= self.following_since_ms)
-        else {
-            return;
-        };
-        let since_previous_ms = self
-            .recent_batches
-            .back()
-            .map(|previous| proposed_ms.saturating_sub(previous.proposed_ms));
-        let interval_ms = since_previous_ms.unwrap_or(THROUGHPUT_WINDOW_MS);
-        self.recent_batches.push_back(RecentBatch {
-            proposed_ms,
-            finalized_ms,
-            interval_ms,
-            operation_count,
-        });
+        if proposed_ms >= self.following_since_ms {
+            let previous = self.recent_batches.back();
+            let interval_ms = previous
+                .map_or(THROUGHPUT_WINDOW_MS, |previous| finalized_ms - previous.finalized_ms);
+            self.recent_batches.push_back(RecentBatch {
+                finalized_ms,
+                interval_ms,
+                operation_count,
+            });
+        }
     }
 
     /// Divides by whole batch intervals, because a fixed window holds a varying number of batches.
