@@ -156,11 +156,12 @@ impl<'a> Writer<'a> {
         );
         let committee = Committee::new(&GenesisDescriptor::from_members(vec![member]))?;
         let genesis = FinalityCertificate::genesis(&committee).into_inner();
-        // This many batches include a checkpoint.
-        let heights = (1..=storage.get_finalized_height().0).rev().take(100);
-        let mut recent = heights
-            .map(|height| Ok(storage.read_batch(Height(height))?))
-            .collect::<Result<Vec<_>>>()?;
+        let mut recent = Vec::new();
+        for height in (1..=storage.get_finalized_height().0).rev() {
+            if recent.push_mut(storage.read_batch(Height(height))?).checkpoint.is_some() {
+                break;
+            }
+        }
         recent.reverse();
         let header = recent.last().map_or(genesis.statement, |finalized| *finalized.header());
         Ok(Self {
