@@ -1,6 +1,7 @@
 //! The batch proof of each circuit, and its cost.
 
 use silverbrook_executor::Witness;
+use silverbrook_stark::preemption::UrgentProof;
 use silverbrook_types::limits::CIRCUIT_1_PARAMETERS;
 use silverbrook_types::{BatchStatement, Digest, HistoryLeaf};
 
@@ -25,8 +26,9 @@ impl Circuit {
         }
     }
 
-    /// Runs on the current Rayon pool.
+    /// Runs on the current Rayon pool, and pauses the preemptible threads of this process.
     pub fn prove_batch(self, witness: &Witness) -> Vec<u8> {
+        let _urgent = UrgentProof::start();
         match self {
             Self::V1 => silverbrook_prover::prove_batch(witness),
             Self::V2 => silverbrook_prover2::prove_batch(witness),

@@ -14,6 +14,7 @@ pub mod hash;
 pub mod lanes;
 pub mod mmcs;
 pub mod poseidon2;
+pub mod preemption;
 pub mod program;
 mod prover;
 mod security;

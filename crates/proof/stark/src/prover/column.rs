@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use crate::config::{EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
 use crate::lanes::LANE_COUNT;
+use crate::preemption::wait_for_urgent_proofs;
 
 /// Vectors of each column that one parallel task processes.
 pub const BLOCK_LENGTH: usize = 16;
@@ -132,6 +133,7 @@ pub fn generate_columns<Scratch>(
     (0..worker_count).into_par_iter().with_max_len(1).for_each(|_| {
         let mut scratch = None;
         while let Some(mut block) = take_block() {
+            wait_for_urgent_proofs();
             fill(scratch.get_or_insert_with(&create_scratch), &mut block);
         }
     });

@@ -17,6 +17,7 @@ use super::column::Column;
 use super::packed_trace::PackedTrace;
 use crate::config::{LOG_BLOWUP, PackedVal, Val};
 use crate::lanes::LANE_COUNT;
+use crate::preemption::wait_for_urgent_proofs;
 
 pub const COSET_COUNT: usize = 1 << LOG_BLOWUP;
 const LOG_LANE_COUNT: usize = LANE_COUNT.ilog2() as usize;
@@ -144,6 +145,7 @@ impl Twiddles {
     /// Decimation in frequency: replaces evaluations by coefficients, multiplied by
     /// `scale * row count`.
     fn interpolate(&self, values: &mut [PackedVal], scale: PackedVal) {
+        wait_for_urgent_proofs();
         if values.len() > LEAF_LENGTH {
             self.apply_two_levels::<true>(values, values.len() / 4);
             let quarters = values.chunks_exact_mut(values.len() / 4);
@@ -170,6 +172,7 @@ impl Twiddles {
 
     /// Decimation in time: the steps of `interpolate` in reverse.
     pub fn evaluate(&self, coefficients: &[PackedVal], values: &mut [PackedVal]) {
+        wait_for_urgent_proofs();
         if values.len() > LEAF_LENGTH {
             let length = values.len() / 4;
             for (input, output) in coefficients.chunks(length).zip(values.chunks_mut(length)) {

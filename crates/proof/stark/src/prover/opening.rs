@@ -11,6 +11,7 @@ use super::arithmetic::{LinearCombination, divide_all, list_lanes};
 use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension, prefetch};
 use super::domain::{Domain, Extension};
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
+use crate::preemption::wait_for_urgent_proofs;
 
 /// Vectors per task. The weights of one block stay in the L1 cache while all columns use them.
 const WEIGHT_BLOCK_LENGTH: usize = 64;
@@ -62,6 +63,7 @@ impl<'a> OpeningPoints<'a> {
                 let upcoming = columns.get(index + 1).map_or(&[][..], |next| &next[range.clone()]);
                 *sum += sum_products(&column[range.clone()], weights, upcoming);
             }
+            wait_for_urgent_proofs();
             sums
         };
         let sums = (0..length / block_length)

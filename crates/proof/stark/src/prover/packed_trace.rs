@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use super::column::{BLOCK_LENGTH, Column, prefetch};
 use crate::config::PackedVal;
 use crate::lanes::{LANE_COUNT, pack_rows};
+use crate::preemption::wait_for_urgent_proofs;
 use crate::table::Trace;
 
 /// How many blocks ahead [`PackedTrace::copy_column`] prefetches.
@@ -45,6 +46,7 @@ impl PackedTrace {
                     column[offset] = vector;
                 }
             }
+            wait_for_urgent_proofs();
             block
         };
         let blocks = inputs.values.par_chunks_exact(block_length * vector_cell_count);

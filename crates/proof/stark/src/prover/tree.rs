@@ -17,6 +17,7 @@ use crate::config::{Commitment, LOG_BLOWUP, PackedVal, Val};
 use crate::hash::{Digest, Poseidon2, RATE, WIDTH, compress_packed, permute_many, truncate};
 use crate::lanes::LANE_COUNT;
 use crate::mmcs::Siblings;
+use crate::preemption::wait_for_urgent_proofs;
 
 /// The columns of each coset of one matrix.
 pub type MatrixView<'a> = [Vec<&'a [PackedVal]>; COSET_COUNT];
@@ -194,6 +195,7 @@ fn compress_each(
     left: &[Digest<PackedVal>],
     right: &[Digest<PackedVal>],
 ) -> Vec<Digest<PackedVal>> {
+    wait_for_urgent_proofs();
     left.iter().zip(right).map(|(&left, &right)| compress_packed(left, right)).collect()
 }
 
@@ -204,6 +206,7 @@ fn hash_rows(columns: &[&[PackedVal]], start: usize, length: usize) -> Vec<Diges
     let mut states = [[PackedVal::ZERO; WIDTH]; BLOCK_LENGTH];
     let states = &mut states[..length];
     for (index, group) in columns.chunks(RATE).enumerate() {
+        wait_for_urgent_proofs();
         for (element, column) in group.iter().enumerate() {
             for (state, vector) in states.iter_mut().zip(&column[start..]) {
                 state[element] = *vector;

@@ -284,6 +284,7 @@ impl Builder {
     }
 
     fn allocate(&mut self, value: Block) -> Wire {
+        silverbrook_stark::preemption::wait_for_urgent_proofs();
         let wire = Wire(self.values.len() as u32);
         self.values.push(value);
         self.parents.push(wire);

@@ -17,6 +17,7 @@ use silverbrook_aggregation::{
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
 use silverbrook_selector::{MAX_RANGE_PROOF_BYTES, MAX_STEP_RANGES};
+use silverbrook_stark::preemption::set_preemptible_until;
 use silverbrook_storage::Storage;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Height, ValidatorIndex, encode};
@@ -40,6 +41,8 @@ const MAX_BURST_EVENTS: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// From this lag, new jobs compete with batch proofs, which could otherwise starve them for ever.
 const URGENT_LAG_MS: u64 = 20_000;
+/// Otherwise batch proofs pause a job, but only for this long after its start, so that its claim holds.
+const PREEMPTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A job takes over 1 GB and outlives its node. A process that starts several nodes runs one job at
 /// a time, and the waiting job of a stopped node fails at its first read.
@@ -267,6 +270,10 @@ impl Service {
         let priority = if is_urgent { Priority::Proving } else { Priority::Aggregating };
         let pool =
             supervisor.build_pool("aggregator", priority, config.threads.get_prover_count())?;
+        if !is_urgent {
+            let deadline = Instant::now() + PREEMPTION_TIMEOUT;
+            pool.spawn_broadcast(move |_| set_preemptible_until(deadline));
+        }
         let (history, job_sender) = (self.history.clone(), self.job_sender.clone());
         let waker = self.waker.clone();
         // Dropping a pool ends its threads once its jobs have finished.
