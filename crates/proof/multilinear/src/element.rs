@@ -3,7 +3,7 @@
 use std::iter::successors;
 use std::ops::{Add, Mul, Sub};
 
-use p3_field::PrimeCharacteristicRing;
+use p3_field::{ExtensionField, PrimeCharacteristicRing};
 use silverbrook_stark::{Challenge, Val};
 
 pub trait Element:
@@ -35,7 +35,13 @@ pub trait Element:
     }
 }
 
-impl Element for Challenge {}
+impl Element for Challenge {
+    /// Most factors of a verifier are opened cells or evaluation points, which are in the base field.
+    #[inline(always)]
+    fn mul_add(self, factor: Self, addend: Self) -> Self {
+        factor.as_base().map_or_else(|| self * factor, |factor: Val| self * factor) + addend
+    }
+}
 
 /// Returns the sum of the products of `left` and `right`, up to the shorter length.
 pub(crate) fn sum_products<E: Element>(left: &[E], right: &[E]) -> E {

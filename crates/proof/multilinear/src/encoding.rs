@@ -60,8 +60,11 @@ impl<'a> WordReader<'a> {
     /// Bits past the end are zero.
     fn get_bits(&self, word_index: usize) -> u32 {
         let (start, shift) = (word_index * WORD_BITS / 8, word_index * WORD_BITS % 8);
-        let bytes = &self.bytes[start..self.bytes.len().min(start + 5)];
-        let window = bytes.iter().rfold(0, |window, &byte| window << 8 | u64::from(byte));
+        let bytes = &self.bytes[start..];
+        let window = match bytes.first_chunk() {
+            Some(&chunk) => u64::from_le_bytes(chunk),
+            None => bytes.iter().rfold(0, |window, &byte| window << 8 | u64::from(byte)),
+        };
         (window >> shift) as u32 % (1 << WORD_BITS)
     }
 }

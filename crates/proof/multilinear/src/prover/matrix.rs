@@ -7,7 +7,7 @@ use p3_field::PackedValue;
 use silverbrook_stark::lanes::pack_rows;
 use silverbrook_stark::{PackedVal, Val};
 
-use super::team::map_tasks;
+use super::spinning_pool::map_tasks;
 use super::vector::BaseVector;
 
 /// A shorter task does not repay handing it to another thread.

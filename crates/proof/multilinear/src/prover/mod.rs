@@ -4,9 +4,10 @@ mod bus;
 mod hash;
 mod matrix;
 mod opening;
+mod product;
+mod spinning_pool;
 mod sumcheck;
 mod table;
-mod team;
 #[cfg(test)]
 mod tests;
 mod vector;
@@ -63,7 +64,7 @@ impl<'a> ProvingKey<'a> {
         let inputs = self.pack_traces(traces);
         let writer = &mut ProofWriter::new(self.key, public_values);
         let committed = self.commit_tables(writer, &inputs);
-        let openings = team::run_with_team(|| {
+        let openings = spinning_pool::run_with_spinning_pool(|| {
             let bus = bus::prove_buses(writer, self.key, &inputs, public_values);
             let mut openings = self.prove_tables(writer, &inputs, public_values, &bus);
             openings.extend(self.prove_hashes(writer, &inputs, &openings));

@@ -5,6 +5,7 @@ use rayon::prelude::*;
 use silverbrook_stark::{Challenge, PackedVal};
 
 use super::matrix::{Matrix, run_tasks};
+use super::product::{ProductTable, expand_product, list_equality_factors};
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
 use super::writer::ProofWriter;
 use crate::VerifyingKey;
@@ -112,16 +113,14 @@ pub fn tabulate_weights(
     variable_count: usize,
 ) -> Vec<ExtensionVector> {
     let factors: Vec<[Challenge; 2]> = match weights {
-        Weights::Point(point) | Weights::Successor { point, .. } => {
-            point.iter().map(|&coordinate| [Challenge::ONE - coordinate, coordinate]).collect()
-        }
+        Weights::Point(point) | Weights::Successor { point, .. } => list_equality_factors(point),
         Weights::Powers(base) => list_power_factors(*base, variable_count),
     };
     let (lane_factors, group_factors) = factors.split_at(GROUP_VARIABLE_COUNT);
     let lanes = ExtensionVector::from_lanes(&expand_product(lane_factors));
-    let scales = Multiplier::from_each(&expand_product(group_factors));
+    let scales = ProductTable::new(group_factors);
     let Weights::Successor { log_height, .. } = weights else {
-        return collect_groups(variable_count, |group| lanes.scale(&scales[group]));
+        return collect_groups(variable_count, |group| lanes.scale(&scales.get_multiplier(group)));
     };
     // Lane 0 of a group is the last lane of the group before it in its block.
     let first_lane = ExtensionVector::from_lanes(&[lanes.get_lane(GROUP_SIZE - 1)]);
@@ -129,21 +128,15 @@ pub fn tabulate_weights(
     let mask = (1 << (log_height - GROUP_VARIABLE_COUNT)) - 1;
     collect_groups(variable_count, |group| {
         let previous = group & !mask | group.wrapping_sub(1) & mask;
-        first_lane.scale(&scales[previous]) + other_lanes.scale(&scales[group])
+        first_lane.scale(&scales.get_multiplier(previous))
+            + other_lanes.scale(&scales.get_multiplier(group))
     })
 }
 
-/// Returns the factors of [`Weights::Powers`] for [`expand_product`].
+/// Returns the factors of [`Weights::Powers`] for a [`ProductTable`].
 pub fn list_power_factors<T: PrimeCharacteristicRing>(base: T, count: usize) -> Vec<[T; 2]> {
     let squares = std::iter::successors(Some(base), |power| Some(power.square()));
     let mut factors: Vec<_> = squares.take(count).map(|power| [T::ONE, power]).collect();
     factors.reverse();
     factors
-}
-
-/// Element `i` is the product, over the bits of `i`, of the factor that the bit selects.
-pub fn expand_product<T: PrimeCharacteristicRing + Copy>(factors: &[[T; 2]]) -> Vec<T> {
-    factors.iter().rfold(vec![T::ONE], |table, &[low, high]| {
-        table.into_iter().flat_map(|product| [product * low, product * high]).collect()
-    })
 }

@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use p3_field::PrimeCharacteristicRing;
 use silverbrook_stark::Challenge;
 
 use super::matrix::{Matrix, halve_length, run_tasks};
+use super::product::{ProductTable, list_equality_factors};
 use super::vector::{ExtensionVector, Multiplier, Vector};
 use super::writer::ProofWriter;
 use crate::element::sum_elements;
-use crate::point::{GROUP_VARIABLE_COUNT, prepend_variable, tabulate_equality};
+use crate::point::{GROUP_VARIABLE_COUNT, tabulate_equality};
 use crate::table::MAX_DEGREE;
 
 /// The coefficients of `X`, `X^2` and `X^3`.
@@ -57,20 +57,21 @@ pub fn prove_sumcheck(
         writer.sample_challenge()
     };
     let lane_weights = ExtensionVector::from_lanes(&tabulate_equality(lane_point));
-    let weights = list_pair_weights(group_point, input_length);
+    // In each round, `eq` of the later group variables at each pair of rows.
+    let mut weights = ProductTable::new(&list_equality_factors(&group_point[1..]));
 
     let sums = run_tasks(input_length / 2, row_nanoseconds / 2, |pairs| {
-        sum_pairs(degree, pairs, &weights[0], |pair| summand.expand_input(pair))
+        sum_pairs(degree, pairs, &weights, |pair| summand.expand_input(pair))
     });
     group_point[0] = send_round(&sums, lane_weights);
     let length = halve_length(input_length, 1 << (group_point.len() - 1));
     let (mut rows, mut sums) =
-        fold_and_expand(summand, length, &weights[1], summand.create_folder(group_point[0]));
+        fold_and_expand(summand, length, &mut weights, summand.create_folder(group_point[0]));
     for round in 1..group_point.len() {
         group_point[round] = send_round(&sums, lane_weights);
         let length = halve_length(rows.get_length(), 1 << (group_point.len() - 1 - round));
         let point = Multiplier::new(group_point[round]);
-        (rows, sums) = fold_and_expand(summand, length, &weights[round + 1], |pair, cells| {
+        (rows, sums) = fold_and_expand(summand, length, &mut weights, |pair, cells| {
             push_folded_row(rows.get_pair(pair), &point, cells);
         });
     }
@@ -97,26 +98,15 @@ pub fn push_folded_row<T: Vector>(
     cells.extend(low.iter().zip(high).map(|(&low, &high)| low.interpolate(high, point)));
 }
 
-/// Returns, for each round, `eq` of the later group variables at each pair that can be stored.
-fn list_pair_weights(group_point: &[Challenge], input_length: usize) -> Vec<Vec<Challenge>> {
-    let mut tables = vec![Vec::new(), vec![Challenge::ONE]];
-    for (round, &coordinate) in group_point[1..].iter().enumerate().rev() {
-        let mut table = prepend_variable(&tables[tables.len() - 1], coordinate);
-        table.truncate((input_length >> (round + 1)) + 3);
-        tables.push(table);
-    }
-    tables.reverse();
-    tables
-}
-
 /// Returns `length` folded rows, and sums of the next round. It expands a pair while it is cached.
 fn fold_and_expand(
     summand: &impl Summand,
     length: usize,
-    weights: &[Challenge],
+    weights: &mut ProductTable,
     push_row: impl Fn(usize, &mut Vec<ExtensionVector>) + Sync,
 ) -> (Matrix<ExtensionVector>, Vec<Coefficients>) {
     let SummandShape { degree, folded_width, row_nanoseconds, .. } = summand.get_shape();
+    weights.sum_lowest_bit();
     Matrix::generate_blocks(folded_width, length, row_nanoseconds, |rows, cells| {
         if length == 1 {
             push_row(0, cells);
@@ -133,12 +123,12 @@ fn fold_and_expand(
 fn sum_pairs(
     degree: usize,
     pairs: Range<usize>,
-    weights: &[Challenge],
+    weights: &ProductTable,
     mut expand_pair: impl FnMut(usize) -> Coefficients,
 ) -> Coefficients {
     let mut sums = [ExtensionVector::ZERO; MAX_DEGREE];
     for pair in pairs {
-        let (coefficients, weight) = (expand_pair(pair), Multiplier::new(weights[pair]));
+        let (coefficients, weight) = (expand_pair(pair), weights.get_multiplier(pair));
         for (sum, coefficient) in sums[..degree].iter_mut().zip(&coefficients) {
             *sum += coefficient.scale(&weight);
         }

@@ -7,7 +7,8 @@ use silverbrook_stark::config::EXTENSION_DEGREE;
 use silverbrook_stark::{Challenge, Val};
 
 use super::matrix::run_tasks;
-use super::opening::{collect_groups, expand_product, list_power_factors, tabulate_weights};
+use super::opening::{collect_groups, list_power_factors, tabulate_weights};
+use super::product::expand_product;
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector};
 use super::writer::ProofWriter;
 use crate::Oracle;

@@ -1,7 +1,7 @@
 //! Runs hundreds of short parallel steps without putting a thread to sleep between them.
 //!
 //! A sumcheck round takes tens of microseconds, which is less than Rayon needs to wake its threads.
-//! In a team they poll for the next step instead. Each starts on the same share of every step, so it
+//! Here they poll for the next step instead. Each starts on the same share of every step, so it
 //! mostly reads rows from its own cache.
 //!
 //! The leader waits only for tasks that have started. A helper that is late or busy delays nothing.
@@ -19,12 +19,12 @@ use rayon::prelude::*;
 const SPIN_COUNT: usize = 256;
 
 thread_local! {
-    /// The team that this thread leads.
-    static TEAM: RefCell<Option<Arc<Team>>> = const { RefCell::new(None) };
+    /// The spinning pool that this thread leads.
+    static POOL: RefCell<Option<Arc<SpinningThreadPool>>> = const { RefCell::new(None) };
 }
 
 #[derive(Default)]
-struct Team {
+struct SpinningThreadPool {
     /// `None` after the last step.
     step: RwLock<Option<Arc<Step>>>,
     /// The number of changes to `step`.
@@ -59,32 +59,32 @@ unsafe impl Sync for TaskPointer {}
 /// Runs `lead` with the current pool's other threads as helpers of its calls to [`map_tasks`].
 ///
 /// `lead` must not call Rayon: the helpers hold their threads until it returns.
-pub fn run_with_team<R>(lead: impl FnOnce() -> R) -> R {
-    let team = Arc::new(Team::default());
+pub fn run_with_spinning_pool<R>(lead: impl FnOnce() -> R) -> R {
+    let pool = Arc::new(SpinningThreadPool::default());
     rayon::in_place_scope(|scope| {
-        for member in 1..rayon::current_num_threads() {
-            let team = &team;
-            scope.spawn(move |_| team.run_helper(member));
+        for thread_index in 1..rayon::current_num_threads() {
+            let pool = &pool;
+            scope.spawn(move |_| pool.run_helper(thread_index));
         }
-        TEAM.set(Some(team.clone()));
+        POOL.set(Some(pool.clone()));
         let result = catch_unwind(AssertUnwindSafe(lead));
-        TEAM.set(None);
-        team.publish_step(None);
+        POOL.set(None);
+        pool.publish_step(None);
         result.unwrap_or_else(|panic| resume_unwind(panic))
     })
 }
 
-/// Returns `run_task` of each index below `task_count`. The tasks run on the team that this thread
-/// leads, or else on the current pool.
+/// Returns `run_task` of each index below `task_count`. The tasks run on the spinning pool that this thread
+/// leads, or else on the current Rayon pool.
 pub fn map_tasks<R: Send>(task_count: usize, run_task: impl Fn(usize) -> R + Sync) -> Vec<R> {
-    let Some(team) = TEAM.with_borrow(Option::clone) else {
+    let Some(pool) = POOL.with_borrow(Option::clone) else {
         return (0..task_count).into_par_iter().with_max_len(1).map(&run_task).collect();
     };
     if task_count <= 1 {
         return (0..task_count).map(run_task).collect();
     }
     let results: Vec<_> = (0..task_count).map(|_| Mutex::new(None)).collect();
-    team.run_step(task_count, &|task| {
+    pool.run_step(task_count, &|task| {
         let result = catch_unwind(AssertUnwindSafe(|| run_task(task)));
         *results[task].lock() = Some(result);
     });
@@ -92,20 +92,20 @@ pub fn map_tasks<R: Send>(task_count: usize, run_task: impl Fn(usize) -> R + Syn
     results.map(|result| result.unwrap_or_else(|panic| resume_unwind(panic))).collect()
 }
 
-impl Team {
+impl SpinningThreadPool {
     /// `run_task` must not unwind.
     fn run_step(&self, task_count: usize, run_task: &Task) {
-        let member_count = rayon::current_num_threads();
-        let create_share = |member: usize| Share {
-            next_task: AtomicUsize::new((member * task_count).div_ceil(member_count)),
-            end: ((member + 1) * task_count).div_ceil(member_count),
+        let thread_count = rayon::current_num_threads();
+        let create_share = |thread_index: usize| Share {
+            next_task: AtomicUsize::new((thread_index * task_count).div_ceil(thread_count)),
+            end: ((thread_index + 1) * task_count).div_ceil(thread_count),
         };
         // SAFETY: this changes only a lifetime. `Step::run_shares` justifies each use of the pointer.
         #[allow(unsafe_code)]
         let run_task = unsafe { std::mem::transmute::<&Task, *const Task<'static>>(run_task) };
         let step = Arc::new(Step {
             run_task: TaskPointer(run_task),
-            shares: (0..member_count).map(create_share).collect(),
+            shares: (0..thread_count).map(create_share).collect(),
             pending_count: AtomicUsize::new(task_count),
         });
         self.publish_step(Some(step.clone()));
@@ -118,21 +118,21 @@ impl Team {
         self.version.fetch_add(1, Ordering::Release);
     }
 
-    fn run_helper(&self, member: usize) {
+    fn run_helper(&self, thread_index: usize) {
         let mut version = 0;
         loop {
             wait_until(|| self.version.load(Ordering::Relaxed) != version);
             version = self.version.load(Ordering::Acquire);
             let Some(step) = self.step.read().clone() else { return };
-            step.run_shares(member);
+            step.run_shares(thread_index);
         }
     }
 }
 
 impl Step {
-    /// Runs the unclaimed tasks of the share of `member`, then those of the others.
-    fn run_shares(&self, member: usize) {
-        let (earlier, later) = self.shares.split_at(member);
+    /// Runs the unclaimed tasks of the share of `thread_index`, then those of the others.
+    fn run_shares(&self, thread_index: usize) {
+        let (earlier, later) = self.shares.split_at(thread_index);
         let mut finished_count = 0;
         for Share { next_task, end } in later.iter().chain(earlier) {
             let advance = |task| (task < *end).then_some(task + 1);
@@ -140,7 +140,7 @@ impl Step {
                 next_task.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance)
             {
                 // SAFETY: each task is claimed once, and counts as pending until after this call.
-                // `Team::run_step` borrows the target until no task is pending.
+                // `SpinningThreadPool::run_step` borrows the target until no task is pending.
                 #[allow(unsafe_code)]
                 let run_task = unsafe { &*self.run_task.0 };
                 run_task(task);
@@ -170,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn more_teams_than_threads_each_run_every_task_once() {
+    fn more_pools_than_threads_each_run_every_task_once() {
         let run_steps = || {
             for task_count in 0..200 {
                 let run_count = AtomicUsize::new(0);
@@ -182,7 +182,8 @@ mod tests {
                 assert_eq!(run_count.into_inner(), task_count);
             }
         };
-        create_pool().install(|| (0..16).into_par_iter().for_each(|_| run_with_team(run_steps)));
+        create_pool()
+            .install(|| (0..16).into_par_iter().for_each(|_| run_with_spinning_pool(run_steps)));
     }
 
     #[test]
@@ -194,7 +195,8 @@ mod tests {
                 assert_ne!(task, failing_task);
                 finished_count.fetch_add(1, Ordering::Relaxed);
             };
-            let run = || create_pool().install(|| run_with_team(|| map_tasks(3, run_task)));
+            let run =
+                || create_pool().install(|| run_with_spinning_pool(|| map_tasks(3, run_task)));
             assert!(catch_unwind(run).is_err());
             assert_eq!(finished_count.into_inner(), 2);
         }
