@@ -4,8 +4,8 @@ use silverbrook_node::NodeConfig;
 use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
 
 /// CPU time of one batch that a longer interval saves: its aggregation, and its proof's padding.
-/// On 32 cores this fills size class 5 at 30,000 transfers/s (journal/single-machine-measurements.md).
-const BATCH_FIXED_CORE_MS: usize = 2_500;
+/// On 32 cores this fills size class 4 at 30,000 transfers/s (journal/circuit-2-tuning.md).
+const BATCH_FIXED_CORE_MS: usize = 1_000;
 /// CPU time of one batch on each validator: shards, votes, certificates and proof verification.
 const BATCH_VALIDATOR_CORE_MS: usize = 15;
 /// The fixed costs may take one part in this many of all cores.

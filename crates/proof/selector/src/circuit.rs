@@ -75,6 +75,22 @@ impl Circuit {
         (class.tree_height() / tree_rows_per_ms) as u64
     }
 
+    /// The working memory of a batch of [`SizeClass::LARGEST_CHOSEN`], or of two of half that size.
+    pub fn estimate_proving_bytes(self) -> usize {
+        match self {
+            Self::V1 => 1_750 << 20,
+            Self::V2 => 900 << 20,
+        }
+    }
+
+    /// The working memory of one step, with its key.
+    pub fn estimate_aggregation_bytes(self) -> usize {
+        match self {
+            Self::V1 => 1_750 << 20,
+            Self::V2 => 1_400 << 20,
+        }
+    }
+
     /// The most batches of any size classes that one aggregation step takes.
     pub fn get_leaf_length(self) -> u64 {
         match self {

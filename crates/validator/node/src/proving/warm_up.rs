@@ -9,11 +9,6 @@ use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::memory::prefault_memory;
 
-/// The working memory of a full batch, or of two batches of half that size.
-const PROVING_BYTES: usize = 1_750 << 20;
-/// One step and the cached keys. A job takes whatever memory is mapped, so without this share the
-/// next batch proof would have to fault its own in.
-const AGGREGATION_BYTES: usize = 1_750 << 20;
 /// A small machine or ledger makes smaller proofs, and prefaults in proportion.
 const FULL_SIZE_THREAD_COUNT: usize = 8;
 const FULL_SIZE_ACCOUNT_COUNT: usize = 500_000;
@@ -25,16 +20,17 @@ const RESERVE_DIVISOR: u64 = 4;
 pub(super) struct WarmUp(Arc<AtomicBool>);
 
 impl WarmUp {
-    /// Works on `pool`, until it is done, memory is scarce or [`Self::finish`] is called.
+    /// Works on `pool`, until it is done, memory is low or [`Self::finish`] is called.
     pub fn start(&self, circuit: Circuit, account_count: usize, pool: &ThreadPool) {
-        let byte_count = compute_byte_count(pool.current_num_threads(), account_count);
+        let byte_count = compute_byte_count(circuit, pool.current_num_threads(), account_count);
         let warm_up = self.clone();
         pool.spawn(move || {
-            let classes = SizeClass::ALL.into_iter().filter(|&it| it <= SizeClass::LARGEST_CHOSEN);
+            let classes =
+                SizeClass::ALL.into_iter().filter(|&class| class <= SizeClass::LARGEST_CHOSEN);
             for class in classes.take_while(|_| !warm_up.is_finished()) {
                 circuit.build_proving_key(class);
             }
-            prefault_memory(byte_count, || warm_up.is_finished() || is_memory_scarce());
+            prefault_memory(byte_count, || warm_up.is_finished() || is_memory_low());
             warm_up.finish();
         });
     }
@@ -54,15 +50,17 @@ impl WarmUp {
     }
 }
 
-fn compute_byte_count(thread_count: usize, account_count: usize) -> usize {
-    let full_size = PROVING_BYTES + AGGREGATION_BYTES;
+fn compute_byte_count(circuit: Circuit, thread_count: usize, account_count: usize) -> usize {
+    // An aggregation job takes whatever memory is mapped, so without its share the next batch proof
+    // would have to fault its own in.
+    let full_size = circuit.estimate_proving_bytes() + circuit.estimate_aggregation_bytes();
     full_size
         .min(full_size / FULL_SIZE_THREAD_COUNT * thread_count)
         .min(full_size / FULL_SIZE_ACCOUNT_COUNT * account_count)
 }
 
 /// Several validators may share a machine or a container that is too small for the peak of each.
-fn is_memory_scarce() -> bool {
+fn is_memory_low() -> bool {
     let Ok(mut system) = System::new() else { return false };
     let pid = Pid::from_u32(std::process::id());
     system.refresh_memory();
@@ -70,7 +68,8 @@ fn is_memory_scarce() -> bool {
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, only_existence);
     // A cgroup's `free_memory` excludes its page cache, which the kernel would reclaim.
     let cgroup = system.process(pid).and_then(Process::cgroup_limits);
-    let cgroup = cgroup.map(|it| (it.total_memory.saturating_sub(it.rss), it.total_memory));
+    let cgroup =
+        cgroup.map(|limits| (limits.total_memory.saturating_sub(limits.rss), limits.total_memory));
     let mut limits = cgroup.into_iter().chain([(system.available_memory(), system.total_memory())]);
     limits.any(|(available_bytes, total_bytes)| available_bytes < total_bytes / RESERVE_DIVISOR)
 }
