@@ -49,9 +49,11 @@ fn main() -> Result<(), Box<dyn Error>> {
                 aggregator.broadcast(|_| {
                     set_preemptible_until(Instant::now() + Duration::from_secs(seconds))
                 });
-                scope.spawn(
-                    |_| while !is_finished.load(Ordering::Relaxed) && aggregate().is_ok() {},
-                );
+                scope.spawn(|_| {
+                    while !is_finished.load(Ordering::Relaxed) {
+                        aggregate().expect("it succeeded before");
+                    }
+                });
             }
             let mut times = [(); PROOF_COUNT].map(measure_proof);
             is_finished.store(true, Ordering::Relaxed);
