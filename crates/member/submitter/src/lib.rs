@@ -12,6 +12,7 @@
 //! Invariant: an answer that is not the ledger's record of a key is given only after a quorum has
 //! confirmed that the cache holds every call that was saved before the question was asked.
 
+mod admission;
 mod cache;
 mod checkpoint;
 mod follower;
@@ -24,21 +25,17 @@ mod retention;
 mod sender;
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
-use silverbrook_client::{
-    Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow, get_unix_time_ms,
-};
-use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow};
 use silverbrook_types::{Amount, Height, KeyDigest, Lane, Operation, RequestId};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
-use self::cache::{AcceptedCall, LaneCursor};
+use self::cache::LaneCursor;
 pub use self::cache::{KeyCache, MAX_CACHED_FILES};
 use self::checkpoint::Checkpoints;
 pub use self::key::{IdempotencyKey, KeyError};
@@ -321,7 +318,7 @@ impl Submitter {
         if self.state.is_budget_pruned(budget) {
             return Err(SubmitterError::PrunedBudget);
         }
-        self.state.cache.read_sum(cache::Counter::Budget(budget)).map(Amount)
+        self.state.read_spent_amount(Some(budget))
     }
 
     /// Makes reads after a restart start from at least `height`, which must be finalized.
@@ -356,126 +353,6 @@ impl Submitter {
 }
 
 impl State {
-    /// Passes a call that needs a request to `send_call`.
-    fn admit_call(
-        &self,
-        submission: Submission,
-        has_capacity: bool,
-        send_call: impl FnOnce(PendingCall),
-    ) -> Result<CallHandle> {
-        self.signer.check_operations(submission.call.operations.clone())?;
-        // Held across the look-ups, so that the follower cannot pass the key in between.
-        let mut pending = self.pending.lock();
-        let entry = match pending.entry(submission.key) {
-            // Even other contents wait, because the ledger may have those from another writer.
-            Entry::Occupied(entry) => {
-                return Ok(CallHandle::new(
-                    CallState::Pending(entry.get().clone()),
-                    Some(&submission),
-                ));
-            }
-            Entry::Vacant(entry) => entry,
-        };
-        let record = self.cache.read_record(submission.key)?;
-        if let Some(record) = record.filter(|record| record.height >= submission.first_height) {
-            return Ok(CallHandle::new(record.into(), Some(&submission)));
-        }
-        self.quorum.check_clock(self.config.expiry)?;
-        if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget)) {
-            return Err(SubmitterError::PrunedBudget);
-        }
-        let accepted_ms =
-            self.cache.read_accepted_call(submission.key)?.map(|call| call.accepted_ms);
-        if !has_capacity {
-            return Err(SubmitterError::Overloaded);
-        }
-        let now_ms = get_unix_time_ms();
-        let call = self.create_pending_call(AcceptedCall {
-            submission,
-            accepted_ms: accepted_ms.unwrap_or(now_ms),
-            expiry_ms: now_ms + self.config.expiry.as_millis() as u64,
-        });
-        if accepted_ms.is_some() {
-            // After a restart, the old entry would report this attempt as expired.
-            self.cache.remove_accepted_calls(&[call.submission().key])?;
-        }
-        send_call(entry.insert(call.clone()).clone());
-        Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())))
-    }
-
-    fn find_known_call(&self, key: KeyDigest, first_height: Height) -> Result<Option<CallState>> {
-        if let Some(call) = self.pending.lock().get(&key) {
-            return Ok(Some(CallState::Pending(call.clone())));
-        }
-        let record = self.cache.read_record(key)?;
-        Ok(record.filter(|record| record.height >= first_height).map(CallState::from))
-    }
-
-    async fn resolve_handle(&self, handle: &CallHandle, timeout: Duration) -> Option<Resolution> {
-        match tokio::time::timeout(timeout, self.wait_until_final(handle.state.clone()))
-            .await
-            .ok()?
-        {
-            Ok(state) => handle.convert_resolution(&state),
-            Err(error) => {
-                _ = self.failure.set(error);
-                None
-            }
-        }
-    }
-
-    /// The sender refuses a call on what the cache holds, so this looks its key up again once a
-    /// quorum has confirmed the cache.
-    async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
-        while let CallState::Pending(call) = &state {
-            let Submission { key, first_height, limit, .. } = *call.submission();
-            let period_ms = match (call.wait_for_resolution().await, limit) {
-                (Resolution::Saved(_), _) => break,
-                (Resolution::LimitExceeded { .. }, Some((budget, limit)))
-                    if sum_amounts(call.as_ref()) <= limit =>
-                {
-                    budget.get_period_ms()
-                }
-                _ => 0..u64::MAX,
-            };
-            // Another writer may hold the call under the budget of the day before, until it expires.
-            let delay_ms = (period_ms.start + MAX_EXPIRY_MS).saturating_sub(get_unix_time_ms());
-            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            self.quorum.wait_for_confirmation().await;
-            state = match self.find_known_call(key, first_height)? {
-                Some(newer) => newer,
-                None if get_unix_time_ms() >= period_ms.end => {
-                    CallState::Resolved(Resolution::Expired)
-                }
-                None => break,
-            };
-        }
-        Ok(state)
-    }
-
-    /// Returns the stored calls that are unresolved, and deletes those that answer no look-up.
-    fn recover_calls(&self) -> Result<Vec<PendingCall>> {
-        let (mut calls, mut obsolete_keys) = (Vec::new(), Vec::new());
-        for accepted in self.cache.iterate_accepted_calls() {
-            let accepted = accepted?;
-            let key = accepted.submission.key;
-            if accepted.expiry_ms < self.get_cutoff_ms() || self.cache.read_record(key)?.is_some() {
-                obsolete_keys.push(key);
-            } else if accepted.expiry_ms >= self.view.borrow().cursor.timestamp_ms {
-                let call = self.create_pending_call(accepted);
-                self.pending.lock().insert(key, call.clone());
-                calls.push(call);
-            }
-        }
-        self.cache.remove_accepted_calls(&obsolete_keys)?;
-        Ok(calls)
-    }
-
-    fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
-        self.window.record_sent(accepted.submission.call.operations.len());
-        PendingCall::new(accepted)
-    }
-
     async fn run_task(self: Arc<Self>, task: impl Future<Output = Result<()>>) {
         if let Err(error) = task.await {
             _ = self.failure.set(error);

@@ -213,6 +213,10 @@ async fn reach_ordered_height(state: &State, endpoint: &Endpoint) {
     }
 }
 
+/// Those of the current validators that have a URL.
 fn list_endpoints(state: &State) -> Vec<Endpoint> {
-    state.client.endpoints().iter().filter(|endpoint| endpoint.has_url()).cloned().collect()
+    let (committee, endpoints) = (state.client.committee(), state.client.endpoints());
+    let current =
+        committee.validators().filter_map(|validator| endpoints.get(validator.as_usize()));
+    current.filter(|endpoint| endpoint.has_url()).cloned().collect()
 }

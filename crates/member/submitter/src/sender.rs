@@ -5,16 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use silverbrook_client::{
-    Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
-};
-use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{Amount, Call, RequestId};
+use silverbrook_client::{Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations};
+use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_REQUEST_CALLS};
+use silverbrook_types::{Call, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::cache::{Counter, LaneCursor};
+use crate::cache::LaneCursor;
 use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
@@ -163,35 +161,15 @@ async fn select_calls(
     calls: &[PendingCall],
     checked: LaneCursor,
 ) -> Result<Vec<PendingCall>> {
-    let budget = calls.first().and_then(get_budget);
-    let spent = budget.map_or(Ok(0), |budget| state.cache.read_sum(Counter::Budget(budget)))?;
-    let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent);
+    let spent = state.read_spent_amount(calls.first().and_then(get_budget))?;
+    let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent.0);
     for call in calls.iter().filter(|call| !call.is_resolved()) {
-        let (accepted, submission) = (call.accepted(), call.submission());
-        let accepted_ms = Some(accepted.accepted_ms);
-        if let Some(record) = state.find_owned_record(submission)? {
-            resolutions.push((call, Resolution::Saved(record.into())));
-        } else if state.is_key_pruned(
-            submission.key_time_ms,
-            Some(&submission.call),
-            accepted_ms,
-        )? {
-            resolutions.push((call, Resolution::Pruned));
-        } else if checked.timestamp_ms > accepted.expiry_ms
-            // The clock was wrong when the call was accepted.
-            || accepted.expiry_ms > get_unix_time_ms() + MAX_EXPIRY_MS
-            || budget.is_some_and(|budget| state.is_budget_pruned(budget))
-        {
-            resolutions.push((call, Resolution::Expired));
-        } else {
-            let limit = submission.limit.map_or(Amount(u64::MAX), |(_, limit)| limit);
-            let Amount(amount) = sum_amounts(call.as_ref());
-            if planned.saturating_add(amount) <= limit.0 {
-                planned = planned.saturating_add(amount);
-                selected.push(call.clone());
-            } else if spent.saturating_add(amount) > limit.0 {
-                resolutions.push((call, Resolution::LimitExceeded { spent: Amount(spent), limit }));
-            }
+        let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
+        if let Some(resolution) = state.find_unsent_resolution(call.accepted(), checked, spent)? {
+            resolutions.push((call, resolution));
+        } else if call.submission().limit.is_none_or(|(_, limit)| total <= limit.0) {
+            planned = total;
+            selected.push(call.clone());
         }
     }
     if !resolutions.is_empty() {

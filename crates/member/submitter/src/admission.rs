@@ -1,0 +1,194 @@
+//! Decides whether a call is sent, and confirms each answer that is not the ledger's record.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_types::limits::MAX_EXPIRY_MS;
+use silverbrook_types::{Amount, Height, KeyDigest};
+
+use crate::cache::{self, AcceptedCall, LaneCursor};
+use crate::pending::{CallState, PendingCall};
+use crate::{
+    Budget, CallHandle, Resolution, Result, State, Submission, SubmitterError, sum_amounts,
+};
+
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl State {
+    /// Passes a call that needs a request to `send_call`.
+    pub(crate) fn admit_call(
+        &self,
+        submission: Submission,
+        has_capacity: bool,
+        send_call: impl FnOnce(PendingCall),
+    ) -> Result<CallHandle> {
+        self.signer.check_operations(submission.call.operations.clone())?;
+        // Held across the look-ups, so that the follower cannot pass the key in between.
+        let mut pending = self.pending.lock();
+        let entry = match pending.entry(submission.key) {
+            // Even other contents wait, because the ledger may have those from another writer.
+            Entry::Occupied(entry) => {
+                return Ok(CallHandle::new(
+                    CallState::Pending(entry.get().clone()),
+                    Some(&submission),
+                ));
+            }
+            Entry::Vacant(entry) => entry,
+        };
+        let record = self.cache.read_record(submission.key)?;
+        if let Some(record) = record.filter(|record| record.height >= submission.first_height) {
+            return Ok(CallHandle::new(record.into(), Some(&submission)));
+        }
+        self.quorum.check_clock(self.config.expiry)?;
+        if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget)) {
+            return Err(SubmitterError::PrunedBudget);
+        }
+        let accepted_ms =
+            self.cache.read_accepted_call(submission.key)?.map(|call| call.accepted_ms);
+        let now_ms = get_unix_time_ms();
+        let accepted = AcceptedCall {
+            submission,
+            accepted_ms: accepted_ms.unwrap_or(now_ms),
+            expiry_ms: now_ms + self.config.expiry.as_millis() as u64,
+        };
+        let view = *self.view.borrow();
+        let spent = self.read_spent_amount(accepted.submission.limit.map(|(budget, _)| budget))?;
+        if view.is_caught_up
+            && let Some(refusal @ (Resolution::Pruned | Resolution::LimitExceeded { .. })) =
+                self.find_unsent_resolution(&accepted, view.cursor, spent)?
+        {
+            let call = PendingCall::new(accepted);
+            call.set_resolution(refusal);
+            return Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())));
+        } else if !has_capacity {
+            return Err(SubmitterError::Overloaded);
+        }
+        let call = self.create_pending_call(accepted);
+        if accepted_ms.is_some() {
+            // After a restart, the old entry would report this attempt as expired.
+            self.cache.remove_accepted_calls(&[call.submission().key])?;
+        }
+        send_call(entry.insert(call.clone()).clone());
+        Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())))
+    }
+
+    /// The answer for a call that must not be signed, if its key is unused at `checked`.
+    pub(crate) fn find_unsent_resolution(
+        &self,
+        accepted: &AcceptedCall,
+        checked: LaneCursor,
+        spent: Amount,
+    ) -> Result<Option<Resolution>> {
+        let AcceptedCall { ref submission, accepted_ms, expiry_ms } = *accepted;
+        Ok(if let Some(record) = self.find_owned_record(submission)? {
+            Some(Resolution::Saved(record.into()))
+        } else if self.is_key_pruned(
+            submission.key_time_ms,
+            Some(&submission.call),
+            Some(accepted_ms),
+        )? {
+            Some(Resolution::Pruned)
+        } else if checked.timestamp_ms > expiry_ms
+            // The clock was wrong when the call was accepted.
+            || expiry_ms > get_unix_time_ms() + MAX_EXPIRY_MS
+            || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
+        {
+            Some(Resolution::Expired)
+        } else {
+            let total = spent.0.saturating_add(sum_amounts(&submission.call.operations).0);
+            let exceeded = submission.limit.filter(|(_, limit)| total > limit.0);
+            exceeded.map(|(_, limit)| Resolution::LimitExceeded { spent, limit })
+        })
+    }
+
+    pub(crate) fn read_spent_amount(&self, budget: Option<Budget>) -> Result<Amount> {
+        budget
+            .map_or(Ok(0), |budget| self.cache.read_sum(cache::Counter::Budget(budget)))
+            .map(Amount)
+    }
+
+    pub(crate) fn find_known_call(
+        &self,
+        key: KeyDigest,
+        first_height: Height,
+    ) -> Result<Option<CallState>> {
+        if let Some(call) = self.pending.lock().get(&key) {
+            return Ok(Some(CallState::Pending(call.clone())));
+        }
+        let record = self.cache.read_record(key)?;
+        Ok(record.filter(|record| record.height >= first_height).map(CallState::from))
+    }
+
+    pub(crate) async fn resolve_handle(
+        &self,
+        handle: &CallHandle,
+        timeout: Duration,
+    ) -> Option<Resolution> {
+        // Without a minimum, a caller that never waits would never learn of a refusal.
+        let is_resolved = matches!(&handle.state, CallState::Pending(call) if call.is_resolved());
+        let timeout = if is_resolved { timeout.max(MIN_CONFIRMATION_TIMEOUT) } else { timeout };
+        match tokio::time::timeout(timeout, self.wait_until_final(handle.state.clone()))
+            .await
+            .ok()?
+        {
+            Ok(state) => handle.convert_resolution(&state),
+            Err(error) => {
+                _ = self.failure.set(error);
+                None
+            }
+        }
+    }
+
+    /// The sender refuses a call on what the cache holds, so this looks its key up again once a
+    /// quorum has confirmed the cache.
+    async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
+        while let CallState::Pending(call) = &state {
+            let Submission { key, first_height, limit, .. } = *call.submission();
+            let period_ms = match (call.wait_for_resolution().await, limit) {
+                (Resolution::Saved(_), _) => break,
+                (Resolution::LimitExceeded { .. }, Some((budget, limit)))
+                    if sum_amounts(call.as_ref()) <= limit =>
+                {
+                    budget.get_period_ms()
+                }
+                _ => 0..u64::MAX,
+            };
+            // Another writer may hold the call under the budget of the day before, until it expires.
+            let delay_ms = (period_ms.start + MAX_EXPIRY_MS).saturating_sub(get_unix_time_ms());
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            self.quorum.wait_for_confirmation().await;
+            state = match self.find_known_call(key, first_height)? {
+                Some(newer) => newer,
+                None if get_unix_time_ms() >= period_ms.end => {
+                    CallState::Resolved(Resolution::Expired)
+                }
+                None => break,
+            };
+        }
+        Ok(state)
+    }
+
+    /// Returns the stored calls that are unresolved, and deletes those that answer no look-up.
+    pub(crate) fn recover_calls(&self) -> Result<Vec<PendingCall>> {
+        let (mut calls, mut obsolete_keys) = (Vec::new(), Vec::new());
+        for accepted in self.cache.iterate_accepted_calls() {
+            let accepted = accepted?;
+            let key = accepted.submission.key;
+            if accepted.expiry_ms < self.get_cutoff_ms() || self.cache.read_record(key)?.is_some() {
+                obsolete_keys.push(key);
+            } else if accepted.expiry_ms >= self.view.borrow().cursor.timestamp_ms {
+                let call = self.create_pending_call(accepted);
+                self.pending.lock().insert(key, call.clone());
+                calls.push(call);
+            }
+        }
+        self.cache.remove_accepted_calls(&obsolete_keys)?;
+        Ok(calls)
+    }
+
+    fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
+        self.window.record_sent(accepted.submission.call.operations.len());
+        PendingCall::new(accepted)
+    }
+}
