@@ -1,7 +1,5 @@
 //! What the commands that pay have in common: the submitter, and the report of a payment.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -9,10 +7,11 @@ use silverbrook_client::{Client, RequestSigner, describe_clock_error};
 use silverbrook_submitter::{
     DEFAULT_KEY_RETENTION_DAYS, KeyCache, Submitter, SubmitterConfig, SubmitterError,
 };
-use silverbrook_types::{Height, Lane};
+use silverbrook_types::Height;
 use tempfile::TempDir;
 
 use crate::files::print_json;
+use crate::paying::create_state_directory;
 use crate::session::Session;
 
 #[derive(Clone, Copy, clap::Args)]
@@ -35,9 +34,8 @@ pub struct CommandSubmitter {
 }
 
 impl RetentionArguments {
-    pub fn create_config(self, lane: Lane, expiry: Duration) -> SubmitterConfig {
+    pub fn create_config(self, expiry: Duration) -> SubmitterConfig {
         SubmitterConfig {
-            lane,
             expiry,
             key_retention: Duration::from_hours(24) * self.key_retention_days.into(),
             ignores_pruned_keys: self.ignore_pruned_keys,
@@ -53,16 +51,15 @@ impl CommandSubmitter {
         config: SubmitterConfig,
     ) -> anyhow::Result<Self> {
         let (root, member) = (session.client.committee().genesis_root(), signer.member());
-        let name = format!("key-cache/{:.16}-{member}-{}", root.to_string(), config.lane);
-        let path = session.state_directory.join(name);
-        let created = DirBuilder::new().recursive(true).mode(0o700).create(&path);
-        let writable = created.and_then(|()| tempfile::tempfile_in(&path));
-        let (cache, temporary_directory) = match writable.map(|_| KeyCache::open(&path)) {
-            Err(_) | Ok(Err(SubmitterError::Locked)) => {
+        let name = format!("key-cache/{:.16}-{member}-keys", root.to_string());
+        let opened =
+            create_state_directory(session, &name).map(|path| (KeyCache::open(&path), path));
+        let (cache, temporary_directory) = match opened {
+            None | Some((Err(SubmitterError::Locked), _)) => {
                 let directory = TempDir::new()?;
                 (KeyCache::open(directory.path())?, Some(directory))
             }
-            Ok(result) => {
+            Some((result, path)) => {
                 (result.map_err(|error| anyhow::anyhow!("{}: {error}", path.display()))?, None)
             }
         };

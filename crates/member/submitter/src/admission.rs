@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Amount, Height, KeyDigest};
+use silverbrook_types::{Amount, KeyDigest};
 
-use crate::cache::{self, AcceptedCall, LaneCursor};
+use crate::cache::{AcceptedCall, LaneCursor};
 use crate::pending::{CallState, PendingCall};
 use crate::{
     Budget, CallHandle, Resolution, Result, State, Submission, SubmitterError, sum_amounts,
@@ -36,8 +36,7 @@ impl State {
             }
             Entry::Vacant(entry) => entry,
         };
-        let record = self.cache.read_record(submission.key)?;
-        if let Some(record) = record.filter(|record| record.height >= submission.first_height) {
+        if let Some(record) = self.cache.read_record(submission.key)? {
             return Ok(CallHandle::new(record.into(), Some(&submission)));
         }
         self.quorum.check_clock(self.config.expiry)?;
@@ -103,21 +102,14 @@ impl State {
     }
 
     pub(crate) fn read_spent_amount(&self, budget: Option<Budget>) -> Result<Amount> {
-        budget
-            .map_or(Ok(0), |budget| self.cache.read_sum(cache::Counter::Budget(budget)))
-            .map(Amount)
+        budget.map_or(Ok(0), |budget| self.cache.read_sum(budget)).map(Amount)
     }
 
-    pub(crate) fn find_known_call(
-        &self,
-        key: KeyDigest,
-        first_height: Height,
-    ) -> Result<Option<CallState>> {
+    pub(crate) fn find_known_call(&self, key: KeyDigest) -> Result<Option<CallState>> {
         if let Some(call) = self.pending.lock().get(&key) {
             return Ok(Some(CallState::Pending(call.clone())));
         }
-        let record = self.cache.read_record(key)?;
-        Ok(record.filter(|record| record.height >= first_height).map(CallState::from))
+        Ok(self.cache.read_record(key)?.map(CallState::from))
     }
 
     pub(crate) async fn resolve_handle(
@@ -144,7 +136,7 @@ impl State {
     /// quorum has confirmed the cache.
     async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
         while let CallState::Pending(call) = &state {
-            let Submission { key, first_height, limit, .. } = *call.submission();
+            let Submission { key, limit, .. } = *call.submission();
             let period_ms = match (call.wait_for_resolution().await, limit) {
                 (Resolution::Saved(_), _) => break,
                 (Resolution::LimitExceeded { .. }, Some((budget, limit)))
@@ -158,7 +150,7 @@ impl State {
             let delay_ms = (period_ms.start + MAX_EXPIRY_MS).saturating_sub(get_unix_time_ms());
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             self.quorum.wait_for_confirmation().await;
-            state = match self.find_known_call(key, first_height)? {
+            state = match self.find_known_call(key)? {
                 Some(newer) => newer,
                 None if get_unix_time_ms() >= period_ms.end => {
                     CallState::Resolved(Resolution::Expired)

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, Problem};
 use silverbrook_client::{ClientError, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Height, KeyDigest, KeyPage, LaneStart, Outcome};
+use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
@@ -39,8 +39,7 @@ struct Follower {
 }
 
 pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
-    let (member, lane) = (state.signer.member(), state.config.lane);
-    let reader = LaneReader::new(&state.client, member, lane);
+    let reader = LaneReader::new(&state.client, state.signer.member(), Lane::Keys);
     let cursor = state.view.borrow().cursor;
     let mut follower = Follower { state: state.clone(), reader, cursor, records: Vec::new() };
     while let Err(error) = follower.prepare_cache().await {
@@ -222,12 +221,8 @@ fn convert_page(page: KeyPage) -> Records {
 fn resolve_calls(state: &State, records: Records) -> Result<()> {
     let mut stored_keys = Vec::new();
     for (key, record) in records {
-        let mut pending = state.pending.lock();
-        if let Some(call) = pending.get(&key).cloned()
-            && record.height >= call.submission().first_height
-        {
-            pending.remove(&key);
-            drop(pending);
+        let call = state.pending.lock().remove(&key);
+        if let Some(call) = call {
             stored_keys.push(key);
             call.set_resolution(Resolution::Saved(Arc::new(record)));
         }

@@ -28,10 +28,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow};
-use silverbrook_types::{Amount, Height, KeyDigest, Lane, Operation, RequestId};
+use silverbrook_types::{Amount, Height, KeyDigest, Operation, RequestId};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -43,7 +42,7 @@ pub use self::pending::CallHandle;
 use self::pending::{CallState, PendingCall};
 use self::quorum::QuorumMonitor;
 pub use self::record::{
-    Annotation, Budget, CallRecord, Owner, Resolution, Run, Submission, sum_amounts,
+    Annotation, Budget, CallRecord, Owner, Resolution, Submission, sum_amounts,
 };
 use self::release1::KeylessHistory;
 pub use self::release1::convert_to_release1;
@@ -54,7 +53,6 @@ type Result<T> = std::result::Result<T, SubmitterError>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
-    pub lane: Lane,
     /// Time from accepting a call to its expiry. At most 120 s, less the clock error.
     pub expiry: Duration,
     /// A UUIDv7 key that is older is deleted from the cache, and refused. Other keys stay for good.
@@ -143,7 +141,6 @@ struct LaneView {
 impl Default for SubmitterConfig {
     fn default() -> Self {
         Self {
-            lane: Lane::Keys,
             expiry: DEFAULT_EXPIRY,
             key_retention: Duration::from_hours(24) * DEFAULT_KEY_RETENTION_DAYS.into(),
             ignores_pruned_keys: false,
@@ -199,9 +196,7 @@ impl Submitter {
         tasks.spawn(state.clone().run_task(checkpoint::write_checkpoints(state.clone())));
         tasks.spawn(state.clone().run_task(quorum::probe_validators(state.clone())));
         tasks.spawn(state.clone().run_task(quorum::confirm_heights(state.clone())));
-        if config.lane == Lane::Keys {
-            tasks.spawn(state.clone().run_task(retention::prune_keys(state.clone())));
-        }
+        tasks.spawn(state.clone().run_task(retention::prune_keys(state.clone())));
         Ok(Self { state, queue, _tasks: tasks })
     }
 
@@ -217,27 +212,23 @@ impl Submitter {
         result
     }
 
-    /// Sends those of `submissions` whose keys are unused in one request, in order. They hold at
-    /// most 1,024 operations. Returns each resolution, or `None` for one that is unknown after
-    /// `timeout`, and the ids of the requests that this call signed.
+    /// Sends the call in a request of its own unless its key is used. Returns its resolution, or `None`
+    /// if that is unknown after `timeout`, and the ids of the requests that were signed for it.
     pub async fn submit_request(
         &self,
-        submissions: Vec<Submission>,
+        submission: Submission,
         timeout: Duration,
-    ) -> Result<(Vec<Option<Resolution>>, Vec<RequestId>)> {
+    ) -> Result<(Option<Resolution>, Vec<RequestId>)> {
         let (mut calls, mut request_ids) = (Vec::new(), Vec::new());
-        let handles = (submissions.into_iter())
-            .map(|submission| self.state.admit_call(submission, true, |call| calls.push(call)))
-            .collect::<Result<Vec<_>>>()?;
+        let handle = self.state.admit_call(submission, true, |call| calls.push(call))?;
         let sending =
             tokio::time::timeout(timeout, sender::send_group(&self.state, calls, &mut request_ids));
-        let resolving =
-            join_all(handles.iter().map(|handle| self.state.resolve_handle(handle, timeout)));
-        let (sent, resolutions) = tokio::select! {
+        let resolving = self.state.resolve_handle(&handle, timeout);
+        let (sent, resolution) = tokio::select! {
             results = async { tokio::join!(sending, resolving) } => results,
             error = self.wait_for_failure() => return Err(error),
         };
-        sent.unwrap_or(Ok(())).map(|()| (resolutions, request_ids))
+        sent.unwrap_or(Ok(())).map(|()| (resolution, request_ids))
     }
 
     /// `None` if the key was not saved when this call began, and is unknown to this submitter.
@@ -247,11 +238,11 @@ impl Submitter {
         timeout: Duration,
     ) -> Result<Option<CallHandle>> {
         let (state, digest) = (&self.state, key.compute_digest());
-        let mut found = state.find_known_call(digest, Height(0))?;
+        let mut found = state.find_known_call(digest)?;
         if found.is_none() {
             let confirmation = tokio::time::timeout(timeout, state.quorum.wait_for_confirmation());
             confirmation.await.map_err(|_| self.describe_delay())?;
-            found = state.find_known_call(digest, Height(0))?;
+            found = state.find_known_call(digest)?;
         }
         if found.is_none() {
             state.quorum.check_clock(state.config.expiry)?;
@@ -325,10 +316,6 @@ impl Submitter {
     pub async fn record_height(&self, height: Height) {
         self.state.client.raise_verified_height(height);
         self.state.checkpoints.store_height(height).await;
-    }
-
-    pub fn cache(&self) -> &KeyCache {
-        &self.state.cache
     }
 
     pub fn get_status(&self) -> SubmitterStatus {

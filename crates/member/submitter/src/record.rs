@@ -21,8 +21,8 @@ pub struct Submission {
     pub(crate) content_digest: ContentDigest,
     /// The creation time that the key itself shows.
     pub(crate) key_time_ms: Option<u64>,
-    /// A use of the key below this height does not count.
-    pub(crate) first_height: Height,
+    /// Zero. Stored calls have this field.
+    reserved: u64,
     pub(crate) limit: Option<(Budget, Amount)>,
 }
 
@@ -47,7 +47,6 @@ pub enum Annotation {
     /// On the ledger, the sum of the call's amounts. In a [`KeyCache`](crate::KeyCache), the sum
     /// that counts against the budget.
     Spending(Budget, Amount) = 0,
-    Run(Run) = 1,
     Owner(Owner) = 2,
 }
 
@@ -61,17 +60,6 @@ pub struct Budget {
     owner: Owner,
     /// Days since 1970-01-01, in UTC.
     day: u32,
-}
-
-/// One payment of a list of calls, which may take several commands to finish.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Run {
-    pub list_digest: [u8; 8],
-    pub call_count: u32,
-    /// A digest of the name under which the calls are paid.
-    pub scope: Option<[u8; 8]>,
-    /// For a deliberate repeat, the height below which a payment does not count.
-    pub repeat_height: Option<Height>,
 }
 
 /// The final answer for a submission.
@@ -91,13 +79,10 @@ pub enum Resolution {
 
 impl Submission {
     pub fn new(key: &IdempotencyKey, call: Call) -> Self {
-        Self { key_time_ms: key.get_time_ms(), ..Self::from_digest(key.compute_digest(), call) }
-    }
-
-    /// A call of `run`, which executes unless `key` was used at `first_height` or later.
-    pub fn for_run(key: KeyDigest, call: Call, run: Run, first_height: Height) -> Self {
-        let call = Call { annotation: encode(&Annotation::Run(run)), ..call };
-        Self { first_height, ..Self::from_digest(key, call) }
+        let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
+        let (content_digest, call) =
+            (call.compute_content_digest(), Call { key: Some(key), ..call });
+        Self { key, call, content_digest, key_time_ms, reserved: 0, limit: None }
     }
 
     /// Records `owner` with the key. With `daily_limit`, the call executes only if the owner's
@@ -110,21 +95,6 @@ impl Submission {
             None => Annotation::Owner(owner),
         });
         self
-    }
-
-    pub fn call(&self) -> &Call {
-        &self.call
-    }
-
-    fn from_digest(key: KeyDigest, call: Call) -> Self {
-        Self {
-            key,
-            content_digest: call.compute_content_digest(),
-            call: Call { key: Some(key), ..call },
-            key_time_ms: None,
-            first_height: Height(0),
-            limit: None,
-        }
     }
 }
 
@@ -142,10 +112,9 @@ impl Owner {
 }
 
 impl Annotation {
-    pub(crate) fn get_owner(self) -> Option<Owner> {
+    pub(crate) fn get_owner(self) -> Owner {
         match self {
-            Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
-            Self::Run(_) => None,
+            Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => owner,
         }
     }
 
@@ -177,7 +146,7 @@ impl Budget {
 impl CallRecord {
     /// `None` if a command or an earlier release made the call.
     pub fn get_owner(&self) -> Option<Owner> {
-        self.annotation?.get_owner()
+        self.annotation.map(Annotation::get_owner)
     }
 
     /// Whether any transfer of the call applied.

@@ -7,9 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{Cursor, FeedQuery, TransferFields};
 use silverbrook_client::{ClientError, HistoryReader, LaneReader};
 use silverbrook_types::limits::{MAX_EXPIRY_MS, MAX_PAGE_ENTRIES};
-use silverbrook_types::{
-    Call, Height, Lane, LaneStart, Operation, Reference, Transfer, ValidatorIndex,
-};
+use silverbrook_types::{Call, Height, LaneStart, Operation, Reference, Transfer, ValidatorIndex};
 
 use crate::{Result, State, SubmitterError};
 
@@ -54,10 +52,7 @@ pub(crate) fn find_last_use_ms(state: &State, call: Option<&Call>) -> Result<Opt
 /// Indexes the member's transfers below the first link of its lane. That includes the ones that a
 /// gateway of release 1 sent after the validators were upgraded.
 pub(crate) async fn index_keyless_history(state: &State, lane: &LaneReader) -> Result<()> {
-    if state.client.genesis().launch_nonce.is_some()
-        || state.config.has_release1_keys
-        || state.config.lane != Lane::Keys
-    {
+    if state.client.genesis().launch_nonce.is_some() || state.config.has_release1_keys {
         return Ok(());
     }
     let history = match state.cache.read_keyless_history()? {

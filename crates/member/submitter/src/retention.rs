@@ -53,7 +53,7 @@ impl State {
     pub(crate) fn find_owned_record(&self, submission: &Submission) -> Result<Option<CallRecord>> {
         let annotation =
             self.get_gap_end_ms().and_then(|_| Annotation::decode(&submission.call.annotation));
-        let Some(owner) = annotation.and_then(Annotation::get_owner) else { return Ok(None) };
+        let Some(owner) = annotation.map(Annotation::get_owner) else { return Ok(None) };
         self.cache.read_record(derive_owned_key(submission.key, owner))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use silverbrook_client::{Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations};
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{Call, RequestId};
+use silverbrook_types::{Call, Lane, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -67,11 +67,9 @@ pub(crate) async fn send_group(
     request_ids: &mut Vec<RequestId>,
 ) -> Result<()> {
     let _release = GroupRelease { state, calls: &calls };
-    let by_budget = calls.chunk_by(|left, right| get_budget(left) == get_budget(right));
-    let count_guards = |calls: &[PendingCall]| usize::from(get_budget(&calls[0]).is_some());
-    let requests: Vec<_> =
-        by_budget.flat_map(|calls| calls.chunks(MAX_REQUEST_CALLS - count_guards(calls))).collect();
-    for calls in requests {
+    // The calls of a group have one budget, whose guard key is a further call.
+    let guard_count = usize::from(calls.first().and_then(get_budget).is_some());
+    for calls in calls.chunks(MAX_REQUEST_CALLS - guard_count) {
         let mut unresolved = calls.to_vec();
         while !unresolved.is_empty() {
             send_request(state, &unresolved, request_ids).await?;
@@ -123,7 +121,7 @@ async fn send_request(
     let guard =
         budget.map(|budget| Call { key: Some(budget.compute_guard_key()), ..Call::default() });
     let contents = calls.iter().map(|call| call.submission().call.clone()).chain(guard);
-    let signed = state.signer.sign_calls(contents, state.config.lane, checked.height, expiry_ms)?;
+    let signed = state.signer.sign_calls(contents, Lane::Keys, checked.height, expiry_ms)?;
     request_ids.push(signed.request.key.id);
 
     let mut sending = std::pin::pin!(async {

@@ -70,7 +70,8 @@ async fn lie_about_the_lane_does_not_make_an_empty_cache_pay_again() {
 async fn calls_that_share_a_request_with_a_conflicting_key_are_signed_again() {
     let (ledger, ..) = start_ledger([Halted; 4]).await;
     let directories = [(); 2].map(|()| tempdir().unwrap());
-    let [left, right] = directories.each_ref().map(|it| start_submitter(&ledger, it.path(), false));
+    let [left, right] =
+        directories.each_ref().map(|directory| start_submitter(&ledger, directory.path(), false));
     let calls = [(&left, "both"), (&left, "left"), (&right, "both"), (&right, "right")];
     calls.iter().for_each(|(submitter, key)| drop(queue_key(submitter, key)));
     while ledger.records.lock().submissions.windows(2).all(|pair| pair[0].2 == pair[1].2) {
@@ -82,7 +83,7 @@ async fn calls_that_share_a_request_with_a_conflicting_key_are_signed_again() {
     }
     assert_eq!(submit_key(&left, "both").await, submit_key(&right, "both").await);
     let counts: Vec<_> =
-        ledger.records.lock().executed.iter().map(|it| it.operations.len()).collect();
+        ledger.records.lock().executed.iter().map(|request| request.operations.len()).collect();
     assert_eq!(counts, [2, 1]);
 }
 

@@ -8,7 +8,7 @@ use serde_json::json;
 use silverbrook_cli_support::output_guard::check_call_log;
 use silverbrook_client::DEFAULT_EXPIRY;
 use silverbrook_gateway::{GatewayConfig, GatewayError, TlsFiles, run_gateway};
-use silverbrook_types::{Lane, MemberIndex};
+use silverbrook_types::MemberIndex;
 
 use crate::error::InputError;
 use crate::files::print_json;
@@ -81,7 +81,7 @@ impl Arguments {
             token: token.transpose()?.map(hex::encode),
             named_tokens_file: self.tokens,
             call_log_file: self.call_log.or(default_log),
-            submitter: self.retention.create_config(Lane::Keys, Duration::from_secs(self.expiry)),
+            submitter: self.retention.create_config(Duration::from_secs(self.expiry)),
             tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
         };
         // A closed or blocked standard output must not stop the service.

@@ -18,7 +18,7 @@ use silverbrook_types::{Height, KeyDigest, Operation, encode};
 
 use super::key::{decode_time_prefix, encode_time_prefix};
 use super::release1::KeylessHistory;
-use super::{Annotation, Budget, CallRecord, Run, Submission, SubmitterError};
+use super::{Annotation, Budget, CallRecord, Submission, SubmitterError};
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
 /// that answer most look-ups of a new key. Memory is taken only as blocks are read.
@@ -56,7 +56,7 @@ enum Table {
     Records,
     /// Key digest to [`AcceptedCall`].
     Accepted,
-    /// [`Counter`] to [`Total`].
+    /// [`Budget`] to [`Total`].
     Totals,
     /// Sequence number to [`LaneCursor`]. Each write removes its predecessor's entry. fjall drops a
     /// damaged part of a journal silently, which then leaves the last cursor before the damage.
@@ -92,13 +92,6 @@ pub(super) struct AcceptedCall {
     pub submission: Submission,
     pub accepted_ms: u64,
     pub expiry_ms: u64,
-}
-
-/// A sum over paid calls: of their amounts for a budget, and of 1 for a run.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize)]
-pub(super) enum Counter {
-    Budget(Budget),
-    Run(Run),
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -161,21 +154,8 @@ impl KeyCache {
         self.read_value(Table::Records, &key.0)
     }
 
-    /// The records whose keys start with `prefix`.
-    pub fn list_records(&self, prefix: &[u8]) -> Result<Vec<(KeyDigest, CallRecord)>> {
-        let entries = self.entries.prefix(Table::Records.encode_key(prefix)).map(|entry| {
-            let (key, value) = entry.into_inner()?;
-            Ok((decode_value(&key[1..])?, decode_value(&value)?))
-        });
-        self.mark_damage(entries.collect())
-    }
-
-    pub fn count_paid_calls(&self, run: Run) -> Result<u64> {
-        self.read_sum(Counter::Run(run))
-    }
-
-    pub(super) fn read_sum(&self, counter: Counter) -> Result<u64> {
-        Ok(self.read_total(counter)?.sum)
+    pub(super) fn read_sum(&self, budget: Budget) -> Result<u64> {
+        Ok(self.read_total(budget)?.sum)
     }
 
     /// A timestamped key below this time may have been deleted. Call this after the look-up.
@@ -210,12 +190,8 @@ impl KeyCache {
         } else {
             entries.for_each(|(key, value)| batch.insert(&self.entries, key, value));
         }
-        for (counter, total) in totals {
-            batch.insert(
-                &self.entries,
-                Table::Totals.encode_key(&encode(&counter)),
-                encode(&total),
-            );
+        for (budget, total) in totals {
+            batch.insert(&self.entries, Table::Totals.encode_key(&encode(&budget)), encode(&total));
         }
         batch.remove(&self.entries, Table::Cursors.encode_key(&cursor.sequence.to_be_bytes()));
         cursor.sequence += 1;
@@ -317,32 +293,28 @@ impl KeyCache {
     fn compute_totals(
         &self,
         records: &[(KeyDigest, CallRecord)],
-    ) -> Result<impl Iterator<Item = (Counter, Total)>> {
-        let mut totals = HashMap::<Counter, (Height, Total)>::new();
+    ) -> Result<impl Iterator<Item = (Budget, Total)>> {
+        let mut totals = HashMap::<Budget, (Height, Total)>::new();
         for (key, record) in records.iter().filter(|(_, record)| record.is_paid()) {
-            let (counter, increment) = match record.annotation {
-                Some(Annotation::Spending(budget, amount)) => (Counter::Budget(budget), amount.0),
-                Some(Annotation::Run(run)) => (Counter::Run(run), 1),
-                Some(Annotation::Owner(_)) | None => continue,
-            };
-            let (counted_height, total) = match totals.entry(counter) {
+            let Some(Annotation::Spending(budget, amount)) = record.annotation else { continue };
+            let (counted_height, total) = match totals.entry(budget) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let stored = self.read_total(counter)?;
+                    let stored = self.read_total(budget)?;
                     entry.insert((stored.height, stored))
                 }
             };
             // A record at a counted height is new if it comes from a gap that is being filled.
             if record.height > *counted_height || self.read_record(*key)?.is_none() {
-                total.sum = total.sum.saturating_add(increment);
+                total.sum = total.sum.saturating_add(amount.0);
                 total.height = total.height.max(record.height);
             }
         }
-        Ok(totals.into_iter().map(|(counter, (_, total))| (counter, total)))
+        Ok(totals.into_iter().map(|(budget, (_, total))| (budget, total)))
     }
 
-    fn read_total(&self, counter: Counter) -> Result<Total> {
-        Ok(self.read_value(Table::Totals, &encode(&counter))?.unwrap_or_default())
+    fn read_total(&self, budget: Budget) -> Result<Total> {
+        Ok(self.read_value(Table::Totals, &encode(&budget))?.unwrap_or_default())
     }
 
     fn read_value<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Result<Option<T>> {

@@ -1,10 +1,12 @@
-use silverbrook_types::{ContentDigest, Outcome, RequestId};
+use std::sync::LazyLock;
+
+use silverbrook_types::{Amount, ContentDigest, Outcome, RequestId};
 use walkdir::WalkDir;
 
 use super::*;
-use crate::IdempotencyKey;
+use crate::{IdempotencyKey, Owner};
 
-const RUN: Run = Run { list_digest: [1; 8], call_count: 9, scope: None, repeat_height: None };
+static BUDGET: LazyLock<Budget> = LazyLock::new(|| Budget::for_today(Owner::from_name("desk")));
 const START_MS: u64 = 1_800_000_000_000;
 
 fn create_record(height: u64, outcome: Outcome) -> CallRecord {
@@ -15,8 +17,17 @@ fn create_record(height: u64, outcome: Outcome) -> CallRecord {
         first_index: 0,
         content_digest: ContentDigest::default(),
         outcomes: vec![outcome],
-        annotation: Some(Annotation::Run(RUN)),
+        annotation: Some(Annotation::Spending(*BUDGET, Amount(1))),
     }
+}
+
+fn count_records(cache: &KeyCache) -> Result<u64> {
+    let mut entries = cache.entries.prefix(Table::Records.encode_key(&[]));
+    cache.mark_damage(
+        entries.try_fold(0, |count, entry| {
+            decode_value::<CallRecord>(&entry.value()?).map(|_| count + 1)
+        }),
+    )
 }
 
 #[test]
@@ -27,7 +38,7 @@ fn latest_use_of_a_key_wins_and_rereading_counts_nothing_twice() {
         let keys = (0..key_count).map(|index| KeyDigest(index.to_le_bytes()));
         let uses = [create_record(1, Outcome::NotOwner), create_record(2, Outcome::Applied)];
         let records: Vec<_> =
-            uses.iter().flat_map(|it| keys.clone().map(|key| (key, it.clone()))).collect();
+            uses.iter().flat_map(|record| keys.clone().map(|key| (key, record.clone()))).collect();
         let mut cursor = LaneCursor { height: Height(2), ..LaneCursor::default() };
         (0..2).for_each(|_| cache.append_records(&records, &mut cursor).unwrap());
 
@@ -35,14 +46,14 @@ fn latest_use_of_a_key_wins_and_rereading_counts_nothing_twice() {
         let cache = KeyCache::open(directory.path()).unwrap();
         assert_eq!(cache.recover_cursor().unwrap(), cursor);
         assert_eq!(cache.read_record(records[2].0).unwrap().as_ref(), Some(&uses[1]));
-        assert_eq!(cache.count_paid_calls(RUN).unwrap(), key_count as u64);
+        assert_eq!(cache.read_sum(*BUDGET).unwrap(), key_count as u64);
     }
 }
 
 #[test]
 fn damage_to_any_file_never_leaves_a_cursor_without_its_keys() {
     let record = create_record(1, Outcome::Applied);
-    let keys = (0..MIN_INGESTED_RECORDS as u128 + 10).map(|it| KeyDigest(it.to_be_bytes()));
+    let keys = (0..MIN_INGESTED_RECORDS as u128 + 10).map(|index| KeyDigest(index.to_be_bytes()));
     let records: Vec<_> = keys.map(|key| (key, record.clone())).collect();
     let overwrite_bytes = |path: &Path| {
         let file = std::fs::File::options().write(true).open(path)?;
@@ -59,14 +70,15 @@ fn damage_to_any_file_never_leaves_a_cursor_without_its_keys() {
             }
             drop(cache);
             let entries = WalkDir::new(&directory).sort_by_file_name().into_iter().flatten();
-            let Some(file) = entries.filter(|it| it.file_type().is_file()).nth(file_index) else {
+            let Some(file) = entries.filter(|entry| entry.file_type().is_file()).nth(file_index)
+            else {
                 break;
             };
             damage_file(file.path()).unwrap();
 
-            _ = KeyCache::open(directory.path()).unwrap().list_records(&[]);
+            _ = count_records(&KeyCache::open(directory.path()).unwrap());
             let cache = KeyCache::open(directory.path()).unwrap();
-            let key_count = cache.list_records(&[]).unwrap().len() as u64;
+            let key_count = count_records(&cache).unwrap();
             assert!(cache.recover_cursor().unwrap().height.0 <= key_count, "{file:?}");
         }
     }
@@ -90,7 +102,8 @@ fn pruning_keeps_recent_and_opaque_keys_and_stores_the_horizon() {
     let create_uuid = |offset_ms| {
         uuid::Builder::from_unix_timestamp_millis(START_MS + offset_ms, &[0; 10]).into_uuid()
     };
-    let texts = (0..1000).flat_map(|it| [create_uuid(it).to_string(), format!("trade-{it}")]);
+    let texts =
+        (0..1000).flat_map(|index| [create_uuid(index).to_string(), format!("trade-{index}")]);
     let keys = texts.map(|text| text.parse::<IdempotencyKey>().unwrap().compute_digest());
     let mut records: Vec<_> = keys.map(|key| (key, create_record(1, Outcome::Applied))).collect();
     // An old key that was used recently.
@@ -102,5 +115,5 @@ fn pruning_keeps_recent_and_opaque_keys_and_stores_the_horizon() {
     drop(cache);
     let cache = KeyCache::open(directory.path()).unwrap();
     assert_eq!(cache.get_horizon_ms(), START_MS + 900);
-    assert_eq!(cache.list_records(&[]).unwrap().len(), 1101);
+    assert_eq!(count_records(&cache).unwrap(), 1101);
 }

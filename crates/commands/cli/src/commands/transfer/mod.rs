@@ -16,8 +16,8 @@ use silverbrook_runs::{
 };
 use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{
-    AccountId, Amount, Call, Lane, MemberIndex, Operation, Outcome, Reference, SignedRequest,
-    Transfer, encode,
+    AccountId, Amount, Call, MemberIndex, Operation, Outcome, Reference, SignedRequest, Transfer,
+    encode,
 };
 use tokio::time::Instant;
 
@@ -168,7 +168,7 @@ impl SubmissionArguments {
         call: &Call,
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
-        let config = self.retention.create_config(Lane::Keys, self.get_expiry());
+        let config = self.retention.create_config(self.get_expiry());
         let CommandSubmitter { submitter, .. } = &CommandSubmitter::start(session, signer, config)?;
         if let Err(error) = submitter.synchronize_cache(self.timeout).await {
             return Ok(advise_retry(error));
@@ -182,11 +182,10 @@ impl SubmissionArguments {
                 Err(error) => return Ok(advise_retry(error)),
             }
         }
-        let submissions = vec![Submission::new(key, call.clone())];
-        let (mut resolutions, request_ids) =
-            submitter.submit_request(submissions, self.timeout).await?;
+        let submission = Submission::new(key, call.clone());
+        let (resolution, request_ids) = submitter.submit_request(submission, self.timeout).await?;
         result["request_id"] = json!(request_ids.last());
-        Ok(match resolutions.remove(0) {
+        Ok(match resolution {
             Some(Resolution::Saved(record)) if request_ids.contains(&record.request_id) => {
                 CallEnd::Saved(SavedCall::from(&*record))
             }
