@@ -25,7 +25,7 @@ directory paid silently. The ledger now orders a key only once; this entry cover
 - Wrong guess: that one fjall keyspace keeps the cursor behind its keys under any damage. A test that damages each file in turn showed
   that without a keyspace's `current` file, fjall drops its tables and still replays the journal. A sentinel that exists only in a table detects it.
 
-Not solved: keys that release 1 paid are not on the ledger. A new directory on an upgraded ledger refuses their UUIDv7s, and pays other keys again.
+[final-refusals.md](final-refusals.md) replaces the rules for pruned history and for the keys of release 1.
 
 ## Measurements
 
