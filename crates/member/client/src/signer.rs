@@ -37,6 +37,18 @@ impl RequestSigner {
         self.member
     }
 
+    /// Fails if the member's transfer key has been replaced, and the key source lacks the new one.
+    pub fn check_key(&self) -> Result<(), ClientError> {
+        self.client.reload_retired_keys();
+        let latest = self.client.epochs().get_latest();
+        let key = Some(self.client.get_signing_key(self.member).get_public_key());
+        let is_current = latest
+            .descriptor
+            .get_member(self.member)
+            .is_ok_and(|member| member.transfer_key == key);
+        is_current.then_some(()).ok_or(ClientError::UnknownKey(latest.epoch()))
+    }
+
     /// Signs `operations` under a new random request id, to expire `expiry` from now (at most 120 s).
     ///
     /// For exactly-once execution, store the result durably before passing it to

@@ -292,6 +292,7 @@ impl Submitter {
     /// Fails with the reason why a new call would not be saved now.
     pub fn check_readiness(&self) -> Result<()> {
         let (state, view) = (&self.state, *self.state.view.borrow());
+        state.signer.check_key()?;
         state.quorum.check_clock(state.config.expiry)?;
         if !view.is_caught_up {
             let error = state.follower_error.lock().clone();
