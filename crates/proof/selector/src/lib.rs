@@ -30,7 +30,7 @@ pub struct CircuitSelector {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the ledger has the proof parameters {0}, but this release has {v1} (circuit 1) and {v2} (circuit 2); \
+    "genesis has the proof parameters {0}, but this release has {v1} (circuit 1) and {v2} (circuit 2); \
      use the release that created the ledger",
     v1 = Circuit::V1.get_proof_parameters(),
     v2 = Circuit::V2.get_proof_parameters()
