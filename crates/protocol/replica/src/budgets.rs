@@ -7,6 +7,11 @@ use silverbrook_types::{Committee, Time, ValidatorIndex};
 /// What all peers together may request: a faulty third gets 64 Mbit/s. That is enough for one that
 /// catches up, which asks every peer and may also use up each one's burst.
 const TOTAL_SERVE_BYTES_PER_SECOND: u64 = 24_000_000;
+/// Bounds the sum of those bursts. A peer that has not repaid its last reply gets only half of this one.
+const SHARED_SERVE_BYTES_PER_SECOND: u64 = 12_000_000;
+const SHARED_SERVE_BURST_BYTES: u64 = 2 * MAX_MESSAGE_BYTES as u64;
+/// A leader's reply counts up to this many times, because its followers hold the same data.
+const MAX_LEADER_WEIGHT: u64 = 8;
 /// With few peers the bursts add up to little, so this many or fewer share a multiple of the total.
 const SMALL_COMMITTEE_SIZE: u64 = 8;
 const SMALL_COMMITTEE_SERVE_FACTOR: u64 = 4;
@@ -14,11 +19,14 @@ const SMALL_COMMITTEE_SERVE_FACTOR: u64 = 4;
 const TOTAL_UNSOLICITED_BYTES_PER_SECOND: u64 = 12_000_000;
 /// Covers what an honest relay sends while it and the receiver are in different terms.
 const TOTAL_UNSOLICITED_BURST_BYTES: u64 = 200_000_000;
-/// In a larger committee, a peer still gets its share of this one. Its votes alone need that.
+/// A peer's share is that of a committee within these sizes. Its votes alone need the smallest share.
+const MIN_SHARING_SIZE: u64 = 100;
 const MAX_SHARING_SIZE: u64 = 400;
 
 pub struct PeerBudgets {
     budgets: Vec<Budget>,
+    shared_serve: TokenBucket,
+    leader_weight: u64,
 }
 
 #[derive(Clone)]
@@ -26,6 +34,7 @@ struct Budget {
     serve: TokenBucket,
     unsolicited: TokenBucket,
     votes_ignored_until_ms: u64,
+    exempt_until_ms: u64,
 }
 
 impl PeerBudgets {
@@ -34,27 +43,59 @@ impl PeerBudgets {
         let factor = (SMALL_COMMITTEE_SERVE_FACTOR * SMALL_COMMITTEE_SIZE / size)
             .clamp(1, SMALL_COMMITTEE_SERVE_FACTOR);
         let serve_rate = factor * TOTAL_SERVE_BYTES_PER_SECOND / size;
+        let sharing_size = size.max(MIN_SHARING_SIZE);
         let budget = Budget {
             serve: TokenBucket::new(serve_rate, MAX_MESSAGE_BYTES as u64),
             unsolicited: TokenBucket::new(
-                TOTAL_UNSOLICITED_BYTES_PER_SECOND / size,
-                TOTAL_UNSOLICITED_BURST_BYTES / size,
+                TOTAL_UNSOLICITED_BYTES_PER_SECOND / sharing_size,
+                TOTAL_UNSOLICITED_BURST_BYTES / sharing_size,
             ),
             votes_ignored_until_ms: 0,
+            exempt_until_ms: 0,
         };
-        Self { budgets: vec![budget; committee.index_count()] }
+        Self {
+            budgets: vec![budget; committee.index_count()],
+            shared_serve: TokenBucket::new(
+                factor * SHARED_SERVE_BYTES_PER_SECOND,
+                SHARED_SERVE_BURST_BYTES,
+            ),
+            leader_weight: MAX_LEADER_WEIGHT.min(1 + committee.max_faulty() as u64),
+        }
     }
 
-    /// Whether `peer` may get a reply. Charge it with [`Self::charge_reply`].
+    /// Whether `peer` may get a batch, a proof or a finalized height. Charge it with [`Self::charge_reply`].
     pub fn may_serve(&self, now: Time, peer: ValidatorIndex) -> bool {
-        let budget = self.budgets.get(peer.as_usize());
-        budget.is_some_and(|budget| budget.serve.has_tokens(now.monotonic_ms))
+        let Some(budget) = self.budgets.get(peer.as_usize()) else { return false };
+        let token_count = budget.serve.count_tokens(now.monotonic_ms);
+        let has_repaid = token_count == MAX_MESSAGE_BYTES as u64;
+        let reserved_count = if has_repaid { 0 } else { SHARED_SERVE_BURST_BYTES / 2 };
+        token_count > 0 && self.shared_serve.count_tokens(now.monotonic_ms) > reserved_count
     }
 
-    pub fn charge_reply(&mut self, now: Time, peer: ValidatorIndex, byte_count: usize) {
+    pub fn charge_reply(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+        byte_count: usize,
+        is_leader: bool,
+    ) {
         if let Some(budget) = self.budgets.get_mut(peer.as_usize()) {
             budget.serve.charge(now.monotonic_ms, byte_count as u64);
         }
+        let weight = if is_leader { self.leader_weight } else { 1 };
+        self.shared_serve.charge(now.monotonic_ms, weight * byte_count as u64);
+    }
+
+    /// The term of `leader` has ended. Its messages and their relayed copies may arrive until `until_ms`.
+    pub fn exempt_leader(&mut self, leader: ValidatorIndex, until_ms: u64) {
+        if let Some(budget) = self.budgets.get_mut(leader.as_usize()) {
+            budget.exempt_until_ms = until_ms;
+        }
+    }
+
+    pub fn is_exempt(&self, now: Time, origin: ValidatorIndex) -> bool {
+        let budget = self.budgets.get(origin.as_usize());
+        budget.is_some_and(|budget| now.monotonic_ms < budget.exempt_until_ms)
     }
 
     /// Charges `byte_count` that `peer` sent unasked. After an overdraft, returns how long its link

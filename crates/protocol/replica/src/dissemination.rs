@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use silverbrook_broadcast::{
     BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Redundancy, Topic,
 };
+use silverbrook_consensus::ConsensusMessage;
 use silverbrook_memo::memoize;
 use silverbrook_mempool::sum_costs;
 use silverbrook_peers::TokenBucket;
@@ -24,10 +25,14 @@ use crate::{Context, Item, Message};
 
 /// What a validator relays, of the 125 MB/s of the reference link.
 const RELAY_BYTES_PER_SECOND: u64 = 80_000_000;
+/// In a larger committee, each peer's part of that fits its budget until gossip has spread the term.
+const MAX_ANNOUNCING_SIZE: usize = 128;
 
 pub struct Dissemination {
     broadcaster: Broadcaster,
     relay_budget: TokenBucket,
+    /// The term of the last relayed shard.
+    relayed_term: Term,
     batch_puller: Puller,
     proof_puller: Puller,
     /// The parent of the last pulled batch.
@@ -78,6 +83,7 @@ impl Dissemination {
         Self {
             broadcaster: Broadcaster::new(committee, index, signer, rng.random()),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_SECOND, RELAY_BYTES_PER_SECOND / 4),
+            relayed_term: Term(0),
             batch_puller: Puller::default(),
             proof_puller: Puller::default(),
             pulled_parent: None,
@@ -236,6 +242,14 @@ impl Dissemination {
         message: BroadcastMessage,
         outbox: &mut Outbox,
     ) {
+        // The leader may have shown its term to this relay alone, and a shard of an unknown term is charged.
+        let term = view.consensus.get_term();
+        if std::mem::replace(&mut self.relayed_term, term) != term
+            && view.context.committee.size() <= MAX_ANNOUNCING_SIZE
+        {
+            let sync = ConsensusMessage::Sync(view.consensus.get_certificates());
+            outbox.send(Recipients::Listed(to.clone()), Message::Consensus(sync));
+        }
         let distance =
             message.topic().height.0.abs_diff(view.certificates.get_certified_height().0);
         let (budget, now_ms) = (&mut self.relay_budget, view.now.monotonic_ms);

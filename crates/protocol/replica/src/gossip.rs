@@ -24,6 +24,8 @@ pub struct Gossip {
     unprobed: Vec<ValidatorIndex>,
     probe_times_ms: BTreeMap<ValidatorIndex, u64>,
     probe_timer: Throttle,
+    /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
+    repair_timers: BTreeMap<ValidatorIndex, Throttle>,
     /// The leader that was last told this validator's profile, and that profile.
     published: Option<(ValidatorIndex, Profile)>,
     publication_timer: Throttle,
@@ -41,6 +43,7 @@ impl Gossip {
             unprobed: Vec::new(),
             probe_times_ms: BTreeMap::new(),
             probe_timer: Throttle::default(),
+            repair_timers: BTreeMap::new(),
             published: None,
             publication_timer: Throttle::default(),
             standby_draw: rng.random(),
@@ -92,6 +95,10 @@ impl Gossip {
                 let Some(probe_ms) = self.probe_times_ms.remove(&from) else { return };
                 self.profiles.set_round_trip_ms(from, view.now.since(probe_ms));
             }
+        }
+        let interval_ms = GOSSIP_INTERVAL_MS * view.peers.usable().as_slice().len() as u64 / 8;
+        if !self.repair_timers.entry(from).or_default().try_acquire(view.now, interval_ms) {
+            return;
         }
         // The status itself carries the highest certificate.
         let certificates = view.certificates.iterate_above(status.finalized_height);

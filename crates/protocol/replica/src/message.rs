@@ -120,10 +120,16 @@ impl Message {
 
     /// What the message counts for in a peer's budget (rule B4).
     pub(crate) fn count_charged_bytes(&self) -> usize {
-        /// The least that a message counts for, which covers the fixed cost of handling it.
-        const MIN_BYTES: usize = 128;
-        let is_frequent = self.is_vote() || matches!(self, Self::FinalityCertificate(_));
-        if is_frequent { MIN_BYTES } else { borsh::object_length(self).unwrap_or(0).max(MIN_BYTES) }
+        /// The fixed cost of handling a message that is frequent and gets no reply.
+        const FREQUENT_BYTES: usize = 128;
+        /// Also covers a reply that holds only the highest certificates.
+        const MIN_BYTES: usize = 512;
+        match self {
+            Self::Consensus(ConsensusMessage::Vote(_))
+            | Self::FinalityVote(_)
+            | Self::FinalityCertificate(_) => FREQUENT_BYTES,
+            _ => borsh::object_length(self).unwrap_or(0).max(MIN_BYTES),
+        }
     }
 
     pub fn is_vote(&self) -> bool {

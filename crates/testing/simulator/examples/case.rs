@@ -25,10 +25,16 @@ struct Arguments {
     /// Also print the p99 of the requests of each second.
     #[arg(long)]
     by_second: bool,
+    /// Print the log of every replica.
+    #[arg(long)]
+    trace: bool,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if arguments.trace {
+        silverbrook_simulator::print_replica_logs();
+    }
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seeds);
     let runs = arguments.cases.iter().flat_map(|&case| seeds.clone().map(move |seed| (case, seed)));
     let failures = runs.par_bridge().filter(|&(case, seed)| !run_case(&arguments, case, seed));

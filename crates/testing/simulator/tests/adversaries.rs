@@ -49,7 +49,7 @@ fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {
 fn each_fault_of_a_leader_draws_the_complaint_of_its_rule() {
     let cases = [
         (Kind::Replay, "", ComplaintReason::Unusable),
-        (Kind::Colluding, "request_delay_ms=1500", ComplaintReason::FinalityTimeout),
+        (Kind::Colluding, "request_delay_ms=1500", ComplaintReason::OverdueReport),
         (Kind::Colluding, "certificate_delay_ms=500", ComplaintReason::SlowFinality),
     ];
     for (kind, parameters, expected) in cases {
@@ -145,12 +145,12 @@ fn cold_replacement_prover_stays_off_the_critical_path() {
 #[test]
 #[ignore = "known failure: exceeds its bound"]
 fn validator_that_is_needed_for_a_quorum_catches_up_past_silent_peers() {
-    // The run fails on a stall of 5 s. The returning validator has 200 heights to fetch.
+    // The run fails on a stall of 5 s. The returning validator has 400 heights to fetch.
     let mut scenario = Scenario::new(0, 7).with_adversaries(Kind::Withhold, 22_000);
     let is_honest = |index: &usize| scenario.adversaries.iter().all(|it| it.machine != *index);
     let machine = (0..7).find(is_honest).unwrap();
     scenario.faults = vec![(2000, Fault::Crash(machine)), (22_000, Fault::Restart(machine))];
-    scenario.workload.end_ms = 25_000;
+    (scenario.workload.end_ms, scenario.proof_retention) = (25_000, 512);
     let report = run_scenario(&scenario).unwrap();
     assert!(report.state_sync_count == 0 && report.get_percentile_ms(100) < 5000, "{report}");
 }

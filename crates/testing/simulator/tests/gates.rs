@@ -108,7 +108,6 @@ fn four_hundred_validators_with_small_leaders_pass_the_gates() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn backlog_of_a_stall_of_three_seconds_drains_in_two() {
     let options = CaseOptions { duration: 15, ..create_small_ledger() };
     check_runs(&[Case::Stall], scale_count(4), |case, seed| {

@@ -14,7 +14,8 @@ use crate::settings::{MAX_CLAIMED_THREADS, Profile};
 const OVERHEAD_MS: f64 = 50.0;
 /// The assumed time for a cold prover to copy the state.
 const COLD_START_MS: f64 = 500.0;
-/// An assignment is late after this multiple of its predicted time.
+/// An assignment is late after this multiple of its predicted time, or a quarter of the leader
+/// timeout after that time.
 const LATE_FACTOR: f64 = 2.0;
 /// Batches are sized for the prover of this rank, so that enough provers can share the load.
 const SIZING_RANK: usize = 8;
@@ -25,8 +26,8 @@ const IDLE_PROVERS_PER_ASSIGNMENT: usize = 8;
 const MAX_ATTEMPT_WIDTH: usize = 16;
 /// A prover's slowdown falls by 1 in this time, so that each is tried again.
 const SLOWDOWN_DECAY_MS: f64 = 60_000.0;
-/// Added to the slowdown of a prover that never answers.
-const TIMEOUT_PENALTY: f64 = 10.0;
+/// Each assignment in a row without an answer keeps its prover unused this many times longer.
+const TIMEOUT_BACKOFF_FACTOR: u64 = 16;
 
 pub struct ProverScheduler {
     provers: BTreeMap<ValidatorIndex, Prover>,
@@ -53,6 +54,8 @@ struct Prover {
     slowdown: Option<(f64, u64)>,
     /// Whether the leader has verified a proof of it, and it has not been late since.
     is_trusted: bool,
+    /// Consecutive assignments without an answer.
+    timeout_count: u32,
     /// Orders provers with equal predictions. It is private and random.
     tie_break: u32,
     assigned_ms: Option<u64>,
@@ -123,15 +126,26 @@ impl ProverScheduler {
         expected_work_ms: u64,
     ) -> Option<u64> {
         self.rank_idle_provers(now, limits, expected_work_ms).first()?;
-        let max_work_ms = limits.leader_timeout_ms / 2;
-        let usable = self.provers.iter().filter(|(index, _)| limits.peers.contains(**index));
-        let mut work_limits_ms: Vec<_> = usable
-            .filter(|(_, prover)| prover.is_warm)
-            .map(|(_, prover)| prover.compute_work_limit_ms(now, limits.leader_timeout_ms))
-            .collect();
-        work_limits_ms.sort_unstable_by_key(|&limit_ms| std::cmp::Reverse(limit_ms));
-        let limit_ms = work_limits_ms.into_iter().take(self.sizing_rank).next_back().unwrap_or(0);
-        Some(limit_ms.max(MIN_WORK_LIMIT_MS).min(max_work_ms))
+        let usable = self
+            .provers
+            .iter()
+            .filter(|(index, prover)| prover.is_warm && limits.peers.contains(**index));
+        let mut provers: Vec<_> = usable.map(|(_, prover)| prover).collect();
+        provers.sort_by(|left, right| right.get_speed(now).total_cmp(&left.get_speed(now)));
+        // Fewer provers set the size if they are trusted, and do more than the full number can.
+        let trusted =
+            provers.iter().filter(|prover| prover.is_trusted).zip(1..self.sizing_rank).skip(1);
+        let last = provers.iter().take(self.sizing_rank).next_back().zip(Some(self.sizing_rank));
+        let get_capacity = |&(prover, count): &(&&Prover, usize)| {
+            (1000.0 * count as f64 * prover.get_speed(now)) as u64
+        };
+        let limit_ms = trusted.chain(last).max_by_key(get_capacity).map_or(0, |(prover, count)| {
+            // A request waits for one of them to become idle, so fewer get smaller batches.
+            let share = if count < self.sizing_rank { count } else { SIZING_RANK };
+            let max_ms = limits.leader_timeout_ms / 2 * share as u64 / SIZING_RANK as u64;
+            prover.compute_work_limit_ms(now, limits.leader_timeout_ms).min(max_ms)
+        });
+        Some(limit_ms.max(MIN_WORK_LIMIT_MS).min(limits.leader_timeout_ms / 2))
     }
 
     /// Rule V3: the provers that are to start now. `unproved` lists the batches without a proof and
@@ -151,6 +165,7 @@ impl ProverScheduler {
             if earlier.iter().any(is_timely) {
                 continue;
             }
+            let is_retry = !earlier.is_empty();
             let mut chosen = self.rank_idle_provers(now, limits, work_ms);
             if chosen.is_empty() {
                 break;
@@ -163,10 +178,20 @@ impl ProverScheduler {
             {
                 chosen[..=position].rotate_right(1);
                 width = 2;
+            } else if width > 1 && (is_retry || self.iterate_trusted().next().is_none()) {
+                // False claims may fill the top of the ranking.
+                chosen = (0..width)
+                    .map(|step| chosen[step * (chosen.len() - 1) / (width - 1)])
+                    .collect();
             }
             chosen.truncate(width);
             for &index in &chosen {
-                let late_ms = self.provers.entry(index).or_default().assign(now, id, work_ms);
+                let late_ms = self.provers.entry(index).or_default().assign(
+                    now,
+                    id,
+                    work_ms,
+                    limits.leader_timeout_ms,
+                );
                 self.attempts.entry(id).or_default().push((index, late_ms));
             }
             assignments.push((chosen, id));
@@ -203,6 +228,7 @@ impl ProverScheduler {
         let Some(prover) = self.provers.get_mut(&sender) else { return };
         let Some(assignment) = prover.assignment.take_if(is_answered) else { return };
         prover.is_trusted &= now.monotonic_ms < assignment.late_ms;
+        prover.timeout_count = 0;
         if !assignment.is_cold {
             prover.add_sample(now, assignment.work_ms);
         }
@@ -235,7 +261,11 @@ impl ProverScheduler {
             }
         }
         ranked.sort_unstable();
-        let reference = ranked.iter().take(self.sizing_rank).next_back();
+        let mut best = ranked.iter().take(self.sizing_rank);
+        let reference = best
+            .clone()
+            .find(|(_, _, index, _)| self.provers[index].is_trusted)
+            .or(best.next_back());
         let reference_ms = reference.map_or(0, |&(predicted_ms, ..)| predicted_ms);
         let max_ms = (limits.leader_timeout_ms / 3 + work_ms).max(reference_ms * 3 / 2);
         ranked.retain(|&(predicted_ms, .., is_idle)| is_idle && predicted_ms <= max_ms);
@@ -255,6 +285,10 @@ impl Prover {
         f64::from(MAX_CLAIMED_THREADS) / f64::from(self.thread_count)
     }
 
+    fn get_speed(&self, now: Time) -> f64 {
+        1.0 / (self.get_slowdown(now) * self.get_slope())
+    }
+
     fn get_nominal_ms(&self, work_ms: u64) -> f64 {
         OVERHEAD_MS + self.get_slope() * work_ms as f64
     }
@@ -272,8 +306,11 @@ impl Prover {
     }
 
     /// Returns the time at which the assignment is late.
-    fn assign(&mut self, now: Time, id: BatchId, work_ms: u64) -> u64 {
-        let late_ms = now.monotonic_ms + (LATE_FACTOR * self.predict_ms(now, work_ms)) as u64;
+    fn assign(&mut self, now: Time, id: BatchId, work_ms: u64, leader_timeout_ms: u64) -> u64 {
+        let predicted_ms = self.predict_ms(now, work_ms);
+        let allowed_ms =
+            (LATE_FACTOR * predicted_ms).min(predicted_ms + leader_timeout_ms as f64 / 4.0);
+        let late_ms = now.monotonic_ms + allowed_ms as u64;
         self.assigned_ms = Some(now.monotonic_ms);
         self.assignment =
             Some(Assignment { id, work_ms, late_ms, is_cold: !self.is_warm, is_withdrawn: false });
@@ -281,9 +318,14 @@ impl Prover {
     }
 
     fn expire_assignment(&mut self, now: Time, min_timeout_ms: u64) {
-        if self.assignment.take_if(|running| now.since(running.late_ms) > min_timeout_ms).is_some()
+        let timeout_ms = TIMEOUT_BACKOFF_FACTOR
+            .saturating_pow(self.timeout_count)
+            .saturating_mul(min_timeout_ms);
+        if let Some(expired) =
+            self.assignment.take_if(|running| now.since(running.late_ms) > timeout_ms)
         {
-            self.slowdown = Some((self.get_slowdown(now) + TIMEOUT_PENALTY, now.monotonic_ms));
+            self.add_sample(now, expired.work_ms);
+            self.timeout_count += 1;
             self.is_trusted = false;
         }
     }

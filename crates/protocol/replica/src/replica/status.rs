@@ -79,7 +79,7 @@ impl Replica {
 
     /// Rule V1: whether this validator keeps its prover warm.
     pub fn is_in_prover_pool(&self) -> bool {
-        self.is_ready() && self.gossip.is_in_prover_pool()
+        self.can_prove() && self.gossip.is_in_prover_pool()
     }
 
     pub fn get_leader(&self) -> ValidatorIndex {
@@ -93,6 +93,11 @@ impl Replica {
 
     pub fn peers(&self) -> &PeerTable {
         &self.shared.peers
+    }
+
+    /// Weaker than readiness, because a certified height that has lost its proof needs a new one.
+    pub(super) fn can_prove(&self) -> bool {
+        self.boot_height.is_some_and(|height| self.shared.batches.get_tip().height >= height)
     }
 
     fn count_pending_operations(&self) -> usize {

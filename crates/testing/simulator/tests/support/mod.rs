@@ -1,4 +1,5 @@
-//! What the tests of attacks share. `FUZZ_FACTOR` multiplies every number of seeds.
+//! What the tests of attacks share. `FUZZ_FACTOR` multiplies every number of seeds, and
+//! `TRACE_SEED` prints the replicas' logs of one seed instead.
 
 use rayon::prelude::*;
 use silverbrook_fuzz::scale_count;
@@ -19,6 +20,11 @@ pub fn check_seeds(
         println!("{description}");
         (!has_passed).then_some(description)
     };
+    if let Ok(seed) = std::env::var("TRACE_SEED") {
+        silverbrook_simulator::print_replica_logs();
+        find_failure(seed.parse().expect("TRACE_SEED is a number"));
+        return;
+    }
     let seed_count = scale_count(seed_count);
     let failures: Vec<_> = (0..seed_count).into_par_iter().filter_map(find_failure).collect();
     assert!(
