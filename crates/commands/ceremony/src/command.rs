@@ -1,12 +1,12 @@
 //! `genesis`: the launch ceremony. No member sees another's secret, and each computes the root itself.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use indicatif::HumanBytes;
 use itertools::Itertools;
 use serde_json::json;
-use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_cli_support::files::{print_json, read_json, write_json};
+use silverbrook_cli_support::error::{InputContext, ensure_input};
+use silverbrook_cli_support::files::{list_json_files, print_json, read_json, write_json};
 use silverbrook_cli_support::genesis_directory::GenesisDirectory;
 use silverbrook_cli_support::keys::{
     ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, load_or_generate_key,
@@ -116,7 +116,7 @@ impl ContributeArguments {
         )
         .with_admin_signature(&admin_key);
         contribution.verify()?;
-        FirstStartMarker::new(&dir).add_declaration(&contribution.declaration)?;
+        FirstStartMarker::new(&dir).add_launch(launch_nonce)?;
         write_json(&path, &contribution)?;
         tracing::info!(
             "publish {}; back up the three key files, keep them secret, and move {ADMIN_KEY_FILE} offline",
@@ -130,7 +130,7 @@ impl ContributeArguments {
 
 impl AssembleArguments {
     fn run(self) -> anyhow::Result<()> {
-        let paths = self.contributions.iter().map(|path| list_contribution_files(path));
+        let paths = self.contributions.iter().map(|path| list_json_files(path));
         let paths: Vec<_> = paths.flatten_ok().try_collect()?;
         let contributions =
             check_contributions(paths.iter().map(|path| read_json(path)).try_collect()?)?;
@@ -176,14 +176,4 @@ impl AssembleArguments {
             "account_quotas": genesis.get_quotas(),
         }))
     }
-}
-
-fn list_contribution_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
-    if !path.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    let entries = path.read_dir().blame_input(path.display())?.map_ok(|entry| entry.path());
-    let files =
-        entries.filter_ok(|file| file.extension().is_some_and(|extension| extension == "json"));
-    files.collect::<Result<_, _>>().blame_input(path.display())
 }

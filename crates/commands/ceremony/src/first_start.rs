@@ -4,12 +4,11 @@ use std::path::{Path, PathBuf};
 
 use silverbrook_cli_support::error::{InputError, ensure_input};
 use silverbrook_cli_support::files::{read_file, sync_parent, write_file};
-
-use crate::contribution::Declaration;
+use silverbrook_types::Digest;
 
 const MARKER_FILE: &str = "validator.unused";
 
-/// `genesis contribute` adds a line to the marker, and `init` deletes the file.
+/// `genesis contribute` or `change join` adds a line to the marker, and `init` deletes the file.
 pub struct FirstStartMarker(PathBuf);
 
 impl FirstStartMarker {
@@ -17,14 +16,15 @@ impl FirstStartMarker {
         Self(member_directory.join(MARKER_FILE))
     }
 
-    pub fn add_declaration(&self, declaration: &Declaration) -> anyhow::Result<()> {
-        write_file(&self.0, self.read_text()? + &format_line(declaration))
+    pub fn add_launch(&self, launch_nonce: Option<Digest>) -> anyhow::Result<()> {
+        write_file(&self.0, self.read_text()? + &format_line(launch_nonce))
     }
 
-    /// Fails if a validator may have voted under a genesis that contains `declaration`.
-    pub fn check_unused(&self, declaration: &Declaration) -> Result<(), InputError> {
+    /// Fails if a validator may have voted in that launch. A member that joins later uses the genesis root
+    /// as its `launch_nonce`.
+    pub fn check_unused(&self, launch_nonce: Option<Digest>) -> Result<(), InputError> {
         ensure_input!(
-            self.read_text()?.contains(&format_line(declaration)),
+            self.read_text()?.contains(&format_line(launch_nonce)),
             "{} is missing or is from another contribution, so this validator may have voted under \
              this genesis root. Give --recover to rejoin that ledger. To launch a new one, as after \
              a rehearsal, repeat the ceremony from `genesis contribute`, which keeps the keys and \
@@ -48,8 +48,8 @@ impl FirstStartMarker {
     }
 }
 
-fn format_line(declaration: &Declaration) -> String {
-    let scope = declaration.launch_nonce.map(|nonce| format!(" with the launch nonce {nonce}"));
+fn format_line(launch_nonce: Option<Digest>) -> String {
+    let scope = launch_nonce.map(|nonce| format!(" with the launch nonce {nonce}"));
     format!(
         "validator.key has never voted{}. `init` deletes this file.\n",
         scope.unwrap_or_default()

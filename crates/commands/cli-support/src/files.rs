@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use silverbrook_atomic_file::AtomicFile;
@@ -122,6 +123,17 @@ pub fn read_limited_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>, Input
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, InputError> {
     serde_json::from_slice(&read_file(path)?).blame_input(path.display())
+}
+
+/// `path`, or the `*.json` files in it if it is a directory.
+pub fn list_json_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let entries = path.read_dir().blame_input(path.display())?.map_ok(|entry| entry.path());
+    let files =
+        entries.filter_ok(|file| file.extension().is_some_and(|extension| extension == "json"));
+    files.collect::<Result<_, _>>().blame_input(path.display())
 }
 
 /// Prints a command's result as one line of standard output.

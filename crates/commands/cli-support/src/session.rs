@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use silverbrook_client::{Client, Endpoint, HistoryReader, RequestSigner};
 use silverbrook_types::{
-    AccountId, EpochHistory, EpochState, FormatVersion, GenesisDescriptor, Height, MemberIndex,
-    TransferKey, ValidatorIndex,
+    AccountId, Epoch, EpochHistory, EpochState, FormatVersion, GenesisDescriptor, Height,
+    MemberIndex, TransferKey, ValidatorIndex,
 };
 
 use crate::cluster_directory::{ClusterDirectory, ClusterManifest};
@@ -193,7 +193,10 @@ impl Session {
     /// `member`, by default the one whose transfer key the profile names.
     pub fn resolve_member(&self, member: Option<MemberIndex>) -> Result<MemberIndex, InputError> {
         let Some(member) = member else {
-            return Ok(self.load_signer(None)?.member());
+            return self
+                .load_signer(None)
+                .map(|signer| signer.member())
+                .or_else(|error| self.find_former_member().ok_or(error));
         };
         let count = self.fetch_latest_epoch().members.member_count();
         ensure_input!(
@@ -202,6 +205,32 @@ impl Session {
             count - 1
         );
         Ok(member)
+    }
+
+    /// The directory with the keys of `member`, if they are on this machine.
+    pub fn get_member_directory(&self, member: MemberIndex) -> PathBuf {
+        match &self.keys {
+            KeySource::Cluster(directory) => directory.get_member_path(member.0, ""),
+            KeySource::Profile(_) => self.state_directory.clone(),
+        }
+    }
+
+    pub fn get_transfer_key_path(&self, member: MemberIndex) -> PathBuf {
+        match &self.keys {
+            KeySource::Profile(Some(path)) => path.clone(),
+            _ => self.get_member_directory(member).join(TRANSFER_KEY_FILE),
+        }
+    }
+
+    /// The member whose retired or revoked transfer key the profile names.
+    fn find_former_member(&self) -> Option<MemberIndex> {
+        let KeySource::Profile(Some(path)) = &self.keys else { return None };
+        let key = TransferKey::from_seed(&read_key_file(path, KeyKind::Transfer).ok()?);
+        let mut epochs = (0..).map_while(|epoch| self.client.epochs().get_epoch(Epoch(epoch)).ok());
+        let public_key = Some(key.get_public_key());
+        epochs.find_map(|state| {
+            state.descriptor.find_member(|record| record.transfer_key == public_key)
+        })
     }
 
     /// Loads the key of `member`. A profile has only its own, which is also its default.

@@ -39,6 +39,10 @@ pub const HEADERS: &str = "/v1/headers";
 pub const HISTORY_PATH: &str = "/v1/history-path";
 /// `GET` with `from_epoch`. Returns the Borsh `EpochPage` that starts with that epoch's seal.
 pub const EPOCHS: &str = "/v1/epochs";
+/// `POST` a Borsh `ApprovedChange`, with `WaitQuery`. Returns nothing, once an epoch ends or the wait does.
+pub const CHANGES: &str = "/v1/changes";
+/// `GET`. Returns the name and standing of each member, as JSON.
+pub const MEMBERS: &str = "/v1/members";
 /// `GET`. Returns the JSON `GenesisDescriptor`.
 pub const GENESIS: &str = "/v1/genesis";
 /// `GET` with `ReadQuery`. Returns the bytes of an audit bundle.

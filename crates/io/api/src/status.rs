@@ -20,6 +20,12 @@ pub struct NodeStatus {
     pub genesis_root: GenesisRoot,
     #[schema(value_type = u16)]
     pub validator: ValidatorIndex,
+    /// The latest epoch that the validator knows.
+    #[serde(default)]
+    pub epoch: u32,
+    /// The latest version of the ledger rules that its release implements.
+    #[serde(default)]
+    pub max_rules_version: u16,
     /// `booting`, `recovering` or `active`. Recovery ends once the history has no gap.
     pub phase: String,
     /// Whether the validator serves reads and accepts requests.

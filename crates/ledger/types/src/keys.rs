@@ -231,7 +231,7 @@ impl RequestScheme for EpochKeys {
     ) -> Vec<Result<(), ChangeError>> {
         let mut descriptor = (*self.descriptor).clone();
         let check_change = |change: &ApprovedChange| {
-            if change.find_restart().is_some() {
+            if change.proposal.find_restart().is_some() {
                 return Err(ChangeError::Restart);
             }
             let next = descriptor.apply_proposal(&change.proposal, now_ms)?;

@@ -4,6 +4,10 @@
 pub const FORMAT_VERSION: u16 = 1;
 /// Version of the ledger rules.
 pub const RULES_VERSION: u16 = 1;
+/// Rules that only a test build of the validator accepts, to test the switch to a later version.
+pub const TEST_RULES_VERSION: u16 = 1000;
+/// Their only difference, in place of `MAX_REQUEST_OPERATIONS`.
+pub const TEST_RULES_REQUEST_OPERATIONS: usize = 2;
 /// The `proof_parameters` of circuit 1.
 pub const CIRCUIT_1_PARAMETERS: crate::Digest = crate::Digest([
     0xa0, 0xf0, 0x88, 0x75, 0x54, 0xe3, 0x52, 0xec, 0xbd, 0xf9, 0x75, 0x6f, 0x32, 0x3b, 0x6a, 0xec,

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use crate::keys::EpochKeys;
-use crate::limits::MIN_EPOCH_MS;
+use crate::limits::{
+    MAX_REQUEST_OPERATIONS, MIN_EPOCH_MS, RULES_VERSION, TEST_RULES_REQUEST_OPERATIONS,
+    TEST_RULES_VERSION,
+};
 use crate::{
     ApprovedChange, ChangeError, Epoch, EpochDescriptor, FinalityHeader, GenesisDescriptor,
     GenesisRoot, LedgerId, MemberIndex, RequestScheme, Seal, SealError,
@@ -17,6 +20,7 @@ pub struct MemberRegistry {
     /// The timestamp of the previous epoch's last height.
     start_ms: u64,
     member_count: usize,
+    pub(crate) rules_version: u16,
     scheme: Arc<dyn RequestScheme>,
 }
 
@@ -33,7 +37,14 @@ impl MemberRegistry {
         member_count: usize,
         scheme: Arc<dyn RequestScheme>,
     ) -> Self {
-        Self { ledger, epoch: Epoch(0), start_ms: 0, member_count, scheme }
+        Self {
+            ledger,
+            epoch: Epoch(0),
+            start_ms: 0,
+            member_count,
+            rules_version: RULES_VERSION,
+            scheme,
+        }
     }
 
     /// The members of the next epoch, which follows `last_header`.
@@ -44,7 +55,7 @@ impl MemberRegistry {
         scheme: Arc<dyn RequestScheme>,
     ) -> Self {
         let (epoch, start_ms) = (self.epoch.next(), last_header.timestamp_ms);
-        Self { ledger: self.ledger, epoch, start_ms, member_count, scheme }
+        Self { epoch, start_ms, member_count, scheme, ..*self }
     }
 
     pub fn genesis_root(&self) -> GenesisRoot {
@@ -61,6 +72,13 @@ impl MemberRegistry {
 
     pub fn member_count(&self) -> usize {
         self.member_count
+    }
+
+    pub fn get_max_request_operations(&self) -> usize {
+        match self.rules_version {
+            TEST_RULES_VERSION => TEST_RULES_REQUEST_OPERATIONS,
+            _ => MAX_REQUEST_OPERATIONS,
+        }
     }
 
     /// Whether a request of `member` that verifies in `other` also verifies here.

@@ -123,7 +123,7 @@ impl Request {
 
     /// Checks the size, the member, the links and the extension.
     pub fn check_form(&self, members: &MemberRegistry) -> Result<(), RequestError> {
-        if !(1..=MAX_REQUEST_OPERATIONS).contains(&self.operations.len()) {
+        if !(1..=members.get_max_request_operations()).contains(&self.operations.len()) {
             return Err(RequestError::OperationCount(self.operations.len()));
         }
         if self.key.member.as_usize() >= members.member_count() {

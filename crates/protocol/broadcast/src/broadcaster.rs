@@ -272,7 +272,7 @@ impl Broadcaster {
     fn check_header(&self, code: Code, header: &Signed<ShardHeader>) -> Result<(), BroadcastError> {
         let ShardHeader { topic, payload_length, relays, .. } = &header.value;
         check_length(*topic, *payload_length as usize)?;
-        let is_peer = |relay: &ValidatorIndex| relay.as_usize() < self.committee.size();
+        let is_peer = |relay: &ValidatorIndex| self.committee.contains(*relay);
         if relays.len() != code.shard_count
             || !relays.is_sorted_by(|left, right| left < right)
             || !relays.iter().all(|relay| is_peer(relay) && *relay != header.signer)

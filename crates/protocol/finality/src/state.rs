@@ -101,6 +101,16 @@ impl Finality {
         }
     }
 
+    /// The state of the next epoch, once this one is sealed.
+    pub fn create_successor(&self) -> Self {
+        Self::new(
+            self.epoch.next(),
+            (*self.tip).clone(),
+            self.tip_history.clone(),
+            self.owners.clone(),
+        )
+    }
+
     /// The header of the last finalized height.
     pub fn tip(&self) -> &FinalityHeader {
         &self.tip.header

@@ -93,6 +93,19 @@ impl PeerTable {
         Some(duration_ms)
     }
 
+    /// Takes over from the previous epoch's table the bans of the validators that continue.
+    pub fn copy_bans(&mut self, previous: &Self, is_continuing: impl Fn(&ValidatorIndex) -> bool) {
+        for validator in (0..self.records.len() as u16).map(ValidatorIndex).filter(is_continuing) {
+            self.update_record(validator, |record| {
+                *record = PeerRecord {
+                    is_connected: record.is_connected,
+                    ..previous.get_record(validator)
+                };
+            });
+        }
+        self.update_next_ban_expiry();
+    }
+
     /// Takes constant time unless a ban has expired.
     pub fn remove_expired_bans(&mut self, now_ms: u64) {
         if self.next_ban_expiry_ms.is_none_or(|expiry_ms| now_ms < expiry_ms) {

@@ -8,8 +8,8 @@ use silverbrook_consensus::{Certificates, ConsensusMessage, RejoinReport};
 use silverbrook_finality::HistoryResponse;
 use silverbrook_mempool::ReportId;
 use silverbrook_types::{
-    BatchId, ChainBatch, FinalityCertificate, FinalityHeader, Height, SignedProof, SignedRequest,
-    Term, ValidatorIndex, Vote, deserialize_requests,
+    ApprovedChange, BatchId, ChainBatch, FinalityCertificate, FinalityHeader, Height, SignedProof,
+    SignedRequest, Term, ValidatorIndex, Vote, deserialize_requests,
 };
 
 use crate::Profile;
@@ -52,6 +52,8 @@ pub enum Message {
     },
     /// The leader asks for finality votes to go to these validators.
     Collectors([ValidatorIndex; 2]),
+    /// For the leader to seal.
+    Change(Arc<ApprovedChange>),
     /// Asks for an empty batch on an idle chain.
     HeartbeatRequest,
     /// The leader is waiting for a proof.
@@ -112,6 +114,7 @@ impl Message {
                 | Self::Batches(_)
                 | Self::Proof(_)
                 | Self::Forward(_)
+                | Self::Change(_)
                 | Self::Report(_)
                 | Self::WatchedReport { .. }
                 | Self::History(_)
@@ -170,6 +173,7 @@ impl Message {
             Self::Notice(_) => "notice",
             Self::Collectors(_) => "collectors",
             Self::HeartbeatRequest => "heartbeat_request",
+            Self::Change(_) => "change",
             Self::Keepalive => "keepalive",
             Self::Status { .. } => "status",
             Self::RejoinQuery { .. } => "rejoin_query",

@@ -80,14 +80,19 @@ impl Simulation<'_> {
                 self.close_links(machine, |_, peer| peer == other);
                 self.schedule_reconnect(machine, 0);
             }
+            Fault::SubmitChange => self.submit_change(),
             Fault::SetNoise(noise) => self.network.noise = noise,
             Fault::SkewClock { machine, offset_ms } => {
                 self.machines[machine].clock_offset_ms = offset_ms;
             }
             Fault::ForgeCertificate(machine) => self.forge_certificate(machine),
             Fault::InjectMessage { from, to, message } => {
-                let from = self.machines[from].context.index;
-                self.push_frame(from, to, Frame::from_message(*message));
+                let context = &self.machines[from].context;
+                self.push_frame(
+                    context.index,
+                    to,
+                    Frame::from_message(context.committee.epoch(), *message),
+                );
             }
         }
         self.update_availability();
@@ -96,6 +101,7 @@ impl Simulation<'_> {
 
     pub fn start_process(&mut self, index: usize) {
         let machine = &mut self.machines[index];
+        machine.load_epoch(self.scenario.seed);
         let replica = Replica::new(
             machine.context.clone(),
             self.scenario.config.clone(),

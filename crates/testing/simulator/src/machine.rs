@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use silverbrook_adversary::{Attack, Participant};
 use silverbrook_replica::{Context, JobResult};
-use silverbrook_types::{BatchProof, Height, Record, SignedRequest, Time, ValidatorIndex};
+use silverbrook_types::{
+    ApprovedChange, BatchProof, Epoch, Height, Record, SignedRequest, Time, ValidatorIndex,
+};
 
 use crate::aggregation::Aggregator;
 use crate::checkers::LagChecker;
@@ -50,6 +52,8 @@ pub struct Process {
     /// At the replica's last tick.
     pub leader: ValidatorIndex,
     pub paused_until_ms: u64,
+    /// When the first message of an epoch after that of `replica` arrived.
+    pub later_epoch_seen_ms: Option<u64>,
     /// The time of the earliest scheduled `Event::Wake`.
     pub wake_ms: u64,
     /// The ordering lane and the history lane of storage, which sync independently.
@@ -74,7 +78,9 @@ pub enum Input {
         is_connected: bool,
     },
     Request(Rc<SignedRequest>),
-    Job(Box<JobResult>),
+    Change(Arc<ApprovedChange>),
+    /// With the epoch of the replica that started it.
+    Job(Epoch, Box<JobResult>),
     Proof(Box<BatchProof>),
     Synced(u64),
     FinalizedSynced(Height),
@@ -121,6 +127,7 @@ impl Process {
             frames: FairInbox::new(machine_count),
             inputs: VecDeque::new(),
             paused_until_ms: 0,
+            later_epoch_seen_ms: None,
             wake_ms: u64::MAX,
             lanes: Default::default(),
             prover: Prover::default(),

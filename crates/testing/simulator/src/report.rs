@@ -66,6 +66,7 @@ pub struct Report {
     pub banned_count: usize,
     /// Times that a validator stored the flag that it is recovering.
     pub recovery_count: u64,
+    pub seal_count: u64,
     pub state_sync_count: u64,
     /// The largest heap of an honest replica when its process ended.
     pub max_replica_bytes: u64,

@@ -141,6 +141,8 @@ pub enum Fault {
         closes_links: bool,
     },
     Heal,
+    /// Submits a change to every running validator, so that the epoch ends.
+    SubmitChange,
     /// Closes one link, loses its frames in flight, and opens it again.
     ResetLink(usize, usize),
     SetNoise(Noise),

@@ -8,7 +8,7 @@ const STATEMENT_TIMEOUT_MS = 600_000;
 const MAX_PAGE_ENTRIES = 1000;
 const TOKEN_STORAGE_KEY = "access-token";
 
-// `getLedger` returns the `genesis` and the `status`, which are null before the first answer.
+// `getLedger` returns the `members` and the `status`, which are empty before the first answer.
 export function startAccountLookup(getLedger) {
   const lookUpFragment = () => {
     const text = new URLSearchParams(location.hash.slice(1)).get("account");
@@ -42,7 +42,7 @@ function fetchWithToken(path, timeoutMs = LOOKUP_TIMEOUT_MS) {
   return fetchResponse(path, token ? { Authorization: `Bearer ${encodeURI(token)}` } : {}, timeoutMs);
 }
 
-async function lookUpAccount(text, { genesis, status }) {
+async function lookUpAccount(text, { members, status }) {
   const range = status?.account_count ? `from 0 to ${status.account_count - 1}` : "from 0";
   const advice = `Account ids are whole numbers ${range}.`;
   if (!/^\d+$/.test(text) || Number(text) > MAX_ACCOUNT_ID) {
@@ -55,7 +55,7 @@ async function lookUpAccount(text, { genesis, status }) {
     const { balance, owner, height } = await (await fetchWithToken(`v1/accounts/${id}?wait_ms=0`)).json();
     const path = `v1/accounts/${id}/statement`;
     const handleError = (error) => renderFailure(output, error, status);
-    const ownerName = genesis?.members[owner].name ?? "a member";
+    const ownerName = members[owner]?.name ?? "a member";
     output.replaceChildren(createElement("strong", {}, formatCount(balance, "credit")),
       `Account ${id} of ${ownerName} (member ${owner}) at height ${formatNumber(height)} · `,
       createDownloadLink("Statement", path, `statement-${id}.json`, fetchAllPages, handleError), " · ",

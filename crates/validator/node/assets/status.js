@@ -22,7 +22,7 @@ const STAGES = {
   fsync: "Fsync", finality: "Proved to finalized", apply: "Apply",
 };
 
-let genesis = null;
+let members = [];
 let status = null;
 let stages = {};
 // Each sample has the `timeMs` of `performance.now()` at which the validator took it.
@@ -73,9 +73,9 @@ function renderHealth() {
 function renderStatus() {
   const { disk, heights } = status;
   renderChildren("validator-index", status.validator);
-  renderChildren("member-name", genesis.members[status.validator].name);
+  renderChildren("member-name", members[status.validator].name);
   renderChildren("genesis-root", status.genesis_root);
-  renderChildren("pipeline-summary", `term ${status.term} · round ${formatNumber(status.round)} · ` +
+  renderChildren("pipeline-summary", `epoch ${status.epoch} · term ${status.term} · round ${formatNumber(status.round)} · ` +
     `${formatCount(status.pending_operations, "operation")} pending`);
   renderChildren("host-summary", `Version ${status.version}${status.commit ? ` (${status.commit})` : ""} · `,
     `up ${formatDuration(status.uptime_ms)} · `,
@@ -95,7 +95,8 @@ function renderValidators() {
   const { count, quorum, voting, quorum_margin: margin, impaired } = status.validators;
   renderChildren("validator-summary", `${voting} of ${count} can vote · quorum ${quorum} · margin ${margin}`);
   const faults = new Map(impaired.map((entry) => [entry.validator, entry]));
-  const rows = genesis.members.map(({ name }, index) => {
+  const rows = members.flatMap(({ name, is_validator }, index) => {
+    if (!is_validator) return [];
     const fault = faults.get(index);
     const roles = [index === status.leader && "leader", index === status.validator && "this validator"].filter(Boolean);
     const severity = !fault ? 0 : fault.can_vote ? 1 : 2;
@@ -146,7 +147,8 @@ async function pollValidator() {
   try {
     const [newStatus, activity] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/status/activity")]);
     // Another ledger may have been started at this address.
-    if (newStatus.genesis_root !== status?.genesis_root) [genesis, samples] = [await fetchJson("v1/genesis"), []];
+    if (newStatus.genesis_root !== status?.genesis_root) samples = [];
+    if (newStatus.genesis_root !== status?.genesis_root || newStatus.epoch !== status.epoch) members = await fetchJson("v1/members");
     [status, answeredAtMs, lastError] = [newStatus, performance.now(), null];
     mergeSamples(activity);
     renderStatus();
@@ -168,4 +170,4 @@ function renderTimeDependentParts() {
 setInterval(renderTimeDependentParts, POLL_INTERVAL_MS);
 addEventListener("resize", renderCharts);
 await pollValidator();
-startAccountLookup(() => ({ genesis, status }));
+startAccountLookup(() => ({ members, status }));

@@ -78,7 +78,7 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
             }
         }
         if !submissions.is_empty() {
-            handles.driver.send(Input::Requests(submissions));
+            handles.driver.send(Input::Requests(members.clone(), submissions));
         }
         if !is_full {
             std::thread::sleep(GROUP_INTERVAL);

@@ -1,22 +1,30 @@
 //! The replica thread: feeds inputs to the replica and routes its outputs.
 
+mod epochs;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use rayon::ThreadPool;
 use silverbrook_network::{Event, Inbox, Lane, Network};
-use silverbrook_replica::{Context, Evidence, HistoryResponse, Message, Output, Replica, Time};
+use silverbrook_replica::{
+    Context, Evidence, HistoryResponse, Message, Output, Replica, SubmitError, Time,
+};
 use silverbrook_storage::{Storage, StorageError};
-use silverbrook_types::{FinalizedBatch, Height, Record, ValidatorIndex, encode};
+use silverbrook_types::{Epoch, FinalizedBatch, Height, Record, ValidatorIndex, encode};
 use tokio::sync::{broadcast, watch};
 
+use self::epochs::{ChainView, rebuild_replica};
+pub(crate) use self::epochs::{NextReplica, run_replicas};
+use crate::NodeError;
 #[cfg(feature = "adversary")]
 use crate::adversary::{self, Kind, Participant, wrap_replica};
 use crate::aggregation::AggregationHandle;
 use crate::clock::get_time;
 use crate::driver_handle::{DriverChannels, DriverHandle, Input, Watermark};
-use crate::finalized::{FinalizedEvent, FinalizedHead, get_finalized_head};
+use crate::epochs::{Membership, ReplicaFactory};
+use crate::finalized::{FinalizedEvent, FinalizedHead};
 use crate::metrics::Metrics;
 use crate::proving::{ProverCommand, ProverHandle};
 use crate::receipts::Receipts;
@@ -25,7 +33,6 @@ use crate::state_sync::StateSyncHandle;
 use crate::status::ReplicaView;
 use crate::storage_writer::StorageWriter;
 use crate::supervisor::Supervisor;
-use crate::{NodeConfig, NodeError};
 
 /// Timers run after at most this many peer messages.
 const MAX_BURST_EVENTS: usize = 256;
@@ -36,7 +43,8 @@ const SHARD_TIMEOUT: Duration = Duration::from_millis(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Handles {
-    pub config: Arc<NodeConfig>,
+    pub factory: ReplicaFactory,
+    pub membership: Arc<Membership>,
     pub supervisor: Supervisor,
     pub metrics: Arc<Metrics>,
     pub storage: Storage,
@@ -60,37 +68,67 @@ pub(crate) struct Workers {
     pub runtime: tokio::runtime::Handle,
 }
 
-pub(crate) struct Driver {
-    handles: Arc<Handles>,
+/// Drives one replica.
+struct Driver<'a> {
+    handles: &'a Arc<Handles>,
     context: Context,
-    workers: Workers,
+    workers: &'a Workers,
+    chain: &'a mut ChainView,
     replica: Participant,
-    /// Counts rebuilds, so that a result for an earlier replica is dropped.
+    /// Counts replicas, so that a result for an earlier one is dropped.
     generation: u64,
     stage_timer: StageTimer,
+    /// Since when the epoch chain has had the seal of this replica's epoch.
+    seal_known_since: Option<Instant>,
+    needs_rebuild: bool,
 }
 
-impl Driver {
-    pub fn new(
-        handles: Arc<Handles>,
-        context: Context,
-        workers: Workers,
-        replica: Replica,
+impl<'a> Driver<'a> {
+    fn new(
+        handles: &'a Arc<Handles>,
+        workers: &'a Workers,
+        chain: &'a mut ChainView,
+        (replica, context): (Replica, Context),
+        generation: u64,
     ) -> Self {
-        let stage_timer = StageTimer::default();
-        let replica = wrap_replica(replica, &context);
-        Self { handles, context, workers, replica, generation: 0, stage_timer }
+        let mut replica = wrap_replica(replica, &context);
+        for peer in handles.network.list_connected_peers() {
+            if !replica.peers().is_connected(peer) {
+                replica.handle_link(get_time(handles.started_at), peer, true);
+            }
+        }
+        let (stage_timer, seal_known_since, needs_rebuild) = Default::default();
+        Self {
+            handles,
+            context,
+            workers,
+            chain,
+            replica,
+            generation,
+            stage_timer,
+            seal_known_since,
+            needs_rebuild,
+        }
     }
 
-    pub fn run(mut self, channels: &DriverChannels, mut inbox: Inbox) -> Result<(), NodeError> {
+    fn run(
+        mut self,
+        channels: &DriverChannels,
+        inbox: &mut Inbox,
+    ) -> Result<NextReplica, NodeError> {
         let DriverChannels { inputs, wakeups, waker } = channels;
-        let handles = self.handles.clone();
+        let handles = self.handles;
         let mut next_status = Instant::now();
         while !handles.supervisor.is_stopping() {
             for input in inputs.try_iter().take(inputs.len()) {
-                self.handle_input(input)?;
+                self.handle_input(input);
             }
             self.route_outputs()?;
+            if self.needs_rebuild {
+                return rebuild_replica(handles, self.workers);
+            } else if let Some(next) = self.follow_chain()? {
+                return Ok(next);
+            }
             #[cfg(feature = "adversary")]
             let is_reading = !adversary::is_active(Kind::StopReading, self.context.index);
             #[cfg(not(feature = "adversary"))]
@@ -138,20 +176,32 @@ impl Driver {
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn get_time(&self) -> Time {
         get_time(self.handles.started_at)
     }
 
-    fn handle_input(&mut self, input: Input) -> Result<(), NodeError> {
+    fn handle_input(&mut self, input: Input) {
         let now = self.get_time();
         match input {
-            Input::Requests(submissions) => {
+            Input::Requests(members, submissions) => {
                 for submission in submissions {
-                    submission.submit(|request| self.replica.handle_request(now, request));
+                    submission.submit(|request| {
+                        match self
+                            .context
+                            .members
+                            .has_same_key(&members, request.request.key.member)
+                        {
+                            true => self.replica.handle_request(now, request),
+                            false => Err(SubmitError::NotReady),
+                        }
+                    });
                 }
+            }
+            Input::Change(epoch, change) if epoch == self.replica.epoch() => {
+                self.replica.handle_change(now, change)
             }
             Input::JobResult { generation, result } if generation == self.generation => {
                 self.replica.handle_job_result(now, *result);
@@ -162,25 +212,30 @@ impl Driver {
                     Watermark::History(height) => self.replica.handle_finalized_synced(now, height),
                 }
             }
-            Input::JobResult { .. } | Input::Synced { .. } => {}
+            Input::Change(..) | Input::JobResult { .. } | Input::Synced { .. } => {}
             Input::Proof(proof) => self.replica.handle_proof(now, *proof),
-            Input::Rebuild => self.rebuild_replica()?,
+            Input::Rebuild => self.needs_rebuild = true,
             Input::Offender(peer) => self.replica.handle_malformed(now, peer),
         }
-        Ok(())
     }
 
     /// Returns whether `event` is part of a broadcast.
     fn handle_network_event(&mut self, event: Event) -> bool {
         let now = self.get_time();
         match event {
+            _ if !self.chain.admit_event(self.handles, &event) => {}
             Event::Link { peer, is_connected } => self.replica.handle_link(now, peer, is_connected),
-            Event::Frame { from, frame } => match borsh::from_slice::<Message>(&frame) {
-                Ok(message) => {
+            Event::Frame { from, frame } => match borsh::from_slice::<(Epoch, Message)>(&frame) {
+                Ok((epoch, message)) => {
                     let metrics = &self.handles.metrics;
                     metrics.record_messages("received", message.get_name(), 1, frame.len());
                     let is_broadcast = matches!(message, Message::Broadcast(_));
-                    self.replica.handle_message(now, from, message);
+                    if epoch > self.chain.latest_epoch() {
+                        self.handles.membership.suggest_peer(from);
+                    }
+                    if let Some(message) = self.replica.admit_message(now, from, epoch, message) {
+                        self.replica.handle_message(now, from, message);
+                    }
                     return is_broadcast;
                 }
                 Err(error) => {
@@ -192,35 +247,12 @@ impl Driver {
         false
     }
 
-    /// Replaces the replica with one built from storage, as a restart would.
-    fn rebuild_replica(&mut self) -> Result<(), NodeError> {
-        self.route_outputs()?;
-        let handles = &self.handles;
-        handles.replica_view.write().ready_height = None;
-        self.workers.writer.flush(&handles.supervisor);
-        if handles.supervisor.is_stopping() {
-            return Ok(());
-        }
-        let recovered = handles.storage.recover()?.state;
-        let head = get_finalized_head(&recovered);
-        let (config, now) = (handles.config.replica.clone(), self.get_time());
-        let replica = Replica::new(self.context.clone(), config, recovered, rand::random(), now)?;
-        self.replica = wrap_replica(replica, &self.context);
-        self.generation += 1;
-        for peer in handles.network.list_connected_peers() {
-            self.replica.handle_link(now, peer, true);
-        }
-        handles.finalized_head.send_replace(head);
-        handles.finalized_events.send(FinalizedEvent::Synced).ok();
-        tracing::info!(height = %head.height, "rebuilt the replica from storage");
-        Ok(())
-    }
-
     fn route_outputs(&mut self) -> Result<(), NodeError> {
         while let Some(output) = self.replica.poll_output() {
-            let (handles, generation) = (&self.handles, self.generation);
+            let (handles, generation, epoch) =
+                (self.handles, self.generation, self.replica.epoch());
             match output {
-                Output::Send { to, message } => send_message(handles, &to, &message),
+                Output::Send { to, message } => send_message(handles, epoch, &to, &message),
                 Output::Store { sequence, record } => self.store_record(sequence, record),
                 Output::Job(job) => {
                     let (handles, context) = (handles.clone(), self.context.clone());
@@ -241,17 +273,17 @@ impl Driver {
                 }
                 Output::WarmUpProver => self.workers.prover.send(ProverCommand::WarmUp),
                 Output::CancelProof(id) => self.workers.prover.send(ProverCommand::Cancel(id)),
-                Output::Finalized(batch) => self.publish_finalized(batch),
+                Output::Finalized(batch) => self.publish_finalized(batch)?,
                 Output::ServeHistory { to, height } => {
                     self.spawn_disk_task(move |handles| {
-                        serve_history(handles, to, height);
+                        serve_history(handles, epoch, to, height);
                         Ok(())
                     });
                 }
                 Output::Complaint(reason) => handles.metrics.record_complaint(reason),
                 Output::NeedStateSync => self.workers.state_sync.request_sync(),
                 Output::Evidence(evidence) => {
-                    self.spawn_disk_task(move |handles| store_evidence(handles, &evidence));
+                    self.spawn_disk_task(move |handles| store_evidence(handles, epoch, &evidence));
                 }
                 Output::Mute { peer, duration_ms } => {
                     handles.network.mute_peer(peer, Duration::from_millis(duration_ms));
@@ -267,8 +299,13 @@ impl Driver {
         self.workers.writer.write(self.generation, sequence, record);
     }
 
-    fn publish_finalized(&mut self, batch: Arc<FinalizedBatch>) {
-        let Handles { metrics, finalized_head, finalized_events, .. } = &*self.handles;
+    fn publish_finalized(&mut self, batch: Arc<FinalizedBatch>) -> Result<(), NodeError> {
+        let Handles { metrics, finalized_head, finalized_events, membership, .. } = &**self.handles;
+        if let Some(seal) = batch.get_certified_seal() {
+            membership
+                .append_seals(&[seal])
+                .map_err(|error| NodeError::Halted(error.to_string()))?;
+        }
         let (height, timestamp_ms) = (batch.header().height, batch.header().timestamp_ms);
         tracing::debug!(%height, operations = batch.outcomes.len(), "finalized");
         metrics.finalized_batches.inc();
@@ -277,6 +314,7 @@ impl Driver {
         finalized_head.send_replace(FinalizedHead { height, timestamp_ms });
         finalized_events.send(FinalizedEvent::Batch { batch: batch.clone(), ordered_at }).ok();
         self.workers.prover.send(ProverCommand::Finalized(batch));
+        Ok(())
     }
 
     fn publish_status(&mut self) {
@@ -309,15 +347,15 @@ fn wrap_replica(replica: Replica, _: &Context) -> Participant {
     replica
 }
 
-fn send_message(handles: &Handles, to: &[ValidatorIndex], message: &Message) {
-    let frame = encode(message);
+fn send_message(handles: &Handles, epoch: Epoch, to: &[ValidatorIndex], message: &Message) {
+    let frame = encode(&(epoch, message));
     handles.metrics.record_messages("sent", message.get_name(), to.len(), frame.len());
     let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Priority };
     handles.network.send(to, lane, frame.into());
 }
 
 /// A failed read does not stop the node, or a peer could keep it in a restart loop.
-fn serve_history(handles: &Handles, to: ValidatorIndex, height: Height) {
+fn serve_history(handles: &Handles, epoch: Epoch, to: ValidatorIndex, height: Height) {
     let storage = &handles.storage;
     let read_entry = || match storage.read_proof(height)? {
         Some(proof) => Ok(Some((storage.read_batch(height)?, proof))),
@@ -327,12 +365,13 @@ fn serve_history(handles: &Handles, to: ValidatorIndex, height: Height) {
         tracing::warn!(%height, %to, %error, "cannot serve a height to a peer");
         None
     });
-    send_message(handles, &[to], &Message::History(HistoryResponse { height, entry }));
+    send_message(handles, epoch, &[to], &Message::History(HistoryResponse { height, entry }));
 }
 
-fn store_evidence(handles: &Handles, evidence: &Evidence) -> Result<(), NodeError> {
+fn store_evidence(handles: &Handles, epoch: Epoch, evidence: &Evidence) -> Result<(), NodeError> {
     let offender = evidence.get_offender();
     tracing::warn!(%offender, "recorded evidence of misbehaviour");
     handles.metrics.evidence.inc();
-    Ok(handles.storage.write_evidence(offender, &encode(evidence))?)
+    let seals = handles.factory.identity.epochs.get_chain_to(epoch);
+    Ok(handles.storage.write_evidence(offender, &encode(&(evidence, seals)))?)
 }

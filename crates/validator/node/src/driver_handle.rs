@@ -7,14 +7,19 @@ use std::task::{Wake, Waker};
 use crossbeam_channel::{Receiver, Sender};
 use silverbrook_peers::PeerTable;
 use silverbrook_replica::JobResult;
-use silverbrook_types::{BatchProof, Height, ValidatorIndex};
+use silverbrook_types::{
+    ApprovedChange, BatchProof, Epoch, Height, MemberRegistry, ValidatorIndex,
+};
 use tokio::sync::watch;
 
 use crate::submission::Submission;
 
 /// Each producer bounds how many of its inputs are in flight, so the channel needs no bound.
 pub(crate) enum Input {
-    Requests(Vec<Submission>),
+    /// With the members under whose keys they were verified.
+    Requests(MemberRegistry, Vec<Submission>),
+    /// A change that is valid in this epoch.
+    Change(Epoch, Arc<ApprovedChange>),
     JobResult {
         generation: u64,
         result: Box<JobResult>,

@@ -24,6 +24,10 @@ pub enum NodeError {
          or has not been added yet, or they belong to another ledger", key_file.display()
     )]
     NotValidator { key_file: PathBuf, epoch: Epoch },
+    #[error(
+        "epoch {epoch} has rules version {actual}, but this release ends at version {max}; install a later release"
+    )]
+    RulesVersion { epoch: Epoch, actual: u16, max: u16 },
     #[error("cannot listen on {address}: {reason}")]
     Listen { address: SocketAddr, reason: io::Error },
     #[error(transparent)]

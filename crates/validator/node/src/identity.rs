@@ -44,12 +44,12 @@ impl Identity {
 }
 
 /// Epoch 0.
-pub(crate) fn read_genesis(config: &NodeConfig) -> Result<EpochHistory, NodeError> {
+pub fn read_genesis(config: &NodeConfig) -> Result<EpochHistory, NodeError> {
     let path = &config.genesis_file;
     let genesis: GenesisDescriptor = serde_json::from_slice(&read_file(path)?)
         .map_err(|error| NodeError::from_file(path, error))?;
     let (expected, epochs) = (genesis.members.len(), EpochHistory::new(genesis)?);
-    if config.peers.len() < expected {
+    if config.peers.len() != expected {
         return Err(NodeError::Config(format!(
             "peers has {} addresses, but genesis has {expected} validators; list all in genesis order",
             config.peers.len(),

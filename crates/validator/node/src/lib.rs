@@ -46,6 +46,7 @@ mod write_monitor;
 pub use config::{AccessConfig, AdvertiseConfig, ApiLimits, NodeConfig, ThreadConfig};
 pub use error::NodeError;
 pub use http::build_openapi_document;
+pub use identity::read_genesis;
 pub use key_file::{KeyKind, Seed, get_pending_key_path};
 pub use node::{Node, init_data_dir, run_node};
 pub use proof_system::verify_evidence;

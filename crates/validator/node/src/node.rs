@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 
 use silverbrook_http_server::fit_connection_limit;
 use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig};
-use silverbrook_replica::{Context, Replica};
 use silverbrook_storage::{Options, Storage};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::clock::get_time;
-use crate::epochs::{Membership, fetch_epochs_until};
+use crate::epochs::{Membership, ReplicaFactory, fetch_epochs_until};
 use crate::finalized::get_finalized_head;
 use crate::http::AccessControl;
 use crate::identity::{Identity, read_genesis, read_validator_keys};
@@ -127,18 +126,13 @@ impl Node {
         let account_count = accounts.state.account_count();
         let proof_system =
             jobs.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
-        let epoch = epochs.get_epoch_at(head.height.next());
-        let context = Context {
-            committee: epoch.committee.clone(),
-            members: epoch.members.clone(),
-            index: identity.index,
-            signer: identity.keys.clone(),
+        let config = Arc::new(config);
+        let factory = ReplicaFactory {
+            config: config.clone(),
+            identity: identity.clone(),
             proof_system: Arc::new(proof_system),
-            prover_thread_count: threads.get_prover_count().try_into().unwrap_or(u16::MAX),
         };
-        let (seed, now) = (rand::random(), get_time(started_at));
-        let replica =
-            Replica::new(context.clone(), config.replica.clone(), recovered.state, seed, now)?;
+        let replica = factory.recover_replica(get_time(started_at), recovered.state)?;
 
         let peer_runtime = build_runtime("peer", Priority::Voting, threads.get_io_count())?;
         let (api_listener, api_address) = bind_listener(config.api_listen, &api_runtime)?;
@@ -157,7 +151,7 @@ impl Node {
 
         let validator = identity.index;
         start_services(Resources {
-            config: Arc::new(config),
+            config,
             identity,
             membership,
             supervisor,
@@ -167,7 +161,7 @@ impl Node {
             accounts,
             network,
             inboxes,
-            context,
+            factory,
             replica,
             jobs,
             access: node.access.clone(),

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::NodeConfig;
 use crate::clock::get_time;
+use crate::epochs::get_max_rules_version;
 use crate::finalized::FinalizedHead;
 use crate::identity::Identity;
 use crate::metrics::Metrics;
@@ -81,12 +82,16 @@ pub(crate) fn build_status(handles: &Handles) -> NodeStatus {
     let view = handles.replica_view.read().clone();
     let status = &view.status;
     let applied = handles.read_store.get_applied_height();
+    let latest = handles.identity.epochs.get_latest();
     let mut node_status = NodeStatus {
         version: build::VERSION.into(),
         commit: build::get_commit().map(String::from),
         genesis_root: handles.identity.epochs.genesis_root(),
         validator: handles.identity.index,
-        is_ready: view.ready_height.is_some_and(|height| applied >= height),
+        epoch: latest.epoch().0,
+        max_rules_version: get_max_rules_version(),
+        is_ready: view.ready_height.is_some_and(|height| applied >= height)
+            && handles.identity.has_key_in(&latest),
         is_warming_up: view.is_warming_up,
         heights: Heights {
             ordered: status.ordered_height,

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 use silverbrook_health::ReportExchange;
 use silverbrook_network::{Inboxes, Network};
-use silverbrook_replica::{Context, Replica};
+use silverbrook_peers::PeerTable;
 use silverbrook_storage::Storage;
 use silverbrook_types::Height;
 use silverbrook_types::limits::MAX_MEMBERS;
@@ -18,9 +18,9 @@ use tokio::sync::{broadcast, watch};
 
 use crate::admission::{self, create_request_filter};
 use crate::aggregation::{self, AggregationHandle, run_aggregation};
-use crate::driver::{self, Driver, Workers};
+use crate::driver::{self, NextReplica, Workers, run_replicas};
 use crate::driver_handle::DriverHandle;
-use crate::epochs::{self, Membership, start_epoch_service};
+use crate::epochs::{self, Membership, ReplicaFactory, start_epoch_service};
 use crate::finalized::{FINALIZED_EVENT_CAPACITY, FinalizedHead};
 use crate::health::{self, HealthHandle, start_health};
 use crate::http::{self, AccessControl};
@@ -49,8 +49,8 @@ pub(crate) struct Resources {
     pub accounts: CertifiedState,
     pub network: Network,
     pub inboxes: Inboxes,
-    pub context: Context,
-    pub replica: Replica,
+    pub factory: ReplicaFactory,
+    pub replica: NextReplica,
     pub jobs: ThreadPool,
     pub access: Arc<AccessControl>,
     pub api_listener: TcpListener,
@@ -62,7 +62,9 @@ pub(crate) struct Resources {
 pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let Resources { config, identity, supervisor, metrics, storage, network, .. } = resources;
     let Resources { head, inboxes, replica, jobs, api_runtime, started_at, .. } = resources;
-    let (driver, driver_channels) = DriverHandle::new(replica.peers().clone());
+    let peers =
+        PeerTable::new(identity.index, identity.epochs.get_latest().committee.index_count());
+    let (driver, driver_channels) = DriverHandle::new(peers);
     let read_store = Arc::new(ReadStore::new(resources.accounts));
     let receipts = Arc::new(Receipts::new(identity.epochs.genesis_root()));
     let request_filter = Arc::new(RwLock::new(create_request_filter(head)));
@@ -134,7 +136,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     }))?;
 
     let handles = Arc::new(state_sync::Handles {
-        proof_system: resources.context.proof_system.clone(),
+        proof_system: resources.factory.proof_system.clone(),
         config: config.clone(),
         identity: identity.clone(),
         supervisor: supervisor.clone(),
@@ -150,7 +152,8 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let state_sync = StateSyncHandle::start(&handles, inboxes.state_sync, &resources.peer_runtime)?;
 
     let handles = Arc::new(driver::Handles {
-        config: config.clone(),
+        factory: resources.factory,
+        membership: membership.clone(),
         supervisor: supervisor.clone(),
         metrics: metrics.clone(),
         storage: storage.clone(),
@@ -164,8 +167,8 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         started_at,
     });
     let workers = Workers { writer, jobs, prover, state_sync, runtime: resources.peer_runtime };
-    let replica_driver = Driver::new(handles, resources.context, workers, replica);
-    let drive = move || replica_driver.run(&driver_channels, inboxes.replica);
+    let drive =
+        move || run_replicas(&handles, &workers, replica, &driver_channels, inboxes.replica);
     supervisor.spawn_thread("replica", Priority::Voting, drive)?;
 
     let handles = Arc::new(aggregation::Handles {

@@ -1,12 +1,17 @@
 //! The epoch chain and the validators' published addresses. Pruning never touches them.
 
-use silverbrook_types::{AddressBook, CertifiedSeal, Epoch, EpochHistory, Height};
+use std::path::Path;
+
+use silverbrook_types::{
+    AddressBook, CertifiedSeal, Epoch, EpochHistory, FinalityCertificate, Height, Record,
+    SafetyRecord,
+};
 
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
 use crate::history::History;
-use crate::{Result, Storage, StorageError};
+use crate::{Options, Result, Storage, StorageError};
 
 pub(crate) const EPOCHS_NAME: &str = "epochs";
 const ADDRESSES_NAME: &str = "addresses";
@@ -29,6 +34,49 @@ impl Storage {
     pub fn write_addresses(&self, addresses: &AddressBook) -> Result<()> {
         write_value(&self.store.root, ADDRESSES_NAME, addresses).map(drop)
     }
+}
+
+/// The certificate of the highest finalized height that `data_directory` shows, which may be empty or
+/// missing. Appends its seals to `epochs`.
+pub fn read_last_certificate(
+    data_directory: &Path,
+    epochs: &EpochHistory,
+) -> Result<FinalityCertificate> {
+    let mut stored = None;
+    match History::open_read_only(&Directory::new(data_directory, epochs.genesis_root())) {
+        Err(StorageError::NotDataDirectory { .. }) => {}
+        history => {
+            let history = history?;
+            history.load_epochs(epochs)?;
+            stored = history
+                .get_finalized()
+                .map(|last| history.read_certificate(last.height))
+                .transpose()?;
+        }
+    }
+    let start = FinalityCertificate::genesis(&epochs.get_latest().committee).into_inner();
+    Ok(stored.filter(|stored| stored.statement.height > start.statement.height).unwrap_or(start))
+}
+
+/// Stores `epochs`, and lets the stopped validator vote in `epoch`, which a restart begins, whatever
+/// it has lost of earlier ones. It keeps a record of that epoch or a later one.
+pub fn start_restarted_epoch(
+    data_directory: &Path,
+    epochs: &EpochHistory,
+    epoch: Epoch,
+) -> Result<()> {
+    let (storage, recovered) =
+        Storage::open(data_directory, epochs.genesis_root(), Options::default())?;
+    storage.write_epochs(epochs)?;
+    if recovered.state.safety.is_none_or(|record| record.epoch < epoch)
+        && epochs.get_latest().epoch() == epoch
+    {
+        storage.append(&[Record::Safety(Box::new(SafetyRecord {
+            epoch,
+            ..SafetyRecord::default()
+        }))])?;
+    }
+    Ok(())
 }
 
 impl History {

@@ -7,11 +7,10 @@ use anyhow::ensure;
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use silverbrook_api::paths;
-use silverbrook_audit::{
-    AuditError, AuditReport, FollowError, Follower, MAX_BUNDLE_BYTES, verify_bundle,
-};
+use silverbrook_audit::{AuditError, AuditReport, Bundle, FollowError, Follower, MAX_BUNDLE_BYTES};
+use silverbrook_cli_support::epoch_cache::EpochCache;
 use silverbrook_client::Endpoint;
-use silverbrook_types::GenesisRoot;
+use silverbrook_types::{EpochHistory, GenesisRoot};
 
 use super::block_on;
 use super::export_proof::fetch_bundle;
@@ -44,6 +43,36 @@ pub struct Arguments {
     /// Keep the last audited headers in this file, so that --follow resumes from them
     #[arg(long, value_name = "FILE", requires = "follow")]
     state: Option<PathBuf>,
+    /// Keep the verified epoch chain in this directory, and trust what an earlier audit left there
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+}
+
+/// Verifies each seal once, however many bundles hold it.
+struct BundleVerifier<'a> {
+    arguments: &'a Arguments,
+    known: Option<(EpochHistory, Option<EpochCache>)>,
+}
+
+impl BundleVerifier<'_> {
+    fn verify_bundle(&mut self, bytes: &[u8]) -> Result<AuditReport, AuditError> {
+        let bundle = Bundle::decode(bytes)?;
+        let (epochs, cache) = match &mut self.known {
+            Some(known) => known,
+            None => {
+                let epochs = bundle.start_history(self.arguments.genesis_root)?;
+                let cache = self
+                    .arguments
+                    .cache_dir
+                    .as_ref()
+                    .map(|directory| EpochCache::load(directory, &epochs).0);
+                self.known.insert((epochs, cache))
+            }
+        };
+        let report = bundle.verify_with(epochs)?;
+        cache.iter_mut().for_each(|cache| cache.store(Default::default()));
+        Ok(report)
+    }
 }
 
 impl Arguments {
@@ -59,7 +88,7 @@ impl Arguments {
             None => block_on(fetch_bundle(&endpoints[0], self.read)),
         };
         let result = bytes.and_then(|bytes| {
-            let report = verify_bundle(self.genesis_root, &bytes)?;
+            let report = BundleVerifier { arguments: &self, known: None }.verify_bundle(&bytes)?;
             let (height, min_height) = (report.height, self.read.min_height);
             ensure!(
                 height >= min_height,
@@ -81,12 +110,13 @@ impl Arguments {
             "--state belongs to the ledger {}",
             follower.genesis_root
         );
+        let mut verifier = BundleVerifier { arguments: self, known: None };
         loop {
             let bundles =
                 join_all(endpoints.iter().map(|endpoint| fetch_bundle(endpoint, self.read))).await;
             for (url, bytes) in self.url.iter().zip(bundles) {
-                let result = match bytes {
-                    Ok(bytes) => self.follow_bundle(&mut follower, url, &bytes).await,
+                let result = match bytes.and_then(|bytes| Ok(verifier.verify_bundle(&bytes)?)) {
+                    Ok(report) => self.follow_bundle(&mut follower, url, report).await,
                     Err(error) => Err(error),
                 };
                 match result {
@@ -112,9 +142,8 @@ impl Arguments {
         &self,
         follower: &mut Follower,
         url: &str,
-        bytes: &[u8],
+        report: AuditReport,
     ) -> anyhow::Result<Option<Value>> {
-        let report = verify_bundle(self.genesis_root, bytes)?;
         if follower.is_known(url, (&report).into()) {
             return Ok(None);
         }

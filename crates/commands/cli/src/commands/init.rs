@@ -11,8 +11,8 @@ use silverbrook_ceremony::contribution::{Declaration, check_contributions, parse
 use silverbrook_ceremony::first_start::FirstStartMarker;
 use silverbrook_cli_support::profile::{PROFILE_FILE, Profile, ValidatorUrls};
 use silverbrook_client::{is_proxy_url, parse_api_url};
-use silverbrook_node::{AccessConfig, NodeConfig, init_data_dir};
-use silverbrook_types::{FormatVersion, GenesisRoot, ValidatorIndex, ValidatorKeys};
+use silverbrook_node::{AccessConfig, AdvertiseConfig, NodeConfig, init_data_dir};
+use silverbrook_types::{Digest, FormatVersion, GenesisRoot, MemberIndex, ValidatorKeys};
 
 use crate::cluster_directory::{CONFIG_FILE, DATA_DIRECTORY};
 use crate::error::{InputContext, InputError, ensure_input};
@@ -60,6 +60,10 @@ const COMMENTS: &[(&str, &str)] = &[
         "peers",
         "Every validator's peer address, in genesis order. Keys are pinned, so an address may change.",
     ),
+    (
+        "[advertise]",
+        "Set `peer_address` or `api_url` to publish a new address. SIGHUP reloads them.",
+    ),
     ("tls_names", "Names under which curl, browsers and Prometheus reach the API over TLS."),
     (
         "[access.readers]",
@@ -103,7 +107,7 @@ const COMMENTS: &[(&str, &str)] = &[
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The member's directory from `genesis contribute`, which receives node.toml and profile.toml
+    /// The member's directory from `genesis contribute` or `change join`, which receives node.toml and profile.toml
     #[arg(long)]
     dir: PathBuf,
     /// The output of `genesis assemble`
@@ -112,6 +116,15 @@ pub struct Arguments {
     /// The root that the members agreed on
     #[arg(long, value_name = "HEX")]
     genesis_root: GenesisRoot,
+    /// The member's index, if its validator key is not in genesis. `change members` lists it
+    #[arg(long)]
+    index: Option<MemberIndex>,
+    /// The URL to publish [default: the one in the member's contribution]
+    #[arg(long, value_name = "https://HOST:PORT")]
+    api_url: Option<String>,
+    /// The peer address to publish [default: the one in the member's contribution]
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<String>,
     /// Where the validator keeps its state [default: DIR/data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -144,23 +157,44 @@ impl Arguments {
         let key_path = self.dir.join(VALIDATOR_KEY_FILE);
         let identity_key = ValidatorKeys::from_seed(&read_key_file(&key_path, KeyKind::Validator)?)
             .get_identity_key();
-        let own = declarations.iter().find(|d| d.member.identity_key == identity_key);
-        let own = own.ok_or_else(|| {
-            InputError(format!("no member in genesis has the key {}", key_path.display()))
+        let has_key = |declaration: &&Declaration| declaration.member.identity_key == identity_key;
+        let index = declarations.iter().find(has_key).map(|declaration| declaration.index);
+        let index = index.or(self.index).ok_or_else(|| {
+            InputError(format!(
+                "no member in genesis has the key {}; give --index if it was rotated, or the member \
+                 joined later", key_path.display()))
         })?;
+        let declaration = declarations.get(index.as_usize());
+        let advertise = AdvertiseConfig {
+            peer_address: self.peer_address.clone(),
+            api_url: self.api_url.clone(),
+        };
+        let own_api_url = self.api_url.as_ref().or(declaration.map(|own| &own.api_url));
+        let own_peer_address =
+            self.peer_address.as_ref().or(declaration.map(|own| &own.peer_address));
+        let (own_api_url, own_peer_address) =
+            own_api_url.zip(own_peer_address).ok_or_else(|| {
+                InputError(format!(
+                    "member {index} is not in genesis, so give --api-url and --peer-address"
+                ))
+            })?;
         let marker = FirstStartMarker::new(&self.dir);
         if !self.recover && !self.first_start {
-            marker.check_unused(own)?;
+            marker.check_unused(
+                declaration.map_or(Some(Digest(self.genesis_root.0)), |own| own.launch_nonce),
+            )?;
         }
 
-        let api_url = parse_api_url(&mark_proxy(&own.api_url))?;
+        let api_url = parse_api_url(&mark_proxy(own_api_url)).blame_input("--api-url")?;
         let api_host = api_url.host_str().unwrap_or_default();
         let default_api_listen = match (is_proxy_url(&api_url), api_url.port()) {
             (true, _) => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT).into(),
             (_, port) => select_listen_address(api_host, port.unwrap_or(HTTP_PORT)),
         };
-        let peer_port = parse_port(&own.peer_address).expect("the contribution was verified");
-        let (peer_host, _) = own.peer_address.rsplit_once(':').unwrap_or_default();
+        let peer_port = parse_port(own_peer_address)
+            .ok_or("expected HOST:PORT")
+            .blame_input("--peer-address")?;
+        let (peer_host, _) = own_peer_address.rsplit_once(':').unwrap_or_default();
         let config = NodeConfig {
             format_version: FormatVersion,
             data_dir: self
@@ -174,7 +208,7 @@ impl Arguments {
             peer_listen: self.peer_listen.unwrap_or(select_listen_address(peer_host, peer_port)),
             peers: declarations.iter().map(|d| d.peer_address.clone()).collect(),
             access: AccessConfig { tls_names: vec![api_host.to_owned()], ..Default::default() },
-            advertise: Default::default(),
+            advertise,
             threads: Default::default(),
             replica: Default::default(),
             limits: Default::default(),
@@ -188,7 +222,7 @@ impl Arguments {
             genesis_file: relative_genesis_file.unwrap_or(&config.genesis_file).to_owned(),
             transfer_key_file: Some(TRANSFER_KEY_FILE.into()),
             reader_key_file: None,
-            preferred_validator: Some(ValidatorIndex(own.index.0)),
+            preferred_validator: Some(index.into()),
             validator_urls: ValidatorUrls::All(
                 declarations.iter().map(|declaration| mark_proxy(&declaration.api_url)).collect(),
             ),
@@ -208,7 +242,7 @@ impl Arguments {
             "start the validator with `silverbrook node --config {}`",
             config_path.display()
         );
-        print_json(&json!({ "index": own.index, "config": config_path, "profile": profile_path }))
+        print_json(&json!({ "index": index, "config": config_path, "profile": profile_path }))
     }
 
     /// Repeats the assembly, so that a directory received from another member needs no trust.

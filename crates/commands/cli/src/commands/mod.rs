@@ -45,6 +45,13 @@ pub enum Command {
     Init(init::Arguments),
     /// Run a validator
     Node(node::Arguments),
+    /// Replace a member's transfer, validator or admin key, also a lost or stolen one
+    RotateKey(silverbrook_admin::rotation::RotateArguments),
+    /// Stop a stolen transfer key at once
+    RevokeKey(silverbrook_admin::rotation::RevokeArguments),
+    /// Add, remove or freeze members, change settings or rules, or restart a halted ledger
+    #[command(subcommand)]
+    Change(silverbrook_admin::change::Arguments),
     /// Create credentials for a validator's API
     #[command(subcommand)]
     Access(access::Arguments),
@@ -107,6 +114,9 @@ impl Command {
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(),
             Self::Gateway(arguments) => block_on_threads(MAX_GATEWAY_THREADS, arguments.run()),
+            Self::RotateKey(arguments) => block_on(arguments.run()),
+            Self::RevokeKey(arguments) => block_on(arguments.run()),
+            Self::Change(arguments) => block_on(arguments.run()),
             Self::Access(arguments) => block_on(arguments.run()),
             Self::Token(arguments) => arguments.run(),
             Self::Status(arguments) => block_on(arguments.run()),

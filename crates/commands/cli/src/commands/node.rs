@@ -43,6 +43,8 @@ impl Arguments {
                 error @ (NodeError::Config(_)
                 | NodeError::File { .. }
                 | NodeError::Genesis(_)
+                | NodeError::NotValidator { .. }
+                | NodeError::RulesVersion { .. }
                 | NodeError::ProofParameters { .. }),
             ) => Err(InputError(error.to_string()).into()),
             result => Ok(result?),

@@ -6,6 +6,7 @@ mod bad_input;
 mod ceremony;
 mod commands;
 mod compatibility;
+mod epochs;
 mod faults;
 mod gateway;
 mod harness;

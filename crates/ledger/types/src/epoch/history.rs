@@ -236,8 +236,9 @@ impl EpochState {
             false => Verified(link.certificate.clone()),
         };
         let committee = self.committee.create_successor(certificate, validators, keys.clone());
-        let members =
+        let mut members =
             self.members.create_successor(link.header(), descriptor.members.len(), keys.clone());
+        members.rules_version = descriptor.rules_version;
         Ok(Self { descriptor, committee, members, previous_seal: Some(link.clone()), keys })
     }
 

@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use crate::{
-    Action, ApprovedChange, Authority, Batch, ChangeError, Digest, Epoch, FinalityCertificate,
-    FinalityHeader, FinalizedBatch, Height, QuotaChange, SealError, read_vector,
+    Action, ApprovedChange, Authority, Batch, ChangeError, ChangeProposal, Digest, Epoch,
+    FinalityCertificate, FinalityHeader, FinalizedBatch, Height, QuotaChange, SealError,
+    read_vector,
 };
 
 /// The contents of a batch that has no requests and no child.
@@ -75,7 +76,7 @@ impl Seal {
 
     /// The height and digest of the header at which a restart ends the epoch.
     pub fn find_restart(&self) -> Option<(Height, Digest)> {
-        self.changes.iter().find_map(ApprovedChange::find_restart)
+        self.changes.iter().find_map(|change| change.proposal.find_restart())
     }
 
     /// A seal that passes is provable. `member_count` is that of the epoch that ends.
@@ -101,9 +102,9 @@ impl Seal {
     }
 }
 
-impl ApprovedChange {
-    pub(crate) fn find_restart(&self) -> Option<(Height, Digest)> {
-        self.proposal.actions.iter().find_map(|action| match *action {
+impl ChangeProposal {
+    pub fn find_restart(&self) -> Option<(Height, Digest)> {
+        self.actions.iter().find_map(|action| match *action {
             Action::Restart { height, header_digest } => Some((height, header_digest)),
             _ => None,
         })

@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 
 use silverbrook_types::{
-    BatchId, Committee, FinalityCertificate, FinalityHeader, FinalizedBatch, Height,
+    BatchId, Committee, Epoch, FinalityCertificate, FinalityHeader, FinalizedBatch, Height,
     MemberRegistry, ReceiptTree, Record, RequestKey, ValidatorIndex,
 };
 
 use super::votes::VoteLog;
 use crate::clients::Clients;
 use crate::disk::HistoryEntry;
-use crate::stand_ins::Ledger;
+use crate::stand_ins::{Ledger, create_successors};
 use crate::{Property, Violation};
 
 pub struct SafetyChecker {
@@ -18,6 +18,8 @@ pub struct SafetyChecker {
     pub(super) finalized_heights: HashMap<BatchId, Height>,
     committee: Committee,
     members: MemberRegistry,
+    /// The verifiers of each epoch so far.
+    epochs: Vec<(MemberRegistry, Committee)>,
     /// The first entry that an honest validator stored for each height.
     history: Vec<HistoryEntry>,
     ledger: Ledger,
@@ -30,6 +32,7 @@ impl SafetyChecker {
             votes: VoteLog::new(committee.size()),
             finalized_heights: [(BatchId(committee.genesis_root().0), Height(0))].into(),
             history: Vec::new(),
+            epochs: vec![(members.clone(), committee.clone())],
             ledger: Ledger::new(committee.size() as u16),
             request_heights: HashMap::new(),
             committee,
@@ -39,6 +42,11 @@ impl SafetyChecker {
 
     pub fn get_height(&self) -> Height {
         Height(self.history.len() as u64)
+    }
+
+    pub fn find_seal_certificate(&self, epoch: Epoch) -> Option<FinalityCertificate> {
+        let (_, next) = self.epochs.get(epoch.next().as_usize())?;
+        Some(FinalityCertificate::genesis(next).into_inner())
     }
 
     pub fn get_request_height(&self, key: RequestKey) -> Option<Height> {
@@ -75,7 +83,9 @@ impl SafetyChecker {
         let header = finalized.header();
         let signer_count = finalized.certificate.signers.count_signers();
         let is_certified = 3 * signer_count > 2 * self.committee.size()
-            && finalized.certificate.clone().verify(&self.committee).is_ok();
+            && self.epochs.get(header.epoch.as_usize()).is_some_and(|(_, committee)| {
+                finalized.certificate.clone().verify(committee).is_ok()
+            });
         Property::Durability
             .require(is_certified, || format!("invalid certificate of {header:?}"))?;
         if let Some((known, _)) = self.find_entry(header.height) {
@@ -88,6 +98,13 @@ impl SafetyChecker {
         self.check_execution(finalized)?;
         self.check_requests(finalized, clients)?;
         self.finalized_heights.insert(header.batch_id, header.height);
+        if header.is_seal {
+            self.epochs.push(create_successors(
+                &self.epochs[header.epoch.as_usize()],
+                &finalized.certificate,
+                Default::default(),
+            ));
+        }
         self.history.push(entry);
         Ok(true)
     }
@@ -101,6 +118,7 @@ impl SafetyChecker {
         let parent = self.history.last().map_or(&genesis, |(last, _)| last.header());
         let is_linked = header.height == parent.height.next()
             && header.parent == parent.compute_digest()
+            && header.epoch.as_usize() + 1 == self.epochs.len()
             && header.timestamp_ms > parent.timestamp_ms;
         Property::Agreement.require(is_linked, || format!("{header:?} does not follow {parent:?}"))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use silverbrook_types::{
-    BatchId, Block, BlockStatement, FinalityHeader, Height, Round, SignerSet, Term,
+    BatchId, Block, BlockStatement, Epoch, FinalityHeader, Height, Round, SignerSet, Term,
     TimeoutStatement, ValidatorIndex, compute_quorum,
 };
 
@@ -11,7 +11,7 @@ use crate::{Property, Violation};
 
 pub struct VoteLog {
     signers: Vec<SignerLog>,
-    certified: BTreeMap<Round, BlockStatement>,
+    certified: BTreeMap<(Epoch, Round), BlockStatement>,
     /// The header of each batch, with its signers.
     headers: BTreeMap<BatchId, (FinalityHeader, SignerSet)>,
     /// The batches for which `f` more votes would complete a finality certificate.
@@ -19,12 +19,17 @@ pub struct VoteLog {
 }
 
 #[derive(Clone, Default)]
-struct SignerLog {
+struct EpochLog {
     votes: BTreeMap<Round, BlockStatement>,
     proposals: BTreeMap<(Round, Term), Block>,
     timeout_round: Round,
     /// The highest parent of a block with this validator's vote.
     locked_round: Round,
+}
+
+#[derive(Clone, Default)]
+struct SignerLog {
+    epochs: BTreeMap<Epoch, EpochLog>,
     has_lost_disk: bool,
     /// The disk was rolled back, and the validator has not detected that yet.
     is_stale: bool,
@@ -62,48 +67,58 @@ impl VoteLog {
 
     pub fn check_vote(
         &mut self,
+        epoch: Epoch,
         voter: ValidatorIndex,
         vote: BlockStatement,
     ) -> Result<(), Violation> {
         let log = &mut self.signers[voter.as_usize()];
-        let is_consistent = match log.votes.insert(vote.round, vote) {
+        let signed = log.epochs.entry(epoch).or_default();
+        let is_consistent = match signed.votes.insert(vote.round, vote) {
             Some(earlier) => earlier == vote,
-            None => vote.round > log.timeout_round,
+            None => vote.round > signed.timeout_round,
         };
-        log.locked_round = log.locked_round.max(vote.parent_round);
+        signed.locked_round = signed.locked_round.max(vote.parent_round);
         let describe = || format!("validator {voter} contradicts itself with {vote:?}");
         Property::NoDoubleVote.require(is_consistent || log.is_stale, describe)
     }
 
     pub fn check_timeout(
         &mut self,
+        epoch: Epoch,
         voter: ValidatorIndex,
         timeout: TimeoutStatement,
     ) -> Result<(), Violation> {
         let log = &mut self.signers[voter.as_usize()];
-        log.timeout_round = log.timeout_round.max(timeout.round);
-        let locked_round = log.locked_round;
+        let signed = log.epochs.entry(epoch).or_default();
+        signed.timeout_round = signed.timeout_round.max(timeout.round);
+        let locked_round = signed.locked_round;
         let describe = || format!("validator {voter} forgot round {locked_round} in {timeout:?}");
         Property::NoDoubleVote.require(timeout.high_round >= locked_round || log.is_stale, describe)
     }
 
     pub fn check_proposal(
         &mut self,
+        epoch: Epoch,
         leader: ValidatorIndex,
         block: Block,
     ) -> Result<(), Violation> {
         let log = &mut self.signers[leader.as_usize()];
-        let first = *log.proposals.entry((block.round, block.term)).or_insert(block);
+        let signed = log.epochs.entry(epoch).or_default();
+        let first = *signed.proposals.entry((block.round, block.term)).or_insert(block);
         let describe = || format!("validator {leader} proposed twice in round {}", block.round);
         log.has_equivocated |= first != block;
         let mut of_round =
-            log.proposals.range((block.round, Term(0))..(block.round.next(), Term(0)));
+            signed.proposals.range((block.round, Term(0))..(block.round.next(), Term(0)));
         let is_unique = of_round.all(|(_, other)| *other == block);
         Property::NoDoubleVote.require(is_unique || log.is_stale, describe)
     }
 
-    pub fn check_certified(&mut self, block: BlockStatement) -> Result<(), Violation> {
-        let first = *self.certified.entry(block.round).or_insert(block);
+    pub fn check_certified(
+        &mut self,
+        epoch: Epoch,
+        block: BlockStatement,
+    ) -> Result<(), Violation> {
+        let first = *self.certified.entry((epoch, block.round)).or_insert(block);
         let describe = || format!("two blocks of round {} are certified", block.round);
         Property::Agreement.require(first == block, describe)
     }

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use ledger::{ACCOUNTS_PER_MEMBER, Ledger};
 pub use proofs::{ProofOracle, ProofStandIn};
 pub use signatures::{
-    SignatureStandIn, SignerStandIn, certify_by_all, create_committee, create_members, sign_request,
+    SignatureStandIn, SignerStandIn, certify_by_all, create_committee, create_members,
+    create_successors, sign_request,
 };
 
 /// The modelled CPU time of one machine.

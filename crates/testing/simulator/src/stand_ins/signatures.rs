@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use silverbrook_types::{
     ApprovedChange, BlsSignature, Certificate, ChangeError, Committee, Digest, Ed25519PublicKey,
-    Ed25519Signature, GenesisRoot, LedgerId, MemberIndex, MemberRegistry, Request, RequestScheme,
-    Signable, SignatureScheme, SignedRequest, ValidatorIndex, ValidatorSigner,
+    Ed25519Signature, FinalityCertificate, GenesisRoot, LedgerId, MemberIndex, MemberRegistry,
+    Request, RequestScheme, Signable, SignatureScheme, SignedRequest, ValidatorIndex,
+    ValidatorSigner,
 };
 
 use super::{CpuMeter, Ledger};
@@ -50,6 +51,20 @@ pub fn create_committee(seed: u64, validator_count: u16, meter: Arc<CpuMeter>) -
 pub fn create_members(committee: &Committee, meter: Arc<CpuMeter>) -> MemberRegistry {
     let scheme = SignatureStandIn { validator_count: committee.size() as u16, meter };
     MemberRegistry::with_scheme(committee.ledger(), committee.size(), Arc::new(scheme))
+}
+
+/// The members and the committee of the epoch after the seal that `certificate` certifies.
+pub fn create_successors(
+    (members, committee): &(MemberRegistry, Committee),
+    certificate: &FinalityCertificate,
+    meter: Arc<CpuMeter>,
+) -> (MemberRegistry, Committee) {
+    let scheme = Arc::new(SignatureStandIn { validator_count: committee.size() as u16, meter });
+    let verified = certificate.clone().verify(committee).expect("a finalized seal is certified");
+    (
+        members.create_successor(&certificate.statement, committee.size(), scheme.clone()),
+        committee.create_successor(verified, committee.validators(), scheme),
+    )
 }
 
 /// A certificate with the votes of all validators.

@@ -112,13 +112,23 @@ impl AggregationHandle {
 }
 
 pub(crate) fn run_aggregation(handles: Arc<Handles>, mut inbox: Inbox) -> Result<(), NodeError> {
+    while !handles.supervisor.is_stopping() {
+        run_scheduler(handles.clone(), &mut inbox)?;
+    }
+    Ok(())
+}
+
+/// Returns when the number of validator indexes changes, because the scheduler's tables depend on it.
+fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeError> {
     let Handles { identity, config, metrics, .. } = &*handles;
     let storage = Arc::new(handles.storage.clone());
     let history = History::new(&storage, identity, config.accounts_file.clone(), metrics.clone());
     let mut peers = handles.driver.subscribe_peers();
+    let table = peers.borrow_and_update().clone();
+    let validator_count = table.validator_count();
     let scheduler = Scheduler::new(
         get_time(handles.started_at).monotonic_ms,
-        peers.borrow_and_update().clone(),
+        table,
         config.threads.get_prover_count().try_into().unwrap_or(u16::MAX),
         history.get_position(handles.finalized_head.borrow().height),
         rand::random(),
@@ -140,6 +150,13 @@ pub(crate) fn run_aggregation(handles: Arc<Handles>, mut inbox: Inbox) -> Result
         waker: waker.clone(),
     };
     while !service.handles.supervisor.is_stopping() {
+        if service.peers.has_changed().unwrap_or(false) {
+            let table = service.peers.borrow_and_update().clone();
+            if table.validator_count() != validator_count {
+                break;
+            }
+            service.scheduler.handle_peers(table);
+        }
         service.read_shared_state()?;
         service.handle_job_results();
         let events = std::iter::from_fn(|| inbox.poll_receive(&waker)).take(MAX_BURST_EVENTS);
@@ -159,9 +176,6 @@ impl Service {
     fn read_shared_state(&mut self) -> Result<(), NodeError> {
         let Self { handles, history, scheduler, .. } = self;
         let now_ms = get_time(handles.started_at).monotonic_ms;
-        if self.peers.has_changed().unwrap_or(false) {
-            scheduler.handle_peers(self.peers.borrow_and_update().clone());
-        }
         let head = handles.finalized_head.borrow().height;
         let certified_height = handles.replica_view.read().status.certified_height;
         scheduler.handle_head(

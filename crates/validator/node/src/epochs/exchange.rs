@@ -32,6 +32,11 @@ struct Query {
 }
 
 impl Membership {
+    /// `peer` has sent a message of an unknown epoch.
+    pub fn suggest_peer(&self, peer: ValidatorIndex) {
+        self.suggested_peer.send_replace(Some(peer));
+    }
+
     pub fn answer_query(&self, bytes: &[u8]) -> Vec<u8> {
         let Ok(query) = borsh::from_slice::<Query>(bytes) else { return Vec::new() };
         query.own_record.into_iter().for_each(|record| self.merge_addresses([record]));
@@ -124,7 +129,7 @@ pub(crate) async fn fetch_epochs_until(
     let (deadline, mut queries, mut answer_count) =
         (Instant::now() + STARTUP_TIMEOUT, JoinSet::new(), 0);
     while !is_done() && answer_count < STARTUP_ANSWER_COUNT && Instant::now() < deadline {
-        // The configuration may name validators that the known epochs do not.
+        // A stored address may be older than the configured one.
         let configured = config.peers.iter().choose(&mut rand::rng()).cloned();
         for address in configured.into_iter().chain(membership.choose_address(config, None, None)) {
             queries.spawn(membership.clone().query_peer(address, None));

@@ -4,6 +4,8 @@
 //! each that a peer shows. Links, tokens and new requests follow its latest epoch at once.
 
 mod exchange;
+mod replicas;
+mod rules;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::exchange::fetch_epochs_until;
+pub(crate) use self::replicas::{ReplicaFactory, list_retired_validators};
+pub(crate) use self::rules::get_max_rules_version;
 use crate::clock::get_unix_ms;
 use crate::config::AdvertiseConfig;
 use crate::identity::Identity;

@@ -27,6 +27,8 @@ use crate::{NodeConfig, NodeError};
 const MAX_VERIFIED_TOKENS: usize = 4096;
 /// What a signature check counts against `max_calls_per_second`, in calls.
 const VERIFICATION_COST: u64 = 20;
+/// A change can have a signature of each member.
+const CHANGE_COST: u64 = 50 * VERIFICATION_COST;
 
 pub(crate) struct AccessControl {
     directory: KeyDirectory,
@@ -48,6 +50,8 @@ fn classify_public_path(path: &str) -> Option<CallClass> {
         | paths::HEADERS
         | paths::HISTORY_PATH
         | paths::EPOCHS
+        | paths::CHANGES
+        | paths::MEMBERS
         | paths::GENESIS
         | paths::TLS_CERTIFICATE
         | paths::OPENAPI => Some(CallClass::Anonymous),
@@ -72,7 +76,9 @@ pub(super) fn describe_access(document: &mut utoipa::openapi::OpenApi) {
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
     for (path, item) in &mut document.paths.paths {
-        if let (Some(_), Some(operation)) = (classify_public_path(path), &mut item.get) {
+        if let (Some(_), Some(operation)) =
+            (classify_public_path(path), item.get.as_mut().or(item.post.as_mut()))
+        {
             operation.security = Some(Vec::new());
         }
     }
@@ -116,7 +122,8 @@ impl AccessControl {
 
 impl Application for Api {
     fn admit_call(&self, head: &mut Parts, peer: Peer) -> Result<CallClass, Problem> {
-        self.limits.rate.acquire(peer.address, 1)?;
+        let cost = if head.uri.path() == paths::CHANGES { CHANGE_COST } else { 1 };
+        self.limits.rate.acquire(peer.address, cost)?;
         match classify_public_path(head.uri.path()) {
             Some(CallClass::Monitoring) => Ok(CallClass::Monitoring),
             public_class => match self.authenticate_call(head, peer) {

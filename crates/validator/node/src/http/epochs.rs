@@ -1,12 +1,29 @@
-//! The epoch chain.
+//! The epoch chain, and the changes that extend it.
 
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
 use axum::extract::State;
-use silverbrook_api::paths;
 use silverbrook_api::server::{ProblemResponse, Query};
-use silverbrook_types::{Epoch, EpochPage};
+use silverbrook_api::{ErrorCode, WaitQuery, paths};
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
+use silverbrook_types::{ApprovedChange, Epoch, EpochPage};
+use tokio::time::timeout_at;
 
 use super::ApiState;
-use super::response::{Binary, Borsh};
+use super::limits::compute_deadline;
+use super::response::{ApiError, Binary, Borsh};
+use crate::clock::get_unix_ms;
+use crate::driver_handle::Input;
+
+#[derive(serde::Serialize, utoipa::ToSchema)]
+pub(super) struct MemberSummary {
+    name: String,
+    /// False once the member was removed.
+    is_validator: bool,
+    is_frozen: bool,
+}
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -29,4 +46,49 @@ pub(super) async fn get_epochs(
     Query(query): Query<EpochsQuery>,
 ) -> Borsh<EpochPage> {
     Borsh(api.handles.membership.get_page(Epoch(query.from_epoch)))
+}
+
+/// List the members of the latest epoch
+#[utoipa::path(get, path = paths::MEMBERS, tag = "epochs",
+    responses(ProblemResponse, (status = 200, description = "By index", body = Vec<MemberSummary>)))]
+pub(super) async fn get_members(State(api): ApiState) -> Json<Vec<MemberSummary>> {
+    let latest = api.handles.identity.epochs.get_latest();
+    let members = latest.descriptor.members.iter().map(|record| MemberSummary {
+        name: record.name.clone(),
+        is_validator: record.validator_key.is_some(),
+        is_frozen: record.is_frozen,
+    });
+    Json(members.collect())
+}
+
+/// Submit an approved change
+///
+/// The body is a Borsh `ApprovedChange`. Its approvals are the credential. The call returns when an
+/// epoch ends or the wait does; the epoch chain then shows whether a seal holds the change.
+#[utoipa::path(post, path = paths::CHANGES, tag = "epochs", params(WaitQuery),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(ProblemResponse, (status = 200, description = "The change is valid")))]
+pub(super) async fn submit_change(
+    State(api): ApiState,
+    Query(query): Query<WaitQuery>,
+    body: Bytes,
+) -> Result<(), ApiError> {
+    let change: ApprovedChange = borsh::from_slice(&body).map_err(|error| {
+        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh ApprovedChange: {error}"))
+    })?;
+    let latest = api.handles.identity.epochs.get_latest();
+    // The leader answers for the change, so it must be valid by every tolerable clock.
+    let (now_ms, descriptor) = (get_unix_ms(), &latest.descriptor);
+    let result = (descriptor.apply_proposal(&change.proposal, now_ms + 2 * MAX_CLOCK_DRIFT_MS))
+        .and_then(|_| {
+            latest.members.check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
+        });
+    result.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
+    let _permit = api.limits.waiting_reads.try_acquire()?;
+    api.handles.driver.send(Input::Change(latest.epoch(), Arc::new(change)));
+    let mut epochs = api.handles.membership.subscribe_epoch();
+    timeout_at(compute_deadline(query.wait_ms), epochs.wait_for(|&epoch| epoch > latest.epoch()))
+        .await
+        .ok();
+    Ok(())
 }

@@ -167,6 +167,8 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(lanes::get_call_receipt))
         .routes(routes!(history::get_audit_bundle))
         .routes(routes!(epochs::get_epochs))
+        .routes(routes!(epochs::get_members))
+        .routes(routes!(epochs::submit_change))
         .routes(routes!(operator::get_genesis))
         .routes(routes!(operator::get_status))
         .routes(routes!(operator::get_activity))

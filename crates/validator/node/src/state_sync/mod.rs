@@ -12,6 +12,7 @@ mod client;
 mod forgery;
 mod proofs;
 mod protocol;
+mod seals;
 mod server;
 mod snapshots;
 #[cfg(test)]
@@ -48,6 +49,7 @@ use crate::{NodeConfig, NodeError};
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each failed sync doubles the bound on a snapshot, up to this factor. Timeouts grow by its root.
 const MAX_RETRY_FACTOR: u32 = 256;
+const MAX_PROOF_BY_PROOF_HEIGHTS: u64 = 256;
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
 const RESPONSE_QUEUE_CAPACITY: usize = 32;
 /// A peer may send this many responses without a new request.
@@ -183,7 +185,7 @@ impl Shared {
                 default(delay.min(BACKFILL_INTERVAL)) => false,
             };
             let result = if is_sync_requested {
-                let result = self.sync_state(retry_factor, runtime);
+                let result = self.catch_up(retry_factor, runtime);
                 // A request that came meanwhile was about the state before this sync.
                 sync_signals.try_recv().ok();
                 retry_factor =
@@ -221,8 +223,51 @@ impl Shared {
         }
     }
 
+    /// The replica catches up only within its epoch. A near seal is reached proof by proof, and a far
+    /// one after a jump to the aggregate.
+    fn catch_up(&self, retry_factor: u32, runtime: &Handle) -> Result<(), SyncError> {
+        let Handles { identity, storage, driver, proof_system, finalized_head, .. } =
+            &*self.handles;
+        let target = *identity.epochs.get_latest().committee.start_header();
+        let lag = target.height.0.saturating_sub(finalized_head.borrow().height.0);
+        if lag == 0 {
+            return self.sync_state(retry_factor, runtime);
+        } else if lag > MAX_PROOF_BY_PROOF_HEIGHTS || retry_factor > 1 {
+            match self.sync_state(retry_factor, runtime) {
+                Err(SyncError::Unavailable(what)) => {
+                    tracing::debug!(what, "cannot jump to an aggregate")
+                }
+                result => result?,
+            }
+        }
+        let result = self.run_with_client(retry_factor, |client| {
+            client.finalize_through(&target, &**proof_system)
+        });
+        if storage.get_finalized_height() > finalized_head.borrow().height {
+            driver.send(Input::Rebuild);
+            self.wait_for_rebuild(storage.get_finalized_height(), runtime)?;
+        }
+        result
+    }
+
+    fn wait_for_rebuild(&self, height: Height, runtime: &Handle) -> Result<(), SyncError> {
+        let mut heads = self.handles.finalized_head.subscribe();
+        let wait = async {
+            tokio::time::timeout(REBUILD_TIMEOUT, heads.wait_for(|head| head.height >= height))
+                .await
+                .is_ok()
+        };
+        match runtime.block_on(self.handles.supervisor.run_until_stop(wait)) {
+            Some(true) => Ok(()),
+            Some(false) => {
+                Err(SyncError::Unavailable(format!("a usable state at height {height}")))
+            }
+            None => Err(SyncError::Stopped),
+        }
+    }
+
     fn sync_state(&self, retry_factor: u32, runtime: &Handle) -> Result<(), SyncError> {
-        let Handles { read_store, storage, supervisor, .. } = &*self.handles;
+        let Handles { read_store, storage, .. } = &*self.handles;
         let started_at = Instant::now();
         let get_own_state =
             || read_store.read().map(|own| (own.state.clone(), own.certificate.statement));
@@ -234,17 +279,7 @@ impl Shared {
             self.handles.driver.send(Input::Rebuild);
         }
         // Whoever reads the aggregate also reads its certificate, so it is stored only after that.
-        let mut heads = self.handles.finalized_head.subscribe();
-        let wait_for_rebuild = async {
-            let reached = heads.wait_for(|head| head.height >= height);
-            tokio::time::timeout(REBUILD_TIMEOUT, reached).await.is_ok()
-        };
-        if !runtime
-            .block_on(supervisor.run_until_stop(wait_for_rebuild))
-            .ok_or(SyncError::Stopped)?
-        {
-            return Err(SyncError::Unavailable(format!("a usable state at height {height}")));
-        }
+        self.wait_for_rebuild(height, runtime)?;
         storage.write_aggregate(height, &offer.aggregate)?;
         self.handles.aggregated_height.send_modify(|known| *known = height.max(*known));
         tracing::info!(%height, elapsed_ms = started_at.elapsed().as_millis(), "state sync finished");
@@ -311,8 +346,9 @@ impl Shared {
 impl Transport for Shared {
     fn list_peers(&self) -> Vec<ValidatorIndex> {
         let table = self.peers.borrow();
-        let usable = table.usable().as_slice().iter().copied();
-        usable.filter(|&peer| peer != table.own_index()).collect()
+        // The replica's table may be of an earlier committee.
+        let connected = self.handles.network.list_connected_peers().into_iter();
+        connected.filter(|&peer| !table.is_banned(peer)).collect()
     }
 
     fn send_request(&self, peer: ValidatorIndex, request: Request) {

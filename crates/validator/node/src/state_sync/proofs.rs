@@ -1,11 +1,12 @@
 //! Fetches lost batch proofs that the aggregate does not cover yet, and cannot advance without.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use rand::seq::IndexedRandom;
 use silverbrook_replica::{ProofSystem, VerifiedHistory};
 use silverbrook_storage::StorageError;
-use silverbrook_types::Height;
+use silverbrook_types::{FinalizedBatch, SignedProof};
 
 use super::client::{Client, PEER_SAMPLE_SIZE};
 use super::protocol::{Request, Response, SyncError};
@@ -21,19 +22,23 @@ impl Client<'_> {
             && let Some(heights) = self.storage.list_missing_proofs().pop()
         {
             let height = heights.end.previous();
-            if !self.fetch_proof(system, height)? {
-                return Err(SyncError::Unavailable(format!("the proof of height {height}")));
-            }
+            let finalized = match self.storage.read_batch(height) {
+                Err(StorageError::Missing { .. } | StorageError::Pruned { .. }) => {
+                    return Err(SyncError::MissingBatch(height));
+                }
+                result => result?,
+            };
+            self.storage.install_proof(height, &*self.fetch_proof(system, &finalized)?)?;
         }
         Ok(())
     }
 
-    /// Returns whether it installed the proof.
-    fn fetch_proof(&self, system: &dyn ProofSystem, height: Height) -> Result<bool, SyncError> {
-        let finalized = match self.storage.read_batch(height) {
-            Err(StorageError::Missing { .. } | StorageError::Pruned { .. }) => return Ok(false),
-            result => result?,
-        };
+    pub(super) fn fetch_proof(
+        &self,
+        system: &dyn ProofSystem,
+        finalized: &FinalizedBatch,
+    ) -> Result<Arc<SignedProof>, SyncError> {
+        let height = finalized.header().height;
         let request = Request::Proof { height };
         for &asked in self.transport.list_peers().sample(&mut rand::rng(), PEER_SAMPLE_SIZE) {
             self.transport.send_request(asked, request);
@@ -48,17 +53,17 @@ impl Client<'_> {
                 match VerifiedHistory::verify(
                     &self.epochs.get_epoch_at(height).committee,
                     system,
-                    &finalized,
+                    finalized,
                     proof.clone(),
                 ) {
                     Ok(_) => {
-                        return Ok(self.storage.install_proof(height, &proof).map(|()| true)?);
+                        return Ok(proof);
                     }
                     Err(error) => tracing::warn!(%peer, %error, "a peer sent an invalid proof"),
                 }
                 break;
             }
         }
-        Ok(false)
+        Err(SyncError::Unavailable(format!("the proof of height {height}")))
     }
 }

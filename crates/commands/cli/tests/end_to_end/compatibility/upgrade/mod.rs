@@ -47,6 +47,13 @@ fn resume_unfinalized_ledger(version: u16) {
     let mut validators = Vec::from([0, 3, 1].map(start));
     submit_transfer(&workspace);
     validators.push(start(2));
+    // The online keys register the admin key, which then replaces one of them.
+    for key in ["admin", "transfer"] {
+        workspace.expect_json(
+            0,
+            &format!("rotate-key --cluster net --member 0 --key {key} --timeout 300"),
+        );
+    }
     audit_ledger(&workspace);
     check_ledger(&workspace, validators, &stored, Stage::Certified);
 }

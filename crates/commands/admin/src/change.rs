@@ -1,0 +1,240 @@
+//! `change`: proposes, shows, approves and applies changes as files.
+
+use std::path::PathBuf;
+
+use clap::ValueEnum;
+use itertools::Itertools;
+use serde_json::json;
+use silverbrook_cli_support::error::{InputError, ensure_input};
+use silverbrook_cli_support::files::{list_json_files, print_json, read_json};
+use silverbrook_cli_support::session::{LedgerArguments, Session};
+use silverbrook_types::{Action, Authority, EpochDescriptor};
+
+use crate::approval::{ApprovalFile, select_approvals};
+use crate::change_file::{ChangeFile, write_output};
+use crate::description::describe_change;
+use crate::key_files::{KeyRole, MemberKeyFiles};
+use crate::proposal::{JoinArguments, ProposeArguments};
+use crate::restart::{check_restart, install_restart};
+use crate::submission::{AppliedChange, SubmissionArguments};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// List the members, their keys and the settings of the latest epoch
+    Members(LedgerArguments),
+    /// Generate the keys of a member that joins a running ledger
+    Join(JoinArguments),
+    /// Write a change that needs a quorum of admin keys
+    Propose(ProposeArguments),
+    /// Say what a change does
+    Show(FileArguments),
+    /// Sign a change with an admin key. It needs no network
+    Approve(ApproveArguments),
+    /// Send a change with its approvals, and wait until it is in force
+    Apply(ApplyArguments),
+}
+
+#[derive(clap::Args)]
+pub struct FileArguments {
+    /// The change file
+    change: PathBuf,
+    #[command(flatten)]
+    ledger: LedgerArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ApproveArguments {
+    #[command(flatten)]
+    file: FileArguments,
+    /// The member's admin key
+    #[arg(long, value_name = "FILE", required_unless_present = "online_keys")]
+    admin_key: Option<PathBuf>,
+    /// For a member that has not registered an admin key
+    #[arg(long, num_args = 2, value_names = ["TRANSFER_KEY", "VALIDATOR_KEY"], conflicts_with = "admin_key")]
+    online_keys: Vec<PathBuf>,
+    /// For a restart: the node.toml of the member's validator, whose data must not be ahead of it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The approval, to send to the member that applies the change
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ApplyArguments {
+    #[command(flatten)]
+    file: FileArguments,
+    /// Approval files, or directories whose *.json files are approvals [default with --cluster: sign with its keys]
+    #[arg(long, value_name = "PATH", num_args = 1.., required_unless_present = "cluster")]
+    approvals: Vec<PathBuf>,
+    /// For a restart: the node.toml of the stopped validator on which to install it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Members(ledger) => print_members(&ledger.open_session()?),
+            Self::Join(arguments) => arguments.run(),
+            Self::Propose(arguments) => arguments.run(),
+            Self::Show(arguments) => arguments.show_change(),
+            Self::Approve(arguments) => arguments.run(),
+            Self::Apply(arguments) => arguments.run().await,
+        }
+    }
+}
+
+impl FileArguments {
+    /// The session is `None` on a machine without a profile.
+    fn open_change(&self) -> Result<(ChangeFile, Option<Session>), InputError> {
+        let change: ChangeFile = read_json(&self.change)?;
+        let has_ledger = self.ledger.cluster.is_some() || self.ledger.profile.is_some();
+        let session = has_ledger.then(|| self.ledger.open_session()).transpose()?;
+        session
+            .iter()
+            .try_for_each(|session| change.check_ledger(session.client.epochs().genesis_root()))?;
+        Ok((change, session))
+    }
+
+    fn show_change(&self) -> anyhow::Result<()> {
+        let (change, session) = self.open_change()?;
+        let latest = session.as_ref().map(Session::fetch_latest_epoch);
+        println!("{}", describe_change(&change, latest.as_ref().map(|latest| &*latest.descriptor)));
+        let applied = session
+            .and_then(|session| AppliedChange::find(session.client.epochs(), &change.proposal));
+        print_json(&json!({ "digest": change.compute_digest(), "applied": applied }))
+    }
+}
+
+impl ApproveArguments {
+    fn run(self) -> anyhow::Result<()> {
+        let (change, session) = self.file.open_change()?;
+        let latest = session.as_ref().map(Session::fetch_latest_epoch);
+        eprintln!(
+            "{}",
+            describe_change(&change, latest.as_ref().map(|latest| &*latest.descriptor))
+        );
+        if let Some(config_path) = select_restart_config(&change, self.config)? {
+            let verified_height = session.map(|session| session.client.get_verified_height());
+            check_restart(&change, &config_path, verified_height.unwrap_or_default())?;
+        }
+        let approval = match &self.admin_key {
+            Some(path) => ApprovalFile::sign_with_admin_key(&change, path)?,
+            None => ApprovalFile::sign_with_online_keys(
+                &change,
+                &self.online_keys[0],
+                &self.online_keys[1],
+            )?,
+        };
+        write_output(&self.output, &approval)?;
+        print_json(&json!({ "approval": self.output, "digest": change.compute_digest() }))
+    }
+}
+
+impl ApplyArguments {
+    async fn run(self) -> anyhow::Result<()> {
+        let (change, session) = self.file.open_change()?;
+        let collect_approvals = |descriptor: &EpochDescriptor| {
+            let files = match &session {
+                Some(session) if self.approvals.is_empty() => {
+                    approve_for_all(&change, session, descriptor)?
+                }
+                _ => self.read_approvals()?,
+            };
+            Ok(select_approvals(&change, descriptor, &files))
+        };
+        if let Some(config_path) = select_restart_config(&change, self.config.clone())? {
+            return print_json(&install_restart(&change, &config_path, collect_approvals)?);
+        }
+        let session = session
+            .as_ref()
+            .ok_or_else(|| InputError("give --cluster DIR or --profile FILE".into()))?;
+        let (latest, epochs) = (session.fetch_latest_epoch(), session.client.epochs());
+        let applied = match AppliedChange::find(epochs, &change.proposal) {
+            Some(applied) => applied,
+            None => {
+                self.submission
+                    .submit_change(&session.client, &collect_approvals(&latest.descriptor)?)
+                    .await?
+            }
+        };
+        for member in change.proposal.actions.iter().filter_map(Action::get_member) {
+            let files = MemberKeyFiles::locate(session, member);
+            for &role in KeyRole::value_variants() {
+                role.install_pending_key(
+                    files.get_path(role),
+                    &epochs.get_latest().descriptor,
+                    member,
+                )?;
+            }
+        }
+        print_json(&applied)
+    }
+
+    fn read_approvals(&self) -> Result<Vec<(String, ApprovalFile)>, InputError> {
+        let paths: Vec<_> =
+            self.approvals.iter().map(|path| list_json_files(path)).flatten_ok().try_collect()?;
+        let files = paths.iter().filter_map(|path| {
+            let file = read_json(path)
+                .inspect_err(|error| tracing::warn!("ignoring an approval: {error}"));
+            Some((path.display().to_string(), file.ok()?))
+        });
+        Ok(files.collect())
+    }
+}
+
+/// Returns `config` if `change` is a restart, which alone needs it.
+fn select_restart_config(
+    change: &ChangeFile,
+    config: Option<PathBuf>,
+) -> Result<Option<PathBuf>, InputError> {
+    ensure_input!(
+        change.proposal.find_restart().is_some() == config.is_some(),
+        "give --config with the validator's node.toml for a restart, and for no other change"
+    );
+    Ok(config)
+}
+
+/// In a devnet, signs as every member whose approval counts and whose keys are there.
+fn approve_for_all(
+    change: &ChangeFile,
+    session: &Session,
+    descriptor: &EpochDescriptor,
+) -> Result<Vec<(String, ApprovalFile)>, InputError> {
+    let approvers =
+        descriptor.iterate_members().filter(|&(member, record)| match change.proposal.authority {
+            Authority::Member(owner) => member == owner,
+            Authority::Quorum => record.validator_key.is_some(),
+        });
+    let approvals = approvers.map(|(member, record)| {
+        MemberKeyFiles::locate(session, member).approve_change(change, record)
+    });
+    Ok(approvals
+        .filter_map(|approval| approval.inspect_err(|error| tracing::warn!("{error}")).ok())
+        .collect())
+}
+
+fn print_members(session: &Session) -> anyhow::Result<()> {
+    let latest = session.fetch_latest_epoch();
+    let members = latest.descriptor.iterate_members().map(|(index, record)| {
+        json!({
+            "index": index,
+            "name": record.name,
+            "is_frozen": record.is_frozen,
+            "admin_key": record.admin_key,
+            "transfer_key": record.transfer_key,
+            "identity_key": record.get_identity_key(),
+        })
+    });
+    print_json(&json!({
+        "epoch": latest.epoch(),
+        "first_height": latest.committee.start_header().height.next(),
+        "rules_version": latest.descriptor.rules_version,
+        "proof_parameters": latest.descriptor.proof_parameters,
+        "settings": latest.descriptor.settings,
+        "members": members.collect_vec(),
+    }))
+}

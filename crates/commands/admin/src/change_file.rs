@@ -1,0 +1,84 @@
+//! The file in which a proposed change travels between members.
+
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_cli_support::files::OutputFile;
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_types::{
+    Action, Authority, ChangeProposal, Digest, EpochState, FormatVersion, GenesisRoot,
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ChangeFile {
+    pub format_version: FormatVersion,
+    pub genesis_root: GenesisRoot,
+    pub proposal: ChangeProposal,
+    /// For a restart: the epoch chain, and the certificate of the height that it names.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub restart_proof: Vec<u8>,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct ValidityArguments {
+    /// The change can be applied for this long
+    #[arg(long, value_name = "HOURS", default_value_t = 168)]
+    valid_hours: u16,
+}
+
+impl ChangeFile {
+    /// Fails if `latest` would refuse the change whatever its approvals.
+    pub fn new(
+        latest: &EpochState,
+        authority: Authority,
+        actions: Vec<Action>,
+        validity: ValidityArguments,
+    ) -> Result<Self, InputError> {
+        let (descriptor, now_ms) = (&latest.descriptor, get_unix_time_ms());
+        let genesis_root = latest.committee.genesis_root();
+        let create_proposal = || {
+            actions
+                .iter()
+                .try_for_each(|action| descriptor.verify_possession(action, genesis_root))?;
+            let sequence = descriptor.get_sequence(authority)?;
+            let expiry_ms = now_ms + u64::from(validity.valid_hours) * HOUR_MS;
+            let proposal = ChangeProposal { authority, sequence, expiry_ms, actions };
+            descriptor.apply_proposal(&proposal, now_ms).map(|_| proposal)
+        };
+        let proposal = create_proposal().blame_input("the ledger would refuse this change")?;
+        Ok(Self {
+            format_version: FormatVersion,
+            genesis_root,
+            proposal,
+            restart_proof: Vec::new(),
+        })
+    }
+
+    /// What approvals sign. Members compare it to know that they approve the same change.
+    pub fn compute_digest(&self) -> Digest {
+        self.proposal.get_signing_digest(self.genesis_root)
+    }
+
+    pub fn check_ledger(&self, genesis_root: GenesisRoot) -> Result<(), InputError> {
+        ensure_input!(
+            self.genesis_root == genesis_root,
+            "the change is for the ledger {}, expected {genesis_root}",
+            self.genesis_root
+        );
+        Ok(())
+    }
+}
+
+/// Replaces only an earlier file of the same type.
+pub(crate) fn write_output<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    value: &T,
+) -> anyhow::Result<()> {
+    let output = OutputFile::create(path, |bytes| serde_json::from_slice::<T>(bytes).is_ok())?;
+    output.commit_bytes((serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}

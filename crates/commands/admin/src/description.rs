@@ -1,0 +1,91 @@
+//! A change in plain words, for those who approve it.
+
+use std::fmt::Write;
+
+use silverbrook_types::{Action, Authority, EpochDescriptor, MemberIndex, QuotaChange};
+
+use crate::change_file::ChangeFile;
+
+/// Members' names come only from the verified `descriptor`, so a proposer cannot mislabel an index.
+pub(crate) fn describe_change(change: &ChangeFile, descriptor: Option<&EpochDescriptor>) -> String {
+    let proposal = &change.proposal;
+    let name_member =
+        |member: MemberIndex| match descriptor.map(|descriptor| descriptor.get_member(member)) {
+            Some(Ok(record)) => format!("member {member} ({:?})", record.name),
+            _ => format!("member {member}"),
+        };
+    let mut text =
+        format!("Change {}\nto the ledger {}:\n", change.compute_digest(), change.genesis_root);
+    for action in &proposal.actions {
+        _ = writeln!(text, "  - {}", describe_action(action, name_member));
+    }
+    let approvers = match (proposal.authority, descriptor) {
+        (Authority::Member(member), _) => name_member(member),
+        (Authority::Quorum, None) => "more than two thirds of the members".into(),
+        (Authority::Quorum, Some(descriptor)) => format!(
+            "{} of the {} members that run a validator",
+            descriptor.count_required_approvals(Authority::Quorum),
+            descriptor.iterate_validators().count()
+        ),
+    };
+    let expiry = jiff::Timestamp::from_second((proposal.expiry_ms / 1000) as i64);
+    text + &format!(
+        "It needs the approval of {approvers}, and expires at {}.",
+        expiry.unwrap_or(jiff::Timestamp::MAX)
+    )
+}
+
+fn describe_action(action: &Action, name_member: impl Fn(MemberIndex) -> String) -> String {
+    let member = action.get_member().map(name_member).unwrap_or_default();
+    match action {
+        Action::SetTransferKey { key, .. } => format!(
+            "Replace the transfer key of {member} with {}. Its holder can spend all of that member's \
+             credits.",
+            key.public_key
+        ),
+        Action::RevokeTransferKey { .. } => {
+            format!(
+                "Revoke the transfer key of {member}, which pays nothing until it has a new one."
+            )
+        }
+        Action::SetValidatorKey { key, .. } => format!(
+            "Let the validator with the identity key {} vote for {member}, in place of any other.",
+            key.identity_key.public_key
+        ),
+        Action::SetAdminKey { key, .. } => format!(
+            "Replace the admin key of {member} with {}. Its holder controls all of that member's keys \
+             and credits.",
+            key.public_key
+        ),
+        Action::AddMember(new_member) => format!(
+            "Add the member {:?} and its validator, with the admin key {}.",
+            new_member.name, new_member.admin_key.public_key
+        ),
+        Action::RemoveMember { .. } => format!(
+            "Remove {member}. Its validator and its approvals no longer count. It can still empty its \
+             accounts, unless it is frozen."
+        ),
+        Action::SetFrozen { is_frozen: true, .. } => {
+            format!(
+                "Freeze {member}. It cannot pay or change its keys, and still receives credits."
+            )
+        }
+        Action::SetFrozen { is_frozen: false, .. } => format!("Unfreeze {member}."),
+        Action::SetQuota(QuotaChange { quota, .. }) => {
+            format!("Let {member} open {quota} more accounts, in place of its remaining quota.")
+        }
+        Action::SetSetting { setting, value } => {
+            format!("Set {setting} to {value} on every validator.")
+        }
+        Action::SetRulesVersion { version } => {
+            format!("Switch to rules version {version}. A validator whose release lacks it stops.")
+        }
+        Action::SwitchCircuit => {
+            "Prove all later heights with circuit 2. This cannot be undone.".into()
+        }
+        Action::Restart { height, header_digest } => format!(
+            "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
+             transfer that was saved at a greater height is lost."
+        ),
+    }
+}

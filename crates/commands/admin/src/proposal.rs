@@ -1,0 +1,185 @@
+//! `change propose` and `change join`.
+
+use std::path::{Path, PathBuf};
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use silverbrook_ceremony::first_start::FirstStartMarker;
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_cli_support::files::{print_json, read_json, write_json};
+use silverbrook_cli_support::keys::{
+    ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, load_or_generate_key,
+};
+use silverbrook_cli_support::session::LedgerArguments;
+use silverbrook_types::{
+    Action, Authority, ChangeError, Digest, EpochDescriptor, FormatVersion, GenesisRoot,
+    MemberIndex, NewKey, NewMember, NewValidatorKey, QuotaChange, Setting, TransferKey,
+    ValidatorKeys, is_valid_member_name,
+};
+
+use crate::change_file::{ChangeFile, ValidityArguments, write_output};
+use crate::description::describe_change;
+use crate::restart::propose_restart;
+
+#[derive(clap::Args)]
+pub struct ProposeArguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    #[command(flatten)]
+    actions: ActionArguments,
+    /// Restart a halted ledger from the last finalized height of the validator with this node.toml
+    #[arg(long, value_name = "FILE", conflicts_with = "ActionArguments")]
+    restart_from: Option<PathBuf>,
+    #[command(flatten)]
+    validity: ValidityArguments,
+    /// The change file, to send to the members
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct ActionArguments {
+    /// Add the member whose `change join` wrote this member.json. It gets the next index
+    #[arg(long, value_name = "FILE")]
+    add_member: Vec<PathBuf>,
+    /// Remove a member's validator and its vote on changes
+    #[arg(long, value_name = "INDEX")]
+    remove_member: Vec<MemberIndex>,
+    /// Stop a member from paying
+    #[arg(long, value_name = "INDEX")]
+    freeze: Vec<MemberIndex>,
+    /// Let a frozen member pay again
+    #[arg(long, value_name = "INDEX")]
+    unfreeze: Vec<MemberIndex>,
+    /// Set the number of accounts that a member may still open
+    #[arg(long, value_name = "INDEX=COUNT", value_parser = parse_quota)]
+    set_quota: Vec<QuotaChange>,
+    /// Fix batch_interval_ms or leader_timeout_ms for all validators
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
+    set: Vec<(Setting, u64)>,
+    /// Switch to a later version of the ledger rules
+    #[arg(long, value_name = "VERSION")]
+    rules_version: Option<u16>,
+    /// Move a ledger that started on circuit 1 to circuit 2
+    #[arg(long)]
+    switch_circuit: bool,
+}
+
+#[derive(clap::Args)]
+pub struct JoinArguments {
+    /// The new member's private directory, which receives its three keys and the public member.json
+    #[arg(long)]
+    dir: PathBuf,
+    /// The member's public name
+    #[arg(long)]
+    name: String,
+    /// The ledger to join
+    #[arg(long, value_name = "HEX")]
+    genesis_root: GenesisRoot,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MemberFile {
+    format_version: FormatVersion,
+    member: NewMember,
+}
+
+impl ProposeArguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (change, latest) = match &self.restart_from {
+            Some(config_path) => propose_restart(config_path, self.validity)?,
+            None => {
+                let actions = self.actions.list_actions()?;
+                let latest = self.ledger.open_session()?.fetch_latest_epoch();
+                (ChangeFile::new(&latest, Authority::Quorum, actions, self.validity)?, latest)
+            }
+        };
+        publish_proposal(&change, &latest.descriptor, &self.output)
+    }
+}
+
+impl ActionArguments {
+    fn list_actions(self) -> Result<Vec<Action>, InputError> {
+        let files: Vec<MemberFile> =
+            self.add_member.iter().map(|path| read_json(path)).try_collect()?;
+        let actions = itertools::chain!(
+            files.into_iter().map(|file| Action::AddMember(Box::new(file.member))),
+            self.remove_member.into_iter().map(|member| Action::RemoveMember { member }),
+            self.freeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: true }),
+            self.unfreeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: false }),
+            self.set_quota.into_iter().map(Action::SetQuota),
+            self.set.into_iter().map(|(setting, value)| Action::SetSetting { setting, value }),
+            self.rules_version.map(|version| Action::SetRulesVersion { version }),
+            self.switch_circuit.then_some(Action::SwitchCircuit),
+        );
+        let actions = actions.collect_vec();
+        ensure_input!(
+            !actions.is_empty(),
+            "give at least one action, such as --add-member FILE; see --help"
+        );
+        Ok(actions)
+    }
+}
+
+impl JoinArguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { dir, name, genesis_root } = self;
+        ensure_input!(is_valid_member_name(&name), "--name: {}", ChangeError::Name);
+        std::fs::create_dir_all(&dir).blame_input(dir.display())?;
+        if !dir.join(VALIDATOR_KEY_FILE).exists() {
+            FirstStartMarker::new(&dir).add_launch(Some(Digest(genesis_root.0)))?;
+        }
+        let load_seed = |file, kind| load_or_generate_key(&dir.join(file), kind);
+        let create_key = |seed| NewKey::new(&TransferKey::from_seed(&seed), genesis_root, &name);
+        let keys = ValidatorKeys::from_seed(&load_seed(VALIDATOR_KEY_FILE, KeyKind::Validator)?);
+        let member = NewMember {
+            admin_key: create_key(load_seed(ADMIN_KEY_FILE, KeyKind::Admin)?),
+            transfer_key: create_key(load_seed(TRANSFER_KEY_FILE, KeyKind::Transfer)?),
+            validator_key: NewValidatorKey::new(&keys, genesis_root, &name),
+            name,
+        };
+        let (path, admin_key) = (dir.join("member.json"), member.admin_key.public_key);
+        write_json(&path, &MemberFile { format_version: FormatVersion, member })?;
+        tracing::info!(
+            "send {} to a member; back up the three key files, and move {ADMIN_KEY_FILE} offline",
+            path.display()
+        );
+        print_json(&json!({ "member": path, "admin_key": admin_key }))
+    }
+}
+
+pub(crate) fn publish_proposal(
+    change: &ChangeFile,
+    descriptor: &EpochDescriptor,
+    output: &Path,
+) -> anyhow::Result<()> {
+    write_output(output, change)?;
+    eprintln!("{}", describe_change(change, Some(descriptor)));
+    let required_approvals = descriptor.count_required_approvals(change.proposal.authority);
+    print_json(
+        &json!({ "change": output, "digest": change.compute_digest(), "required_approvals": required_approvals }),
+    )
+}
+
+fn parse_quota(text: &str) -> Result<QuotaChange, String> {
+    let parse = || {
+        let (member, quota) = text.split_once('=')?;
+        Some(QuotaChange { member: member.parse().ok()?, quota: quota.parse().ok()? })
+    };
+    parse().ok_or_else(|| "expected a member's index and a count, as in 4=100000".into())
+}
+
+fn parse_setting(text: &str) -> Result<(Setting, u64), String> {
+    let parse = || {
+        let (name, value) = text.split_once('=')?;
+        Some((
+            Setting::ALL.into_iter().find(|setting| setting.to_string() == name)?,
+            value.parse().ok()?,
+        ))
+    };
+    parse().ok_or_else(|| {
+        format!("expected NAME=NUMBER, with one of the names {}", Setting::ALL.iter().join(", "))
+    })
+}

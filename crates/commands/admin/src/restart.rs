@@ -1,0 +1,124 @@
+//! Restarts a ledger whose validators have lost too many voting records to recover by themselves.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_node::{NodeConfig, read_genesis};
+use silverbrook_storage as storage;
+use silverbrook_types::{
+    Action, ApprovedChange, Authority, CertifiedSeal, EpochDescriptor, EpochHistory, EpochState,
+    FinalityCertificate, Height, Seal, encode,
+};
+
+use crate::change_file::{ChangeFile, ValidityArguments};
+use crate::submission::AppliedChange;
+
+/// What one validator's disk shows.
+struct StoredLedger {
+    config: NodeConfig,
+    epochs: EpochHistory,
+    last_certificate: FinalityCertificate,
+}
+
+pub(crate) fn propose_restart(
+    config_path: &Path,
+    validity: ValidityArguments,
+) -> anyhow::Result<(ChangeFile, Arc<EpochState>)> {
+    let StoredLedger { epochs, last_certificate, .. } = StoredLedger::read(config_path)?;
+    let (header, latest) = (last_certificate.statement, epochs.get_latest());
+    let action = Action::Restart { height: header.height, header_digest: header.compute_digest() };
+    let change = ChangeFile::new(&latest, Authority::Quorum, vec![action], validity)?;
+    Ok((
+        ChangeFile {
+            restart_proof: encode(&(epochs.list_all_seals(), last_certificate)),
+            ..change
+        },
+        latest,
+    ))
+}
+
+/// Refuses a restart that would lose a height which the member knows to be saved.
+pub(crate) fn check_restart(
+    change: &ChangeFile,
+    config_path: &Path,
+    verified_height: Height,
+) -> anyhow::Result<()> {
+    let (_, certificate) = StoredLedger::read(config_path)?.verify_restart(change)?;
+    let height = certificate.statement.height;
+    ensure_input!(
+        verified_height <= height,
+        "the restart is after height {height}, but this profile has verified height {verified_height}; \
+         find a validator or a backup that has that height"
+    );
+    Ok(())
+}
+
+pub(crate) fn install_restart(
+    change: &ChangeFile,
+    config_path: &Path,
+    collect_approvals: impl FnOnce(&EpochDescriptor) -> Result<ApprovedChange, InputError>,
+) -> anyhow::Result<AppliedChange> {
+    let stored = StoredLedger::read(config_path)?;
+    let StoredLedger { config, epochs, .. } = &stored;
+    let applied = match AppliedChange::find(epochs, &change.proposal) {
+        Some(applied) => applied,
+        None => {
+            let (sealed, certificate) = stored.verify_restart(change)?;
+            let (epoch, height) = (sealed.epoch(), certificate.statement.height);
+            let seal =
+                Arc::new(Seal { epoch, changes: vec![collect_approvals(&sealed.descriptor)?] });
+            epochs
+                .append_seals(&[CertifiedSeal { certificate, seal }])
+                .blame_input("the restart is invalid")?;
+            AppliedChange { epoch: epoch.next(), height }
+        }
+    };
+    // A validator that loses its disk after voting in the new epoch must recover from its peers.
+    ensure_input!(
+        get_unix_time_ms() <= change.proposal.expiry_ms,
+        "the restart has expired; if the ledger runs, only start the validator"
+    );
+    storage::start_restarted_epoch(&config.data_dir, epochs, applied.epoch)?;
+    tracing::info!(
+        "start the validator with `silverbrook node --config {}`",
+        config_path.display()
+    );
+    Ok(applied)
+}
+
+impl StoredLedger {
+    fn read(config_path: &Path) -> anyhow::Result<Self> {
+        let config = NodeConfig::load(config_path).blame_input("the validator's configuration")?;
+        let epochs = read_genesis(&config).blame_input(config_path.display())?;
+        let last_certificate = storage::read_last_certificate(&config.data_dir, &epochs)?;
+        Ok(Self { config, epochs, last_certificate })
+    }
+
+    /// Returns the epoch that the restart ends, and the certificate of its last height.
+    fn verify_restart(
+        &self,
+        change: &ChangeFile,
+    ) -> Result<(Arc<EpochState>, FinalityCertificate), InputError> {
+        change.check_ledger(self.epochs.genesis_root())?;
+        let (seals, certificate): (Vec<CertifiedSeal>, FinalityCertificate) =
+            borsh::from_slice(&change.restart_proof).blame_input("restart_proof")?;
+        let (header, own_height) = (certificate.statement, self.last_certificate.statement.height);
+        ensure_input!(
+            own_height <= header.height,
+            "the restart is after height {}, but {} has finalized height {own_height}; propose a restart \
+             from this validator instead",
+            header.height,
+            self.config.data_dir.display()
+        );
+        ensure_input!(
+            change.proposal.find_restart() == Some((header.height, header.compute_digest())),
+            "restart_proof is of another header than the change names"
+        );
+        self.epochs.append_seals(&seals).blame_input("restart_proof")?;
+        let latest = self.epochs.get_latest();
+        let certificate = certificate.verify(&latest.committee).blame_input("restart_proof")?;
+        Ok((latest, certificate.into_inner()))
+    }
+}

@@ -1,0 +1,134 @@
+//! `rotate-key` and `revoke-key`: the changes that a member makes alone.
+
+use std::path::PathBuf;
+
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_cli_support::files::{lock_file, print_json};
+use silverbrook_cli_support::session::{LedgerArguments, Session};
+use silverbrook_types::{Action, Authority, MemberIndex};
+
+use crate::approval::select_approvals;
+use crate::change_file::{ChangeFile, ValidityArguments};
+use crate::key_files::{KeyRole, MemberKeyFiles};
+use crate::proposal::publish_proposal;
+use crate::submission::{AppliedChange, SubmissionArguments};
+
+#[derive(clap::Args)]
+pub struct RotateArguments {
+    #[command(flatten)]
+    own: OwnChangeArguments,
+    /// The key to replace. The old one may be lost, unless it is the admin key
+    #[arg(long)]
+    key: KeyRole,
+    /// The file of that key [default: the profile's transfer_key_file, or validator.key or admin.key beside the profile]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Ask a quorum for approval, because the member's admin key is lost or stolen
+    #[arg(long, requires = "output")]
+    by_quorum: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArguments {
+    #[command(flatten)]
+    own: OwnChangeArguments,
+}
+
+#[derive(clap::Args)]
+struct OwnChangeArguments {
+    #[command(flatten)]
+    ledger: LedgerArguments,
+    /// The member [default: the one whose transfer key the profile names]
+    #[arg(long, value_name = "INDEX")]
+    member: Option<MemberIndex>,
+    /// The member's admin key [default: admin.key beside the profile]
+    #[arg(long, value_name = "FILE", conflicts_with = "output")]
+    admin_key: Option<PathBuf>,
+    /// Only write the change, for `change approve` where the admin key is, and then `change apply`
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    validity: ValidityArguments,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+impl RotateArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (session, member, files) = self.own.open_session()?;
+        let path = self.key_file.as_deref().unwrap_or(files.get_path(self.key));
+        ensure_input!(
+            self.key != KeyRole::Validator
+                || path.exists()
+                || self.key_file.is_some()
+                || self.own.ledger.cluster.is_some(),
+            "{} does not exist; run this on the validator's machine, and give its key_file as --key-file",
+            path.display()
+        );
+        let _lock = lock_file(&path.with_added_extension("lock"), "rotate-key")?;
+        let latest = session.fetch_latest_epoch();
+        if self.key.install_pending_key(path, &latest.descriptor, member)? {
+            tracing::info!("finished an earlier rotation; starting the new one");
+        }
+        let seed = self.key.prepare_pending_key(path)?;
+        let name = &latest.descriptor.get_member(member)?.name;
+        let action = self.key.create_action(&seed, latest.committee.genesis_root(), member, name);
+        let authority = if self.by_quorum { Authority::Quorum } else { Authority::Member(member) };
+        let Some(applied) = self.own.request_change(&session, &files, authority, action).await?
+        else {
+            return Ok(());
+        };
+        self.key.install_pending_key(
+            path,
+            &session.client.epochs().get_latest().descriptor,
+            member,
+        )?;
+        print_json(&applied)
+    }
+}
+
+impl RevokeArguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (session, member, files) = self.own.open_session()?;
+        let action = Action::RevokeTransferKey { member };
+        let applied =
+            self.own.request_change(&session, &files, Authority::Member(member), action).await?;
+        applied.iter().try_for_each(print_json)
+    }
+}
+
+impl OwnChangeArguments {
+    fn open_session(&self) -> Result<(Session, MemberIndex, MemberKeyFiles), InputError> {
+        let session = self.ledger.open_session()?;
+        let member = session.resolve_member(self.member).blame_input("--member")?;
+        let mut files = MemberKeyFiles::locate(&session, member);
+        files.admin = self.admin_key.clone().unwrap_or(files.admin);
+        let has_admin_key =
+            session.fetch_latest_epoch().descriptor.members[member.as_usize()].admin_key.is_some();
+        ensure_input!(
+            self.output.is_some() || !has_admin_key || files.admin.exists(),
+            "{} does not exist; give --admin-key FILE, or --output FILE to approve the change offline",
+            files.admin.display()
+        );
+        Ok((session, member, files))
+    }
+
+    /// Returns `None` if it only wrote the change to `--output`.
+    async fn request_change(
+        &self,
+        session: &Session,
+        files: &MemberKeyFiles,
+        authority: Authority,
+        action: Action,
+    ) -> anyhow::Result<Option<AppliedChange>> {
+        let (latest, member) =
+            (session.fetch_latest_epoch(), action.get_member().unwrap_or_default());
+        let change = ChangeFile::new(&latest, authority, vec![action], self.validity)?;
+        if let Some(output) = &self.output {
+            return publish_proposal(&change, &latest.descriptor, output).map(|()| None);
+        }
+        let approval = files.approve_change(&change, latest.descriptor.get_member(member)?)?;
+        let approved = select_approvals(&change, &latest.descriptor, &[approval]);
+        self.submission.submit_change(&session.client, &approved).await.map(Some)
+    }
+}

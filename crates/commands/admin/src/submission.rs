@@ -1,0 +1,176 @@
+//! Sends an approved change to all validators, and waits for its verified seal.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use itertools::Itertools;
+use serde::Serialize;
+use silverbrook_api::{NodeStatus, paths};
+use silverbrook_cli_support::arguments::parse_seconds;
+use silverbrook_cli_support::error::InputContext;
+use silverbrook_client::{CallError, Client, Endpoint, get_unix_time_ms};
+use silverbrook_types::{
+    Action, ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, Height,
+    ValidatorIndex, compute_quorum, encode,
+};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct SubmissionArguments {
+    /// How long to wait for the change to take effect
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct AppliedChange {
+    /// The first epoch with the change.
+    pub epoch: Epoch,
+    /// The last height without it.
+    pub height: Height,
+}
+
+impl AppliedChange {
+    pub fn find(epochs: &EpochHistory, proposal: &ChangeProposal) -> Option<Self> {
+        let mut links = epochs.list_all_seals().into_iter();
+        let link = links
+            .rfind(|link| link.seal.changes.iter().any(|change| change.proposal == *proposal))?;
+        Some(Self { epoch: link.seal.epoch.next(), height: link.header().height })
+    }
+}
+
+impl SubmissionArguments {
+    pub async fn submit_change(
+        self,
+        client: &Client,
+        change: &ApprovedChange,
+    ) -> anyhow::Result<AppliedChange> {
+        let (latest, now_ms, deadline) =
+            (client.epochs().get_latest(), get_unix_time_ms(), Instant::now() + self.timeout);
+        latest
+            .members
+            .check_change(change, now_ms)
+            .blame_input("the ledger would refuse this change")?;
+        let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;
+        // A change that leaves the validators alone, such as a revocation, waits for no status.
+        let mut statuses = BTreeMap::new();
+        if !latest.descriptor.iterate_validators().eq(next.iterate_validators())
+            || latest.descriptor.rules_version != next.rules_version
+        {
+            statuses = fetch_statuses(client).await;
+            check_working_quorum(&next, &statuses)?;
+        }
+        let mut last_error = None;
+        let applied =
+            timeout_at(deadline, send_until_sealed(client, change, &mut last_error)).await;
+        let applied = applied.map_err(|_| {
+            let cause = last_error.map(|error| format!(" ({error})")).unwrap_or_default();
+            anyhow!("the change is not applied after {:?}{cause}, but may still be; run the same command again", self.timeout)
+        })??;
+        for action in &change.proposal.actions {
+            if let Action::SetValidatorKey { member, .. } = *action
+                && statuses.contains_key(&member.into())
+                && timeout_at(deadline, wait_for_validator(client, member.into(), applied.epoch))
+                    .await
+                    .is_err()
+            {
+                tracing::warn!(
+                    "validator {member} does not vote with its new key yet; see its log"
+                );
+            }
+        }
+        Ok(applied)
+    }
+}
+
+/// Every validator gets the change, so that all of them replace a leader that withholds it.
+async fn send_until_sealed(
+    client: &Client,
+    change: &ApprovedChange,
+    last_error: &mut Option<CallError>,
+) -> anyhow::Result<AppliedChange> {
+    let (epochs, body) = (client.epochs(), encode(change));
+    let send_change = async |endpoint: Endpoint, delay| {
+        sleep(delay).await;
+        let result = endpoint.post_borsh::<()>(paths::CHANGES, body.clone().into()).await;
+        let fetched = endpoint.fetch_epochs(epochs).await;
+        (endpoint, result.and(fetched))
+    };
+    let endpoints = list_endpoints(client).into_iter();
+    let mut calls: FuturesUnordered<_> =
+        endpoints.map(|(_, endpoint)| send_change(endpoint, Duration::ZERO)).collect();
+    while let Some((endpoint, result)) = calls.next().await {
+        if let Some(applied) = AppliedChange::find(epochs, &change.proposal) {
+            return Ok(applied);
+        }
+        epochs.get_latest().descriptor.apply_proposal(&change.proposal, get_unix_time_ms())?;
+        *last_error = result.err().or(last_error.take());
+        calls.push(send_change(endpoint, RETRY_DELAY));
+    }
+    Err(anyhow!("the profile has the URL of no validator in the committee"))
+}
+
+fn check_working_quorum(
+    next: &EpochDescriptor,
+    statuses: &BTreeMap<ValidatorIndex, NodeStatus>,
+) -> anyhow::Result<()> {
+    let is_working = |validator: &ValidatorIndex| {
+        statuses
+            .get(validator)
+            .is_some_and(|status| status.can_vote && status.max_rules_version >= next.rules_version)
+    };
+    let (working, others): (Vec<_>, Vec<_>) =
+        next.iterate_validators().map(|(validator, _)| validator).partition(is_working);
+    let quorum = compute_quorum(working.len() + others.len());
+    ensure!(
+        working.len() >= quorum,
+        "the change would leave no working quorum, so it was not sent: {quorum} validators must vote \
+         under rules version {}, but only {} can. These are new, unreachable, not voting or too old: {}",
+        next.rules_version,
+        working.len(),
+        others.iter().join(", ")
+    );
+    Ok(())
+}
+
+async fn wait_for_validator(client: &Client, validator: ValidatorIndex, epoch: Epoch) {
+    let endpoint = &client.endpoints()[validator.as_usize()];
+    while !fetch_status(endpoint)
+        .await
+        .is_some_and(|status| status.epoch >= epoch.0 && status.is_ready && status.can_vote)
+    {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// A validator cannot vote for a moment after each seal, so it is asked again until the timeout.
+async fn fetch_statuses(client: &Client) -> BTreeMap<ValidatorIndex, NodeStatus> {
+    let deadline = Instant::now() + STATUS_TIMEOUT;
+    let calls = list_endpoints(client).into_iter().map(async |(validator, endpoint)| {
+        loop {
+            let status = fetch_status(&endpoint).await?;
+            if status.can_vote || Instant::now() >= deadline {
+                return Some((validator, status));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    });
+    futures_util::future::join_all(calls).await.into_iter().flatten().collect()
+}
+
+async fn fetch_status(endpoint: &Endpoint) -> Option<NodeStatus> {
+    timeout(STATUS_TIMEOUT, endpoint.get_json(paths::STATUS)).await.ok()?.ok()
+}
+
+/// These carry no token, because the member's transfer key may be lost or revoked.
+fn list_endpoints(client: &Client) -> Vec<(ValidatorIndex, Endpoint)> {
+    let endpoints = client.committee().validators().filter_map(|validator| {
+        Some((validator, Endpoint::new(&client.endpoints()[validator.as_usize()].url()).ok()?))
+    });
+    endpoints.collect()
+}

@@ -1,0 +1,123 @@
+use serde_json::json;
+
+use super::{
+    CLUSTER, Load, audit_ledger, create_profile, rotate_key, submit_transfer, wait_until_voting,
+};
+use crate::gateway::{CREATE, start_gateway};
+use crate::harness::{Workspace, lock_machine};
+
+#[test]
+fn every_key_rotates_under_load_and_readers_follow_from_the_genesis_root() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let stale_profile = create_profile(&workspace, &devnet, "stale", 3);
+    let load = Load::start(&workspace, 12);
+    for (epoch, (member, key)) in (1..).zip([
+        (0, "transfer"),
+        (0, "validator"),
+        (1, "validator"),
+        (1, "admin"),
+        (1, "transfer"),
+        (2, "validator"),
+        (3, "validator"),
+    ]) {
+        let path = format!("net/validator-{member}/{key}.key");
+        let old_key = workspace.read_file(&path);
+        assert_eq!(rotate_key(&workspace, member, key)["epoch"], epoch);
+        assert_ne!(workspace.read_file(&path), old_key);
+    }
+    load.check_results(&workspace);
+    // Its TLS handshakes expect the identity keys of genesis, of which none is left.
+    workspace.expect_json(0, &format!("balance {stale_profile} --account 0 --timeout 300"));
+
+    devnet.kill_validators(&[2]);
+    std::fs::remove_dir_all(devnet.get_field(2, "data_dir")).unwrap();
+    devnet.restart_validator(&workspace, 2);
+    wait_until_voting(&workspace, devnet.get_field(2, "api_url"));
+    for index in 0..4 {
+        let log = workspace.read_file(&format!("net/validator-{index}/node.log"));
+        assert!(!log.contains("banned a validator"), "{log}");
+    }
+    devnet.kill_validators(&[3]);
+    audit_ledger(&workspace, &devnet, 2);
+}
+
+#[test]
+fn revoked_key_neither_pays_nor_reads_and_its_member_continues_with_a_new_one() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let old_profile = create_profile(&workspace, &devnet, "old", 0);
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
+    let first_result = caller.post_json("/v1/transfers", "first", &body);
+    submit_transfer(&workspace, 0, "--receipt old.receipt");
+    let token = workspace.expect_json(0, "access token --cluster net --validator 1");
+    let read_with_token = || {
+        let client =
+            reqwest::blocking::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let call = client.get(format!("{}/v1/accounts/0", devnet.get_field(1, "api_url")));
+        call.header("via", "proxy")
+            .bearer_auth(token["token"].as_str().unwrap())
+            .send()
+            .unwrap()
+            .status()
+            .as_u16()
+    };
+    assert_eq!(read_with_token(), 200);
+
+    let revocation = workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 0"));
+    workspace.expect_json(
+        0,
+        &format!(
+            "balance {CLUSTER} --account 0 --validator 1 --min-height {}",
+            revocation["height"]
+        ),
+    );
+    assert_eq!(read_with_token(), 401);
+    workspace.expect_error(
+        2,
+        &format!("transfer {old_profile} --from 0 --to 1 --amount 1"),
+        "rotated or revoked",
+    );
+
+    // The admin key is offline, and the transfer key is lost.
+    std::fs::rename(
+        workspace.get_path("net/validator-0/admin.key"),
+        workspace.get_path("offline.key"),
+    )
+    .unwrap();
+    std::fs::remove_file(workspace.get_path("net/validator-0/transfer.key")).unwrap();
+    let rotate = "rotate-key --cluster net --member 0 --key transfer";
+    workspace.expect_error(2, rotate, "to approve the change offline");
+    workspace.expect_json(0, &format!("{rotate} --output change.json"));
+    let apply = format!("change apply change.json {CLUSTER} --approvals approval.json");
+    workspace.expect_json(
+        0,
+        "change approve change.json --admin-key net/validator-1/admin.key --output approval.json",
+    );
+    workspace.expect_error(2, &apply, "has 0 approvals, but needs 1");
+    workspace.expect_json(
+        0,
+        "change approve change.json --admin-key offline.key --output approval.json",
+    );
+    assert_eq!(workspace.expect_json(0, &apply), workspace.expect_json(0, &apply));
+
+    assert_eq!(caller.post_json("/v1/transfers", "first", &body), first_result);
+    let second_result = caller.post_json("/v1/transfers", "second", &body);
+    assert!(second_result["height"].as_u64() > revocation["height"].as_u64(), "{second_result}");
+    submit_transfer(&workspace, 0, "--receipt new.receipt");
+    for receipt in ["old.receipt", "new.receipt"] {
+        workspace.expect_json(
+            0,
+            &format!("verify --genesis-root {} {receipt}", devnet.get_genesis_root()),
+        );
+    }
+
+    // The admin key is lost too.
+    workspace.expect_json(
+        0,
+        "rotate-key --cluster net --member 0 --key admin --by-quorum --output change.json",
+    );
+    workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
+    assert_eq!(rotate_key(&workspace, 0, "transfer")["epoch"], 4);
+}

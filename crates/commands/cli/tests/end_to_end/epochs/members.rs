@@ -1,0 +1,130 @@
+use rustix::process::Signal;
+
+use super::{CLUSTER, Load, apply_change, audit_ledger, submit_transfer, wait_until_voting};
+use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+
+#[test]
+fn members_join_and_leave_under_load() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let load = Load::start(&workspace, 10);
+    workspace.expect_json(
+        0,
+        &format!(
+            "change join --dir net/validator-4 --name Newcomer --genesis-root {}",
+            devnet.get_genesis_root()
+        ),
+    );
+    let proposal = workspace.expect_json(0, "change propose --cluster net --add-member net/validator-4/member.json --output change.json");
+    assert_eq!(proposal["required_approvals"], 3);
+    assert!(
+        workspace
+            .run_command("change show change.json")
+            .stdout
+            .contains("Add the member \"Newcomer\"")
+    );
+    std::fs::create_dir(workspace.get_path("approvals")).unwrap();
+    let apply = format!("change apply change.json {CLUSTER} --approvals approvals");
+    for index in 0..3 {
+        workspace.expect_error(2, &apply, &format!("has {index} approvals, but needs 3"));
+        workspace.expect_json(0, &format!("change approve change.json --admin-key net/validator-{index}/admin.key --output approvals/{index}.json"));
+    }
+    workspace.expect_json(0, &apply);
+
+    let port = find_free_ports(2).unwrap();
+    let url = move_validator(&workspace, 0, 4, port);
+    let _newcomer = workspace.start_command("node --config net/validator-4/node.toml");
+    wait_until_voting(&workspace, &url);
+    apply_change(&workspace, "--remove-member 1 --set batch_interval_ms=120");
+    wait_until("the removed validator exits", || !devnet.is_running(1));
+    load.check_results(&workspace);
+
+    // Validators 0, 2 and 4 are a quorum only if 1 no longer counts and 4 does.
+    devnet.kill_validators(&[3]);
+    submit_transfer(&workspace, 1, "");
+    workspace.expect_json(0, "change propose --cluster net --remove-member 0 --output change.json");
+    workspace.expect_error(1, &format!("change apply change.json {CLUSTER}"), "no working quorum");
+
+    apply_change(&workspace, "--freeze 1");
+    let frozen =
+        workspace.expect_json(1, "transfer --cluster net --from 1 --to 0 --amount 1 --timeout 20");
+    assert_eq!(frozen["status"], "expired");
+    assert_eq!(
+        workspace.expect_json(1, &format!("open-account {CLUSTER} --member 4"))["status"],
+        "quota_exceeded"
+    );
+    apply_change(&workspace, "--set-quota 4=1 --unfreeze 1");
+    workspace.expect_json(0, &format!("open-account {CLUSTER} --member 4"));
+    submit_transfer(&workspace, 1, "");
+    workspace.expect_json(0, &format!("balances {CLUSTER} --at-height 1 --output past.csv"));
+    workspace.expect_json(
+        0,
+        &format!("balances {CLUSTER} --validator 4 --min-height 1 --output now.csv"),
+    );
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn peers_and_clients_follow_validators_that_move() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    // Neither has the other's new address in its configuration.
+    for index in [2, 3] {
+        devnet.send_signal(index, Signal::TERM);
+        let url = move_validator(&workspace, index, index, find_free_ports(2).unwrap());
+        devnet.restart_validator(&workspace, index);
+        wait_until_voting(&workspace, &url);
+    }
+    devnet.kill_validators(&[1]);
+    let height = submit_transfer(&workspace, 0, "");
+    workspace.expect_json(
+        0,
+        &format!("balance {CLUSTER} --account 0 --validator 3 --min-height {height}"),
+    );
+    assert_eq!(workspace.get_status()["epoch"], 0);
+}
+
+#[cfg(feature = "adversary")]
+#[test]
+fn seal_switches_the_rules_once_a_quorum_has_upgraded() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let linked = |amount| {
+        format!("transfer {CLUSTER} --from 0 --to 1 --amount {amount} --link 0:2:1 --link 0:3:1")
+    };
+    workspace
+        .expect_json(0, "change propose --cluster net --rules-version 1000 --output change.json");
+    let apply = format!("change apply change.json {CLUSTER}");
+    let start_upgraded = |index| {
+        let process =
+            devnet.start_validator(&workspace, index, &["env", "SILVERBROOK_TEST_RULES=1"]);
+        wait_until_voting(&workspace, devnet.get_field(index, "api_url"));
+        process
+    };
+    let _upgraded = [0, 1, 2].map(|index| {
+        workspace.expect_error(1, &apply, "no working quorum");
+        devnet.kill_validators(&[index]);
+        workspace.expect_json(0, &linked(index + 1));
+        start_upgraded(index)
+    });
+    workspace.expect_json(0, &apply);
+    wait_until("the old release stops", || !devnet.is_running(3));
+    assert!(workspace.read_file("net/validator-3/node.log").contains("install a later release"));
+    workspace.expect_error(2, &linked(4), "has 3 operations");
+    let _last = start_upgraded(3);
+    audit_ledger(&workspace, &devnet, 3);
+}
+
+/// Writes the configuration of validator `target` as that of `source`, with published addresses on
+/// `port` and the next. Returns the API's URL.
+fn move_validator(workspace: &Workspace, source: usize, target: usize, port: u16) -> String {
+    let mut config: toml::Table =
+        workspace.read_file(&format!("net/validator-{source}/node.toml")).parse().unwrap();
+    let [api_address, peer_address] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let url = format!("http://{api_address}");
+    config["advertise"] =
+        format!("{{ api_url = {url:?}, peer_address = {peer_address:?} }}").parse().unwrap();
+    (config["api_listen"], config["peer_listen"]) = (api_address.into(), peer_address.into());
+    workspace.write_file(&format!("net/validator-{target}/node.toml"), config.to_string());
+    url
+}

@@ -1,0 +1,321 @@
+//! Who may change what, and what a reader accepts from the genesis root alone.
+
+mod chain;
+
+use std::sync::Arc;
+
+use silverbrook_types::*;
+
+use self::chain::{TestChain, derive_key, derive_seed};
+
+const FIRST: MemberIndex = MemberIndex(0);
+const OWN: Authority = Authority::Member(FIRST);
+
+impl TestChain {
+    fn check_change(&self, change: &ApprovedChange) -> Result<(), ChangeError> {
+        self.epochs.get_latest().members.check_change(change, self.now_ms)
+    }
+
+    fn check_by_quorum(&self, actions: Vec<Action>) -> Result<(), ChangeError> {
+        self.check_change(&self.approve_change(Authority::Quorum, actions, 0..3))
+    }
+
+    fn rotate_key(&mut self, role: &str) {
+        self.seal_change(self.approve_change(OWN, vec![self.create_rotation(0, role)], [0]));
+    }
+
+    fn create_new_member(&mut self) -> Action {
+        let (index, root) = (self.validator_keys.len() as u16, self.epochs.genesis_root());
+        let (name, keys) =
+            (format!("m{index}"), ValidatorKeys::from_seed(&derive_seed("validator", index)));
+        let [admin_key, transfer_key] =
+            ["admin", "transfer"].map(|role| NewKey::new(&derive_key(role, index), root, &name));
+        let validator_key = NewValidatorKey::new(&keys, root, &name);
+        self.validator_keys.push(keys);
+        Action::AddMember(Box::new(NewMember { name, admin_key, transfer_key, validator_key }))
+    }
+
+    fn sign_request(&self, role: &str) -> SignedRequest {
+        let request = Request::new(
+            RequestKey { member: FIRST, id: RequestId::default() },
+            0,
+            vec![Operation::OpenAccount],
+        );
+        request.sign(self.epochs.genesis_root(), &derive_key(role, 0))
+    }
+
+    fn can_pay(&self, role: &str) -> bool {
+        self.sign_request(role).verify(&self.epochs.get_latest().members).is_ok()
+    }
+}
+
+#[test]
+fn only_the_current_key_of_an_unfrozen_member_pays() {
+    let mut chain = TestChain::new(4, true);
+    chain.rotate_key("second");
+    assert_eq!([chain.can_pay("transfer"), chain.can_pay("second")], [false, true]);
+    for is_frozen in [true, false] {
+        chain.seal_change(chain.approve_change(
+            Authority::Quorum,
+            vec![Action::SetFrozen { member: FIRST, is_frozen }],
+            1..4,
+        ));
+        assert_eq!(chain.can_pay("second"), !is_frozen);
+    }
+    chain.seal_change(chain.approve_change(
+        OWN,
+        vec![Action::RevokeTransferKey { member: FIRST }],
+        [0],
+    ));
+    assert!(!chain.can_pay("second"));
+    let was_valid = |role| chain.epochs.verify_past_request(chain.sign_request(role)).is_ok();
+    assert_eq!(["transfer", "second", "other"].map(was_valid), [true, true, false]);
+}
+
+#[test]
+fn change_needs_the_right_approvals_once_and_in_time() {
+    use ChangeError::*;
+    let mut chain = TestChain::new(4, true);
+    let (own, other) = (chain.create_rotation(0, "new"), chain.create_rotation(1, "new"));
+    let remove = Action::RemoveMember { member: FIRST };
+    for (authority, actions, approvers, expected) in [
+        (OWN, vec![own.clone()], vec![1], IneligibleApprover(MemberIndex(1))),
+        (OWN, vec![other], vec![0], NeedsQuorum(FIRST)),
+        (OWN, vec![remove.clone()], vec![0], NeedsQuorum(FIRST)),
+        (OWN, vec![own.clone(), chain.create_rotation(0, "newer")], vec![0], NeedsQuorum(FIRST)),
+        (OWN, vec![chain.create_rotation(0, "admin")], vec![0], DuplicateKey(FIRST)),
+        (
+            Authority::Quorum,
+            vec![remove.clone()],
+            vec![0, 1],
+            TooFewApprovals { actual: 2, expected: 3 },
+        ),
+        (Authority::Quorum, vec![remove], vec![0, 1, 1], ApprovalOrder),
+    ] {
+        assert_eq!(
+            chain.check_change(&chain.approve_change(authority, actions, approvers)),
+            Err(expected)
+        );
+    }
+    let change = chain.approve_change(OWN, vec![own], [0]);
+    let mut altered = change.clone();
+    altered.proposal.actions = vec![chain.create_rotation(0, "other")];
+    assert_eq!(chain.check_change(&altered), Err(Approval(FIRST)));
+    let late =
+        chain.epochs.get_latest().members.check_change(&change, change.proposal.expiry_ms + 1);
+    assert!(matches!(late, Err(Expired { .. })));
+    chain.seal_change(change.clone());
+    chain.rotate_key("newer");
+    assert!(matches!(chain.check_change(&change), Err(Sequence { actual: 0, expected: 2, .. })));
+}
+
+#[test]
+fn pending_key_of_another_member_cannot_be_copied() {
+    let chain = TestChain::new(4, true);
+    let Action::SetTransferKey { key, .. } = chain.create_rotation(1, "new") else {
+        unreachable!()
+    };
+    let create_key = |seed, name| {
+        NewValidatorKey::new(
+            &ValidatorKeys::from_seed(&[seed; 32]),
+            chain.epochs.genesis_root(),
+            name,
+        )
+    };
+    let mixed_key =
+        NewValidatorKey { identity_key: create_key(1, "m0").identity_key, ..create_key(2, "m1") };
+    for action in [
+        Action::SetTransferKey { member: FIRST, key },
+        Action::SetValidatorKey { member: FIRST, key: Box::new(mixed_key) },
+    ] {
+        assert_eq!(
+            chain.check_change(&chain.approve_change(OWN, vec![action], [0])),
+            Err(ChangeError::Possession("m0".into()))
+        );
+    }
+}
+
+#[test]
+fn online_keys_approve_only_together_and_until_an_admin_key_is_registered() {
+    let mut chain = TestChain::new(4, false);
+    let approve = |chain: &TestChain, action, validator: usize| {
+        let mut change = chain.approve_change(OWN, vec![action], [0]);
+        let digest = change.proposal.get_signing_digest(chain.epochs.genesis_root());
+        let (transfer, identity) = (
+            derive_key("transfer", 0).sign_digest(digest),
+            chain.validator_keys[validator].sign_identity(digest),
+        );
+        change.approvals[0].signature = ApprovalSignature::OnlineKeys { transfer, identity };
+        change
+    };
+    let register = Action::SetAdminKey {
+        member: FIRST,
+        key: NewKey::new(&derive_key("admin", 0), chain.epochs.genesis_root(), "m0"),
+    };
+    assert_eq!(
+        chain.check_change(&approve(&chain, register.clone(), 1)),
+        Err(ChangeError::Approval(FIRST))
+    );
+    chain.seal_change(approve(&chain, register, 0));
+    assert_eq!(
+        chain.check_change(&approve(&chain, chain.create_rotation(0, "new"), 0)),
+        Err(ChangeError::Approval(FIRST))
+    );
+    chain.rotate_key("new");
+}
+
+#[test]
+fn member_cannot_pause_the_ledger_often_but_can_always_revoke() {
+    let mut chain = TestChain::new(64, true);
+    (0..4).for_each(|count| chain.rotate_key(&format!("key {count}")));
+    let rotate = |chain: &TestChain| {
+        chain.check_change(&chain.approve_change(OWN, vec![chain.create_rotation(0, "new")], [0]))
+    };
+    let Err(ChangeError::RateLimited { delay_ms, .. }) = rotate(&chain) else {
+        panic!("a fifth change was accepted")
+    };
+    let revoke = |chain: &TestChain| {
+        chain.approve_change(OWN, vec![Action::RevokeTransferKey { member: FIRST }], [0])
+    };
+    chain.seal_change(revoke(&chain));
+    assert_eq!(chain.check_change(&revoke(&chain)), Err(ChangeError::NoTransferKey(FIRST)));
+    chain.now_ms += delay_ms;
+    assert_eq!(rotate(&chain), Ok(()));
+}
+
+#[test]
+fn committee_keeps_its_indexes_and_a_working_quorum() {
+    let mut chain = TestChain::new(4, true);
+    let remove = |index| Action::RemoveMember { member: MemberIndex(index) };
+    let [fifth, sixth] = [chain.create_new_member(), chain.create_new_member()];
+    for actions in [vec![fifth.clone(), sixth], (0..4).map(remove).collect()] {
+        assert!(matches!(chain.check_by_quorum(actions), Err(ChangeError::NoQuorum { .. })));
+    }
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![fifth, remove(1)], 0..3));
+    let committee = chain.epochs.get_latest().committee.clone();
+    assert_eq!(
+        committee.validators().map(|validator| validator.0).collect::<Vec<_>>(),
+        [0, 2, 3, 4]
+    );
+    assert_eq!((committee.quorum(), committee.index_count()), (3, 5));
+    assert_eq!(
+        chain.check_by_quorum(vec![remove(3)]),
+        Err(ChangeError::IneligibleApprover(MemberIndex(1)))
+    );
+    let mut certificate = chain.certify_header(chain.create_header(1));
+    assert!(chain.epochs.verify_certificate(certificate.clone()).is_ok());
+    certificate.signers.insert(ValidatorIndex(1));
+    assert!(matches!(
+        chain.epochs.verify_certificate(certificate),
+        Err(VerificationError::SignerSet(_))
+    ));
+}
+
+#[test]
+fn certificate_counts_only_between_the_seals_of_its_epoch() {
+    let mut chain = TestChain::new(4, true);
+    let [before, beside, after] =
+        [9, 10, 11].map(|offset| chain.certify_header(chain.create_header(offset)));
+    chain.rotate_key("new");
+    let next = chain.certify_header(chain.create_header(1));
+    let early = chain.certify_header(FinalityHeader { height: Height(5), ..next.statement });
+    assert_eq!(
+        chain.create_reader().verify_certificate(next.clone()),
+        Err(VerificationError::UnknownEpoch(Epoch(1)))
+    );
+    let results = [before, beside, after, next, early]
+        .map(|certificate| chain.epochs.verify_certificate(certificate).is_ok());
+    assert_eq!(results, [true, false, false, true, false]);
+}
+
+#[test]
+fn reader_needs_both_the_voters_and_the_admin_keys_for_a_seal() {
+    let mut chain = TestChain::new(4, true);
+    let change = chain.approve_change(OWN, vec![chain.create_rotation(0, "other")], [0]);
+    let mut unapproved = change.clone();
+    unapproved.approvals[0].signature = ApprovalSignature::Admin(Ed25519Signature::default());
+    let (valid, unapproved) = (chain.certify_seal(change), chain.certify_seal(unapproved));
+    let mut uncertified = valid.clone();
+    uncertified.certificate.signature = unapproved.certificate.signature;
+    let unordered = CertifiedSeal {
+        certificate: chain.certify_header(chain.create_header(10)),
+        ..valid.clone()
+    };
+    for link in [unapproved, uncertified, unordered] {
+        assert!(chain.epochs.append_seals(&[link]).is_err());
+    }
+    chain.rotate_key("second");
+    chain.rotate_key("third");
+    assert_eq!(chain.epochs.append_seals(&[valid]), Err(SealError::Conflict(Epoch(0))));
+    let (reader, seals) = (chain.create_reader(), chain.epochs.list_all_seals());
+    assert!(matches!(reader.append_seals(&seals[1..]), Err(SealError::Epoch { .. })));
+    reader.append_seals(&seals[..1]).and_then(|()| reader.append_seals(&seals)).unwrap();
+    assert_eq!(reader.get_latest().descriptor, chain.epochs.get_latest().descriptor);
+}
+
+#[test]
+fn leader_seals_the_valid_changes_and_voters_refuse_any_other() {
+    let mut chain = TestChain::new(4, true);
+    chain.rotate_key("second");
+    let changes = [(2, 2), (1, 3), (0, 0)].map(|(member, approver)| {
+        chain.approve_change(
+            Authority::Member(MemberIndex(member)),
+            vec![chain.create_rotation(member, "new")],
+            [approver],
+        )
+    });
+    let (members, now_ms) = (chain.epochs.get_latest().members.clone(), chain.now_ms);
+    assert_eq!(members.build_seal(&changes, now_ms - 1), None);
+    let seal = members.build_seal(&changes, now_ms).unwrap();
+    assert_eq!(seal.changes, [changes[2].clone(), changes[0].clone()]);
+    let batch = Arc::new(Batch::from_seal(seal.clone()));
+    assert_eq!(batch.check(&members, now_ms), Ok(()));
+    assert!(batch.check(&members, now_ms - 1).is_err());
+    for invalid in [
+        Seal { epoch: Epoch(0), ..seal.clone() },
+        Seal { changes: Vec::new(), ..seal },
+        Seal { changes: changes.into_iter().rev().collect(), ..seal },
+    ] {
+        assert!(Batch::from_seal(invalid).check(&members, now_ms).is_err());
+    }
+    let chained = ChainBatch::new(chain.create_header(1).get_batch_ref(), now_ms, batch.clone());
+    assert_eq!(borsh::from_slice(&encode(&(&batch, &chained))).ok(), Some((batch, chained)));
+}
+
+#[test]
+fn restart_ends_an_epoch_at_exactly_the_approved_header() {
+    let chain = TestChain::new(4, true);
+    let [certificate, later] =
+        [7, 8].map(|offset| chain.certify_header(chain.create_header(offset)));
+    let action = Action::Restart {
+        height: Height(7),
+        header_digest: certificate.statement.compute_digest(),
+    };
+    let create_link = |authority, approvers, certificate: &FinalityCertificate| {
+        let changes = vec![chain.approve_change(authority, vec![action.clone()], approvers)];
+        CertifiedSeal {
+            certificate: certificate.clone(),
+            seal: Arc::new(Seal { epoch: Epoch(0), changes }),
+        }
+    };
+    assert_eq!(chain.check_by_quorum(vec![action.clone()]), Err(ChangeError::Restart));
+    for link in [
+        create_link(OWN, 0..1, &certificate),
+        create_link(Authority::Quorum, 0..2, &certificate),
+        create_link(Authority::Quorum, 0..3, &later),
+    ] {
+        assert!(chain.epochs.append_seals(&[link]).is_err());
+    }
+    chain.epochs.append_seals(&[create_link(Authority::Quorum, 0..3, &certificate)]).unwrap();
+    chain
+        .epochs
+        .append_seals(&[CertifiedSeal {
+            seal: chain.epochs.list_all_seals()[0].seal.clone(),
+            certificate,
+        }])
+        .unwrap();
+    assert_eq!(
+        chain.epochs.verify_certificate(later),
+        Err(VerificationError::OutsideEpoch(Epoch(0)))
+    );
+}

@@ -1,0 +1,126 @@
+//! Changes, messages of other epochs, and the handover to the next epoch's replica.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use silverbrook_mempool::RequestHistory;
+use silverbrook_types::{ApprovedChange, ChangeError, Epoch, RecoveredState, Time, ValidatorIndex};
+
+use super::Replica;
+use crate::{Config, Context, Message, Output, RecoveryError};
+
+impl Replica {
+    pub fn epoch(&self) -> Epoch {
+        self.shared.context.committee.epoch()
+    }
+
+    /// Whether the seal is finalized and durable, so that [`Self::start_next_epoch`] is due.
+    pub fn is_sealed(&self) -> bool {
+        self.shared.finality.is_sealed()
+            && self.outbox.synced_height() == self.shared.finality.tip().height
+    }
+
+    /// Takes a client's change, which the caller has checked against the members of this epoch. A
+    /// change that the seal omits is dropped with the epoch.
+    pub fn handle_change(&mut self, now: Time, change: Arc<ApprovedChange>) {
+        if self.changes.insert_submitted(now, change.clone()) {
+            self.outbox.send(self.shared.get_leader(), Message::Change(change));
+        }
+    }
+
+    pub(super) fn forward_changes(&mut self) {
+        for change in self.changes.iterate_submitted() {
+            self.outbox.send(self.shared.get_leader(), Message::Change(change.clone()));
+        }
+    }
+
+    pub(super) fn handle_change_verdict(
+        &mut self,
+        now: Time,
+        sender: ValidatorIndex,
+        result: Result<Arc<ApprovedChange>, ChangeError>,
+    ) {
+        match &result {
+            // These depend on the clock.
+            Ok(_) | Err(ChangeError::Expired { .. } | ChangeError::RateLimited { .. }) => {}
+            Err(error) => drop(self.ban_peer(now, sender, error)),
+        }
+        self.changes.finish_check(sender, result.ok());
+    }
+
+    /// Returns `message`, which `from` sent in `epoch`, if it is for [`Self::handle_message`]. Any
+    /// other would fail this epoch's checks, and have an honest sender banned.
+    pub fn admit_message(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        epoch: Epoch,
+        message: Message,
+    ) -> Option<Message> {
+        let committee = &self.shared.context.committee;
+        // A validator that lacks the last heights of its epoch gets them from those in later ones.
+        let is_history = matches!(message, Message::HistoryRequest(_) | Message::History(_));
+        if (epoch == committee.epoch() || is_history) && committee.contains(from) {
+            return Some(message);
+        }
+        let byte_count = message.count_charged_bytes();
+        let is_kept = epoch == committee.epoch().next()
+            && self.early_messages.try_push(from, message, committee.size());
+        // Around a seal, a leader's batches and proofs arrive in the wrong epoch through no fault of its own.
+        let is_near_seal = self.shared.batches.is_sealed() || self.changes.is_epoch_new(now);
+        if !is_kept
+            && !is_near_seal
+            && let Some(duration_ms) = self.budgets.charge_unsolicited(now, from, byte_count)
+        {
+            self.outbox.push(Output::Mute { peer: from, duration_ms });
+        }
+        None
+    }
+
+    /// Builds the replica that a restart would build, without reading the history, and moves the
+    /// clients' requests and what is known of peers to it. Take all outputs first. `rekeyed` are the
+    /// validators whose key the seal has replaced.
+    pub fn start_next_epoch(
+        &mut self,
+        now: Time,
+        context: Context,
+        config: Config,
+        rekeyed: &[ValidatorIndex],
+    ) -> Result<Self, RecoveryError> {
+        let (committee, members) = (context.committee.clone(), context.members.clone());
+        let finality = self.shared.finality.create_successor();
+        let voting_state = RecoveredState {
+            safety: Some(self.shared.consensus.record().clone()),
+            ..RecoveredState::default()
+        };
+        let mut next =
+            Self::with_finality(context, config, finality, voting_state, self.rng.random(), now)?;
+        next.shared.history = std::mem::replace(
+            &mut self.shared.history,
+            RequestHistory::new(RecoveredState::default()),
+        );
+        std::mem::swap(&mut next.forwarder, &mut self.forwarder);
+        let previous_members = &self.shared.context.members;
+        next.forwarder
+            .start_epoch(committee.size(), |member| members.has_same_key(previous_members, member));
+        next.outbox.continue_from(&self.outbox);
+        next.boot_height = self.boot_height;
+        next.complaint_counts = std::mem::take(&mut self.complaint_counts);
+
+        let is_continuing =
+            |peer: &ValidatorIndex| committee.contains(*peer) && !rekeyed.contains(peer);
+        next.gossip.continue_from(&self.gossip, is_continuing);
+        next.shared.peers.copy_bans(&self.shared.peers, is_continuing);
+        for peer in committee.validators().filter(is_continuing) {
+            if peer != self.shared.context.index && self.shared.peers.is_connected(peer) {
+                next.handle_link(now, peer, true);
+            }
+        }
+        for (from, message) in std::mem::take(&mut self.early_messages).into_messages() {
+            if is_continuing(&from) {
+                next.handle_message(now, from, message);
+            }
+        }
+        Ok(next)
+    }
+}

@@ -1,0 +1,34 @@
+# Epochs
+
+## Problem
+
+A stolen transfer key could spend for ever, and nobody could join or leave. About 60 files took their keys from genesis.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| A validator's index after a removal | Its position in the committee, or the member's permanent index | Permanent, with gaps. Positions would need a translation in links, health, status, evidence, client routes and every `--validator` flag. Gaps need one only in the erasure code |
+| Admin keys | BLS or Ed25519 | Ed25519. 400 uncompressed BLS keys would add 77 kB to each bundle and receipt, against 13 kB. The price is 18 kB for each decision of a quorum, which is rare |
+| The write at a handover | One atomic write of certificate, descriptor and safety record, or none | None. The seal is durable with its height, the descriptor follows from it, and an intact record of an earlier epoch counts as clean. The file `epochs` only has to exist before the history is pruned |
+| A validator's own new key | Swap it in the signer, both TLS servers and the token audience, or start the node again in its process | Start again. It is the path of a wiped disk and of a missed rotation too, and only that validator is absent meanwhile |
+| How a stale validator learns the chain | The state-sync lane, the HTTP API, or a plain exchange on the peer port | The peer port. It may share no key with any peer, and `node.toml` has no API URLs |
+| A request in flight at a rotation | Wait 60 s for its expiry, accept both keys for a while, or sign it again | Sign it again. The digest does not cover the signature and ids cross the seal, so it is the same request. A grace period would let a thief spend |
+| The first leader of an epoch | The sealing leader, or the next in a fixed order | A fixed order, shifted by the epoch. A leader that could keep its term would reset everyone's timers by sealing |
+| Replacing a lost admin key | A notice and seven days, or at once | At once. The same quorum can already freeze the member or certify any batch, so the delay would protect against nothing but would keep a stolen admin key alive |
+| Support for new rules | A condition of a vote, or a check by the tool | The tool. If validity depended on the binary, old validators would ban a new leader |
+| Readiness of new validators | Signed by observers before the seal, or a bound on the change | A bound: those who stay must be a quorum. It needs no observer mode |
+
+## What was wrong at first
+
+- "An intact record of the previous epoch is clean" was not enough. A validator could vote in the new epoch, lose its disk, recover in the old one and
+  cross the seal again. The safety rules now remember a recovery until it is shown to be complete.
+- A seal's certificate could exist without its parent's. Since links follow the chain at once, the old committee might then never finish that height.
+  A seal now gets a finality vote only after its parent is finalized.
+- With one change per seal and no limit, 133 members could pause the ledger for ever by rotating keys, and delay a revocation. Hence the shortest epoch,
+  all pending changes in one seal, and a budget per member.
+
+## Not built
+
+A restart does not repair a ledger time that ran ahead. The history's search by time, the key window and the record of request ids all rely on increasing
+timestamps, and requests that executed under the false time would become valid again once it is reached. That needs its own design.
