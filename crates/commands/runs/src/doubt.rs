@@ -1,11 +1,13 @@
 //! The refusal of a command that may be a retry or a new payment, with the flags for each meaning.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use itertools::Itertools;
 use silverbrook_types::{Call, Operation, Reference};
 
 use crate::error::Result;
+use crate::plan::Mismatch;
 use crate::record::{SavedTransfer, Source};
 use crate::similarity::Findings;
 use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCall};
@@ -39,6 +41,8 @@ pub enum Meaning {
     StaleRejectedRows,
     /// The rest of a pruned run is due.
     PrunedRemainder,
+    /// No pruned run has paid a row of the file.
+    UnprunedRows,
     /// No row of the file is paid.
     NewRun,
     /// The file belongs to its run, and repeats no payment outside it.
@@ -169,7 +173,7 @@ impl DoubtBuilder<'_> {
         ));
         let Intent { name, is_repeat, skips_paid, .. } = self.intent;
         let flags = format_flags(name.as_ref(), *is_repeat, *skips_paid) + " --ignore-pruned-keys";
-        doubt.add_choice(Meaning::NewRows, flags.trim_start().to_owned());
+        doubt.add_choice(Meaning::UnprunedRows, flags.trim_start().to_owned());
         doubt.add_new_name_choice(Meaning::PrunedRemainder);
         doubt
     }
@@ -177,8 +181,8 @@ impl DoubtBuilder<'_> {
     /// A repeat without a name may be the retry of the last one, unless this host saw that
     /// finish before the ledger's time `start_ms`.
     pub fn check_repeat_is_reported(&self, outside: &Findings, start_ms: u64) -> Result<()> {
-        for run in iterate_runs(self.index, outside) {
-            let run = run?;
+        for &id in outside.latest_runs.iter().unique() {
+            let run = self.index.read_run(id)?.summary;
             if run.is_repeat
                 && run.name.text.is_none()
                 && (run.last_timestamp_ms > start_ms || !self.index.is_reported(&run.name.id.0)?)
@@ -195,12 +199,8 @@ impl DoubtBuilder<'_> {
         Ok(())
     }
 
-    pub fn describe_missing_rows(
-        &self,
-        missing: &[&SavedTransfer],
-        edited: &Findings,
-        outside: &Findings,
-    ) -> Result<Doubt> {
+    pub fn describe_missing_rows(&self, mismatch: &Mismatch) -> Result<Doubt> {
+        let Mismatch { missing, edited, outside, .. } = mismatch;
         let mut doubt = Doubt::new(format!(
             "{}. {} of them are changed or missing in this file",
             describe_run(self.run),
@@ -221,7 +221,7 @@ impl DoubtBuilder<'_> {
         let name = Some(&self.run.name);
         if edited.is_paired() && outside.is_paired() {
             let flags = format_flags(name, self.intent.is_repeat, true);
-            doubt.add_choice(self.sum_due_rows(missing, edited, outside), flags);
+            doubt.add_choice(self.sum_due_rows(mismatch), flags);
         }
         if edited.is_paired() && !outside.is_empty() {
             doubt.add_choice(Meaning::NewRows, format_flags(name, true, true));
@@ -231,12 +231,8 @@ impl DoubtBuilder<'_> {
         Ok(doubt)
     }
 
-    pub fn describe_similar_rows(
-        &self,
-        missing: &[&SavedTransfer],
-        edited: &Findings,
-        outside: &Findings,
-    ) -> Result<Doubt> {
+    pub fn describe_similar_rows(&self, mismatch: &Mismatch) -> Result<Doubt> {
+        let Mismatch { missing, outside, .. } = mismatch;
         let mut doubt = Doubt::new(format!(
             "{} of {} rows resemble earlier payments",
             count_rows(outside),
@@ -249,10 +245,7 @@ impl DoubtBuilder<'_> {
             doubt.add_choice(Meaning::OtherRetry, "--key=ITS-NAME".to_owned());
         }
         if outside.is_paired() {
-            doubt.add_choice(
-                self.sum_due_rows(missing, edited, outside),
-                format_flags(name, false, true),
-            );
+            doubt.add_choice(self.sum_due_rows(mismatch), format_flags(name, false, true));
         }
         let is_one_row = outside.is_paired() && outside.pairs.len() == 1;
         for meaning in
@@ -266,24 +259,14 @@ impl DoubtBuilder<'_> {
         Ok(doubt)
     }
 
-    /// What `--skip-paid` would pay: the file, less the run's rows that it holds and the paired ones.
-    fn sum_due_rows(
-        &self,
-        missing: &[&SavedTransfer],
-        edited: &Findings,
-        outside: &Findings,
-    ) -> Meaning {
-        let paired = edited.pairs.iter().chain(&outside.pairs).map(|(_, saved)| &**saved);
-        let get_amount = |saved: &SavedTransfer| u128::from(saved.transfer.amount.0);
-        let missing_amount: u128 = missing.iter().copied().map(get_amount).sum();
-        Meaning::PaidRows {
-            due_count: self.file.rows.len() + missing.len()
-                - self.run.row_count as usize
-                - paired.clone().count(),
-            due_amount: self.file.sum_amounts() + missing_amount
-                - self.run.amount
-                - paired.map(get_amount).sum::<u128>(),
-        }
+    /// What `--skip-paid` would pay.
+    fn sum_due_rows(&self, mismatch: &Mismatch) -> Meaning {
+        let paired_rows: HashSet<_> =
+            mismatch.outside.pairs.iter().map(|(index, _)| index).collect();
+        let unpaid = mismatch.unpaid.iter().flat_map(|payment| payment.rows.clone());
+        let due = unpaid.filter(|index| !paired_rows.contains(index));
+        let amounts = due.map(|index| u128::from(self.file.rows[index].transfer.amount.0));
+        Meaning::PaidRows { due_count: amounts.clone().count(), due_amount: amounts.sum() }
     }
 
     fn describe_row(&self, row_index: usize) -> String {
@@ -320,6 +303,7 @@ impl fmt::Display for Meaning {
             Self::PrunedRemainder => {
                 "To finish a pruned run, copy the rows that an archive shows as unpaid to a new file, and give"
             }
+            Self::UnprunedRows => "If none of its rows was paid by then, give",
             Self::NewRun => "To pay all rows as a new run, give",
             Self::NewRows => "If they are new payments, give",
             Self::MixedRows => "If only some are paid, remove those from the file, and give",

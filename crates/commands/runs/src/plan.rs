@@ -40,6 +40,18 @@ pub(crate) struct Plan {
     pub keys: Vec<KeyDigest>,
 }
 
+/// What remains after rule 1.
+pub(crate) struct Mismatch<'a> {
+    /// The run's paid rows that the file does not hold unchanged.
+    pub missing: Vec<&'a SavedTransfer>,
+    /// The rows that resemble those.
+    pub edited: Findings,
+    /// The payments that are neither paid nor edited.
+    pub unpaid: Vec<&'a Payment>,
+    /// What those resemble outside the run.
+    pub outside: Findings,
+}
+
 /// The rows of one call.
 type SavedGroup<'a> = &'a [SavedTransfer];
 
@@ -78,29 +90,34 @@ pub(crate) fn plan_run(
     edited.pairs.extend(similar.pairs);
     edited.conflicts.extend(similar.conflicts);
 
-    let mut outside = Findings::default();
-    if !(intent.is_repeat && intent.name.is_some()) {
-        outside = search_index(index, file, &plan.list_unpaid(file, &edited), Identity::Run(run))?;
+    let (unpaid, mut outside) = (plan.list_unpaid(file, &edited), Findings::default());
+    // Any pruned run may have paid an older file of rejected rows, without those being its samples.
+    let last_gap = index.read_progress()?.gap;
+    let predates_gap = file.origin.as_ref().is_some_and(|origin| origin.height < last_gap.height);
+    let gap = index.find_uncovered_gap()?.or(predates_gap.then_some(last_gap));
+    if let Some(gap) = gap.filter(|gap| gap.timestamp_ms >= intent.earliest_payment_ms)
+        && !unpaid.is_empty()
+    {
+        return Err(doubts.describe_gap(gap).into());
     }
-    if intent.is_repeat {
-        doubts.check_repeat_is_reported(&std::mem::take(&mut outside), start_ms)?;
+    let search_outside = || search_index(index, file, &unpaid, Identity::Run(run));
+    if !intent.is_repeat {
+        outside = search_outside()?;
+    } else if intent.name.is_none() {
+        doubts.check_repeat_is_reported(&search_outside()?, start_ms)?;
     }
+    let mismatch = Mismatch { missing, edited, unpaid, outside };
+    let Mismatch { missing, edited, outside, .. } = &mismatch;
     if !(missing.is_empty() || intent.skips_paid && edited.is_paired()) {
-        return Err(doubts.describe_missing_rows(&missing, &edited, &outside)?.into());
+        return Err(doubts.describe_missing_rows(&mismatch)?.into());
     }
     if !(outside.is_empty() || intent.skips_paid && outside.is_paired()) {
-        return Err(doubts.describe_similar_rows(&missing, &edited, &outside)?.into());
+        return Err(doubts.describe_similar_rows(&mismatch)?.into());
     }
     for (row_index, saved) in edited.pairs.iter().chain(&outside.pairs) {
         plan.records[*row_index] = Some(RowRecord::new(saved));
     }
 
-    let gap = index.read_progress()?.get_uncovered_gap();
-    if let Some(gap) = gap.filter(|gap| gap.timestamp_ms >= intent.earliest_payment_ms)
-        && plan.records.iter().any(Option::is_none)
-    {
-        return Err(doubts.describe_gap(gap).into());
-    }
     plan.assign_keys(file, run, &paid);
     plan.match_rejections(file, rejected);
     Ok(plan)

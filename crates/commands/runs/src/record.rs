@@ -2,6 +2,8 @@
 //!
 //! A request's [`Header`] is split over the annotations of its calls without operations.
 
+use std::cmp::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_submitter::CallRecord;
@@ -22,7 +24,7 @@ const SAMPLES_PER_KIND: usize = 4;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Header {
     /// The first request that follows a plan.
-    Opening { name: RunName, is_repeat: bool, checkpoint: Checkpoint },
+    Opening { name: RunName, is_repeat: bool, unpaid_row_count: u64, checkpoint: Checkpoint },
     /// Each further one.
     Continuation(RunId),
     /// A command's single call.
@@ -47,6 +49,8 @@ pub struct RunSummary {
     pub first_timestamp_ms: u64,
     pub last_timestamp_ms: u64,
     pub row_count: u64,
+    /// The most rows that a command of the run has meant it to pay.
+    pub(crate) intended_row_count: u64,
     pub amount: u128,
     /// The lowest fingerprints of each kind, by which a file of a pruned run is recognized.
     pub(crate) samples: [Vec<Fingerprint>; 3],
@@ -108,7 +112,12 @@ impl Header {
         let run: Version2Annotation = borsh::from_slice(&request.calls.first()?.annotation).ok()?;
         let name = run.scope.unwrap_or_else(|| RunId::compute("version 2 run", &run)).into();
         let is_repeat = run.repeat_height.is_some();
-        Some(Self::Opening { name, is_repeat, checkpoint: Checkpoint::default() })
+        Some(Self::Opening {
+            name,
+            is_repeat,
+            unpaid_row_count: 0,
+            checkpoint: Checkpoint::default(),
+        })
     }
 
     /// Calls without operations, among whose keys are all of `guard_keys`, which is not empty.
@@ -140,9 +149,16 @@ impl RunSummary {
             first_timestamp_ms: u64::MAX,
             last_timestamp_ms: 0,
             row_count: 0,
+            intended_row_count: 0,
             amount: 0,
             samples: Default::default(),
         }
+    }
+
+    /// Like [`RunName::compare_in_series`]. An unfinished run is in no series, because its retry may
+    /// have been given the next number or date.
+    pub(crate) fn compare_in_series(&self, name: &RunName) -> Option<Ordering> {
+        self.name.compare_in_series(name).filter(|_| self.row_count >= self.intended_row_count)
     }
 
     /// Counts `saved`, whose fingerprints are `fingerprints`, if it is paid.

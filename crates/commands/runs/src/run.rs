@@ -197,7 +197,13 @@ impl<L: Ledger> RunPayment<'_, L> {
         let concurrency =
             options.concurrency.unwrap_or(if is_unordered { GUARD_KEY_COUNT } else { 1 });
         tracing::info!("paying the run {name}");
-        let header = Header::Opening { name, is_repeat: options.intent.is_repeat, checkpoint };
+        let unpaid_row_count = unpaid.iter().map(|payment| payment.rows.len() as u64).sum();
+        let header = Header::Opening {
+            name,
+            is_repeat: options.intent.is_repeat,
+            unpaid_row_count,
+            checkpoint,
+        };
         self.send_payments(&due, header, checked, concurrency, report_progress).await
     }
 

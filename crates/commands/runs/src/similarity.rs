@@ -11,6 +11,7 @@ use silverbrook_types::{AccountId, Amount, Height};
 
 use crate::error::Result;
 use crate::fingerprint::{Fingerprint, FingerprintKind, is_stable_reference};
+use crate::name::RunId;
 use crate::payment::Payment;
 use crate::record::{SavedTransfer, Source};
 use crate::{Index, PaymentFile, PaymentRow, RunName, RunSummary};
@@ -26,6 +27,8 @@ pub(crate) struct Findings {
     pub conflicts: Vec<(usize, Rc<SavedTransfer>)>,
     /// The rows that resemble the sample of a pruned run.
     pub pruned: Vec<(usize, Rc<RunSummary>)>,
+    /// The run of the newest result of each search, whether or not that is in a pair.
+    pub latest_runs: Vec<RunId>,
 }
 
 /// What the user has declared to differ from earlier payments.
@@ -106,7 +109,7 @@ pub(crate) fn search_index(
             (Identity::Run(run), Source::Run(id)) => match series_orders.entry(id) {
                 Entry::Occupied(entry) => *entry.get(),
                 Entry::Vacant(entry) => {
-                    *entry.insert(index.read_run(id)?.summary.name.compare_in_series(run))
+                    *entry.insert(index.read_run(id)?.summary.compare_in_series(run))
                 }
             },
             _ => None,
@@ -114,7 +117,7 @@ pub(crate) fn search_index(
     };
     let samples = collect_samples(index)?;
     let (mut candidates, mut pruned_runs) = (Candidates::default(), HashMap::new());
-    let mut next_stored = Some(Fingerprint(i64::MIN));
+    let (mut next_stored, mut latest_runs) = (Some(Fingerprint(i64::MIN)), Vec::new());
     let queries = iterate_queries(file, payments).map(|(_, query)| query);
     for (row_count, query) in queries.sorted_unstable().dedup_with_count() {
         // Returns whether a payment of `source` is a candidate, or `None` to end the search.
@@ -148,18 +151,22 @@ pub(crate) fn search_index(
                 Ok(ControlFlow::Continue(()))
             })?;
         }
+        latest_runs.extend(found.first().and_then(|saved| saved.get_run()));
         found.iter().rev().for_each(|saved| candidates.insert_transfer(query, saved));
         let runs = samples.get(&query.fingerprint).into_iter().flatten();
         for run in runs.take_while(|run| found.is_empty() && run.last_timestamp_ms > end_ms) {
             match classify_source(Source::Run(run.name.id))? {
                 Some(false) => continue,
-                Some(true) => _ = pruned_runs.insert(query, run.clone()),
+                Some(true) => {
+                    latest_runs.push(run.name.id);
+                    pruned_runs.insert(query, run.clone());
+                }
                 None => {}
             }
             break;
         }
     }
-    let mut findings = candidates.pair_payments(file, payments);
+    let mut findings = Findings { latest_runs, ..candidates.pair_payments(file, payments) };
     if !pruned_runs.is_empty() {
         let paired_rows: HashSet<_> =
             findings.pairs.iter().map(|(row_index, _)| row_index).collect();

@@ -31,7 +31,13 @@ impl Arguments {
             PaymentContext::open(&session, &signer, self.timeout)?;
         let height = index.synchronize_runs(&ledger).await?.height;
         let runs: Value = index.list_runs()?.iter().map(describe_run).collect();
-        print_json(&json!({ "runs": runs, "height": height }))
+        let gap_end = index.find_uncovered_gap()?.map(|gap| format_time(gap.timestamp_ms));
+        if let Some(time) = &gap_end {
+            tracing::warn!(
+                "runs up to {time} may be missing: they were pruned before this host read them"
+            );
+        }
+        print_json(&json!({ "runs": runs, "incomplete_until": gap_end, "height": height }))
     }
 }
 

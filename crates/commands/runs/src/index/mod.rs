@@ -55,13 +55,6 @@ pub(crate) struct Progress {
     covered_height: Height,
 }
 
-impl Progress {
-    /// The gap, unless checkpoints have named all of its runs.
-    pub fn get_uncovered_gap(&self) -> Option<LedgerTime> {
-        Some(self.gap).filter(|gap| gap.height > self.covered_height)
-    }
-}
-
 impl Index {
     /// Starts empty if the file is missing or damaged. An empty `path` gives a temporary index. A
     /// command waits up to `timeout` for another's transaction.

@@ -34,6 +34,12 @@ impl Index {
         Ok(runs)
     }
 
+    /// The end of the pruned history whose runs are unknown, if there is any.
+    pub fn find_uncovered_gap(&self) -> Result<Option<LedgerTime>> {
+        let progress = self.read_progress()?;
+        Ok(Some(progress.gap).filter(|gap| gap.height > progress.covered_height))
+    }
+
     pub(crate) fn list_pruned_runs(&self) -> Result<Vec<RunSummary>> {
         self.list_summaries("SELECT value FROM runs WHERE is_pruned")
     }
@@ -47,8 +53,7 @@ impl Index {
 
     /// Takes the runs whose records are the oldest. The index holds the lane through `checked`.
     pub(crate) fn create_checkpoint(&self, checked: Height, now_ms: u64) -> Result<Checkpoint> {
-        let progress = self.read_progress()?;
-        let height = progress.lane_height.max(checked);
+        let height = self.read_progress()?.lane_height.max(checked);
         let mut checkpoint = Checkpoint { height, covered_height: height, runs: Vec::new() };
         let mut byte_count = 0;
         let query =
@@ -65,7 +70,7 @@ impl Index {
             checkpoint.runs.push(run.summary);
             Ok(ControlFlow::Continue(()))
         })?;
-        if progress.get_uncovered_gap().is_some() {
+        if self.find_uncovered_gap()?.is_some() {
             checkpoint.covered_height = Height(0);
         }
         Ok(checkpoint)

@@ -156,9 +156,11 @@ impl Update<'_> {
         let LaneRequest { time, header, request, rows } = request;
         if let Some(id) = header.get_run() {
             let mut run = self.index.read_run(id)?;
-            if let Header::Opening { name, is_repeat, .. } = &header {
+            if let Header::Opening { name, is_repeat, unpaid_row_count, .. } = &header {
                 run.summary.name.text = name.text.clone().or(run.summary.name.text);
                 run.summary.is_repeat |= is_repeat;
+                run.summary.intended_row_count =
+                    run.summary.intended_row_count.max(run.summary.row_count + unpaid_row_count);
             }
             for saved in &rows {
                 run.summary.add_transfer(saved, &self.insert_transfer(saved)?);

@@ -167,6 +167,7 @@ impl Office {
             if let Some(job_index) = command.job_index {
                 let job = &mut self.jobs[job_index];
                 *job.paid.entry((transfer.to.0, transfer.amount.0)).or_default() += 1;
+                job.has_other_runs |= job.run.is_some() && job.run != command.run;
                 job.run.clone_from(&command.run);
                 job_indices.push(job_index);
             }

@@ -26,8 +26,10 @@ pub struct Job {
     pub rows: Vec<Row>,
     /// What the ledger has applied for the job's commands.
     pub paid: Credits,
-    /// The run that paid its rows.
+    /// The run that paid its last row.
     pub run: Option<String>,
+    /// Whether another run paid an earlier one.
+    pub has_other_runs: bool,
     /// Its files may have another name for the column `reference`. No gateway pays such a job's
     /// rows, because only a reference relates a gateway's payment to a row.
     pub may_lose_references: bool,
@@ -126,7 +128,7 @@ impl Job {
             let count = paid.get_mut(&row.credit).filter(|count| **count > 0);
             count.map(|count| *count -= 1).is_none()
         });
-        self.run = None;
+        (self.run, self.has_other_runs) = (None, false);
     }
 
     /// The whole file. Each alteration has the probability `alteration_rate`.

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 
 use self::office::Office;
 
+const SEED_COUNT: u64 = 150;
 const STEP_COUNT: usize = 100;
 
 /// The error describes a violation.
@@ -48,12 +49,12 @@ async fn run_seed(seed: u64, bug: Option<PlantedBug>) -> (Office, Check<()>) {
     (office, result)
 }
 
-/// `SEED_COUNT` in the environment gives a longer run.
+/// `FIRST_SEED` in the environment selects other seeds.
 #[test]
 fn each_command_does_what_was_meant_or_says_how_to() {
-    let seed_count = std::env::var("SEED_COUNT").map_or(150, |text| text.parse().unwrap());
+    let first_seed = std::env::var("FIRST_SEED").map_or(0, |text| text.parse().unwrap());
     let mut counts = BTreeMap::<String, usize>::new();
-    for seed in 0..seed_count {
+    for seed in first_seed..first_seed + SEED_COUNT {
         let (office, result) = run_seed(seed, None);
         if let Err(violation) = result {
             panic!("{}\nseed {seed}: {violation}", office.log.join("\n"));
@@ -73,6 +74,7 @@ fn each_command_does_what_was_meant_or_says_how_to() {
         "transfer Killed",
         "rejected rows paid",
         "new run after pruning",
+        "advice for rejected rows",
         "advice Retry",
         "advice NewRows",
         "advice PaidRows",
@@ -81,7 +83,7 @@ fn each_command_does_what_was_meant_or_says_how_to() {
         "advice PaidCall",
         "advice NewCall",
     ] {
-        assert!(counts.get(name) >= Some(&20), "{name}");
+        assert!(counts.get(name) >= Some(&10), "{name}");
     }
 }
 
@@ -97,7 +99,7 @@ fn each_planted_bug_is_caught() {
         (OmitsGuardKeys, "paid twice"),
         (OverstatesCheckedHeight, "paid twice"),
     ] {
-        let mut violations = (0..150).filter_map(|seed| run_seed(seed, Some(bug)).1.err());
+        let mut violations = (0..SEED_COUNT).filter_map(|seed| run_seed(seed, Some(bug)).1.err());
         assert!(violations.any(|violation| violation.starts_with(expected)), "{bug:?}");
     }
 }

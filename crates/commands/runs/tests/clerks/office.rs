@@ -195,14 +195,15 @@ impl Office {
         let own_flag = job.run.as_ref().map(|name| format!("--key={name}"));
         let is_own_run =
             own_flag.as_ref().is_none_or(|flag| flags.split(' ').any(|other| other == flag));
-        let has_outside_payment = job.rows.iter().any(|row| row.is_paid_outside);
+        let has_outside_payment =
+            job.has_other_runs || job.rows.iter().any(|row| row.is_paid_outside);
         let is_true = |meaning: &Meaning| match meaning {
             Meaning::Retry(name) => job.run == Some(name.to_string()),
             Meaning::OtherRetry => !is_own_run,
             Meaning::PaidRows { due_count, due_amount } => {
                 is_own_run && (*due_count, *due_amount) == job.sum_unpaid_rows()
             }
-            Meaning::NewRows if needs_pruned_history(doubt) => job.paid.is_empty(),
+            Meaning::UnprunedRows => job.paid.is_empty(),
             Meaning::NewRows => is_own_run && !has_outside_payment,
             Meaning::NewRun => job.paid.is_empty() && !has_outside_payment,
             Meaning::MixedRows | Meaning::PrunedRemainder => true,
@@ -212,6 +213,7 @@ impl Office {
         let choice = choice.ok_or(format!("no advice: job {job_index}"))?;
         let flags = match choice.meaning {
             Meaning::OtherRetry => own_flag.unwrap(),
+            Meaning::MixedRows if job.has_other_runs => format!("--key={new_name} --repeat"),
             _ => choice.flags.replace(NEW_NAME, &new_name),
         };
         match choice.meaning {
@@ -226,7 +228,8 @@ impl Office {
         Ok(flags)
     }
 
-    /// Submits any file of rejected rows that the job has produced, corrected.
+    /// Submits any file of rejected rows that the job has produced, corrected. If the refusal of
+    /// that file offers to pay exactly what is due, the clerk accepts.
     async fn submit_rejected_rows(&mut self, job_index: usize) -> Check<()> {
         let Some(file) = self.jobs[job_index].rejected_files.choose(&mut self.rng).cloned() else {
             return Ok(());
@@ -236,8 +239,20 @@ impl Office {
         let mut submit =
             self.prepare_submit(job_index, host_index, &file.text, "", Some(file.expected));
         submit.kill_after = self.draw_kill_delay();
-        if let [Exit::Success] = self.run_submits(&[submit]).await?[..] {
-            self.count_event("rejected rows paid");
+        match self.run_submits(&[submit]).await?.remove(0) {
+            Exit::Success => self.count_event("rejected rows paid"),
+            Exit::Refusal(doubt) => {
+                let (due_count, due_amount) = self.jobs[job_index].sum_unpaid_rows();
+                let meaning = Meaning::PaidRows { due_count, due_amount };
+                if let Some(choice) = doubt.choices.iter().find(|choice| choice.meaning == meaning)
+                {
+                    self.count_event("advice for rejected rows");
+                    let submit =
+                        self.prepare_submit(job_index, host_index, &file.text, &choice.flags, None);
+                    self.run_submits(&[submit]).await?;
+                }
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -50,6 +50,7 @@ async fn second_file_is_paid_or_refused_with_the_cause() {
         ("", "0,3,5,C-1,", "", "0,3,6,C-1,", Err("line 2 (amount 6) resembles 5 from account 0")),
         ("", "0,3,5,12E3,", "", "0,3,5,12000,", Err("pay the other 0 with a total of 0")),
         ("pay-1", "0,3,5,A,T-1", "pay-2", "0,4,6,B,T-1", Err("by the run pay-1")),
+        ("try-1", "0,3,5,A,\n0,99,5,B,", "try-2", "0,3,5,A,\n0,4,5,B,", Err("--key=try-1")),
         ("feb", "0,3,5,A,", "feb", "0,4,5,B,", Err("1 of them are changed or missing")),
     ] {
         let ledger = MockLedger::new(0, None);

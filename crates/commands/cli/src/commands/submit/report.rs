@@ -87,17 +87,21 @@ impl Report<'_> {
         let (paid_count, paid_amount) = self.sum_rows(is_paid_now);
         let (due_count, due_amount) = self.sum_rows(is_due);
         let (skipped_count, _) = self.sum_rows(|state| state.get_payer() == Some(Payer::Other));
-        let (earlier_count, _) = self.sum_rows(|state| {
-            matches!(state, RowState::Saved { payer: Payer::ThisRun | Payer::Other, .. })
+        let earlier_times_ms = self.result.rows.iter().filter_map(|state| match state {
+            RowState::Saved { payer: Payer::ThisRun | Payer::Other, time, .. } => {
+                Some(time.timestamp_ms)
+            }
+            _ => None,
         });
+        let earlier_count = earlier_times_ms.clone().count();
         let summary = match self.is_dry_run {
             true => format!("{due_count} rows with a total of {due_amount} would be paid"),
             false => format!("{paid_count} rows with a total of {paid_amount} were paid now"),
         };
-        match earlier_count {
-            0 => tracing::info!("{summary}"),
-            _ => tracing::warn!(
-                "{summary}; {earlier_count} rows were saved earlier, and are not sent again"
+        match earlier_times_ms.max().map(format_time) {
+            None => tracing::info!("{summary}"),
+            Some(time) => tracing::warn!(
+                "{summary}; {earlier_count} rows were saved earlier, the last on {time}"
             ),
         }
         let statuses = self.result.rows.iter().map(|&state| self.get_status_name(state));
