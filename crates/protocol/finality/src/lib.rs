@@ -16,6 +16,5 @@ mod verify;
 pub use catch_up::{CatchUp, CatchUpAction};
 pub use certificates::CertificateStore;
 pub use message::*;
-pub use proof_inbox::ProofSource;
 pub use state::{Finality, FinalityError, Output};
 pub use verify::*;

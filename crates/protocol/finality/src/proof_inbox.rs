@@ -10,22 +10,13 @@ use silverbrook_types::{BatchRef, Height, SignedProof, ValidatorIndex};
 /// Bound on the proofs outside the slots. A dropped one is pulled again when it is needed.
 const MAX_SPARE_PROOFS: usize = 32;
 
-/// Unsolicited proofs are verified last and dropped first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum ProofSource {
-    /// The leader, or a validator that was asked.
-    Expected,
-    Unsolicited,
-}
-
 #[derive(Default)]
 pub struct ProofInbox {
-    /// Each queue holds at most one proof per sender, by source and then by arrival.
+    /// Each queue holds at most one proof per sender, in order of arrival.
     queues: BTreeMap<BatchRef, Vec<QueuedProof>>,
 }
 
 pub struct QueuedProof {
-    pub source: ProofSource,
     pub sender: ValidatorIndex,
     pub proof: Arc<SignedProof>,
 }
@@ -34,7 +25,7 @@ impl ProofInbox {
     pub fn insert_proof(&mut self, queued: QueuedProof, is_in_chain: impl Fn(BatchRef) -> bool) {
         let queue = self.queues.entry(queued.proof.value.get_batch_ref()).or_default();
         if queue.iter().all(|other| other.sender != queued.sender) {
-            queue.insert(queue.partition_point(|other| other.source <= queued.source), queued);
+            queue.push(queued);
         }
         let spares = self.queues.iter_mut().filter_map(|(&batch, queue)| {
             let spare_count = queue.len() - usize::from(is_in_chain(batch));
@@ -42,8 +33,7 @@ impl ProofInbox {
         });
         let spares: Vec<_> = spares.collect();
         if spares.iter().map(|(count, _)| count).sum::<usize>() > MAX_SPARE_PROOFS
-            && let Some((_, longest)) = (spares.into_iter())
-                .max_by_key(|(count, queue)| (queue.last().map(|last| last.source), *count))
+            && let Some((_, longest)) = spares.into_iter().max_by_key(|(count, _)| *count)
         {
             longest.pop();
             self.remove_empty_queues();

@@ -12,7 +12,7 @@ use silverbrook_types::{
     Lock, ProvedBatch, Record, SignedProof, Throttle, Time, ValidatorIndex, Verified,
 };
 
-use crate::proof_inbox::{ProofInbox, ProofSource, QueuedProof};
+use crate::proof_inbox::{ProofInbox, QueuedProof};
 use crate::{CertificateStore, ProveTask, VerifiedHistory, VerifiedProof};
 
 const MAX_CONCURRENT_VERIFICATIONS: usize = 3;
@@ -149,11 +149,6 @@ impl Finality {
         unproved.map(|slot| (slot.batch.get_ref(), slot.work_ms)).collect()
     }
 
-    /// The work of the batch `id`, if the chain contains it.
-    pub fn get_work_ms(&self, id: BatchId) -> Option<u64> {
-        self.slots.iter().find(|slot| slot.batch.id == id).map(|slot| slot.work_ms)
-    }
-
     pub fn is_verifying(&self, id: BatchId) -> bool {
         self.slots.iter().any(|slot| slot.batch.id == id && slot.is_verifying)
     }
@@ -196,7 +191,7 @@ impl Finality {
         while let Some(slot) = self.slots.pop_back_if(|slot| slot.batch.height > height) {
             self.linked_count = self.linked_count.min(self.slots.len());
             if let Some(proof) = slot.proof.as_ref().map(VerifiedProof::signed) {
-                self.handle_proof(ProofSource::Expected, proof.signer, proof.clone());
+                self.handle_proof(proof.signer, proof.clone());
             }
         }
     }
@@ -210,15 +205,10 @@ impl Finality {
         self.committed_height = height;
     }
 
-    pub fn handle_proof(
-        &mut self,
-        source: ProofSource,
-        sender: ValidatorIndex,
-        proof: Arc<SignedProof>,
-    ) {
+    pub fn handle_proof(&mut self, sender: ValidatorIndex, proof: Arc<SignedProof>) {
         if proof.value.transition.height > self.get_proved_height() {
             let is_in_chain = |batch| self.slots.iter().any(|slot| slot.batch.get_ref() == batch);
-            self.inbox.insert_proof(QueuedProof { source, sender, proof }, is_in_chain);
+            self.inbox.insert_proof(QueuedProof { sender, proof }, is_in_chain);
         }
     }
 

@@ -149,6 +149,7 @@ impl<'a> Driver<'a> {
             self.replica.set_min_batch_interval_ms(handles.aggregation.get_min_batch_interval_ms());
             self.replica.set_prover_warm(self.workers.prover.is_warm());
             self.replica.handle_tick(self.get_time());
+            self.stage_timer.handle_progress(self.replica.get_progress(), &self.handles.metrics);
             self.route_outputs()?;
 
             let until_timer = self.replica.poll_deadline();
@@ -295,7 +296,7 @@ impl<'a> Driver<'a> {
     }
 
     fn store_record(&mut self, sequence: u64, record: Record) {
-        self.stage_timer.handle_record(&record, &self.handles.metrics);
+        self.stage_timer.handle_record(&record);
         self.workers.writer.write(self.generation, sequence, record);
     }
 
@@ -320,7 +321,6 @@ impl<'a> Driver<'a> {
     fn publish_status(&mut self) {
         let status = self.replica.get_status();
         self.handles.driver.publish_peers(self.replica.peers());
-        self.stage_timer.handle_committed(status.committed_height, &self.handles.metrics);
         let is_warming_up = !self.workers.prover.is_warm() && self.replica.is_in_prover_pool();
         let mut view = self.handles.replica_view.write();
         view.update(status);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use silverbrook_replica::Progress;
 use silverbrook_types::{Height, Record};
 
 use crate::metrics::Metrics;
@@ -17,40 +18,47 @@ struct StageTimes {
     proposed: Instant,
     ordered: Option<Instant>,
     proved: Option<Instant>,
+    signed: Option<Instant>,
+    certified: Option<Instant>,
 }
 
 impl StageTimer {
     pub fn handle_proposed(&mut self, height: Height) {
-        let times = StageTimes { proposed: Instant::now(), ordered: None, proved: None };
+        let (ordered, proved, signed, certified) = Default::default();
+        let times = StageTimes { proposed: Instant::now(), ordered, proved, signed, certified };
         self.heights.entry(height).or_insert(times);
     }
 
-    pub fn handle_record(&mut self, record: &Record, metrics: &Metrics) {
+    pub fn handle_record(&mut self, record: &Record) {
         if let Record::Proved { header, .. } = record
             && let Some(times) = self.heights.get_mut(&header.height)
         {
-            metrics.record_stage("proposed_to_proved", times.proposed.elapsed());
-            times.proved = Some(Instant::now());
+            times.signed = Some(Instant::now());
         }
     }
 
-    pub fn handle_committed(&mut self, height: Height, metrics: &Metrics) {
-        for (_, times) in self.heights.range_mut(..=height) {
-            if times.ordered.is_none() {
-                metrics.record_stage("proposed_to_ordered", times.proposed.elapsed());
-                times.ordered = Some(Instant::now());
+    pub fn handle_progress(&mut self, progress: Progress, metrics: &Metrics) {
+        for (&height, times) in &mut self.heights {
+            for (stage, reached_height, time) in [
+                ("proposed_to_ordered", progress.ordered_height, &mut times.ordered),
+                ("proposed_to_proved", progress.proved_height, &mut times.proved),
+                ("proposed_to_certified", progress.certified_height, &mut times.certified),
+            ] {
+                if height <= reached_height && time.is_none() {
+                    metrics.record_stage(stage, times.proposed.elapsed());
+                    *time = Some(Instant::now());
+                }
             }
         }
     }
 
     /// Returns when `height` was ordered, if this validator saw its proposal.
     pub fn handle_finalized(&mut self, height: Height, metrics: &Metrics) -> Option<Instant> {
-        self.handle_committed(height, metrics);
         let later = self.heights.split_off(&height.next());
         let times = std::mem::replace(&mut self.heights, later).remove(&height)?;
         metrics.record_stage("proposed_to_finalized", times.proposed.elapsed());
-        if let Some(proved) = times.proved {
-            metrics.record_stage("finality", proved.elapsed());
+        if let Some(signed) = times.signed {
+            metrics.record_stage("finality", signed.elapsed());
         }
         times.ordered
     }

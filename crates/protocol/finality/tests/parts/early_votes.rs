@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use silverbrook_finality::{CertificateStore, Finality, Output, ProofSource};
+use silverbrook_finality::{CertificateStore, Finality, Output};
 use silverbrook_simulator::stand_ins::certify_by_all;
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::*;
@@ -131,9 +131,7 @@ fn f1_flood_of_proofs_leaves_each_batch_of_the_chain_one() {
     let prove_prefix = |chain: &[_], height| prove_chain(create_header(0), &chain[..height]);
     for (height, branch) in (1..=64).flat_map(|height| [(height, &reverted), (height, &chain)]) {
         let proof = prove_prefix(branch, height).signed().clone();
-        (0..40).for_each(|sender| {
-            finality.handle_proof(ProofSource::Expected, ValidatorIndex(sender), proof.clone())
-        });
+        (0..40).for_each(|sender| finality.handle_proof(ValidatorIndex(sender), proof.clone()));
     }
     for _ in 0..64 {
         finality.handle_tick(Time::default(), &mut certificates, None, true).unwrap();

@@ -41,7 +41,26 @@ pub enum Phase {
     Active,
 }
 
+/// The highest height that has passed each stage. Ordering and proving run side by side.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// Under a quorum certificate.
+    pub ordered_height: Height,
+    pub proved_height: Height,
+    /// With a finality certificate.
+    pub certified_height: Height,
+}
+
 impl Replica {
+    /// Cheap enough to call after every tick.
+    pub fn get_progress(&self) -> Progress {
+        Progress {
+            ordered_height: self.shared.get_ordered_height(),
+            proved_height: self.shared.finality.get_proved_height(),
+            certified_height: self.shared.certificates.get_certified_height(),
+        }
+    }
+
     pub fn get_status(&self) -> Status {
         let validators = || self.shared.context.committee.validators();
         let is_penalized = |&peer: &ValidatorIndex| {
