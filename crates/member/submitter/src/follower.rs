@@ -98,6 +98,11 @@ impl Follower {
         let since_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms);
         match self.poll_lane(LaneStart { after: self.cursor.height, since_ms }).await {
             Ok(VerifiedPage { page, header }) => {
+                let client = &self.state.client;
+                // On an idle ledger, no later certificate shows that the member's key was replaced.
+                if header.is_seal && client.epochs().get_latest().epoch() <= header.epoch {
+                    client.refresh_epochs().await;
+                }
                 let (is_caught_up, mut records) = (page.is_caught_up, convert_page(page));
                 deduct_rejected_amounts(&self.state, &mut records).await?;
                 self.records.append(&mut records);
