@@ -14,7 +14,7 @@ use crate::{Client, ClientError, Completion, DEFAULT_EXPIRY, RequestSigner};
 #[derive(Clone, Copy, Debug)]
 pub struct BatcherConfig {
     /// Least time between two requests that are not full. By default it follows the ledger's load:
-    /// 5 ms up to 40 members, and 12 to 50 ms at 400.
+    /// 5 ms up to 32 members, and 16 to 62 ms at 400.
     pub linger: Option<Duration>,
     /// Time from signing to the request's expiry. At most 120 s, less the clock error.
     pub expiry: Duration,

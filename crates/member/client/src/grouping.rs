@@ -63,7 +63,9 @@ impl<T: AsRef<[Operation]>> GroupReceiver<T> {
                 group.push(entry);
             }
         }
-        let linger = self.linger.unwrap_or_else(|| self.client.shared.linger.lock().get_linger());
+        let linger = self
+            .linger
+            .unwrap_or_else(|| self.client.shared.linger.lock().get_linger(in_flight_count));
         let linger = linger.max(LINGER_PER_REQUEST_IN_FLIGHT * in_flight_count as u32);
         self.next_close_at = Instant::now() + linger;
         Some(group)

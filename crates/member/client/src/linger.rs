@@ -9,12 +9,15 @@ use std::time::Duration;
 use silverbrook_types::Height;
 
 /// The longest linger keeps all members together below this rate, whose signatures cost each
-/// validator about a fifth of a core.
-const MAX_REQUESTS_PER_SECOND: f64 = 8_000.0;
+/// validator about a sixth of a core.
+const MAX_REQUESTS_PER_SECOND: f64 = 6_400.0;
 /// Bounds the requests that one member's validator receives, at over 100 µs each.
 const MIN_LINGER: Duration = Duration::from_millis(5);
 /// Until receipts show a sudden load, the ledger gets at most 4 times the maximum rate.
 const MIN_LOAD: f64 = 0.25;
+/// Requests in flight that span more than this show a backlog.
+const BACKLOG_SPAN: Duration = Duration::from_millis(600);
+const MAX_BACKLOG_LINGER: Duration = Duration::from_millis(300);
 const MIN_SAMPLE_INTERVAL_MS: u64 = 200;
 
 pub(crate) struct LingerEstimator {
@@ -29,9 +32,12 @@ impl LingerEstimator {
         Self { member_count, load: 1.0, last_sample: None }
     }
 
-    pub fn get_linger(&self) -> Duration {
+    /// During a backlog, requests become larger instead of more numerous, so that it is cheap to drain.
+    pub fn get_linger(&self, in_flight_count: usize) -> Duration {
         let interval = self.member_count as f64 / MAX_REQUESTS_PER_SECOND;
-        Duration::from_secs_f64(interval * self.load).max(MIN_LINGER)
+        let linger = Duration::from_secs_f64(interval * self.load).max(MIN_LINGER);
+        let excess = in_flight_count as f64 * linger.div_duration_f64(BACKLOG_SPAN);
+        linger.mul_f64(excess.powi(3)).min(MAX_BACKLOG_LINGER).max(linger)
     }
 
     pub fn record_receipt(&mut self, height: Height, timestamp_ms: u64, path_length: usize) {
@@ -58,14 +64,25 @@ mod tests {
         let (mut estimator, mut height) = (LingerEstimator::new(400), 0);
         // Ten batches a second, of about 12, 384 and 1,536 requests.
         for (path_length, batch_count, expected_ms) in
-            [(4, 100, 12), (9, 2, 24), (11, 2, 50), (4, 100, 12)]
+            [(4, 100, 15), (9, 2, 37), (11, 2, 62), (4, 100, 15)]
         {
             for _ in 0..batch_count {
                 height += 1;
                 estimator.record_receipt(Height(height), height * 100, path_length);
             }
-            assert_eq!(estimator.get_linger().as_millis(), expected_ms);
+            assert_eq!(estimator.get_linger(0).as_millis(), expected_ms);
         }
-        assert_eq!(LingerEstimator::new(4).get_linger(), MIN_LINGER);
+        assert_eq!(LingerEstimator::new(4).get_linger(0), MIN_LINGER);
+    }
+
+    #[test]
+    fn stall_of_three_seconds_leaves_under_half_as_many_requests() {
+        let (estimator, mut elapsed) = (LingerEstimator::new(400), Duration::ZERO);
+        let request_count = (0..).take_while(|&in_flight_count| {
+            elapsed += estimator.get_linger(in_flight_count);
+            elapsed < Duration::from_secs(3)
+        });
+        assert!((10..24).contains(&request_count.count()));
+        assert_eq!(estimator.get_linger(9), estimator.get_linger(0));
     }
 }
