@@ -1,5 +1,7 @@
 # When two rows are the same payment
 
+[Runs](runs.md) replaced this design.
+
 **Problem.** Release 1 recognized [whole files](submit-journal.md), so correcting one row paid the others again, and `--repeat` under last month's
 file name paid nothing. Rows need keys, but a file does not say which earlier rows it means.
 

@@ -133,11 +133,15 @@ pub(crate) fn search_index(
         if next_stored.is_some_and(|stored| stored < query.fingerprint) {
             next_stored = index.seek_fingerprint(query.fingerprint)?;
         }
+        // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
+        let ignores_reported_calls = !matches!(identity, Identity::Run(_))
+            && query.fingerprint.kind() == FingerprintKind::Amount;
         let (mut found, mut end_ms) = (Vec::new(), 0);
         if next_stored == Some(query.fingerprint) {
             index.visit_transfers(query.fingerprint, |saved| {
                 let is_decided = saved.time.height <= query.after
-                    || (query.excludes_stable_ids && saved.has_stable_id());
+                    || (query.excludes_stable_ids && saved.has_stable_id())
+                    || (ignores_reported_calls && index.is_reported(&saved.request_id.0)?);
                 match classify_source(saved.source)? {
                     Some(false) => {}
                     Some(true) if !is_decided && found.len() < row_count + EXTRA_CANDIDATES => {

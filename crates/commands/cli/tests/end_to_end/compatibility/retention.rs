@@ -5,6 +5,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 
 use walkdir::WalkDir;
 
+use super::payments::HALF_PAID_SUBMIT;
 use super::{Fixtures, assert_contains};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
@@ -145,6 +146,23 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
         "add the previous archive",
     );
     workspace.expect_json(0, &format!("{statement} --to-height 1 --archive {ARCHIVES}"));
+}
+
+#[test]
+fn file_of_a_pruned_run_is_finished_by_a_host_that_read_it_and_refused_by_another() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(2));
+    let _devnet = start_pruned_devnet(&workspace, "").0;
+    let [index, copy] = ["net/payment-index", "index-copy"].map(|name| workspace.get_path(name));
+    fs::rename(&index, &copy).unwrap();
+    wait_until("a new host finds the run pruned", || {
+        let output = workspace.run_command(HALF_PAID_SUBMIT);
+        assert_eq!(output.code, 2, "{}", output.stderr);
+        fs::remove_dir_all(&index).unwrap();
+        output.stderr.contains("pruned")
+    });
+    fs::rename(&copy, &index).unwrap();
+    let flags = workspace.expect_advice(HALF_PAID_SUBMIT, "retry");
+    assert_eq!(workspace.expect_json(0, &format!("{HALF_PAID_SUBMIT} {flags}"))["paid_now"], 6);
 }
 
 /// Also returns the result of the transfer, with `transfer_options`, after which validators prune.
