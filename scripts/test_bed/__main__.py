@@ -30,9 +30,9 @@ def create_measurement_parser():
     add("--bench-options", type=shlex.split, default="", help="its other options, for each host")
     add("--devnet-options", type=shlex.split, default="", help="such as --set, for experiments")
     add("--gateway", type=int, metavar="MEMBER", help="send this member's load through a gateway")
-    add("--plain-receipts", action="store_true", help="for a build without --packed-receipts")
     add("--crash", type=int, default=0, metavar="COUNT", help="kill the leader and random others")
     add("--byzantine", metavar="KIND:COUNT", help="needs a build with the adversary feature")
+    add("--stall", type=int, default=0, metavar="SECONDS", help="pause every validator this long")
     add("--fault-at", type=int, default=20, help="the second of the load at which faults start")
     add("--restart-at", type=int, help="the second at which the crashed validators start again")
     return parser

@@ -38,6 +38,7 @@ def check_outputs(directories, checker):
 
     benches = [result["bench"] for result in results if "bench" in result]
     report |= {"verified": not replay_error} | summarize_validators(validators)
+    describe_leaders(report.get("terms", []), options.hosts, results)
     if onsets_s:
         report["fault_onset_s"] = [round(min(onsets_s), 1), round(max(onsets_s), 1)]
     report["gateway"] = next((bench["gateway"] for bench in benches if "gateway" in bench), None)
@@ -68,6 +69,16 @@ def list_windows(options, onsets_s):
     if options.duration > 60:
         windows += [(start, start + 60) for start in range(0, options.duration, 60)]
     return [f"--window={start}:{end}" for start, end in windows if 0 <= start < end]
+
+
+def describe_leaders(terms, hosts, results):
+    """Adds the leader's host to each term, because its size and site move the latency."""
+    for result in results:
+        host = hosts[result["index"]]
+        for validator in result["validators"]:
+            is_faulty = validator["is_byzantine"] or validator["is_crashed"]
+            for term in (term for term in terms if term["leader"] == validator["index"]):
+                term |= {"host": host._asdict(), "is_faulty": is_faulty}
 
 
 def compare_balances(results, height, expected_sha256):
@@ -101,7 +112,7 @@ class Replay:
             *list_windows(options, onsets_s),
             # Colluders order invalid transfers of their own.
             *(["--allow-gaps"] if (options.byzantine or "").startswith("colluding:") else []),
-            "--receipts" if options.plain_receipts else "--packed-receipts",
+            "--packed-receipts",
             *self.extract_receipts(directories),
         ]
         replay = subprocess.run(command, capture_output=True, text=True, check=False)

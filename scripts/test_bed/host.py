@@ -136,7 +136,7 @@ class HostRun:
             f"--members={members[0]}-{members[-1]}",
             f"--start-at={options.start_at}",
             f"--timeout={options.drain}",
-            f"--{'receipts' if options.plain_receipts else 'packed-receipts'}={receipts}",
+            f"--packed-receipts={receipts}",
             *([f"--gateway={options.gateway}"] if options.gateway in members else []),
             *list_workload_options(options),
             *options.bench_options,

@@ -39,6 +39,10 @@ class Validator:
                 break
             if second == options.fault_at and options.crash:
                 self.crash_if_selected()
+            if second == options.fault_at and options.stall and self.is_running():
+                os.kill(self.pid, signal.SIGSTOP)
+                stop_event.wait(options.start_at + second + options.stall - time.time())
+                os.kill(self.pid, signal.SIGCONT)
             if second == options.restart_at and self.is_crashed:
                 self.restart_process()
             if second in (0, options.duration):
