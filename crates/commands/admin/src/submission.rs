@@ -57,30 +57,36 @@ impl SubmissionArguments {
             .check_change(change, now_ms)
             .blame_input("the ledger would refuse this change")?;
         let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;
-        // A change that leaves the validators alone, such as a revocation, waits for no status.
-        let mut statuses = BTreeMap::new();
-        if !latest.descriptor.iterate_validators().eq(next.iterate_validators())
+        let next_validators = next.iterate_validators().map(|(validator, _)| validator);
+        if !latest.committee.validators().eq(next_validators)
             || latest.descriptor.rules_version != next.rules_version
         {
-            statuses = fetch_statuses(client).await;
-            check_working_quorum(&next, &statuses)?;
+            check_working_quorum(
+                &next,
+                &fetch_statuses(client, latest.committee.validators()).await,
+            )?;
         }
+        let rekeyed = change.proposal.actions.iter().filter_map(|action| match *action {
+            Action::SetValidatorKey { member, .. } => Some(member.into()),
+            _ => None,
+        });
         let mut last_error = None;
-        let applied =
-            timeout_at(deadline, send_until_sealed(client, change, &mut last_error)).await;
+        // A stolen key is retired without waiting for the status of its validator.
+        let (applied, running) = tokio::join!(
+            timeout_at(deadline, send_until_sealed(client, change, &mut last_error)),
+            fetch_statuses(client, rekeyed)
+        );
         let applied = applied.map_err(|_| {
             let cause = last_error.map(|error| format!(" ({error})")).unwrap_or_default();
             anyhow!("the change is not applied after {:?}{cause}, but may still be; run the same command again", self.timeout)
         })??;
-        for action in &change.proposal.actions {
-            if let Action::SetValidatorKey { member, .. } = *action
-                && statuses.contains_key(&member.into())
-                && timeout_at(deadline, wait_for_validator(client, member.into(), applied.epoch))
-                    .await
-                    .is_err()
+        for validator in running.into_keys() {
+            if timeout_at(deadline, wait_for_validator(client, validator, applied.epoch))
+                .await
+                .is_err()
             {
                 tracing::warn!(
-                    "validator {member} does not vote with its new key yet; see its log"
+                    "validator {validator} does not vote with its new key yet; see its log"
                 );
             }
         }
@@ -148,17 +154,12 @@ async fn wait_for_validator(client: &Client, validator: ValidatorIndex, epoch: E
     }
 }
 
-/// A validator cannot vote for a moment after each seal, so it is asked again until the timeout.
-async fn fetch_statuses(client: &Client) -> BTreeMap<ValidatorIndex, NodeStatus> {
-    let deadline = Instant::now() + STATUS_TIMEOUT;
-    let calls = list_endpoints(client).into_iter().map(async |(validator, endpoint)| {
-        loop {
-            let status = fetch_status(&endpoint).await?;
-            if status.can_vote || Instant::now() >= deadline {
-                return Some((validator, status));
-            }
-            sleep(RETRY_DELAY).await;
-        }
+async fn fetch_statuses(
+    client: &Client,
+    validators: impl Iterator<Item = ValidatorIndex>,
+) -> BTreeMap<ValidatorIndex, NodeStatus> {
+    let calls = validators.map(async |validator| {
+        Some((validator, fetch_status(&client.endpoints()[validator.as_usize()]).await?))
     });
     futures_util::future::join_all(calls).await.into_iter().flatten().collect()
 }

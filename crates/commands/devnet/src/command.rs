@@ -15,7 +15,7 @@ use silverbrook_cli_support::error::{InputContext, ensure_input};
 use silverbrook_cli_support::files::{lock_file, sync_parent, write_json};
 use silverbrook_cli_support::predecessor::{check_resources, wait_for_resources};
 use silverbrook_cli_support::process::listen_for_termination;
-use silverbrook_node::NodeConfig;
+use silverbrook_node::{NodeConfig, read_genesis};
 use silverbrook_types::ValidatorIndex;
 use tokio::task::spawn_blocking;
 
@@ -129,9 +129,14 @@ impl Arguments {
 impl Devnet {
     /// Starts the local validators, writes `cluster.json`, and waits until they are ready.
     pub async fn start_validators(&mut self, supervisor: &mut Supervisor) -> anyhow::Result<()> {
-        let local = usize::from(*self.local.start())..=usize::from(*self.local.end());
+        let mut started = Vec::new();
         for index in self.local.clone() {
             let config = NodeConfig::load(&self.directory.get_member_path(index, CONFIG_FILE))?;
+            if is_removed(&config, index) {
+                tracing::info!("validator {index} was removed, so it is not started");
+                continue;
+            }
+            started.push(ValidatorIndex(index));
             if self.directory.get_first_start_marker(index).exists() {
                 check_resources(&config)
                     .context("stop what uses the port, or give another --base-port")?;
@@ -142,17 +147,22 @@ impl Devnet {
             }
         }
         self.local.clone().into_par_iter().try_for_each(|index| self.prepare_first_start(index))?;
-        for entry in &mut self.manifest.validators[local.clone()] {
+        for index in &started {
+            let entry = &mut self.manifest.validators[index.as_usize()];
             supervisor.start_validator(entry, self.directory.get_log_path(entry.index.0))?;
         }
         write_json(&self.directory.get_manifest_path(), &self.manifest)?;
         tracing::info!(
             "started {} validators with genesis root {}; their logs are {}/validator-*/node.log",
-            self.local.len(),
+            started.len(),
             self.manifest.genesis_root,
             self.directory.0.display()
         );
-        supervisor.wait_until_ready(&self.manifest.validators[local]).await
+        let entries: Vec<_> = started
+            .iter()
+            .map(|index| self.manifest.validators[index.as_usize()].clone())
+            .collect();
+        supervisor.wait_until_ready(&entries).await
     }
 
     fn prepare_first_start(&self, index: u16) -> anyhow::Result<()> {
@@ -168,4 +178,12 @@ impl Devnet {
         std::fs::remove_file(&marker)?;
         Ok(sync_parent(&marker)?)
     }
+}
+
+/// A directory that cannot be read is left for the validator to repair or report.
+fn is_removed(config: &NodeConfig, index: u16) -> bool {
+    read_genesis(config).is_ok_and(|epochs| {
+        silverbrook_storage::read_last_certificate(&config.data_dir, &epochs).is_ok()
+            && !epochs.get_latest().committee.contains(ValidatorIndex(index))
+    })
 }

@@ -31,8 +31,8 @@ impl PendingChanges {
         self.entries.is_empty()
     }
 
-    pub fn is_epoch_new(&self, now: Time) -> bool {
-        now.monotonic_ms < self.earliest_seal_ms
+    pub fn is_epoch_new(&self, monotonic_ms: u64) -> bool {
+        monotonic_ms < self.earliest_seal_ms
     }
 
     /// Returns whether it is the first that a client has submitted for its authority.
@@ -84,7 +84,7 @@ impl PendingChanges {
 
     /// What the leader is to seal now.
     pub fn list_due(&self, now: Time) -> Vec<Arc<ApprovedChange>> {
-        let entries = self.entries.values().filter(|_| !self.is_epoch_new(now));
+        let entries = self.entries.values().filter(|_| !self.is_epoch_new(now.monotonic_ms));
         entries.map(|entry| entry.change.clone()).collect()
     }
 }

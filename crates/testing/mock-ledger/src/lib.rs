@@ -74,6 +74,8 @@ pub struct Records {
     certificate: FinalityCertificate,
     /// Every validator has pruned the links that are older.
     pub pruned_before_ms: u64,
+    /// A validator that claims absence hides them.
+    pub seals: Vec<CertifiedSeal>,
     /// By height, with the keys that the height added.
     lanes: Vec<(LaneState, Option<KeyedRequest>)>,
 }
@@ -94,6 +96,7 @@ pub async fn start_ledger(behaviours: [Behaviour; 4]) -> (Arc<MockLedger>, Clien
             .route(paths::CERTIFICATE, get(handle_certificate_read))
             .route(&paths::format_lane(MemberIndex(0), Lane::Keys), get(handle_lane_read))
             .route(paths::STATUS, get(handle_status_read))
+            .route(paths::EPOCHS, get(handle_epochs_read))
             .route(paths::HEALTH, get(handle_health_check))
             .with_state((ledger.clone(), index));
         tokio::spawn(axum::serve(listener, router).into_future());
@@ -129,6 +132,7 @@ impl MockLedger {
         let header = FinalityCertificate::genesis(&committee).statement;
         let records = Mutex::new(Records {
             pruned_before_ms: 0,
+            seals: Vec::new(),
             urls: Vec::new(),
             lanes: vec![(LaneState { header, table: LaneTable::default() }, None)],
             behaviours,
@@ -181,6 +185,36 @@ impl MockLedger {
         records.executed.push(signed.request.clone());
         records.receipts.insert(signed.request.key, receipt.clone());
         receipt
+    }
+
+    /// Finalizes a seal that replaces the keys of `validators`, which go on signing with the old ones.
+    pub fn retire_keys(&self, validators: [usize; 2]) -> CertifiedSeal {
+        let (mut records, root) = (self.records.lock(), self.committee.genesis_root());
+        let changes = validators.map(|index| {
+            let member = MemberIndex(index as u16);
+            let key = NewValidatorKey::new(
+                &derive_keys(index + 4),
+                root,
+                &self.genesis.members[index].name,
+            );
+            let actions = vec![Action::SetValidatorKey { member, key: Box::new(key) }];
+            let proposal = ChangeProposal {
+                authority: Authority::Member(member),
+                sequence: 0,
+                expiry_ms: u64::MAX,
+                actions,
+            };
+            let digest = proposal.get_signing_digest(root);
+            let signature = ApprovalSignature::OnlineKeys {
+                transfer: TransferKey::from_seed(&[index as u8; 32]).sign_digest(digest),
+                identity: derive_keys(index).sign_identity(digest),
+            };
+            ApprovedChange { proposal, approvals: vec![Approval { member, signature }] }
+        });
+        let batch = Batch::from_seal(Seal { epoch: Epoch(0), changes: changes.into() });
+        let height = records.certificate.statement.height.next();
+        (records.certificate, ..) = self.certify_header(&records, &batch, height, &[], 3);
+        CertifiedSeal { certificate: records.certificate.clone(), seal: batch.seal.unwrap() }
     }
 
     /// Finalizes an empty batch, as an idle ledger does before it signs an absence.
@@ -287,6 +321,16 @@ impl MockLedger {
             _ => Ok(behaviour),
         }
     }
+}
+
+async fn handle_epochs_read(Extension((ledger, index)): Validator) -> Vec<u8> {
+    let records = ledger.records.lock();
+    let seals = if records.behaviours[index] == Behaviour::ClaimsAbsence {
+        Vec::new()
+    } else {
+        records.seals.clone()
+    };
+    encode(&EpochPage { latest_epoch: Epoch(seals.len() as u32), seals, addresses: Vec::new() })
 }
 
 async fn handle_health_check(Extension((ledger, index)): Validator) {

@@ -20,8 +20,8 @@ pub enum NodeError {
     #[error(transparent)]
     StaleKeys(#[from] silverbrook_selector::StaleKeysError),
     #[error(
-        "no validator has the keys of {} in epoch {epoch}: they were rotated, the member was removed \
-         or has not been added yet, or they belong to another ledger", key_file.display()
+        "cannot use {}: no validator in epoch {epoch} has these keys; they were rotated, the member \
+         was removed or has not been added yet, or they belong to another ledger", key_file.display()
     )]
     NotValidator { key_file: PathBuf, epoch: Epoch },
     #[error(

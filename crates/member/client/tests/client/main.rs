@@ -105,6 +105,30 @@ async fn executed_request_stays_unknown_on_one_signer_and_refusals_then_resolves
 }
 
 #[tokio::test]
+async fn retired_keys_do_not_prove_that_an_executed_request_expired() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let request =
+        signer.sign_request(vec![create_transfer(5, false)], Duration::from_secs(2)).unwrap();
+    expect_saved(client.submit_request(request.clone(), TIMEOUT).await);
+    ledger.records.lock().behaviours = [ClaimsAbsence, ClaimsAbsence, NotReady, NotReady];
+    let is_expired = async |timeout| {
+        matches!(
+            ledger.create_client().submit_request(request.clone(), timeout).await,
+            Completion::Expired
+        )
+    };
+    // No certificate is past the expiry.
+    assert!(!is_expired(Duration::from_secs(4)).await);
+
+    let seal = ledger.retire_keys([0, 1]);
+    ledger.records.lock().seals.push(seal);
+    assert!(!is_expired(Duration::from_secs(3)).await);
+    // Only the seal makes the difference.
+    ledger.records.lock().seals.clear();
+    assert!(is_expired(TIMEOUT).await);
+}
+
+#[tokio::test]
 async fn batcher_fills_requests_without_splitting_linked_groups() {
     let (ledger, client, signer) = start_ledger([Honest; 4]).await;
     let batcher = Batcher::new(&client, signer, BatcherConfig::default()).unwrap();

@@ -67,7 +67,8 @@ impl Replica {
         let is_kept = epoch == committee.epoch().next()
             && self.early_messages.try_push(from, message, committee.size());
         // Around a seal, a leader's batches and proofs arrive in the wrong epoch through no fault of its own.
-        let is_near_seal = self.shared.batches.is_sealed() || self.changes.is_epoch_new(now);
+        let is_near_seal =
+            self.shared.batches.is_sealed() || self.changes.is_epoch_new(now.monotonic_ms);
         if !is_kept
             && !is_near_seal
             && let Some(duration_ms) = self.budgets.charge_unsolicited(now, from, byte_count)

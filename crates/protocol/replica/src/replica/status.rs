@@ -67,8 +67,12 @@ impl Replica {
             self.shared.peers.is_banned(peer)
                 || self.budgets.are_votes_ignored(self.last_tick_ms, peer)
         };
+        // Every validator boots for a round trip after a seal, which must not read as a lost quorum.
+        let is_handing_over =
+            self.boot_height.is_some() && self.changes.is_epoch_new(self.last_tick_ms);
         Status {
             phase: match self.shared.consensus.get_phase() {
+                silverbrook_consensus::Phase::Booting if is_handing_over => Phase::Active,
                 silverbrook_consensus::Phase::Booting => Phase::Booting,
                 silverbrook_consensus::Phase::Recovering => Phase::Recovering,
                 silverbrook_consensus::Phase::Active => Phase::Active,

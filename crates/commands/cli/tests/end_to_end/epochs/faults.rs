@@ -27,16 +27,8 @@ fn killing_all_validators_during_consecutive_seals_loses_nothing() {
         // As if the kill had preceded the write of the chain's file.
         std::fs::remove_file(format!("{}/epochs", devnet.get_field(member, "data_dir"))).ok();
         validators = start_validators();
-        let is_applied = rotation.wait_for_exit() == Some(0);
+        assert_eq!(rotation.expect_json(0)["epoch"], epoch);
         (0..4).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
-        assert!(
-            is_applied || rotation.read_log().contains("was not sent"),
-            "{}",
-            rotation.read_log()
-        );
-        let result =
-            if is_applied { rotation.expect_json(0) } else { rotate_key(&workspace, member, key) };
-        assert_eq!(result["epoch"], epoch);
     }
     load.check_results(&workspace);
     audit_ledger(&workspace, &devnet, 0);

@@ -84,6 +84,17 @@ fn peers_and_clients_follow_validators_that_move() {
     assert_eq!(workspace.get_status()["epoch"], 0);
 }
 
+#[test]
+fn devnet_resumes_without_a_removed_validator() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    apply_change(&workspace, "--remove-member 1");
+    wait_until("the removed validator exits", || !devnet.is_running(1));
+    drop(devnet);
+    let _devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 1, "");
+}
+
 #[cfg(feature = "adversary")]
 #[test]
 fn seal_switches_the_rules_once_a_quorum_has_upgraded() {
