@@ -24,6 +24,8 @@ const MAX_PAGE_COST: usize = 4_000_000;
 /// A small member has one entry in a batch of thousands, so decoding batches is most of its cost.
 const MAX_READ_THREADS: usize = 4;
 const MAX_BATCHES_PER_THREAD: usize = 16;
+/// A page with fewer links is not shortened to a checkpoint.
+const MIN_SHORTENED_LINKS: usize = 64;
 const CACHED_TABLE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +84,7 @@ impl Storage {
                     || links.len() >= MAX_PAGE_LINKS
                     || cost >= MAX_PAGE_COST
                 {
-                    end = height.previous();
+                    end = self.shorten_page(&mut links, height.previous())?;
                     table = self.get_lane_table(end)?;
                     break;
                 }
@@ -107,6 +109,20 @@ impl Storage {
         }
         let (proof, is_caught_up) = (table.get_proof(chain), end == query.last_height);
         Ok((LanePage { start, links, proof, is_caught_up }, end))
+    }
+
+    /// Moves the `end` of a full page back to a checkpoint, if it keeps half its links. The page's
+    /// proof then needs the replay of one batch instead of dozens.
+    fn shorten_page<T>(&self, links: &mut Vec<LaneLink<T>>, end: Height) -> Result<Height> {
+        if links.len() >= MIN_SHORTENED_LINKS {
+            for height in (links[links.len() / 2].height.0..=end.0).rev().map(Height) {
+                if self.read_certificate(height)?.statement.is_checkpoint() {
+                    links.retain(|link| link.height <= height);
+                    return Ok(height);
+                }
+            }
+        }
+        Ok(end)
     }
 
     /// The head of `chain` before `start`, and a height at which it is the head.
