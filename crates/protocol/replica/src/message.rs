@@ -50,7 +50,8 @@ pub enum Message {
         #[borsh(deserialize_with = "deserialize_requests")]
         requests: Vec<SignedRequest>,
     },
-    /// The leader asks for finality votes to go to these validators.
+    /// The leader asks for finality votes to go to these validators. A voter returns the message if they
+    /// send it no certificates.
     Collectors([ValidatorIndex; 2]),
     /// For the leader to seal.
     Change(Arc<ApprovedChange>),

@@ -93,6 +93,14 @@ define_parameters! {
     sends_equal_reports: [1],
     /// Each forwards this many expired requests of the largest size per second to every honest validator.
     expired_forward_rate: [4, 16],
+    /// They name reports of every validator to an honest leader, which none has sent.
+    sends_false_notices: [1],
+    /// A collector among them sends its certificates only to the honest leader and to colluders.
+    certifies_only_to_leader: [1],
+    /// Each tells this many honest validators per tick that it holds the proofs of all heights.
+    false_proved_height_count: [1, 8],
+    /// They all pull from one honest voter at a time, for this long each.
+    pull_flood_ms: [1000, 4000],
 
     /// A colluding leader certifies a branch of this many batches in one round, without proofs.
     branch_batch_count: [],

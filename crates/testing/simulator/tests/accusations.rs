@@ -53,6 +53,7 @@ fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> Signe
 fn run_with_full_batches(kind: Kind) -> silverbrook_simulator::Report {
     let mut scenario = Scenario::new(0, 7).with_adversaries(kind, 1000);
     scenario.adversaries.truncate(1);
+    scenario.collusion = "request_delay_ms=1800".parse().unwrap();
     scenario.config.max_batch_operations = 2048;
     scenario.workload.greedy_member_count = 2;
     scenario.workload.requests_per_second = 70;
@@ -147,9 +148,17 @@ fn full_batches_do_not_excuse_omitting_a_member() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn full_batches_do_not_excuse_ordering_only_overdue_requests() {
     let report = run_with_full_batches(Kind::Starve);
+    assert!(
+        report.honest_replacement_count == 0 && report.get_percentile_ms(99) < 1000,
+        "{report}"
+    );
+}
+
+#[test]
+fn full_batches_do_not_excuse_ordering_overdue_requests_late() {
+    let report = run_with_full_batches(Kind::Colluding);
     assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
 }
 

@@ -121,7 +121,6 @@ fn five_faulty_of_sixteen_at_most_double_the_memory_and_the_bandwidth() {
 
 /// The strategy is the worst that the search has found at this size.
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn colluders_at_most_quadruple_the_p99_of_every_minute() {
     (0..scale_count(2)).into_par_iter().for_each(|seed| {
         let mut scenario = Scenario::new(seed, 16).with_uneven_load().with_attack(Kind::Colluding);

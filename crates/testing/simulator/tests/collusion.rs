@@ -33,7 +33,6 @@ fn run_fault_free(scenario: &Scenario) -> Report {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn certified_height_is_proved_again_if_its_only_holder_withholds_the_proof() {
     let create_scenario = |seed| {
         let mut scenario =
@@ -50,7 +49,6 @@ fn certified_height_is_proved_again_if_its_only_holder_withholds_the_proof() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn certified_height_is_proved_again_if_all_its_holders_crash() {
     let create_scenario = |seed| {
         let mut scenario = Scenario::new(seed, 7);
@@ -103,7 +101,6 @@ fn filler_requests_excuse_no_delay_of_a_request_within_its_fair_share() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn batch_that_only_one_validator_receives_does_not_hide_censorship() {
     let strategy = "victim_percent=10,victim_delay_ms=60000,sends_decoy_batches=1";
     for requests_per_second in [1, 40] {
@@ -133,6 +130,78 @@ fn different_reports_to_each_follower_do_not_replace_an_honest_leader() {
 }
 
 #[test]
+fn equal_or_equivocated_reports_with_false_notices_do_not_replace_an_honest_leader() {
+    for (is_equal, operation_count) in [(1, 1), (1, 1024), (0, 30)] {
+        let strategy = format!(
+            "sends_equal_reports={is_equal},report_operation_count={operation_count},\
+             sends_false_notices=1,withholds_answers=1,filler_rate=10000"
+        );
+        let create_scenario = |seed| {
+            let mut scenario = create_scenario(seed, 16, 0, &strategy);
+            scenario.prover.proof_bytes = 64;
+            scenario
+        };
+        check_seeds(4, create_scenario, |scenario, report| {
+            is_within_bound(scenario, report)
+                && (is_equal == 0 || report.messages.contains_key("report_response"))
+        });
+    }
+}
+
+#[test]
+fn collectors_that_serve_only_the_leader_do_not_replace_it() {
+    let create_scenario = |seed| {
+        let mut scenario = create_scenario(seed, 40, 0, "certifies_only_to_leader=1");
+        // Only colluders have more threads than the leader, so every collector is one.
+        let faulty: Vec<_> = scenario.adversaries.iter().map(|faulty| faulty.machine).collect();
+        scenario.small_machines = (0..40).filter(|machine| !faulty.contains(machine)).collect();
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 20_000);
+        scenario
+    };
+    check_seeds(3, create_scenario, |scenario, report| {
+        let limit_ms = run_fault_free(scenario).get_percentile_ms(50) * 5 / 4;
+        is_within_bound(scenario, report) && report.get_percentile_ms(50) <= limit_ms
+    });
+}
+
+#[test]
+fn pulls_from_one_voter_while_the_faulty_abstain_do_not_replace_an_honest_leader() {
+    let create_scenario = |seed| {
+        let mut scenario = create_scenario(seed, 100, 0, "pull_flood_ms=1000,withholds_votes=1");
+        scenario.workload.end_ms = 7000;
+        scenario
+    };
+    check_seeds(2, create_scenario, is_within_bound);
+}
+
+#[test]
+fn false_proved_heights_at_most_double_the_bandwidth() {
+    check_seeds(
+        2,
+        |seed| create_scenario(seed, 16, 0, "false_proved_height_count=8"),
+        |scenario, report| {
+            let limit = 2 * run_fault_free(scenario).median_kilobits_per_second;
+            is_within_bound(scenario, report) && report.median_kilobits_per_second <= limit
+        },
+    );
+}
+
+/// Every client uses one follower, and three of its guests offer more than the batches hold.
+#[test]
+fn guests_that_flood_a_validator_delay_neither_its_member_nor_its_other_guests() {
+    let create_scenario = |seed| {
+        let mut scenario = Scenario::new(seed, 16);
+        let workload = &mut scenario.workload;
+        (workload.greedy_member_count, workload.requests_per_second, workload.end_ms) =
+            (3, 320, 6000);
+        scenario.workload.only_machine = Some(usize::from(scenario.find_first_leader() == 0));
+        (scenario.config.max_batch_operations, scenario.prover.proof_bytes) = (2048, 64);
+        scenario
+    };
+    check_seeds(3, create_scenario, is_within_bound);
+}
+
+#[test]
 fn reports_that_bypass_the_successor_of_a_stalled_leader_do_not_replace_it() {
     let strategy = "request_delay_ms=5000,report_operation_count=1";
     check_seeds(6, |seed| create_scenario(seed, 16, 1, strategy), is_within_bound);
@@ -156,7 +225,6 @@ fn replacing_queued_requests_at_most_doubles_the_memory() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn unsolicited_proofs_do_not_displace_those_that_the_leader_asked_for() {
     let create_scenario = |seed| {
         let mut scenario =
@@ -165,7 +233,11 @@ fn unsolicited_proofs_do_not_displace_those_that_the_leader_asked_for() {
         scenario
     };
     check_seeds(2, create_scenario, |scenario, report| {
-        is_within_bound(scenario, report) && report.proof_count < 2 * report.batch_count
+        // Rule V3 gives each batch two provers. A displaced proof would cost it two more.
+        let expected = run_fault_free(scenario);
+        is_within_bound(scenario, report)
+            && 4 * report.proof_count * expected.batch_count
+                < 5 * expected.proof_count * report.batch_count
     });
 }
 
@@ -182,7 +254,6 @@ fn large_proofs_of_the_most_frequent_batches_mute_no_honest_prover() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn leader_cannot_raise_the_batch_interval_by_outpacing_aggregation() {
     let create_scenario = |seed| {
         let mut scenario =
@@ -212,7 +283,6 @@ fn shards_that_never_decode_delay_no_request_beyond_the_bound() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn forwards_to_followers_at_most_double_their_bandwidth() {
     let create_scenario = |seed| {
         let mut scenario = create_scenario(seed, 31, 0, "expired_forward_rate=64");

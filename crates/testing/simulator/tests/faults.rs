@@ -48,7 +48,6 @@ fn committees_of_one_to_three_validators_finalize() {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn promises_hold_through_crashes_pauses_and_power_loss() {
     run_profile(Profile::Crashes, 25);
 }

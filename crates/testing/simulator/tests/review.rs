@@ -360,7 +360,6 @@ fn create_slow_committee(seed: u64, strategy: &str) -> Scenario {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn d5_false_thread_counts_do_not_keep_every_honest_prover_cold() {
     let strategy = "claimed_timeout_ms=1,prover_delay_ms=60000";
     check_seeds(6, |seed| create_slow_committee(seed, strategy), is_within_bound);
@@ -387,7 +386,6 @@ fn d4_faulty_leader_cannot_keep_the_backoff_of_its_predecessors() {
 
 /// Member 0 sends about 37 requests a second, which cost 185. Its fair share is at least 250.
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn d8_leader_that_keeps_its_term_cannot_delay_requests_one_after_another() {
     let create_scenario = |seed| {
         let strategy = "victim_percent=1,victim_delay_ms=650,staggered_request_count=4";

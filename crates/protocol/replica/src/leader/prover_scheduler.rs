@@ -112,7 +112,7 @@ impl ProverScheduler {
     }
 
     /// The trusted provers, each with the threads that it claims.
-    pub fn iterate_trusted(&self) -> impl Iterator<Item = (ValidatorIndex, u16)> {
+    pub fn iterate_trusted(&self) -> impl Iterator<Item = (ValidatorIndex, u16)> + Clone {
         let trusted = self.provers.iter().filter(|(_, prover)| prover.is_trusted);
         trusted.map(|(&index, prover)| (index, prover.thread_count))
     }
@@ -324,7 +324,10 @@ impl Prover {
         if let Some(expired) =
             self.assignment.take_if(|running| now.since(running.late_ms) > timeout_ms)
         {
-            self.add_sample(now, expired.work_ms);
+            // The first timeout may be a pause of the leader itself.
+            if self.timeout_count > 0 {
+                self.add_sample(now, expired.work_ms);
+            }
             self.timeout_count += 1;
             self.is_trusted = false;
         }

@@ -15,7 +15,7 @@ use silverbrook_types::{
 use crate::Coalition;
 use crate::attacker::Attacker;
 
-/// Rule V6.
+/// Rule V4.
 const MAX_UNFINISHED_ASSIGNMENTS: usize = 3;
 
 pub struct BranchLeader {

@@ -5,6 +5,7 @@
 mod branch;
 mod leader;
 mod member;
+mod requester;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use silverbrook_types::{
 use self::branch::BranchLeader;
 use self::leader::ColludingLeader;
 use self::member::ColludingMember;
+use self::requester::ColludingRequester;
 use super::Strategy;
 use crate::Coalition;
 use crate::attacker::Attacker;
@@ -27,6 +29,7 @@ pub struct Colluding {
     coalition: Coalition,
     leader: ColludingLeader,
     member: ColludingMember,
+    requester: ColludingRequester,
     leader_order: Vec<ValidatorIndex>,
     /// The proofs sent to honest leaders.
     proof_count: u64,
@@ -50,6 +53,7 @@ impl Colluding {
         Self {
             leader_order: committee.compute_leader_order(),
             leader: ColludingLeader::new(attacker, coalition.clone(), &honest),
+            requester: ColludingRequester::new(coalition.parameters, honest.clone()),
             member: ColludingMember::new(coalition.clone(), honest),
             branch: BranchLeader::new(attacker, coalition.clone()),
             is_draining: false,
@@ -144,6 +148,7 @@ impl Strategy for Colluding {
             return;
         }
         self.branch.record_sent_message(&message);
+        self.requester.record_sent_message(&message);
         let parameters = self.coalition.parameters;
         if let Message::Status { status, .. } = &mut message
             && parameters.claimed_timeout_ms > 0
@@ -177,6 +182,12 @@ impl Strategy for Colluding {
                 parameters.withholds_answers > 0
             }
             Message::Broadcast(_) => parameters.withholds_shards > 0 && !attacker.is_leader(),
+            Message::FinalityCertificate(_)
+                if is_leader_honest && parameters.certifies_only_to_leader > 0 =>
+            {
+                attacker.send(vec![attacker.status.leader], message.clone());
+                true
+            }
             Message::FinalityCertificate(_) => is_leader_honest && parameters.withholds_votes > 0,
             _ => message.is_vote() && is_leader_honest && parameters.withholds_votes > 0,
         };
@@ -207,6 +218,7 @@ impl Strategy for Colluding {
         if !self.is_leader_honest(attacker) {
             return;
         }
+        self.requester.handle_tick(attacker);
         if parameters.sends_mismatched_proofs > 0 {
             self.send_mismatched_proof(attacker);
         }
