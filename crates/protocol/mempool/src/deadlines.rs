@@ -32,6 +32,8 @@ pub struct Deadlines {
     pub fair_share: u64,
     /// No delay before this monotonic time counts against the leader.
     pub start_ms: u64,
+    /// Whether this validator's own probes get no timely answers.
+    pub is_congested: bool,
 }
 
 impl Deadlines {

@@ -27,12 +27,17 @@ impl<Flow, Item> Default for FairQueue<Flow, Item> {
 
 impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     /// `cost` must not be zero.
-    pub fn push(&mut self, flow: Flow, cost: usize, item: Item) {
+    pub fn push(&mut self, flow: Flow, cost: usize, item: Item) -> Position {
         let last_tag = self.last_tags.entry(flow).or_default();
         *last_tag = self.virtual_time.max(*last_tag) + cost as u64;
         let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
         self.next_sequence += 1;
         self.items.insert(position, (flow, item));
+        position
+    }
+
+    pub fn get(&self, position: Position) -> Option<&Item> {
+        self.items.get(&position).map(|(_, item)| item)
     }
 
     pub fn pop(&mut self) -> Option<Item> {

@@ -1,6 +1,6 @@
 //! The requests that the leader holds, from their arrival to their batch (rule R2).
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
@@ -26,7 +26,7 @@ pub struct LeaderQueue {
     check_count: usize,
     pending: FairQueue<Flow, Delivery<SignedRequest>>,
     /// The keys in the flows of members. A report is served as it is, whatever else has its keys.
-    pending_keys: HashSet<RequestKey>,
+    pending_keys: HashMap<RequestKey, Position>,
     operation_count: usize,
 }
 
@@ -57,6 +57,8 @@ enum Flow {
 #[derive(Clone)]
 struct Sender {
     queued_cost: usize,
+    /// It has forwarded an invalid request, so those queued with it are not worth a check.
+    is_faulty: bool,
     /// Charged for forwarded requests that no batch takes.
     discard_budget: TokenBucket,
 }
@@ -80,12 +82,15 @@ impl LeaderQueue {
         let discard_budget =
             TokenBucket::new(2 * get_guest_rate(committee.size()), MAX_COST_PER_SENDER as u64);
         Self {
-            senders: vec![Sender { queued_cost: 0, discard_budget }; committee.index_count()],
+            senders: vec![
+                Sender { queued_cost: 0, is_faulty: false, discard_budget };
+                committee.index_count()
+            ],
             unchecked: FairQueue::default(),
             unchecked_count: 0,
             check_count: 0,
             pending: FairQueue::default(),
-            pending_keys: HashSet::new(),
+            pending_keys: HashMap::new(),
             operation_count: 0,
         }
     }
@@ -96,33 +101,45 @@ impl LeaderQueue {
     }
 
     /// Returns false if `sender` has exceeded what rule R1 lets an honest validator forward.
+    /// `is_established` says that this validator leads, so that its chain will not be reverted in this term.
     pub fn handle_requests(
         &mut self,
         now: Time,
         (sender, report): (ValidatorIndex, Option<ReportId>),
         requests: Vec<SignedRequest>,
         history: &RequestHistory,
+        is_established: bool,
     ) -> bool {
-        let Some(state) = self.senders.get_mut(sender.as_usize()) else { return false };
         for request in requests {
-            let cost = compute_cost(&request.request);
+            let Some(state) = self.senders.get_mut(sender.as_usize()) else { return false };
+            let (key, cost) = (request.request.key, compute_cost(&request.request));
             let charged_cost = if report.is_some() { 0 } else { cost };
             if state.queued_cost + charged_cost > MAX_COST_PER_SENDER {
                 return false;
             }
-            if request.request.check_expiry(now.unix_ms).is_err()
-                || history.is_finalized(request.request.key)
-                || report.is_none() && self.pending_keys.contains(&request.request.key)
+            state.is_faulty &= state.queued_cost > 0;
+            let held = self.pending_keys.get(&key).and_then(|&position| self.pending.get(position));
+            let delivery = Delivery { sender, report, cost, request };
+            if delivery.request.request.check_expiry(now.unix_ms).is_err()
+                || history.is_ordered(key) && (is_established || history.is_finalized(key))
+                || report.is_none() && held.is_some()
             {
                 state.discard_budget.charge(now.monotonic_ms, charged_cost as u64);
-                continue;
+            } else if held.is_some_and(|held| held.request == delivery.request) {
+                self.push_pending(delivery);
+            } else {
+                state.queued_cost += charged_cost;
+                self.unchecked_count += 1;
+                self.unchecked.push(
+                    report.map_or(Flow::Sender(sender), Flow::Report),
+                    cost,
+                    delivery,
+                );
             }
-            state.queued_cost += charged_cost;
-            self.unchecked_count += 1;
-            let flow = report.map_or(Flow::Sender(sender), Flow::Report);
-            self.unchecked.push(flow, cost, Delivery { sender, report, cost, request });
         }
-        state.discard_budget.has_tokens(now.monotonic_ms)
+        self.senders
+            .get(sender.as_usize())
+            .is_some_and(|state| state.discard_budget.has_tokens(now.monotonic_ms))
     }
 
     /// The requests whose signatures are to be checked next. Answer with [`Self::finish_check`].
@@ -132,11 +149,18 @@ impl LeaderQueue {
         if self.check_count == MAX_CONCURRENT_CHECKS || self.unchecked_count < min_count {
             return None;
         }
-        let group: Vec<_> =
-            std::iter::from_fn(|| self.unchecked.pop()).take(REQUESTS_PER_CHECK).collect();
-        self.unchecked_count -= group.len();
-        self.check_count += 1;
-        Some(group)
+        let mut group = Vec::new();
+        while group.len() < REQUESTS_PER_CHECK
+            && let Some(delivery) = self.unchecked.pop()
+        {
+            self.unchecked_count -= 1;
+            match self.find_forwarder(&delivery).filter(|sender| sender.is_faulty) {
+                Some(sender) => sender.queued_cost -= delivery.cost,
+                None => group.push(delivery),
+            }
+        }
+        self.check_count += usize::from(!group.is_empty());
+        (!group.is_empty()).then_some(group)
     }
 
     /// A delivery is `None` if its request is invalid.
@@ -147,17 +171,17 @@ impl LeaderQueue {
     ) {
         self.check_count = self.check_count.saturating_sub(1);
         for mut delivery in group {
+            if let Some(sender) = self.find_forwarder(&delivery) {
+                sender.is_faulty |= delivery.request.is_none();
+            }
             let is_new = |signed: &Verified<SignedRequest>| {
-                delivery.report.is_some() || self.pending_keys.insert(signed.request.key)
+                delivery.report.is_some() || !self.pending_keys.contains_key(&signed.request.key)
             };
             let Some(signed) = delivery.request.take().filter(is_new) else {
                 self.release_delivery(now, &delivery, false);
                 continue;
             };
-            self.operation_count += signed.request.operations.len();
-            let flow =
-                delivery.report.map_or(Flow::Member(signed.request.key.member), Flow::Report);
-            self.pending.push(flow, delivery.cost, delivery.map(|_| signed.into_inner()));
+            self.push_pending(delivery.map(|_| signed.into_inner()));
         }
     }
 
@@ -203,6 +227,19 @@ impl LeaderQueue {
         positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
     }
 
+    fn push_pending(&mut self, delivery: Delivery<SignedRequest>) {
+        let (key, report) = (delivery.request.request.key, delivery.report);
+        self.operation_count += delivery.request.request.operations.len();
+        let position = self.pending.push(
+            report.map_or(Flow::Member(key.member), Flow::Report),
+            delivery.cost,
+            delivery,
+        );
+        if report.is_none() {
+            self.pending_keys.insert(key, position);
+        }
+    }
+
     fn remove_pending(&mut self, now: Time, position: Position, is_ordered: bool) {
         let Some(delivery) = self.pending.remove(position) else { return };
         self.operation_count -= delivery.request.request.operations.len();
@@ -212,9 +249,13 @@ impl LeaderQueue {
         self.release_delivery(now, &delivery, is_ordered);
     }
 
+    /// The sender that answers for `delivery`. A pulled report has none.
+    fn find_forwarder<T>(&mut self, delivery: &Delivery<T>) -> Option<&mut Sender> {
+        self.senders.get_mut(delivery.sender.as_usize()).filter(|_| delivery.report.is_none())
+    }
+
     fn release_delivery<T>(&mut self, now: Time, delivery: &Delivery<T>, is_ordered: bool) {
-        let sender = self.senders.get_mut(delivery.sender.as_usize());
-        let Some(sender) = sender.filter(|_| delivery.report.is_none()) else { return };
+        let Some(sender) = self.find_forwarder(delivery) else { return };
         sender.queued_cost -= delivery.cost;
         if !is_ordered {
             sender.discard_budget.charge(now.monotonic_ms, delivery.cost as u64);

@@ -22,6 +22,8 @@ mod ordered;
 mod report;
 mod report_fetcher;
 mod send_window;
+#[cfg(test)]
+mod tests;
 mod watch_list;
 
 pub use deadlines::{Deadlines, compute_cost, sum_costs};

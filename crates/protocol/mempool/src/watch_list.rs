@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use silverbrook_types::{SignedRequest, Throttle, Time, ValidatorIndex};
+use silverbrook_types::{Committee, SignedRequest, Throttle, Time, ValidatorIndex};
 
 use crate::report::{MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
 use crate::{Deadlines, ReportId, RequestHistory};
@@ -12,8 +12,18 @@ const POLLS_PER_TIMEOUT: u64 = 16;
 /// A watch that has not replaced the leader within this many deadlines never will.
 const LIFETIME_DEADLINES: u64 = 2;
 
-#[derive(Default)]
+/// The grace period while every validator has a backlog, in leader timeouts.
+const MAX_GRACE_TIMEOUTS: u64 = 3;
+/// It falls by a millisecond in this many.
+const GRACE_DECAY_DIVISOR: u64 = 2;
+
 pub struct WatchList {
+    validator_count: usize,
+    max_faulty: usize,
+    /// For each reporter, the last time at which the leader was seen to work on its reports.
+    served_times_ms: BTreeMap<ValidatorIndex, u64>,
+    /// The last peak of the grace period, and its time.
+    grace_peak_ms: (u64, u64),
     limiters: BTreeMap<ValidatorIndex, ReportRateLimiter>,
     /// By reporter, oldest first.
     watches: BTreeMap<ValidatorIndex, VecDeque<Watch>>,
@@ -34,11 +44,33 @@ struct Watch {
     /// The indexes of the `requests` that have been outstanding ever since the report arrived.
     outstanding: Vec<usize>,
     arrival_ms: u64,
+    /// The end of the grace period, from which the leader has a whole deadline.
+    start_ms: Option<u64>,
     has_sent_notice: bool,
     has_expired: bool,
 }
 
 impl WatchList {
+    pub fn new(committee: &Committee) -> Self {
+        let (served_times_ms, grace_peak_ms, limiters, watches, timer) = Default::default();
+        let (validator_count, max_faulty) = (committee.size(), committee.max_faulty());
+        Self {
+            validator_count,
+            max_faulty,
+            served_times_ms,
+            grace_peak_ms,
+            limiters,
+            watches,
+            timer,
+        }
+    }
+
+    /// Rule R6: the further time for a leader that works on a general backlog.
+    pub fn get_grace_ms(&self, now: Time) -> u64 {
+        let (grace_ms, time_ms) = self.grace_peak_ms;
+        grace_ms.saturating_sub(now.since(time_ms) / GRACE_DECAY_DIVISOR)
+    }
+
     /// Returns false if the report exceeds the size or the rate that an honest validator keeps to.
     pub fn handle_report(
         &mut self,
@@ -56,22 +88,37 @@ impl WatchList {
         }
         let (outstanding, arrival_ms) = ((0..requests.len()).collect(), now.monotonic_ms);
         let (has_sent_notice, has_expired) = (false, false);
-        let mut watch =
-            Watch { id, requests, outstanding, arrival_ms, has_sent_notice, has_expired };
+        let mut watch = Watch {
+            id,
+            requests,
+            outstanding,
+            arrival_ms,
+            start_ms: None,
+            has_sent_notice,
+            has_expired,
+        };
         if watch.retain_outstanding(now, history) {
             let watches = self.watches.entry(reporter).or_default();
             if watches.len() == MAX_WATCHES_PER_REPORTER {
-                watches.pop_front();
+                // The oldest is the nearest to its deadline.
+                watches
+                    .remove(usize::from(watches.front().is_some_and(|oldest| !oldest.has_expired)));
             }
             watches.push_back(watch);
         }
         true
     }
 
-    /// Repeats the notices and complaints, for a new leader or after a lost connection.
+    /// Starts again with each reporter's last report, for a new leader or after a lost connection.
     pub fn restart_watches(&mut self) {
-        for watch in self.watches.values_mut().flatten() {
-            (watch.has_sent_notice, watch.has_expired) = (false, false);
+        for watches in self.watches.values_mut() {
+            let restart_watch = |watch| Watch {
+                start_ms: None,
+                has_sent_notice: false,
+                has_expired: false,
+                ..watch
+            };
+            *watches = watches.pop_back().map(restart_watch).into_iter().collect();
         }
     }
 
@@ -85,12 +132,18 @@ impl WatchList {
         if !self.timer.try_acquire(now, deadlines.timeout_ms / POLLS_PER_TIMEOUT) {
             return actions;
         }
+        self.update_grace(now, history, deadlines);
+        let grace_ms = self.get_grace_ms(now);
         let mut poll_watch = |watch: &mut Watch| {
-            let age_ms = deadlines.get_age_ms(now, watch.arrival_ms);
+            let Some(age_ms) = deadlines.get_age_ms(now, watch.arrival_ms).checked_sub(grace_ms)
+            else {
+                return true;
+            };
+            let first_ms = if grace_ms == 0 { watch.arrival_ms } else { now.monotonic_ms };
+            let age_ms = age_ms.min(now.since(*watch.start_ms.get_or_insert(first_ms)));
             let deadline_ms =
                 deadlines.get_deadline_ms() + deadlines.get_queue_delay_ms(watch.id.cost as usize);
-            if age_ms > LIFETIME_DEADLINES * deadline_ms || !watch.retain_outstanding(now, history)
-            {
+            if age_ms > LIFETIME_DEADLINES * deadline_ms {
                 return false;
             }
             let is_missing = |&index: &usize| !history.is_excluded(&watch.requests[index].request);
@@ -117,6 +170,28 @@ impl WatchList {
 
     pub fn is_empty(&self) -> bool {
         self.watches.is_empty()
+    }
+
+    /// Also ends the watches that have no outstanding request.
+    fn update_grace(&mut self, now: Time, history: &RequestHistory, deadlines: &Deadlines) {
+        for (&reporter, watches) in &mut self.watches {
+            let mut requests = watches
+                .iter()
+                .flat_map(|watch| watch.outstanding.iter().map(|&index| &watch.requests[index]));
+            if deadlines.is_congested
+                || requests.any(|signed| history.is_ordered(signed.request.key))
+            {
+                self.served_times_ms.insert(reporter, now.monotonic_ms);
+            }
+            watches.retain_mut(|watch| watch.retain_outstanding(now, history));
+        }
+        self.served_times_ms.retain(|_, time_ms| now.since(*time_ms) < deadlines.get_deadline_ms());
+        let honest_count = self.served_times_ms.len().saturating_sub(self.max_faulty) as u64;
+        let grace_ms = MAX_GRACE_TIMEOUTS * deadlines.timeout_ms * honest_count
+            / (self.validator_count - self.max_faulty) as u64;
+        if grace_ms >= self.get_grace_ms(now) {
+            self.grace_peak_ms = (grace_ms, now.monotonic_ms);
+        }
     }
 }
 

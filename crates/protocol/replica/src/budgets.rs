@@ -19,9 +19,18 @@ const SMALL_COMMITTEE_SERVE_FACTOR: u64 = 4;
 const TOTAL_UNSOLICITED_BYTES_PER_SECOND: u64 = 12_000_000;
 /// Covers what an honest relay sends while it and the receiver are in different terms.
 const TOTAL_UNSOLICITED_BURST_BYTES: u64 = 200_000_000;
-/// A peer's share is that of a committee within these sizes. Its votes alone need the smallest share.
+/// The frames that all peers together may send unasked. Each may get a reply of the highest certificates.
+const TOTAL_FRAMES_PER_SECOND: u64 = 8000;
+const FRAME_BURST_SECONDS: u64 = 2;
+/// This many votes or finality certificates count as one frame.
+const VOTES_PER_FRAME: u64 = 16;
+/// A peer's share of bytes is that of a committee within these sizes. Its votes alone need the smallest share.
 const MIN_SHARING_SIZE: u64 = 100;
 const MAX_SHARING_SIZE: u64 = 400;
+
+/// An overdraft this soon after a pause doubles that pause, up to the limit.
+const REPEAT_WINDOW_MS: u64 = 1000;
+const MAX_DOUBLED_PAUSE_MS: u64 = 60_000;
 
 pub struct PeerBudgets {
     budgets: Vec<Budget>,
@@ -33,6 +42,8 @@ pub struct PeerBudgets {
 struct Budget {
     serve: TokenBucket,
     unsolicited: TokenBucket,
+    frames: TokenBucket,
+    pause_ms: std::ops::Range<u64>,
     votes_ignored_until_ms: u64,
     exempt_until_ms: u64,
 }
@@ -44,12 +55,15 @@ impl PeerBudgets {
             .clamp(1, SMALL_COMMITTEE_SERVE_FACTOR);
         let serve_rate = factor * TOTAL_SERVE_BYTES_PER_SECOND / size;
         let sharing_size = size.max(MIN_SHARING_SIZE);
+        let frame_rate = VOTES_PER_FRAME * TOTAL_FRAMES_PER_SECOND / size;
         let budget = Budget {
             serve: TokenBucket::new(serve_rate, MAX_MESSAGE_BYTES as u64),
             unsolicited: TokenBucket::new(
                 TOTAL_UNSOLICITED_BYTES_PER_SECOND / sharing_size,
                 TOTAL_UNSOLICITED_BURST_BYTES / sharing_size,
             ),
+            frames: TokenBucket::new(frame_rate, FRAME_BURST_SECONDS * frame_rate),
+            pause_ms: 0..0,
             votes_ignored_until_ms: 0,
             exempt_until_ms: 0,
         };
@@ -104,11 +118,25 @@ impl PeerBudgets {
         &mut self,
         now: Time,
         peer: ValidatorIndex,
-        byte_count: usize,
+        (byte_count, is_frequent): (usize, bool),
     ) -> Option<u64> {
-        let bucket = &mut self.budgets.get_mut(peer.as_usize())?.unsolicited;
-        bucket.charge(now.monotonic_ms, byte_count as u64);
-        Some(bucket.get_overdraft_ms(now.monotonic_ms)).filter(|&overdraft_ms| overdraft_ms > 0)
+        let Budget { unsolicited, frames, pause_ms, .. } = self.budgets.get_mut(peer.as_usize())?;
+        unsolicited.charge(now.monotonic_ms, byte_count as u64);
+        frames.charge(now.monotonic_ms, if is_frequent { 1 } else { VOTES_PER_FRAME });
+        let overdrafts_ms =
+            [unsolicited, frames].map(|bucket| bucket.get_overdraft_ms(now.monotonic_ms));
+        let mut duration_ms =
+            overdrafts_ms.into_iter().max().filter(|&overdraft_ms| overdraft_ms > 0)?;
+        // Frames that were already read still arrive during a pause.
+        if now.monotonic_ms >= pause_ms.end {
+            if !is_frequent && now.since(pause_ms.end) < REPEAT_WINDOW_MS {
+                duration_ms = duration_ms
+                    .max((2 * (pause_ms.end - pause_ms.start)).min(MAX_DOUBLED_PAUSE_MS));
+            }
+            pause_ms.start = now.monotonic_ms;
+        }
+        pause_ms.end = pause_ms.end.max(now.monotonic_ms + duration_ms);
+        Some(pause_ms.end - now.monotonic_ms)
     }
 
     /// Ignores the votes of `peer`, which sent an invalid one. Nobody but the collector sees that, so

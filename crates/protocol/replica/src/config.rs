@@ -59,7 +59,7 @@ pub enum RecoveryError {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            batch_interval_ms: 50,
+            batch_interval_ms: 60,
             max_batch_operations: MAX_BATCH_OPERATIONS,
             max_unproved_batches: 48,
             prover_pool_size: 32,

@@ -230,7 +230,6 @@ impl Dissemination {
         if unfinished.is_some()
             && self.unchanged_since_ms.take_if(|ms| view.now.since(*ms) >= PULL_DELAY_MS).is_some()
         {
-            self.redundancy = Redundancy::Full;
             outbox.send(view.get_leader(), Message::LossReport);
         }
     }

@@ -21,7 +21,7 @@ impl EarlyMessages {
         validator_count: usize,
     ) -> bool {
         let (byte_count, messages) = self.0.entry(from).or_default();
-        let total = *byte_count + message.count_charged_bytes() + size_of::<Message>();
+        let total = *byte_count + message.compute_charge().0 + size_of::<Message>();
         let fits = total <= TOTAL_BYTES / validator_count;
         if fits {
             *byte_count = total;

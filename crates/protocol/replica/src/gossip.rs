@@ -24,6 +24,7 @@ pub struct Gossip {
     unprobed: Vec<ValidatorIndex>,
     probe_times_ms: BTreeMap<ValidatorIndex, u64>,
     probe_timer: Throttle,
+    timely_reply_ms: u64,
     /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
     repair_timers: BTreeMap<ValidatorIndex, Throttle>,
     /// The leader that was last told this validator's profile, and that profile.
@@ -43,6 +44,7 @@ impl Gossip {
             unprobed: Vec::new(),
             probe_times_ms: BTreeMap::new(),
             probe_timer: Throttle::default(),
+            timely_reply_ms: 0,
             repair_timers: BTreeMap::new(),
             published: None,
             publication_timer: Throttle::default(),
@@ -71,6 +73,11 @@ impl Gossip {
 
     pub fn own_profile_mut(&mut self) -> &mut Profile {
         self.profiles.own_mut()
+    }
+
+    /// The last time at which a probe was answered within a quarter of the leader timeout.
+    pub fn timely_reply_ms(&self) -> u64 {
+        self.timely_reply_ms
     }
 
     pub fn is_in_prover_pool(&self) -> bool {
@@ -107,6 +114,9 @@ impl Gossip {
             StatusKind::Reply => {
                 let Some(probe_ms) = self.probe_times_ms.remove(&from) else { return };
                 self.profiles.set_round_trip_ms(from, view.now.since(probe_ms));
+                if view.now.since(probe_ms) <= view.settings.leader_timeout_ms / 4 {
+                    self.timely_reply_ms = view.now.monotonic_ms;
+                }
             }
         }
         let interval_ms = GOSSIP_INTERVAL_MS * view.peers.usable().as_slice().len() as u64 / 8;

@@ -122,17 +122,14 @@ impl Message {
         )
     }
 
-    /// What the message counts for in a peer's budget (rule B4).
-    pub(crate) fn count_charged_bytes(&self) -> usize {
-        /// The fixed cost of handling a message that is frequent and gets no reply.
+    /// What the message counts for in a peer's budget (rule B4), and whether it comes with every height.
+    pub(crate) fn compute_charge(&self) -> (usize, bool) {
         const FREQUENT_BYTES: usize = 128;
-        /// Also covers a reply that holds only the highest certificates.
-        const MIN_BYTES: usize = 512;
         match self {
             Self::Consensus(ConsensusMessage::Vote(_))
             | Self::FinalityVote(_)
-            | Self::FinalityCertificate(_) => FREQUENT_BYTES,
-            _ => borsh::object_length(self).unwrap_or(0).max(MIN_BYTES),
+            | Self::FinalityCertificate(_) => (FREQUENT_BYTES, true),
+            _ => (borsh::object_length(self).unwrap_or(0), false),
         }
     }
 

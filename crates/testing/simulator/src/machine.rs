@@ -59,7 +59,7 @@ pub struct Process {
     /// The ordering lane and the history lane of storage, which sync independently.
     pub lanes: [WriteLane; 2],
     pub prover: Prover,
-    pub muted_until_ms: BTreeMap<ValidatorIndex, u64>,
+    pub mute_periods_ms: BTreeMap<ValidatorIndex, std::ops::Range<u64>>,
     /// The last height that the replica output as finalized.
     pub height: Height,
     /// Requests that the replica accepted and has not finalized, with the time of acceptance.
@@ -131,7 +131,7 @@ impl Process {
             wake_ms: u64::MAX,
             lanes: Default::default(),
             prover: Prover::default(),
-            muted_until_ms: BTreeMap::new(),
+            mute_periods_ms: BTreeMap::new(),
             height: machine.disk.get_height(),
             accepted: Vec::new(),
         }

@@ -14,9 +14,11 @@ use crate::settings::{MAX_CLAIMED_THREADS, Profile};
 const OVERHEAD_MS: f64 = 50.0;
 /// The assumed time for a cold prover to copy the state.
 const COLD_START_MS: f64 = 500.0;
-/// An assignment is late after this multiple of its predicted time, or a quarter of the leader
-/// timeout after that time.
+/// An assignment is late after this multiple of its predicted time, plus this margin.
 const LATE_FACTOR: f64 = 2.0;
+const LATE_MARGIN_MS: f64 = 100.0;
+/// Only this many of the lowest unproved batches get further provers for being late.
+const MAX_RETRIED_COUNT: usize = 2;
 /// Batches are sized for the prover of this rank, so that enough provers can share the load.
 const SIZING_RANK: usize = 8;
 /// Smaller batches would spend most of a slow prover's time on the fixed cost.
@@ -52,14 +54,23 @@ struct Prover {
     is_warm: bool,
     /// The ratio of its measured time to its nominal one, and when that was updated.
     slowdown: Option<(f64, u64)>,
-    /// Whether the leader has verified a proof of it, and it has not been late since.
-    is_trusted: bool,
+    trust: Trust,
     /// Consecutive assignments without an answer.
     timeout_count: u32,
     /// Orders provers with equal predictions. It is private and random.
     tie_break: u32,
     assigned_ms: Option<u64>,
     assignment: Option<Assignment>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Trust {
+    #[default]
+    None,
+    /// It signed a proof of an earlier term, which that leader may have arranged.
+    Inherited,
+    /// This leader has verified a proof of it, and it has not been late since.
+    Verified,
 }
 
 #[derive(Clone, Copy)]
@@ -101,19 +112,21 @@ impl ProverScheduler {
 
     /// Measures `sender`, if its assignment of `id` was withdrawn. Nothing verifies the claim, but it
     /// can make `sender` seem only as fast as the prover whose proof was used.
-    pub fn record_completion(&mut self, now: Time, sender: ValidatorIndex, id: BatchId) {
-        self.record_answer(now, sender, |assignment| {
-            assignment.id == id && assignment.is_withdrawn
-        });
+    pub fn record_completion(&mut self, now: Time, sender: ValidatorIndex, id: BatchId) -> bool {
+        self.record_answer(now, sender, |assignment| assignment.id == id && assignment.is_withdrawn)
     }
 
     pub fn record_verified_proof(&mut self, sender: ValidatorIndex) {
-        self.provers.entry(sender).and_modify(|prover| prover.is_trusted = true);
+        self.provers.entry(sender).and_modify(|prover| prover.trust = Trust::Verified);
+    }
+
+    pub fn inherit_trust(&mut self, signer: ValidatorIndex) {
+        self.provers.entry(signer).and_modify(|prover| prover.trust = Trust::Inherited);
     }
 
     /// The trusted provers, each with the threads that it claims.
     pub fn iterate_trusted(&self) -> impl Iterator<Item = (ValidatorIndex, u16)> + Clone {
-        let trusted = self.provers.iter().filter(|(_, prover)| prover.is_trusted);
+        let trusted = self.provers.iter().filter(|(_, prover)| prover.trust == Trust::Verified);
         trusted.map(|(&index, prover)| (index, prover.thread_count))
     }
 
@@ -125,7 +138,7 @@ impl ProverScheduler {
         limits: SchedulerLimits,
         expected_work_ms: u64,
     ) -> Option<u64> {
-        self.rank_idle_provers(now, limits, expected_work_ms).first()?;
+        self.rank_idle_provers(now, limits, expected_work_ms, false).first()?;
         let usable = self
             .provers
             .iter()
@@ -133,8 +146,11 @@ impl ProverScheduler {
         let mut provers: Vec<_> = usable.map(|(_, prover)| prover).collect();
         provers.sort_by(|left, right| right.get_speed(now).total_cmp(&left.get_speed(now)));
         // Fewer provers set the size if they are trusted, and do more than the full number can.
-        let trusted =
-            provers.iter().filter(|prover| prover.is_trusted).zip(1..self.sizing_rank).skip(1);
+        let trusted = provers
+            .iter()
+            .filter(|prover| prover.trust == Trust::Verified)
+            .zip(1..self.sizing_rank)
+            .skip(1);
         let last = provers.iter().take(self.sizing_rank).next_back().zip(Some(self.sizing_rank));
         let get_capacity = |&(prover, count): &(&&Prover, usize)| {
             (1000.0 * count as f64 * prover.get_speed(now)) as u64
@@ -157,34 +173,26 @@ impl ProverScheduler {
         unproved: &[(BatchRef, u64)],
     ) -> Vec<(Vec<ValidatorIndex>, BatchId)> {
         let mut assignments = Vec::new();
-        for &(BatchRef { id, .. }, work_ms) in unproved {
+        for (position, &(BatchRef { id, .. }, work_ms)) in unproved.iter().enumerate() {
             let earlier = self.attempts.get(&id).map_or(&[][..], Vec::as_slice);
             let is_timely = |&(prover, late_ms): &_| {
-                now.monotonic_ms < late_ms && limits.peers.contains(prover)
+                (now.monotonic_ms < late_ms || position >= MAX_RETRIED_COUNT)
+                    && limits.peers.contains(prover)
             };
             if earlier.iter().any(is_timely) {
                 continue;
             }
             let is_retry = !earlier.is_empty();
-            let mut chosen = self.rank_idle_provers(now, limits, work_ms);
-            if chosen.is_empty() {
+            if earlier.iter().any(|(index, _)| self.provers[index].trust == Trust::Inherited) {
+                let provers =
+                    self.provers.values_mut().filter(|prover| prover.trust == Trust::Inherited);
+                provers.for_each(|prover| prover.trust = Trust::None);
+            }
+            let ranked = self.rank_idle_provers(now, limits, work_ms, is_retry);
+            if ranked.is_empty() {
                 break;
             }
-            let mut width =
-                chosen.len().div_ceil(IDLE_PROVERS_PER_ASSIGNMENT).min(MAX_ATTEMPT_WIDTH);
-            if width > 1
-                && let Some(position) =
-                    chosen.iter().position(|index| self.provers[index].is_trusted)
-            {
-                chosen[..=position].rotate_right(1);
-                width = 2;
-            } else if width > 1 && (is_retry || self.iterate_trusted().next().is_none()) {
-                // False claims may fill the top of the ranking.
-                chosen = (0..width)
-                    .map(|step| chosen[step * (chosen.len() - 1) / (width - 1)])
-                    .collect();
-            }
-            chosen.truncate(width);
+            let chosen = self.choose_provers(&ranked, is_retry);
             for &index in &chosen {
                 let late_ms = self.provers.entry(index).or_default().assign(
                     now,
@@ -219,19 +227,39 @@ impl ProverScheduler {
         withdrawals
     }
 
+    /// `ranked` must not be empty.
+    fn choose_provers(&self, ranked: &[ValidatorIndex], is_retry: bool) -> Vec<ValidatorIndex> {
+        let width = ranked.len().div_ceil(IDLE_PROVERS_PER_ASSIGNMENT).min(MAX_ATTEMPT_WIDTH);
+        let trusted = ranked.iter().find(|index| self.provers[index].trust != Trust::None);
+        let mut chosen = if is_retry
+            || self.provers.values().all(|prover| prover.trust == Trust::None)
+        {
+            // False claims may fill the top of the ranking.
+            (0..width).map(|step| ranked[step * (ranked.len() - 1) / (width - 1).max(1)]).collect()
+        } else {
+            ranked[..if trusted.is_some() { 1 } else { width }].to_vec()
+        };
+        chosen.extend(trusted.filter(|index| width > 1 && !chosen.contains(index)));
+        chosen
+    }
+
+    /// Returns whether `sender` had such an assignment.
     fn record_answer(
         &mut self,
         now: Time,
         sender: ValidatorIndex,
         is_answered: impl FnOnce(&mut Assignment) -> bool,
-    ) {
-        let Some(prover) = self.provers.get_mut(&sender) else { return };
-        let Some(assignment) = prover.assignment.take_if(is_answered) else { return };
-        prover.is_trusted &= now.monotonic_ms < assignment.late_ms;
+    ) -> bool {
+        let Some(prover) = self.provers.get_mut(&sender) else { return false };
+        let Some(assignment) = prover.assignment.take_if(is_answered) else { return false };
+        if now.monotonic_ms >= assignment.late_ms {
+            prover.trust = Trust::None;
+        }
         prover.timeout_count = 0;
         if !assignment.is_cold {
             prover.add_sample(now, assignment.work_ms);
         }
+        true
     }
 
     /// The idle provers that are fast enough for `work_ms`, best first.
@@ -240,6 +268,7 @@ impl ProverScheduler {
         now: Time,
         limits: SchedulerLimits,
         work_ms: u64,
+        is_retry: bool,
     ) -> Vec<ValidatorIndex> {
         let mut ranked = Vec::new();
         for (&index, prover) in &mut self.provers {
@@ -262,13 +291,22 @@ impl ProverScheduler {
         }
         ranked.sort_unstable();
         let mut best = ranked.iter().take(self.sizing_rank);
-        let reference = best
-            .clone()
-            .find(|(_, _, index, _)| self.provers[index].is_trusted)
-            .or(best.next_back());
+        let is_trusted = |(_, _, index, _): &&_| self.provers[index].trust != Trust::None;
+        // Much smaller machines are a reserve, while enough larger ones exist and one of them delivers.
+        let min_thread_count = match (best.clone().next_back(), ranked.iter().find(is_trusted)) {
+            (Some(last), Some(trusted)) if !is_retry => {
+                self.provers[&last.2].thread_count.min(self.provers[&trusted.2].thread_count) / 2
+            }
+            _ => 0,
+        };
+        let reference = best.clone().find(is_trusted).or(best.next_back());
         let reference_ms = reference.map_or(0, |&(predicted_ms, ..)| predicted_ms);
         let max_ms = (limits.leader_timeout_ms / 3 + work_ms).max(reference_ms * 3 / 2);
-        ranked.retain(|&(predicted_ms, .., is_idle)| is_idle && predicted_ms <= max_ms);
+        ranked.retain(|&(predicted_ms, _, index, is_idle)| {
+            is_idle
+                && self.provers[&index].thread_count >= min_thread_count
+                && predicted_ms <= max_ms
+        });
         ranked.into_iter().map(|(_, _, index, _)| index).collect()
     }
 }
@@ -308,8 +346,9 @@ impl Prover {
     /// Returns the time at which the assignment is late.
     fn assign(&mut self, now: Time, id: BatchId, work_ms: u64, leader_timeout_ms: u64) -> u64 {
         let predicted_ms = self.predict_ms(now, work_ms);
-        let allowed_ms =
-            (LATE_FACTOR * predicted_ms).min(predicted_ms + leader_timeout_ms as f64 / 4.0);
+        // A slow prover must leave time for another attempt.
+        let allowed_ms = (LATE_FACTOR * predicted_ms + LATE_MARGIN_MS)
+            .min(predicted_ms + (leader_timeout_ms / 4 + 2 * work_ms) as f64);
         let late_ms = now.monotonic_ms + allowed_ms as u64;
         self.assigned_ms = Some(now.monotonic_ms);
         self.assignment =
@@ -329,7 +368,7 @@ impl Prover {
                 self.add_sample(now, expired.work_ms);
             }
             self.timeout_count += 1;
-            self.is_trusted = false;
+            self.trust = Trust::None;
         }
     }
 

@@ -5,6 +5,8 @@ use silverbrook_types::{SignerSet, Time, ValidatorIndex};
 
 /// Full redundancy lasts this long after a loss.
 const FULL_PERIOD_MS: u64 = 60_000;
+/// A new leader keeps it for this long. A whole period would let each leader renew it.
+const INHERITED_PERIOD_MS: u64 = 5000;
 /// A loss is reports from more than one validator in this many within `REPORT_WINDOW_MS`. Fewer get
 /// what they miss by pulls.
 const REPORTER_DIVISOR: usize = 10;
@@ -20,7 +22,7 @@ pub struct RedundancyController {
 impl RedundancyController {
     pub fn new(now: Time, redundancy: Redundancy) -> Self {
         let is_full = redundancy == Redundancy::Full;
-        let full_until_ms = if is_full { now.monotonic_ms + FULL_PERIOD_MS } else { 0 };
+        let full_until_ms = if is_full { now.monotonic_ms + INHERITED_PERIOD_MS } else { 0 };
         Self { full_until_ms, ..Self::default() }
     }
 

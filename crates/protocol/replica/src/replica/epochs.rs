@@ -63,7 +63,7 @@ impl Replica {
         if (epoch == committee.epoch() || is_history) && committee.contains(from) {
             return Some(message);
         }
-        let byte_count = message.count_charged_bytes();
+        let charge = message.compute_charge();
         let is_kept = epoch == committee.epoch().next()
             && self.early_messages.try_push(from, message, committee.size());
         // Around a seal, a leader's batches and proofs arrive in the wrong epoch through no fault of its own.
@@ -71,7 +71,7 @@ impl Replica {
             self.shared.batches.is_sealed() || self.changes.is_epoch_new(now.monotonic_ms);
         if !is_kept
             && !is_near_seal
-            && let Some(duration_ms) = self.budgets.charge_unsolicited(now, from, byte_count)
+            && let Some(duration_ms) = self.budgets.charge_unsolicited(now, from, charge)
         {
             self.outbox.push(Output::Mute { peer: from, duration_ms });
         }

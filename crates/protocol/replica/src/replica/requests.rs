@@ -62,7 +62,13 @@ impl Replica {
         let term = consensus.get_term().0;
         let mut terms = term.saturating_sub(FORWARDED_TERM_COUNT)..=term + FORWARDED_TERM_COUNT;
         terms.any(|term| consensus.get_term_leader(Term(term)) == context.index)
-            && self.queue.handle_requests(now, source, requests, history)
+            && self.queue.handle_requests(
+                now,
+                source,
+                requests,
+                history,
+                consensus.is_established_leader(),
+            )
     }
 
     pub(super) fn advance_requests(&mut self, now: Time) {

@@ -1,0 +1,132 @@
+use super::*;
+use crate::send_window::{MAX_WINDOW_COST, SendWindow};
+use crate::{Forwarder, Overloaded};
+
+/// The validator of member 0 among 400. Each of its windows starts at a cost of 327.
+struct Fixture {
+    forwarder: Forwarder,
+    history: RequestHistory,
+}
+
+impl Fixture {
+    fn new(capacity: usize) -> Self {
+        Self { forwarder: Forwarder::new(MemberIndex(0), 400, capacity), history: create_history() }
+    }
+
+    fn insert_request(&mut self, time_ms: u64, signed: SignedRequest) -> Result<(), Overloaded> {
+        self.forwarder.insert_request(
+            create_time(time_ms),
+            verify_request(signed),
+            &self.history,
+            &DEADLINES,
+        )
+    }
+
+    fn handle_event(&mut self, time_ms: u64, event: ChainEvent) -> Option<u64> {
+        self.history.handle_chain_event(&event);
+        self.forwarder.handle_chain_event(create_time(time_ms), &event, &self.history, &DEADLINES)
+    }
+
+    fn poll_forward(&mut self, time_ms: u64) -> Option<Vec<u128>> {
+        self.forwarder.poll_forward(create_time(time_ms)).as_ref().map(list_ids)
+    }
+
+    fn poll_report(&mut self, time_ms: u64) -> Option<Vec<u128>> {
+        self.forwarder.poll_report(create_time(time_ms), &DEADLINES).as_ref().map(list_ids)
+    }
+}
+
+#[test]
+fn r1_window_grows_by_what_was_recently_ordered_up_to_a_bound() {
+    let mut window = SendWindow::new(400);
+    window.record_sent(1000);
+    assert!(!window.is_open(create_time(0)));
+    window.record_ordered(create_time(0), 1000);
+    assert!(window.is_open(create_time(0)) && !window.is_open(create_time(500)));
+    window.record_ordered(create_time(0), 10 * MAX_WINDOW_COST);
+    window.record_sent(MAX_WINDOW_COST - 1000);
+    assert!(!window.is_open(create_time(0)));
+    window.release(1);
+    assert!(window.is_open(create_time(0)));
+}
+
+#[test]
+fn r1_each_leader_gets_one_window_of_a_backlog_once_and_oldest_first() {
+    let mut fixture = Fixture::new(1 << 20);
+    (0..100).for_each(|id| fixture.insert_request(0, create_request(0, id, 200)).unwrap());
+    assert_eq!(fixture.poll_forward(0), Some(vec![0, 1]));
+    assert_eq!(fixture.poll_forward(5000), None);
+    fixture.forwarder.restart_forwarding();
+    assert_eq!(fixture.poll_forward(5000), Some(vec![0, 1]));
+    fixture.handle_event(
+        6000,
+        ChainEvent::Validated(create_batch(1, 1, &[create_request(0, 0, 200)])),
+    );
+    assert_eq!(fixture.poll_forward(6000), Some(vec![2, 3]));
+}
+
+#[test]
+fn r1_backlog_of_a_guest_neither_delays_nor_refuses_another_member() {
+    let mut fixture = Fixture::new(4000);
+    let results = (0..30).map(|id| fixture.insert_request(0, create_request(1, id, 200)));
+    assert_eq!(results.filter(Result::is_err).count(), 10);
+    fixture.insert_request(0, create_request(2, 200, 10)).unwrap();
+    assert_eq!(fixture.poll_forward(0), Some(vec![200, 0, 1]));
+    fixture.insert_request(0, create_request(0, 100, 10)).unwrap();
+    assert_eq!(fixture.poll_forward(100), Some(vec![100]));
+}
+
+#[test]
+fn r1_member_is_refused_once_its_backlog_is_three_timeouts_old() {
+    let mut fixture = Fixture::new(1 << 20);
+    (0..2).for_each(|id| fixture.insert_request(0, create_request(0, id, 1000)).unwrap());
+    assert_eq!(fixture.insert_request(2999, create_request(0, 2, 10)), Ok(()));
+    assert_eq!(fixture.insert_request(3000, create_request(0, 3, 10)), Err(Overloaded));
+    assert_eq!(fixture.insert_request(3000, create_request(0, 2, 10)), Ok(()));
+}
+
+#[test]
+fn r1_request_that_arrives_while_ordered_is_forwarded_only_if_its_batch_is_reverted() {
+    let (mut fixture, requests) = (Fixture::new(1 << 20), [create_request(0, 7, 10)]);
+    fixture.handle_event(0, ChainEvent::Validated(create_batch(1, 1, &requests)));
+    fixture.insert_request(0, requests[0].clone()).unwrap();
+    for time_ms in [0, 100] {
+        assert_eq!(fixture.poll_forward(time_ms), None);
+        fixture.handle_event(time_ms, ChainEvent::Reverted(Height(0)));
+        assert_eq!(fixture.poll_forward(time_ms), Some(vec![7]));
+        fixture.handle_event(time_ms, ChainEvent::Validated(create_batch(1, 2, &requests)));
+    }
+}
+
+#[test]
+fn r1_request_is_held_until_both_clocks_show_its_expiry() {
+    let mut fixture = Fixture::new(1 << 20);
+    fixture.insert_request(0, create_request(0, 0, 10)).unwrap();
+    for (monotonic_ms, expected_count) in [(1, 6), (EXPIRY_MS + 1, 0)] {
+        fixture
+            .forwarder
+            .remove_stale(Time { monotonic_ms, unix_ms: EXPIRY_MS + 1 }, &fixture.history);
+        assert_eq!(fixture.forwarder.count_operations(), expected_count);
+    }
+}
+
+#[test]
+fn r3_report_holds_one_quantum_with_the_own_member_first_and_has_a_constant_rate() {
+    let mut fixture = Fixture::new(1 << 20);
+    for (member, id) in [(1, 0), (0, 1), (0, 2), (0, 3)] {
+        fixture.insert_request(0, create_request(member, id, 50)).unwrap();
+    }
+    let reports = [480, 500, 980, 1000].map(|time_ms| fixture.poll_report(time_ms));
+    assert_eq!(reports, [None, Some(vec![1, 2]), None, Some(vec![3, 1])]);
+}
+
+#[test]
+fn r3_only_finality_ends_the_reports_and_a_large_request_gets_more_time() {
+    let (mut fixture, requests) = (Fixture::new(1 << 20), [create_request(0, 7, 200)]);
+    let batch = create_batch(1, 1, &requests);
+    fixture.insert_request(0, requests[0].clone()).unwrap();
+    fixture.handle_event(0, ChainEvent::Validated(batch.clone()));
+    assert_eq!([980, 1000].map(|time_ms| fixture.poll_report(time_ms)), [None, Some(vec![7])]);
+    assert_eq!(fixture.handle_event(1200, create_finalized_event(&batch)), Some(700));
+    assert_eq!(fixture.poll_report(5000), None);
+}

@@ -1,0 +1,119 @@
+use super::*;
+use crate::fair_queue::FairQueue;
+use crate::{LeaderQueue, ReportId};
+
+const NOW: Time = Time { monotonic_ms: 0, unix_ms: 0 };
+
+fn create_queue() -> LeaderQueue {
+    LeaderQueue::new(&create_committee(4))
+}
+
+/// `sender` forwards requests of its own member.
+fn forward_requests(
+    queue: &mut LeaderQueue,
+    sender: u16,
+    ids: std::ops::Range<u128>,
+    cost: usize,
+) -> bool {
+    let requests = ids.map(|id| create_request(sender, id, cost)).collect();
+    queue.handle_requests(NOW, (ValidatorIndex(sender), None), requests, &create_history(), true)
+}
+
+fn cut_batch(
+    queue: &mut LeaderQueue,
+    history: &RequestHistory,
+    operation_limit: usize,
+) -> Vec<u128> {
+    while let Some(group) = queue.start_check() {
+        let checked = group.into_iter().map(|delivery| delivery.map(verify_request).map(Some));
+        queue.finish_check(NOW, checked.collect());
+    }
+    let selected = queue.select_requests(NOW, history, 10, operation_limit);
+    queue.remove_selected(NOW, &selected);
+    list_ids(selected.iter().map(|selected| &selected.signed))
+}
+
+#[test]
+fn r2_flows_get_equal_cost_and_an_idle_one_saves_up_nothing() {
+    let mut queue = FairQueue::default();
+    (0..6).for_each(|item| _ = queue.push('a', 10, item));
+    assert_eq!([queue.pop(), queue.pop()], [Some(0), Some(1)]);
+    (10..12).for_each(|item| _ = queue.push('b', 20, item));
+    assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [2, 3, 10, 4, 5, 11]);
+}
+
+#[test]
+fn r2_light_member_is_in_the_next_check_and_the_next_batch() {
+    let mut queue = create_queue();
+    forward_requests(&mut queue, 0, 0..2000, 10);
+    forward_requests(&mut queue, 1, 5000..5001, 10);
+    assert_eq!(queue.start_check().unwrap()[1].sender, ValidatorIndex(1));
+    assert_eq!(cut_batch(&mut queue, &create_history(), 12), [255, 256]);
+    forward_requests(&mut queue, 1, 5001..5002, 10);
+    assert_eq!(cut_batch(&mut queue, &create_history(), 18), [257, 5001, 258]);
+}
+
+#[test]
+fn r2_repeated_and_ordered_requests_are_dropped() {
+    let (mut queue, mut history) = (create_queue(), create_history());
+    forward_requests(&mut queue, 0, 0..3, 10);
+    forward_requests(&mut queue, 0, 0..3, 10);
+    history.handle_chain_event(&ChainEvent::Validated(create_batch(
+        1,
+        1,
+        &[create_request(0, 1, 10)],
+    )));
+    assert_eq!(cut_batch(&mut queue, &history, 1000), [0, 2]);
+    assert_eq!(queue.count_operations(), 0);
+}
+
+#[test]
+fn r1_each_sender_has_a_bound_that_batches_release() {
+    let mut queue = create_queue();
+    assert!(!forward_requests(&mut queue, 0, 0..100, 1000));
+    assert!(forward_requests(&mut queue, 1, 0..1, 1000));
+    assert_eq!(cut_batch(&mut queue, &create_history(), usize::MAX).len(), 50);
+    assert!(forward_requests(&mut queue, 0, 100..149, 1000));
+}
+
+#[test]
+fn r1_concurrent_checks_are_bounded() {
+    let mut queue = create_queue();
+    forward_requests(&mut queue, 0, 0..2000, 10);
+    assert_eq!(std::iter::from_fn(|| queue.start_check()).count(), 3);
+}
+
+#[test]
+fn r4_pulled_report_passes_the_backlog_of_its_member() {
+    let (mut queue, requests) = (create_queue(), vec![create_request(0, 99, 10)]);
+    forward_requests(&mut queue, 0, 0..100, 10);
+    let source = (ValidatorIndex(2), Some(ReportId::new(ValidatorIndex(0), &requests)));
+    queue.handle_requests(NOW, source, requests, &create_history(), true);
+    assert_eq!(cut_batch(&mut queue, &create_history(), 18), [0, 99, 1]);
+}
+
+#[test]
+fn r2_ordered_or_held_request_needs_no_second_check() {
+    let (mut queue, mut history) = (create_queue(), create_history());
+    let requests = [0, 1].map(|id| create_request(0, id, 10));
+    forward_requests(&mut queue, 0, 0..2, 10);
+    assert_eq!(cut_batch(&mut queue, &history, 6), [0]);
+    history.handle_chain_event(&ChainEvent::Validated(create_batch(1, 1, &requests[..1])));
+    let source = (ValidatorIndex(2), Some(ReportId::new(ValidatorIndex(0), &requests)));
+    for is_established in [true, false] {
+        queue.handle_requests(NOW, source, requests.to_vec(), &history, is_established);
+        assert_eq!(queue.start_check().map(|group| group.len()), (!is_established).then_some(1));
+    }
+}
+
+#[test]
+fn b5_invalid_request_drops_only_the_unchecked_requests_of_its_sender() {
+    let mut queue = create_queue();
+    forward_requests(&mut queue, 0, 0..2000, 10);
+    let group = queue.start_check().unwrap();
+    forward_requests(&mut queue, 1, 5000..5001, 10);
+    queue.finish_check(NOW, group.into_iter().map(|delivery| delivery.map(|_| None)).collect());
+    assert_eq!(cut_batch(&mut queue, &create_history(), 1000), [5000]);
+    forward_requests(&mut queue, 0, 0..1, 10);
+    assert_eq!(cut_batch(&mut queue, &create_history(), 1000), [0]);
+}

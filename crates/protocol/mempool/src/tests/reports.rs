@@ -1,0 +1,154 @@
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::*;
+use crate::{ReportFetcher, ReportId, WatchList};
+
+const REPORTER: ValidatorIndex = ValidatorIndex(1);
+
+struct Fixture {
+    watches: WatchList,
+    history: RequestHistory,
+    deadlines: Deadlines,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            watches: WatchList::new(&create_committee(4)),
+            history: create_history(),
+            deadlines: DEADLINES,
+        }
+    }
+
+    fn handle_report(&mut self, time_ms: u64, requests: &[SignedRequest]) -> bool {
+        self.watches.handle_report(
+            create_time(time_ms),
+            REPORTER,
+            requests.to_vec(),
+            &self.history,
+            &self.deadlines,
+        )
+    }
+
+    /// The numbers of notices and of expired reports.
+    fn count_actions(&mut self, time_ms: u64) -> (usize, usize) {
+        let actions =
+            self.watches.poll_actions(create_time(time_ms), &self.history, &self.deadlines);
+        (actions.notices.len(), actions.expired.len())
+    }
+}
+
+fn create_id(id: u128) -> ReportId {
+    ReportId::new(REPORTER, &[create_request(0, id, 10)])
+}
+
+fn send_notice(fetcher: &mut ReportFetcher, watcher: u16, id: u128) -> bool {
+    fetcher.handle_notice(create_time(0), ValidatorIndex(watcher), &[create_id(id)], &DEADLINES)
+}
+
+fn count_pulls(fetcher: &mut ReportFetcher, time_ms: u64) -> usize {
+    fetcher.poll_pulls(create_time(time_ms), &DEADLINES, &mut StdRng::seed_from_u64(0)).len()
+}
+
+#[test]
+fn r5_each_leader_gets_one_notice_and_a_whole_deadline() {
+    let mut fixture = Fixture::new();
+    fixture.handle_report(0, &[create_request(0, 0, 10)]);
+    for start_ms in [0, 1500] {
+        fixture.deadlines.start_ms = start_ms;
+        let counts = [0, 900, 1100, 1300].map(|age_ms| fixture.count_actions(start_ms + age_ms));
+        assert_eq!(counts, [(1, 0), (0, 0), (0, 1), (0, 0)]);
+        fixture.watches.restart_watches();
+    }
+}
+
+#[test]
+fn r5_only_the_finality_of_all_its_requests_ends_a_watch() {
+    let (mut fixture, requests) = (Fixture::new(), [0, 1].map(|id| create_request(0, id, 10)));
+    let second = create_batch(2, 2, &requests[1..]);
+    fixture.handle_report(0, &requests);
+    fixture.history.handle_chain_event(&create_finalized_event(&create_batch(
+        1,
+        1,
+        &requests[..1],
+    )));
+    fixture.history.handle_chain_event(&ChainEvent::Validated(second.clone()));
+    assert_eq!(fixture.count_actions(1000), (0, 1));
+    fixture.history.handle_chain_event(&create_finalized_event(&second));
+    fixture.count_actions(1200);
+    assert!(fixture.watches.is_empty());
+}
+
+#[test]
+fn r5_request_that_a_leader_with_a_tolerable_clock_may_refuse_is_not_watched() {
+    for expiry_ms in [1000, limits::MAX_EXPIRY_MS - 1000] {
+        let (mut fixture, mut signed) = (Fixture::new(), create_request(0, 0, 10));
+        signed.request.expiry_ms = 10_000 + expiry_ms;
+        assert!(fixture.handle_report(10_000, &[signed]) && fixture.watches.is_empty());
+    }
+}
+
+#[test]
+fn r4_every_report_at_the_honest_rate_is_watched_until_its_deadline() {
+    let mut fixture = Fixture::new();
+    for index in 0..20 {
+        assert!(fixture.handle_report(500 * index, &[create_request(0, index.into(), 100)]));
+        assert_eq!(fixture.count_actions(500 * index), (1, usize::from(index >= 2)));
+    }
+}
+
+#[test]
+fn r4_reports_beyond_the_size_or_the_rate_are_refused() {
+    let mut fixture = Fixture::new();
+    assert!(!fixture.handle_report(0, &[0, 1].map(|id| create_request(0, id, 101))));
+    assert_eq!(
+        (0..10).filter(|&id| fixture.handle_report(0, &[create_request(0, id, 10)])).count(),
+        3
+    );
+}
+
+#[test]
+fn r4_leader_pulls_a_report_from_its_third_watcher_of_seven_until_it_arrives() {
+    let mut fetcher = ReportFetcher::new(&create_committee(7));
+    for (watcher, id) in [(2, 0), (3, 0), (3, 0), (4, 1)] {
+        send_notice(&mut fetcher, watcher, id);
+    }
+    assert_eq!(count_pulls(&mut fetcher, 0), 0);
+    send_notice(&mut fetcher, 5, 0);
+    assert_eq!([0, 100, 200].map(|time_ms| count_pulls(&mut fetcher, time_ms)), [3, 0, 3]);
+    assert_eq!([1, 0, 0].map(|id| fetcher.complete_pull(create_id(id))), [false, true, false]);
+    assert_eq!(count_pulls(&mut fetcher, 400), 0);
+}
+
+#[test]
+fn r4_false_notices_use_up_only_the_rate_of_their_sender() {
+    let mut fetcher = ReportFetcher::new(&create_committee(7));
+    assert_eq!((0..10).filter(|&id| send_notice(&mut fetcher, 2, id)).count(), 3);
+    assert!(send_notice(&mut fetcher, 3, 10));
+}
+
+#[test]
+fn r6_only_work_on_the_reports_of_more_than_a_third_earns_a_grace_period() {
+    for (served_count, expected_ms) in [(0, 0), (1, 0), (2, 1000), (4, 3000)] {
+        let mut fixture = Fixture::new();
+        let requests = [0, 1, 2, 3].map(|member| create_request(member, 0, 10));
+        for (reporter, signed) in (0..).map(ValidatorIndex).zip(requests.clone()) {
+            fixture.watches.handle_report(
+                create_time(0),
+                reporter,
+                vec![signed],
+                &fixture.history,
+                &DEADLINES,
+            );
+        }
+        fixture.history.handle_chain_event(&ChainEvent::Validated(create_batch(
+            1,
+            1,
+            &requests[..served_count],
+        )));
+        let expiry_ms =
+            (0..9000).step_by(100).find(|&time_ms| fixture.count_actions(time_ms).1 > 0);
+        assert_eq!(expiry_ms, Some(1000 + expected_ms));
+    }
+}

@@ -1,0 +1,63 @@
+use silverbrook_broadcast::Redundancy;
+
+use super::*;
+use crate::leader::redundancy::RedundancyController;
+use crate::puller::Puller;
+
+/// The time and the number of peers of each pull of one item in `period_ms`.
+fn list_pulls(puller: &mut Puller, period_ms: std::ops::Range<u64>) -> Vec<(u64, usize)> {
+    let missing = [create_batch_ref(1).id];
+    period_ms
+        .filter_map(|time_ms| {
+            Some((time_ms, puller.take_due(create_time(time_ms), &missing).pop()?.1))
+        })
+        .collect()
+}
+
+#[test]
+fn b3_pulls_start_after_the_delay_and_repeat_with_more_peers_up_to_a_bound() {
+    assert_eq!(
+        list_pulls(&mut Puller::default(), 0..700),
+        [(100, 1), (200, 2), (300, 3), (400, 4), (650, 4)]
+    );
+}
+
+#[test]
+fn b3_item_that_has_arrived_is_forgotten() {
+    let mut puller = Puller::default();
+    list_pulls(&mut puller, 0..700);
+    puller.take_due(create_time(700), &[]);
+    assert!(!puller.is_pulling(create_batch_ref(1).id));
+}
+
+#[test]
+fn b3_expedited_item_skips_its_delay_but_no_retry_interval() {
+    let mut puller = Puller::default();
+    puller.expedite(create_batch_ref(1).id);
+    assert_eq!(list_pulls(&mut puller, 0..50), [(0, 1)]);
+    puller.expedite(create_batch_ref(1).id);
+    assert_eq!(list_pulls(&mut puller, 50..150), [(100, 2)]);
+}
+
+#[test]
+fn b2_widespread_loss_raises_the_redundancy_once_and_temporarily() {
+    let mut controller = RedundancyController::default();
+    let rises = (0..400)
+        .filter(|&index| controller.record_report(create_time(0), ValidatorIndex(index), 400));
+    assert_eq!(rises.collect::<Vec<_>>(), [40]);
+    let actual = [59_999, 60_000].map(|time_ms| controller.get_redundancy(create_time(time_ms)));
+    assert_eq!(actual, [Redundancy::Full, Redundancy::Low]);
+}
+
+#[test]
+fn b2_repeated_or_sporadic_reports_do_not_raise_the_redundancy() {
+    let mut controller = RedundancyController::default();
+    let reports = (0..400).map(|_| 0).chain(0..400);
+    for index in reports {
+        assert!(!controller.record_report(
+            create_time(10 * u64::from(index)),
+            ValidatorIndex(index),
+            400
+        ));
+    }
+}

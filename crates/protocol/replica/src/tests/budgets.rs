@@ -1,0 +1,107 @@
+use super::*;
+use crate::Message;
+use crate::budgets::PeerBudgets;
+use crate::outbox::Outbox;
+
+const LINK_BYTES_PER_SECOND: usize = 125_000_000;
+const REPLY_BYTES: usize = 500_000;
+const HONEST: ValidatorIndex = ValidatorIndex(399);
+
+fn create_budgets() -> PeerBudgets {
+    PeerBudgets::new(&create_committee(400))
+}
+
+/// A faulty third asks without a pause. Returns the bytes that it got, and the number of the 10 ms
+/// steps at which an honest peer would have been served.
+fn flood_with_requests(duration_ms: u64, is_leader: bool) -> (usize, u64) {
+    let (mut budgets, mut byte_count, mut honest_count) = (create_budgets(), 0, 0);
+    for now in (0..duration_ms).step_by(10).map(create_time) {
+        for peer in (0..133).map(ValidatorIndex) {
+            while budgets.may_serve(now, peer) {
+                budgets.charge_reply(now, peer, REPLY_BYTES, is_leader);
+                byte_count += REPLY_BYTES;
+            }
+        }
+        honest_count += u64::from(budgets.may_serve(now, HONEST));
+    }
+    (byte_count, honest_count)
+}
+
+#[test]
+fn b4_answers_to_a_faulty_third_take_a_small_part_of_the_link_from_the_first_second() {
+    assert!(flood_with_requests(1000, false).0 < LINK_BYTES_PER_SECOND / 4);
+    assert!(flood_with_requests(1000, true).0 < LINK_BYTES_PER_SECOND / 25);
+}
+
+#[test]
+fn b4_requests_of_a_faulty_third_exclude_an_honest_peer_only_at_first() {
+    assert!(flood_with_requests(100_000, false).1 > 9000);
+}
+
+#[test]
+fn b4_pauses_hold_a_flooding_third_to_a_tenth_of_the_link_and_affect_no_other_peer() {
+    let (mut budgets, mut time_ms, mut byte_count) = (create_budgets(), 0, 0);
+    while time_ms < 60_000 {
+        byte_count += 10_000;
+        assert_eq!(budgets.charge_unsolicited(create_time(time_ms), HONEST, (128, true)), None);
+        time_ms += budgets
+            .charge_unsolicited(create_time(time_ms), ValidatorIndex(0), (10_000, false))
+            .unwrap_or(0);
+    }
+    assert!(133 * byte_count / 60 < LINK_BYTES_PER_SECOND / 10);
+}
+
+#[test]
+fn b4_small_frames_have_a_budget_of_their_own() {
+    let mut budgets = create_budgets();
+    let is_paused = |_| budgets.charge_unsolicited(create_time(0), HONEST, (1, false)).is_some();
+    assert_eq!((0..1000).position(is_paused), Some(40));
+}
+
+#[test]
+fn b4_each_request_exempts_one_response_of_that_peer_up_to_a_bound() {
+    let mut outbox = Outbox::new(&create_committee(400), ValidatorIndex(0), Height(0));
+    (0..100).for_each(|_| outbox.send_request(vec![HONEST], Message::HistoryRequest(Height(1))));
+    assert!(!outbox.record_response(ValidatorIndex(1)));
+    assert_eq!((0..100).filter(|_| outbox.record_response(HONEST)).count(), 64);
+}
+
+#[test]
+fn b4_only_the_previous_leader_is_exempt_and_only_temporarily() {
+    let mut budgets = create_budgets();
+    budgets.exempt_leader(HONEST, 1000);
+    let cases = [(999, HONEST), (1000, HONEST), (0, ValidatorIndex(0))];
+    assert_eq!(
+        cases.map(|(time_ms, peer)| budgets.is_exempt(create_time(time_ms), peer)),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn b5_votes_are_ignored_only_from_the_offender_and_only_temporarily() {
+    let (mut budgets, offender) = (create_budgets(), ValidatorIndex(0));
+    budgets.ignore_votes(create_time(0), offender);
+    let cases = [(1, offender), (HOUR_MS, offender), (1, HONEST)];
+    assert_eq!(
+        cases.map(|(time_ms, peer)| budgets.are_votes_ignored(time_ms, peer)),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn b4_index_outside_the_validator_set_has_no_budget() {
+    let (budgets, outsider) = (create_budgets(), ValidatorIndex(400));
+    assert!(!budgets.may_serve(create_time(0), outsider) && budgets.are_votes_ignored(0, outsider));
+}
+
+#[test]
+fn b4_pause_doubles_while_the_flood_lasts() {
+    let (mut budgets, mut time_ms) = (create_budgets(), 0);
+    for (gap_ms, expected_ms) in [(0, 50), (0, 100), (0, 200), (0, 400), (5000, 50)] {
+        time_ms += gap_ms;
+        let pause_ms = (0..100)
+            .find_map(|_| budgets.charge_unsolicited(create_time(time_ms), HONEST, (1, false)));
+        assert_eq!(pause_ms, Some(expected_ms));
+        time_ms += expected_ms;
+    }
+}

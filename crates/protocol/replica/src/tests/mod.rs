@@ -1,0 +1,49 @@
+//! Tests of each part alone. A test's prefix is the rule of `docs/protocol.md` that it checks.
+#![allow(clippy::unwrap_used)]
+
+mod assignments;
+mod broadcast;
+mod budgets;
+mod collectors;
+mod monitor;
+mod pacers;
+mod prover_scheduler;
+mod settings;
+
+use silverbrook_types::{BatchId, BatchRef, Committee, Digest, Height, Time, ValidatorIndex};
+
+use crate::Profile;
+use crate::settings::{ProfileTable, Settings};
+
+const HOUR_MS: u64 = 3_600_000;
+const SETTINGS: Settings = Settings {
+    leader_timeout_ms: 1000,
+    batch_interval_ms: 60,
+    full_batch_interval_ms: 30,
+    vote_interval_ms: 28,
+    max_unproved_work_ms: 16_000,
+    assignment_interval_ms: 360,
+    fair_share: 160,
+};
+
+fn create_time(monotonic_ms: u64) -> Time {
+    Time { monotonic_ms, unix_ms: 0 }
+}
+
+fn create_batch_ref(height: u64) -> BatchRef {
+    BatchRef { height: Height(height), id: BatchId(Digest::compute("test batch", &height).0) }
+}
+
+fn create_committee(size: u16) -> Committee {
+    silverbrook_simulator::stand_ins::create_committee(0, size, Default::default())
+}
+
+fn create_profile(prover_thread_count: u16) -> Profile {
+    Profile {
+        prover_thread_count,
+        is_prover_warm: true,
+        leader_timeout_ms: 1000,
+        batch_interval_ms: 60,
+        min_batch_interval_ms: 0,
+    }
+}

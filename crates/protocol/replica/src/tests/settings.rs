@@ -1,0 +1,82 @@
+use super::*;
+
+/// The table of the last of 400 validators, of which the first `count` publish `profile`.
+fn create_table(own: Profile, count: u16, profile: Profile) -> ProfileTable {
+    let mut table = ProfileTable::new(create_committee(400), own, 32);
+    (0..count).for_each(|index| table.set_profile(ValidatorIndex(index), Some(profile)));
+    table
+}
+
+#[test]
+fn l1_faulty_third_changes_no_setting() {
+    for value in [0, u32::MAX] {
+        let profile = Profile {
+            leader_timeout_ms: value,
+            batch_interval_ms: value,
+            min_batch_interval_ms: value,
+            ..create_profile(value as u16)
+        };
+        let mut table = create_table(create_profile(2), 133, profile);
+        (0..133).for_each(|index| table.set_round_trip_ms(ValidatorIndex(index), value.into()));
+        assert_eq!(table.compute_settings(), SETTINGS);
+    }
+}
+
+#[test]
+fn l1_majority_overrides_the_local_timeout_until_it_disconnects() {
+    let mut table = create_table(
+        create_profile(2),
+        201,
+        Profile { leader_timeout_ms: 3000, ..create_profile(2) },
+    );
+    assert_eq!(table.compute_settings().leader_timeout_ms, 3000);
+    (0..2).for_each(|index| table.set_profile(ValidatorIndex(index), None));
+    assert_eq!(table.compute_settings().leader_timeout_ms, 1000);
+    (0..201).for_each(|index| table.set_round_trip_ms(ValidatorIndex(index), 100));
+    assert_eq!(table.compute_settings().leader_timeout_ms, 1500);
+}
+
+#[test]
+fn l1_slow_aggregation_raises_the_timeout_and_lowers_the_fair_share() {
+    let profile = Profile { min_batch_interval_ms: 1000, ..create_profile(2) };
+    let settings = create_table(profile, 0, profile).compute_settings();
+    assert_eq!(
+        (settings.leader_timeout_ms, settings.full_batch_interval_ms, settings.fair_share),
+        (4000, 1000, 10)
+    );
+}
+
+#[test]
+fn o4_false_thread_counts_cannot_make_a_voter_stricter_than_the_leader() {
+    for (size, thread_count) in
+        [4, 16, 25, 64, 100].into_iter().flat_map(|size| [(size, 2), (size, 8)])
+    {
+        let [voter, leader] = [0, 8].map(|claimed_count| {
+            let mut table =
+                ProfileTable::new(create_committee(size), create_profile(thread_count), 32);
+            (0..(size - 1) / 3).for_each(|index| {
+                table.set_profile(ValidatorIndex(index), Some(create_profile(claimed_count)))
+            });
+            table.compute_settings()
+        });
+        assert!(voter.vote_interval_ms < leader.full_batch_interval_ms, "{size} validators");
+    }
+}
+
+#[test]
+fn o5_few_threads_stretch_only_the_interval_of_batches_that_are_not_full() {
+    let settings = ProfileTable::new(create_committee(4), create_profile(8), 32).compute_settings();
+    assert_eq!((settings.batch_interval_ms, settings.full_batch_interval_ms), (100, 50));
+}
+
+#[test]
+fn v1_honest_validators_fill_the_pool_and_keep_a_reserve_whatever_the_others_claim() {
+    for (own_count, claimed_count, expected) in [(8, u16::MAX, 32.0), (2, 2, 32.0), (2, 8, 8.0)] {
+        let table = create_table(create_profile(own_count), 133, create_profile(claimed_count));
+        assert_eq!((267.0 * table.compute_standby_probability()).round(), expected);
+    }
+    assert!(
+        create_table(create_profile(8), 368, create_profile(2)).compute_standby_probability()
+            >= 1.0
+    );
+}
