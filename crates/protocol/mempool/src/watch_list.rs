@@ -14,6 +14,8 @@ const LIFETIME_DEADLINES: u64 = 2;
 
 /// The grace period while every validator has a backlog, in leader timeouts.
 const MAX_GRACE_TIMEOUTS: u64 = 3;
+/// Only large batches show a backlog, so it is also at most this many allowances.
+const MAX_GRACE_ALLOWANCES: u64 = 8;
 /// It falls by a millisecond in this many.
 const GRACE_DECAY_DIVISOR: u64 = 2;
 
@@ -187,8 +189,12 @@ impl WatchList {
         }
         self.served_times_ms.retain(|_, time_ms| now.since(*time_ms) < deadlines.get_deadline_ms());
         let honest_count = self.served_times_ms.len().saturating_sub(self.max_faulty) as u64;
-        let grace_ms = MAX_GRACE_TIMEOUTS * deadlines.timeout_ms * honest_count
-            / (self.validator_count - self.max_faulty) as u64;
+        let mut max_grace_ms = MAX_GRACE_TIMEOUTS * deadlines.timeout_ms;
+        if !deadlines.is_congested {
+            max_grace_ms = max_grace_ms.min(MAX_GRACE_ALLOWANCES * deadlines.allowance_ms);
+        }
+        let grace_ms =
+            max_grace_ms * honest_count / (self.validator_count - self.max_faulty) as u64;
         if grace_ms >= self.get_grace_ms(now) {
             self.grace_peak_ms = (grace_ms, now.monotonic_ms);
         }

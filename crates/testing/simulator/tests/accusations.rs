@@ -53,7 +53,7 @@ fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> Signe
 fn run_with_full_batches(kind: Kind) -> silverbrook_simulator::Report {
     let mut scenario = Scenario::new(0, 7).with_adversaries(kind, 1000);
     scenario.adversaries.truncate(1);
-    scenario.collusion = "request_delay_ms=1800".parse().unwrap();
+    scenario.collusion = "request_delay_ms=5000".parse().unwrap();
     scenario.config.max_batch_operations = 2048;
     scenario.workload.greedy_member_count = 2;
     scenario.workload.requests_per_second = 70;

@@ -130,8 +130,11 @@ fn r4_false_notices_use_up_only_the_rate_of_their_sender() {
 
 #[test]
 fn r6_only_work_on_the_reports_of_more_than_a_third_earns_a_grace_period() {
-    for (served_count, expected_ms) in [(0, 0), (1, 0), (2, 1000), (4, 3000)] {
+    for (served_count, allowance_ms, expected_ms) in
+        [(0, 400, 0), (1, 400, 0), (2, 400, 1000), (4, 400, 3000), (4, 100, 800)]
+    {
         let mut fixture = Fixture::new();
+        fixture.deadlines.allowance_ms = allowance_ms;
         let requests = [0, 1, 2, 3].map(|member| create_request(member, 0, 10));
         for (reporter, signed) in (0..).map(ValidatorIndex).zip(requests.clone()) {
             fixture.watches.handle_report(
@@ -149,6 +152,6 @@ fn r6_only_work_on_the_reports_of_more_than_a_third_earns_a_grace_period() {
         )));
         let expiry_ms =
             (0..9000).step_by(100).find(|&time_ms| fixture.count_actions(time_ms).1 > 0);
-        assert_eq!(expiry_ms, Some(1000 + expected_ms));
+        assert_eq!(expiry_ms, Some(1000 + allowance_ms + expected_ms));
     }
 }

@@ -147,7 +147,7 @@ fn l4_validator_without_requests_judges_batches_and_allows_for_their_work() {
             let height = fixture.now.monotonic_ms / 10;
             fixture.certify_round();
             fixture.monitor.append_batch(fixture.now, Height(height), work_ms, 0);
-            fixture.observation.certified_height = Height(height - 90);
+            fixture.observation.finalized_height = Height(height - 90);
         });
         assert_eq!(complaint.map(|(_, reason)| reason), expected);
     }
@@ -159,12 +159,12 @@ fn l3_grace_period_excuses_age_but_no_stall() {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
         (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 0, 0));
         fixture.observation.grace_ms = 3000;
-        fixture.observation.certified_height = Height(1);
+        fixture.observation.finalized_height = Height(1);
         fixture.monitor.check_leader(fixture.now, &SETTINGS, fixture.observation);
         let complaint = fixture.wait_for_complaint(|fixture| {
             step += 1;
             fixture.certify_round();
-            fixture.observation.certified_height = Height(1 + step.min(300) / steps_per_height);
+            fixture.observation.finalized_height = Height(1 + step.min(300) / steps_per_height);
         });
         assert_eq!(complaint, Some((expected_ms, FinalityTimeout)));
     }
