@@ -1,13 +1,14 @@
 //! Secret keys, and the production signature scheme: BLS12-381 votes and Ed25519 (ZIP-215).
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use blst::{BLST_ERROR, min_sig};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{SigningKey, VerificationKey};
 use rayon::prelude::*;
 
 use crate::bls::{self, SIGNATURE_DOMAIN, VotingKeys, parse_vote};
+use crate::ed25519_batch::{DecompressedKey, verify_batch};
 use crate::{
     ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
@@ -16,7 +17,7 @@ use crate::{
 
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// A smaller chunk loses most of the gain of batch verification.
-const MIN_SIGNATURES_PER_THREAD: usize = 128;
+const MIN_SIGNATURES_PER_THREAD: usize = 256;
 
 /// A validator's voting and identity keys, derived from one seed.
 pub struct ValidatorKeys {
@@ -134,6 +135,8 @@ pub(crate) struct EpochKeys {
     genesis_root: GenesisRoot,
     descriptor: Arc<EpochDescriptor>,
     voting_keys: VotingKeys,
+    /// By member. Only an epoch whose requests are checked decompresses its keys.
+    request_keys: OnceLock<Vec<Option<DecompressedKey>>>,
 }
 
 impl EpochKeys {
@@ -155,7 +158,8 @@ impl EpochKeys {
             }
             min_sig::PublicKey::deserialize(&record.validator_key?.voting_key.0).ok().map(Arc::new)
         });
-        Self { genesis_root, voting_keys: VotingKeys::new(voting_keys.collect()), descriptor }
+        let voting_keys = VotingKeys::new(voting_keys.collect());
+        Self { genesis_root, voting_keys, descriptor, request_keys: OnceLock::new() }
     }
 
     pub(crate) fn find_invalid_voting_key(&self) -> Option<ValidatorIndex> {
@@ -202,22 +206,23 @@ impl SignatureScheme for EpochKeys {
 
 impl RequestScheme for EpochKeys {
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
-        let verify_chunk = |chunk: &[&(MemberIndex, Digest, Ed25519Signature)]| {
-            let mut verifier = batch::Verifier::new();
-            for (member, message, signature) in chunk {
-                let Some(key) = self.get_request_key(*member) else { return false };
-                verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &message.0));
-            }
-            verifier.verify(rand::rng()).is_ok()
-        };
+        let keys = self.request_keys.get_or_init(|| {
+            let records = self.descriptor.members.iter();
+            records.map(|record| DecompressedKey::new(record.get_request_key()?)).collect()
+        });
+        // A chunk multiplies each of its keys once, so a member's requests stay together.
         let mut items: Vec<_> = items.iter().collect();
-        if items.len() < 2 * MIN_SIGNATURES_PER_THREAD {
-            return verify_chunk(&items);
-        }
-        // A chunk decompresses each of its keys once, so a member's requests stay together.
         items.sort_unstable_by_key(|(member, _, _)| *member);
-        let chunk_length = items.len().div_ceil(rayon::current_num_threads());
-        items.par_chunks(chunk_length.max(MIN_SIGNATURES_PER_THREAD)).all(verify_chunk)
+        let items = items.into_iter().map(|(member, message, signature)| {
+            Some((keys.get(member.as_usize())?.as_ref()?, *message, signature))
+        });
+        let Some(items) = items.collect::<Option<Vec<_>>>() else { return false };
+        let max_chunk_count = items.len() / MIN_SIGNATURES_PER_THREAD;
+        if max_chunk_count < 2 {
+            return verify_batch(&items);
+        }
+        let chunk_count = max_chunk_count.min(rayon::current_num_threads());
+        items.par_chunks(items.len().div_ceil(chunk_count)).all(verify_batch)
     }
 
     fn get_request_key(&self, member: MemberIndex) -> Option<Ed25519PublicKey> {
