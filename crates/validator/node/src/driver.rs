@@ -1,6 +1,7 @@
 //! The replica thread: feeds inputs to the replica and routes its outputs.
 
 mod epochs;
+mod poll_limiter;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use tokio::sync::{broadcast, watch};
 
 use self::epochs::{ChainView, rebuild_replica};
 pub(crate) use self::epochs::{NextReplica, run_replicas};
+use self::poll_limiter::PollLimiter;
 use crate::NodeError;
 #[cfg(feature = "adversary")]
 use crate::adversary::{self, Kind, Participant, wrap_replica};
@@ -119,6 +121,7 @@ impl<'a> Driver<'a> {
         let DriverChannels { inputs, wakeups, waker } = channels;
         let handles = self.handles;
         let mut next_status = Instant::now();
+        let mut poll_limiter = PollLimiter::new(Instant::now());
         while !handles.supervisor.is_stopping() {
             for input in inputs.try_iter().take(inputs.len()) {
                 self.handle_input(input);
@@ -133,14 +136,18 @@ impl<'a> Driver<'a> {
             let is_reading = !adversary::is_active(Kind::StopReading, self.context.index);
             #[cfg(not(feature = "adversary"))]
             let is_reading = true;
+            let is_polling = is_reading && poll_limiter.get_delay(Instant::now()).is_zero();
             let (mut event_count, mut has_broadcast) = (0, false);
             while event_count < MAX_BURST_EVENTS
-                && is_reading
+                && is_polling
                 && let Some(event) = inbox.poll_receive(waker)
             {
                 has_broadcast |= self.handle_network_event(event);
                 self.route_outputs()?;
                 event_count += 1;
+            }
+            if (1..MAX_BURST_EVENTS).contains(&event_count) {
+                poll_limiter.record_poll(Instant::now());
             }
             if handles.driver.take_heartbeat_request() {
                 let now = self.get_time();
@@ -169,7 +176,14 @@ impl<'a> Driver<'a> {
                 );
                 timeout = timeout.min(SHARD_TIMEOUT);
             }
-            if event_count < MAX_BURST_EVENTS {
+            let poll_delay = poll_limiter.get_delay(Instant::now());
+            if !poll_delay.is_zero() {
+                // Frames accumulate meanwhile, and only an input ends the wait early.
+                if let Ok(input) = inputs.recv_timeout(poll_delay) {
+                    self.handle_input(input);
+                }
+                wakeups.try_recv().ok();
+            } else if event_count < MAX_BURST_EVENTS && is_polling == is_reading {
                 crossbeam_channel::select! {
                     recv(wakeups) -> _ => {}
                     recv(handles.supervisor.get_stop_receiver()) -> _ => {}
