@@ -4,8 +4,8 @@
 //! Only the holder of the false certificate detects this, because it has no path. So a missing path
 //! is a failure.
 
-use silverbrook_circuit2::history::{InclusionProof, PathError};
-use silverbrook_types::{BinaryFormat, FormatError, Height, StateRoot};
+use silverbrook_circuit2::history::{InclusionProof, PathError, is_entry_of};
+use silverbrook_types::{BinaryFormat, FinalityHeader, FormatError, Height, StateRoot};
 
 use crate::AuditReport;
 
@@ -29,6 +29,11 @@ pub enum InclusionError {
         "history path: there is none for height {0}, so only the quorum vouches for that state"
     )]
     MissingPath(Height),
+    #[error(
+        "history path: the audited history reaches this state root at height {0} through other \
+         batches than the certified ones, so the quorum has lied"
+    )]
+    OtherBatches(Height),
     #[error("history path: {0}")]
     Format(FormatError),
     #[error("history path: {0}")]
@@ -48,6 +53,25 @@ impl AuditReport {
     /// Whether the audited accumulator holds `height`.
     pub fn has_path(&self, height: Height) -> bool {
         self.history.is_some_and(|history| (history.first_height..=self.height).contains(&height))
+    }
+
+    /// Checks that the audited history has the state root of `header`, and starts with the batches
+    /// under its history root. Other batches can lead to the same state root.
+    pub fn verify_header(
+        &self,
+        header: &FinalityHeader,
+        path: Option<&[u8]>,
+    ) -> Result<(), InclusionError> {
+        let height = header.height;
+        self.verify_inclusion(height, header.state_root, path)?;
+        let is_audited = match path {
+            _ if height == self.height => header.compute_digest() == self.header_digest,
+            Some(path) if self.has_path(height) => {
+                is_entry_of(header, Some(&decode_path(path)?.extract_entry()))
+            }
+            _ => height == Height(0),
+        };
+        is_audited.then_some(()).ok_or(InclusionError::OtherBatches(height))
     }
 
     /// Checks that the audited history has `state_root` at `height`.

@@ -47,6 +47,12 @@ fn create_bundle(
     )
 }
 
+/// Returns the path of height 1 in the accumulator that ends at height 2.
+fn create_first_path(entries: &[HistoryEntry]) -> Vec<u8> {
+    let read_entry = |height: Height| Ok::<_, PathError>(entries[height.0 as usize - 1].clone());
+    encode_path(&InclusionProof::create(Height(1), Height(2), read_entry).unwrap())
+}
+
 /// The quorum certifies a minted state at height 1 and a clean one at height 2, and aggregates other batches.
 #[test]
 fn mint_and_burn_fails_the_audit_or_leaves_the_minted_state_without_a_path() {
@@ -69,10 +75,7 @@ fn mint_and_burn_fails_the_audit_or_leaves_the_minted_state_without_a_path() {
 
     let report = create_bundle(&ledger, &aggregate, Some(proved)).verify(genesis_root).unwrap();
     let verify = |state_root, entries: &[HistoryEntry]| {
-        let read_entry =
-            |height: Height| Ok::<_, PathError>(entries[height.0 as usize - 1].clone());
-        let path = encode_path(&InclusionProof::create(Height(1), Height(2), read_entry).unwrap());
-        report.verify_inclusion(Height(1), state_root, Some(&path))
+        report.verify_inclusion(Height(1), state_root, Some(&create_first_path(entries)))
     };
     assert_eq!(verify(entries[0].leaf.transition.new_root, &entries), Ok(()));
     assert!(matches!(
@@ -92,12 +95,51 @@ fn mint_and_burn_fails_the_audit_or_leaves_the_minted_state_without_a_path() {
     }
 }
 
+/// The quorum certifies a payment of 15 and its refund, and later proves a payment of 1 and its refund.
+#[test]
+fn header_of_other_batches_with_the_same_state_root_is_refused() {
+    let create_inputs =
+        |amount| vec![(&[create_transfer(0, 1, amount), create_transfer(1, 0, amount)]).into(); 2];
+    let (ledger, aggregate, entries) = prove_history(create_inputs(1));
+    let genesis_root = ledger.descriptor.compute_root();
+    let bundle = create_bundle(&ledger, &aggregate, Some(ledger.prover.checkpoint.history_root));
+    let report = bundle.verify(genesis_root).unwrap();
+    let input: BatchInput = create_inputs(15).remove(0);
+    let (witness, _) =
+        execute_batch(&mut ledger.state.clone(), genesis_root, Height(1), input).unwrap();
+    let (_, certified_leaf) = compute_leaf(&witness.get_statement()).unwrap();
+    assert_eq!(certified_leaf.transition, entries[0].leaf.transition);
+
+    let first_header = ledger.certify(Height(1), ledger.state.root(), 1).statement;
+    let path = create_first_path(&entries);
+    let verify_first = |leaf: Option<_>| {
+        let history_root = leaf.map(|leaf| append_leaf(None, leaf).unwrap().1);
+        report.verify_header(&FinalityHeader { history_root, ..first_header }, Some(&path))
+    };
+    assert_eq!(verify_first(Some(entries[0].leaf)), Ok(()));
+    for leaf in [Some(certified_leaf), None] {
+        assert_eq!(verify_first(leaf), Err(InclusionError::OtherBatches(Height(1))));
+    }
+    let result = report.verify_header(&first_header, None);
+    assert_eq!(result, Err(InclusionError::MissingPath(Height(1))));
+
+    let last_header = bundle.certificate.unwrap().statement;
+    assert_eq!(report.verify_header(&last_header, None), Ok(()));
+    let fork = FinalityHeader { receipt_root: Digest([1; 32]), ..last_header };
+    assert_eq!(report.verify_header(&fork, None), Err(InclusionError::OtherBatches(Height(2))));
+}
+
 #[test]
 fn member_that_no_seal_added_is_refused() {
     let (ledger, aggregate, _) =
         prove_history(vec![BatchInput { new_member_count: 1, ..BatchInput::default() }]);
-    let bundle = create_bundle(&ledger, &aggregate, Some(ledger.prover.checkpoint.history_root));
+    let mut bundle =
+        create_bundle(&ledger, &aggregate, Some(ledger.prover.checkpoint.history_root));
     assert_eq!(bundle.verify(ledger.descriptor.compute_root()), Err(AuditError::EpochMismatch));
+
+    let header = FinalityHeader { is_seal: true, ..bundle.certificate.unwrap().statement };
+    bundle.certificate = Some(ledger.certify_header(header, MEMBER_COUNT));
+    assert_eq!(bundle.verify(ledger.descriptor.compute_root()).err(), None);
 }
 
 #[test]

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::Context;
 use silverbrook_api::paths;
 use silverbrook_audit::{
-    Bundle, InclusionError, InclusionProof, MAX_BUNDLE_BYTES, MAX_PATH_BYTES, decode_path,
-    encode_path,
+    AuditReport, Bundle, InclusionError, InclusionProof, MAX_BUNDLE_BYTES, MAX_PATH_BYTES,
+    decode_path, encode_path,
 };
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_client::Endpoint;
 use silverbrook_storage::search_archives;
-use silverbrook_types::{EpochHistory, GenesisRoot, Height, HistoryEntry, StateRoot};
+use silverbrook_types::{EpochHistory, GenesisRoot, Height, HistoryEntry};
 
 use super::block_on;
 use super::export_proof::fetch_bundle;
@@ -46,12 +46,13 @@ pub struct InclusionArguments {
 }
 
 impl InclusionArguments {
-    /// Returns the audited height, or `None` if no bundle was asked for.
-    pub fn verify_state(
+    /// Calls `verify_path` with the path of `height`. Returns the audited height, or `None` if no
+    /// bundle was asked for.
+    pub fn verify_height(
         &self,
         genesis_root: GenesisRoot,
         height: Height,
-        state_root: StateRoot,
+        verify_path: impl FnOnce(&AuditReport, Option<&[u8]>) -> Result<(), InclusionError>,
     ) -> anyhow::Result<Option<Height>> {
         let endpoint = self.url.as_deref().map(Endpoint::new).transpose().blame_input("--url")?;
         let create_output = |path| OutputFile::create(path, has_header("SBKHPATH"));
@@ -70,7 +71,7 @@ impl InclusionArguments {
                 .read_path(endpoint.as_ref(), &epochs, height, report.height)
                 .context(InclusionError::MissingPath(height))?;
         }
-        report.verify_inclusion(height, state_root, path.as_deref())?;
+        verify_path(&report, path.as_deref())?;
         if let Some(output) = output {
             output.commit_bytes(&path.unwrap_or_default())?;
         }

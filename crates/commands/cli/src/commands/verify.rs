@@ -46,24 +46,31 @@ impl Arguments {
     }
 
     fn verify_claim(&self) -> anyhow::Result<Value> {
-        let (mut description, height, state_root) = match &self.file {
+        let Self { genesis_root, ref inclusion, .. } = *self;
+        let (mut description, audited_height) = match &self.file {
             Some(path) => {
                 let file = ProofFile::decode(&read_limited_file(path, ProofFile::MAX_BYTES)?)?;
-                let (description, header) = describe_claim(&file.verify(self.genesis_root)?);
-                (description, header.height, header.state_root)
+                let (description, header) = describe_claim(&file.verify(genesis_root)?);
+                let audited_height =
+                    inclusion.verify_height(genesis_root, header.height, |report, path| {
+                        report.verify_header(&header, path)
+                    })?;
+                (description, audited_height)
             }
             None => {
                 let (height, root) =
                     self.height.zip(self.state_root).context("give FILE or --height")?;
+                let audited_height =
+                    inclusion.verify_height(genesis_root, height, |report, path| {
+                        report.verify_inclusion(height, root, path)
+                    })?;
                 (
                     json!({ "valid": true, "kind": "header", "height": height, "state_root": root }),
-                    height,
-                    root,
+                    audited_height,
                 )
             }
         };
-        description["audited_height"] =
-            json!(self.inclusion.verify_state(self.genesis_root, height, state_root)?);
+        description["audited_height"] = json!(audited_height);
         Ok(description)
     }
 }
