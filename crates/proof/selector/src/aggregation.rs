@@ -90,28 +90,35 @@ impl CircuitSelector {
 
     /// Proves the union of adjacent `inputs`, on the current Rayon pool. Only a range from the origin
     /// can take the bridge, so any other that spans the switch yields one proof for each circuit.
-    pub fn aggregate(&self, inputs: &[AggregationInput]) -> Result<Vec<RangeProof>> {
+    /// Adds the number of steps that it proves to `step_count`.
+    pub fn aggregate(
+        &self,
+        inputs: &[AggregationInput],
+        step_count: &mut u64,
+    ) -> Result<Vec<RangeProof>> {
         let count = inputs.partition_point(|&input| self.get_input_circuit(input) == Circuit::V1);
         let (before, after) = inputs.split_at(count);
         if before.is_empty() {
-            return Ok(vec![self.aggregate_circuit_2(after)?]);
+            return Ok(vec![self.aggregate_circuit_2(after, step_count)?]);
         }
-        let first = aggregate_circuit_1(before)?;
+        let first = aggregate_circuit_1(before, step_count)?;
         Ok(match after {
             [] => vec![first],
             _ if self.is_aggregate(&first.statement) => {
                 let bridged = recursion2::prove_bridge(&first)?;
-                vec![
-                    self.aggregate_circuit_2(
-                        &[&[AggregationInput::Range(&bridged)], after].concat(),
-                    )?,
-                ]
+                *step_count += 1;
+                let inputs = [&[AggregationInput::Range(&bridged)], after].concat();
+                vec![self.aggregate_circuit_2(&inputs, step_count)?]
             }
-            _ => vec![first, self.aggregate_circuit_2(after)?],
+            _ => vec![first, self.aggregate_circuit_2(after, step_count)?],
         })
     }
 
-    fn aggregate_circuit_2(&self, inputs: &[AggregationInput]) -> Result<RangeProof> {
+    fn aggregate_circuit_2(
+        &self,
+        inputs: &[AggregationInput],
+        step_count: &mut u64,
+    ) -> Result<RangeProof> {
         let mut entries = vec![None; inputs.len()];
         let children = inputs.iter().zip(&mut entries).map(|(&input, decoded)| match input {
             AggregationInput::Range(proof) => Ok(recursion2::Child::Range(proof)),
@@ -139,7 +146,8 @@ impl CircuitSelector {
                 })
             }
         });
-        Ok(self.get_key_set(Circuit::V2).aggregate(&children.collect::<Result<Vec<_>>>()?)?)
+        let children: Vec<_> = children.collect::<Result<_>>()?;
+        Ok(self.get_key_set(Circuit::V2).aggregate_counting_steps(&children, step_count)?)
     }
 
     fn get_key_set(&self, circuit: Circuit) -> &'static KeySet {
@@ -162,7 +170,7 @@ impl CircuitSelector {
     }
 }
 
-fn aggregate_circuit_1(inputs: &[AggregationInput]) -> Result<RangeProof> {
+fn aggregate_circuit_1(inputs: &[AggregationInput], step_count: &mut u64) -> Result<RangeProof> {
     let mut digests = vec![None; inputs.len()];
     let children = inputs.iter().zip(&mut digests).map(|(&input, digest)| match input {
         AggregationInput::Range(proof) => Ok(recursion1::Child::Range(proof)),
@@ -174,7 +182,8 @@ fn aggregate_circuit_1(inputs: &[AggregationInput]) -> Result<RangeProof> {
             Ok(recursion1::Child::Batch { transition, operations_digest, proof: stark })
         }
     });
-    Ok(recursion1::KEY_SET.aggregate(&children.collect::<Result<Vec<_>>>()?)?)
+    let children: Vec<_> = children.collect::<Result<_>>()?;
+    Ok(recursion1::KEY_SET.aggregate_counting_steps(&children, step_count)?)
 }
 
 /// Returns the checkpoint from which circuit 2 proves the height after `checkpoint`.

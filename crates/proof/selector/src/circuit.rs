@@ -91,7 +91,7 @@ impl Circuit {
         }
     }
 
-    /// The most batches of any size classes that one aggregation step takes.
+    /// The batches of one aggregation leaf. They take one step if their size classes are close.
     pub fn get_leaf_length(self) -> u64 {
         match self {
             // The largest class has one slot fewer than the others.

@@ -64,6 +64,15 @@ impl KeySet {
     /// Proves the union of `children`, which must be adjacent, in order and of this set's circuit.
     /// Verifies all of them before the first step, and runs on the current rayon pool.
     pub fn aggregate(&self, children: &[impl StepInput]) -> Result<RangeProof, AggregationError> {
+        self.aggregate_counting_steps(children, &mut 0)
+    }
+
+    /// [`Self::aggregate`], which adds the number of steps that it proves to `step_count`.
+    pub fn aggregate_counting_steps(
+        &self,
+        children: &[impl StepInput],
+        step_count: &mut u64,
+    ) -> Result<RangeProof, AggregationError> {
         let first = children.first().ok_or(AggregationError::NoChildren)?.get_statement();
         let mut inputs = Vec::new();
         let mut previous_end = first.start;
@@ -95,6 +104,7 @@ impl KeySet {
             };
             let slots: Vec<_> = inputs[run.clone()].iter().map(|input| &*input.slot).collect();
             let proof = self.prove_step(statement, &slots)?;
+            *step_count += 1;
             inputs.splice(run.clone(), [self.create_input(Cow::Owned(proof))]);
             kinds.splice(run, [kind]);
         }

@@ -86,7 +86,10 @@ pub fn choose_step(
 ) -> Option<(Range<usize>, ChildKind)> {
     let max_length = layouts.iter().map(|layout| layout.get_slots().count()).max()?;
     (1..=max_length).rev().find_map(|length| {
-        let runs = children.windows(length).enumerate();
+        // A run that starts between two batches would leave a remainder on each side.
+        let runs = children.windows(length).enumerate().filter(|&(start, _)| {
+            !matches!(children[..=start], [.., ChildKind::Batch(_), ChildKind::Batch(_)])
+        });
         runs.filter(|(_, run)| !matches!(run, [ChildKind::Range(_)])).find_map(|(start, run)| {
             let shape = layouts[find_layout(layouts, run)?].shape;
             Some((start..start + length, ChildKind::Range(shape)))

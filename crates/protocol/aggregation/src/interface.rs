@@ -26,6 +26,15 @@ pub struct Job {
     pub(crate) leaf_length: u64,
 }
 
+/// The result of a [`Job`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JobOutput {
+    pub bytes: Vec<u8>,
+    /// The steps that were proved. A leader can raise it above [`Job::count_steps`], and must not
+    /// thereby lengthen the measured step time, which would delay hedging.
+    pub step_count: u64,
+}
+
 pub trait Verifier {
     /// Checks `proof` against this validator's own checkpoints at both ends of its span, which is
     /// finalized. Takes milliseconds. No input may cause a panic.

@@ -24,7 +24,7 @@ mod scheduler;
 mod timing;
 mod tree;
 
-pub use interface::{Job, Output, Verdict, Verifier};
+pub use interface::{Job, JobOutput, Output, Verdict, Verifier};
 pub use lag::{MAX_BATCH_INTERVAL_MS, THROTTLE_LAG_MS};
 pub use message::{Message, Position, RangeProof, Span};
 pub use scheduler::Scheduler;

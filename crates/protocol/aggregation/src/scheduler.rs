@@ -16,7 +16,9 @@ use crate::range_server::RangeServer;
 use crate::range_store::RangeStore;
 use crate::timing::{TaskTimers, Timing};
 use crate::tree::{Backlog, Task};
-use crate::{Job, LEAF_LENGTH, Message, Output, Position, RangeProof, Span, Verdict, Verifier};
+use crate::{
+    Job, JobOutput, LEAF_LENGTH, Message, Output, Position, RangeProof, Span, Verdict, Verifier,
+};
 
 /// A job starts this long after its claim at the earliest, so that a concurrent claim can arrive.
 const CLAIM_DELAY_MS: u64 = 100;
@@ -56,7 +58,6 @@ enum WorkerState {
     },
     Proving {
         task: Task,
-        step_count: u64,
         start_time_ms: u64,
     },
     /// The last job failed, for example because a batch proof is missing here.
@@ -183,15 +184,17 @@ impl Scheduler {
         }
     }
 
-    /// `bytes` is the proof of the last [`Output::Prove`], or `None` if that job failed.
+    /// `output` is that of the last [`Output::Prove`], or `None` if that job failed.
     pub fn handle_job_result(
         &mut self,
         now_ms: u64,
-        bytes: Option<Vec<u8>>,
+        output: Option<JobOutput>,
         verifier: &impl Verifier,
     ) {
-        let WorkerState::Proving { task, step_count, start_time_ms } = &self.state else { return };
-        let proof = bytes.map(|bytes| RangeProof { span: task.span, bytes: Arc::new(bytes) });
+        let WorkerState::Proving { task, start_time_ms } = &self.state else { return };
+        let step_count = output.as_ref().map_or(1, |output| output.step_count.max(1));
+        let proof =
+            output.map(|output| RangeProof { span: task.span, bytes: Arc::new(output.bytes) });
         let Some(proof) = proof.filter(|proof| verifier.verify_range(proof) == Verdict::Valid)
         else {
             // Outlasts the claim, so that a peer takes the task.
@@ -199,7 +202,7 @@ impl Scheduler {
             self.state = WorkerState::Suspended { until_ms };
             return;
         };
-        self.timing.record_job(now_ms, *start_time_ms, *step_count);
+        self.timing.record_job(now_ms, *start_time_ms, step_count);
         self.state = WorkerState::Idle;
         if !proof.span.is_aggregate() && self.get_backlog().is_relevant(proof.span) {
             self.broadcast_message(Message::Announcement(proof.span));
@@ -234,7 +237,8 @@ impl Scheduler {
         }
         let is_hedging = lag_ms >= self.timing.get_hedging_lag_ms(now_ms);
         self.abandon_lost_claim(now_ms);
-        self.claim_task(now_ms, is_hedging);
+        // A backoff keeps work on few validators, which is not worth slowing ordering for.
+        self.claim_task(now_ms, is_hedging || self.get_min_batch_interval_ms() > 0);
         self.advance_claimed_task(now_ms);
         let tasks = self.list_tasks(now_ms, |node| self.ranges.get_proof(node).is_some());
         self.verified_tasks.replace_tasks(now_ms, &tasks);
@@ -278,8 +282,7 @@ impl Scheduler {
             && self.can_start_job()
         {
             let job = Job { span: task.span, ranges, leaf_length: self.leaf_length };
-            self.state =
-                WorkerState::Proving { task, step_count: job.count_steps(), start_time_ms: now_ms };
+            self.state = WorkerState::Proving { task, start_time_ms: now_ms };
             self.outbox.push(Output::Prove(job));
         }
     }
@@ -315,12 +318,12 @@ impl Scheduler {
     }
 
     /// Rule A2: claims a task that has been ready and unclaimed for this validator's backoff.
-    fn claim_task(&mut self, now_ms: u64, is_hedging: bool) {
+    fn claim_task(&mut self, now_ms: u64, is_late: bool) {
         let mut tasks = self.list_tasks(now_ms, |node| self.ranges.is_available(now_ms, node));
         tasks.retain(|task| self.claims.find_claimant(task.span).is_none());
         self.unclaimed_tasks.replace_tasks(now_ms, &tasks);
         tasks.retain(|task| {
-            let is_urgent = is_hedging || self.is_requested(task);
+            let is_urgent = is_late || self.is_requested(task);
             self.unclaimed_tasks.get_age_ms(now_ms, task)
                 >= self.timing.get_backoff_ms(now_ms, is_urgent)
         });

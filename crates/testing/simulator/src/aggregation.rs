@@ -3,7 +3,7 @@
 
 use silverbrook_aggregation::adversary::Colluder;
 use silverbrook_aggregation::{
-    LEAF_LENGTH, Message, Output, RangeProof, Scheduler, Span, Verdict, Verifier,
+    JobOutput, LEAF_LENGTH, Message, Output, RangeProof, Scheduler, Verdict, Verifier,
 };
 use silverbrook_replica::Replica;
 use silverbrook_types::{Height, ValidatorIndex, encode};
@@ -30,7 +30,7 @@ pub struct Aggregator {
 pub enum AggregationEvent {
     Tick,
     Message { from: ValidatorIndex, message: Message },
-    Proved(Span),
+    Proved(JobOutput),
 }
 
 struct RangeVerifier;
@@ -84,9 +84,9 @@ impl Simulation<'_> {
                 );
                 self.schedule_aggregation(index, TICK_INTERVAL_MS, event);
             }
-            AggregationEvent::Proved(span) => {
+            AggregationEvent::Proved(output) => {
                 let scheduler = &mut self.machines[index].process_mut().aggregator.scheduler;
-                scheduler.handle_job_result(now_ms, Some(encode(&span)), &RangeVerifier);
+                scheduler.handle_job_result(now_ms, Some(output), &RangeVerifier);
             }
             AggregationEvent::Message { from, message } => {
                 if matches!(message, Message::Response(_)) {
@@ -141,14 +141,13 @@ impl Simulation<'_> {
         match output {
             Output::Send { to, message } => self.send_aggregation_message(index, &to, message),
             Output::Prove(job) => {
+                let output = JobOutput { bytes: encode(&job.span), step_count: job.count_steps() };
                 let step_core_us = 1000 * REFERENCE_CORE_COUNT * self.scenario.aggregation.step_ms;
                 let event = ProcessEvent::StartBackground {
                     task: BackgroundTask::Aggregation,
-                    work_core_us: job.count_steps() * step_core_us,
-                    completion: ProcessEvent::Aggregation(
-                        AggregationEvent::Proved(job.span).into(),
-                    )
-                    .into(),
+                    work_core_us: output.step_count * step_core_us,
+                    completion: ProcessEvent::Aggregation(AggregationEvent::Proved(output).into())
+                        .into(),
                 };
                 self.schedule_for_process(index, 0, event);
             }

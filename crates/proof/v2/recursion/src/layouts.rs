@@ -16,6 +16,8 @@ use crate::history::HistoryStart;
 pub const MAX_STEP_BATCHES: usize = 10;
 /// One step aggregates this many range proofs, of either shape.
 pub const MAX_STEP_RANGES: usize = 8;
+/// One step aggregates this many batches of any size classes.
+pub const MIN_STEP_BATCHES: usize = 5;
 const NEIGHBOUR_COUNT: usize = 3;
 /// This many slots of the largest class fit a leaf step.
 const LARGEST_CLASS_SLOT_COUNT: usize = 9;
@@ -33,7 +35,7 @@ pub static BRANCH: StepShape =
 pub static STEPS: StepFamily = StepFamily {
     list_layouts,
     create_blank_slot,
-    key_set_depth: 9,
+    key_set_depth: 10,
     key_file: include_str!("keys.txt"),
     fingerprint: include_str!("fingerprint.txt"),
 };
@@ -65,9 +67,9 @@ fn list_leaf_slots() -> Vec<SlotCounts> {
     let list_mixes =
         |index: usize| StepLayout::list_mixes(&kinds[index..], NEIGHBOUR_COUNT, MAX_STEP_BATCHES);
     let mut layouts: Vec<_> = (0..kinds.len()).flat_map(list_mixes).collect();
-    // Any other classes share the slots equally, so a leader cannot force steps of under three batches.
+    // Any other classes share the slots equally, so a leader cannot force shorter runs.
     for classes in
-        (1..=NEIGHBOUR_COUNT).flat_map(|count| SizeClass::ALL.into_iter().combinations(count))
+        (1..=MIN_STEP_BATCHES).flat_map(|count| SizeClass::ALL.into_iter().combinations(count))
     {
         let (smallest, largest) = (classes[0].index(), classes[classes.len() - 1].index());
         if largest - smallest >= NEIGHBOUR_COUNT || largest == kinds.len() {

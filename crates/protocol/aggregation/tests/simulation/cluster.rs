@@ -307,8 +307,9 @@ impl Cluster {
         }
         if let Some((job, _)) = finished_job {
             let is_provable = node.has_batch_proofs || job.ranges.len() > 1;
-            let bytes = is_provable.then(|| encode(&job.span));
-            node.scheduler.handle_job_result(now_ms, bytes, &EncodingVerifier);
+            let step_count = check_job(&job, &self.scenario);
+            let output = is_provable.then(|| JobOutput { bytes: encode(&job.span), step_count });
+            node.scheduler.handle_job_result(now_ms, output, &EncodingVerifier);
         }
         node.next_tick_ms = now_ms + TICK_INTERVAL_MS;
         node.scheduler.handle_head(now_ms, head, head);
@@ -331,7 +332,7 @@ impl Cluster {
             }
             Output::Prove(job) => {
                 assert!(node.job.is_none() && job.span.end <= head);
-                let step_count = check_job(&job, self.scenario.leaf_length);
+                let step_count = check_job(&job, &self.scenario);
                 self.step_count += step_count;
                 node.usage.step_count += step_count;
                 let step_ms = node.machine.step_ms * self.rng.random_range(80..120) / 100;
@@ -410,7 +411,7 @@ fn count_bits(message: &Message) -> u64 {
 }
 
 /// Checks the inputs of `job`, and returns its number of steps.
-fn check_job(job: &Job, leaf_length: u64) -> u64 {
+fn check_job(job: &Job, scenario: &Scenario) -> u64 {
     let bounds = job.ranges.iter().flat_map(|range| [range.span.start, range.span.end]);
     assert!([job.span.start].into_iter().chain(bounds).chain([job.span.end]).is_sorted());
     assert!(job.ranges.iter().all(|range| *range == create_proof(range.span)));
@@ -418,9 +419,9 @@ fn check_job(job: &Job, leaf_length: u64) -> u64 {
     let get_length = |span: Span| span.end - span.start;
     let proved_count: u64 = job.ranges.iter().map(|range| get_length(range.span)).sum();
     let join_count = (job.ranges.len() as u64).saturating_sub(1);
-    let step_count =
-        (get_length(job.span) - proved_count).div_ceil(leaf_length) + join_count.div_ceil(7);
+    let leaf_count = (get_length(job.span) - proved_count).div_ceil(scenario.leaf_length);
+    let step_count = leaf_count + join_count.div_ceil(7);
     assert_eq!(job.count_steps(), step_count);
     assert!((1..=3).contains(&step_count));
-    step_count
+    step_count + leaf_count * (scenario.leaf_step_count - 1)
 }

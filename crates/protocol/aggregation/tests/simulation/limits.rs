@@ -63,7 +63,8 @@ fn only_the_first_response_to_a_request_is_verified_and_only_an_invalid_one_is_r
 fn repeated_requests_get_a_node_once_and_the_aggregate_within_the_budget() {
     let mut scheduler = create_scheduler();
     run_ticks(&mut scheduler, HEDGING_TIME_MS);
-    scheduler.handle_job_result(HEDGING_TIME_MS, Some(encode(&LEAF)), &EncodingVerifier);
+    let output = JobOutput { bytes: encode(&LEAF), step_count: 1 };
+    scheduler.handle_job_result(HEDGING_TIME_MS, Some(output), &EncodingVerifier);
     for (span, expected_count) in [(LEAF, 1), (Span::from_origin(LEAF.start), 2)] {
         let mut outputs = Vec::new();
         for _ in 0..100 {

@@ -1,5 +1,6 @@
 //! Cost, overload and recovery without Byzantine faults.
 
+use rayon::prelude::*;
 use silverbrook_aggregation::MAX_BATCH_INTERVAL_MS;
 use silverbrook_aggregation::adversary::Strategy;
 use silverbrook_fuzz::scale_count;
@@ -157,7 +158,7 @@ fn one_honest_validator_is_enough() {
 fn sustained_overload_keeps_the_lag_and_the_stored_proofs_bounded() {
     let fast_machine = Machine { thread_count: 2, step_ms: 14_000 };
     let scenario = Scenario { fast_machine, ..Scenario::create_uniform(4, 0, Some(200)) };
-    for seed in 0..scale_count(SEED_COUNT) {
+    (0..scale_count(100)).into_par_iter().for_each(|seed| {
         let mut cluster = Cluster::new(scenario, seed);
         let (onset, sustained) = (cluster.run_for(600_000), cluster.run_for(3_600_000));
         println!("overload: lag {} ms at first, then {sustained:?}", onset.max_lag_ms);
@@ -171,6 +172,21 @@ fn sustained_overload_keeps_the_lag_and_the_stored_proofs_bounded() {
         cluster.run_until_aggregated(120_000);
         cluster.run_for(25_000);
         assert_eq!(cluster.run_for(1_000).max_interval_ms, 0);
+    });
+}
+
+/// A leader that alternates distant size classes makes a leaf of 10 batches take three steps.
+#[test]
+fn leaves_of_three_steps_neither_delay_the_aggregate_by_30_s_nor_slow_ordering() {
+    for (scenario, seed_count) in [(Scenario::SMALL, SEED_COUNT), (Scenario::LARGE, 2)] {
+        let scenario = Scenario { leaf_length: 10, leaf_step_count: 3, ..scenario };
+        for fault in [Fault::None, Fault::Crash, Fault::Collusion(Strategy::WORST)] {
+            (0..scale_count(seed_count)).into_par_iter().for_each(|seed| {
+                let report = scenario.run(fault, 120_000, seed);
+                println!("{} validators, {fault:?}: {report:?}", scenario.validator_count);
+                assert!(report.max_lag_ms <= 30_000 && report.max_interval_ms == 0, "seed {seed}");
+            });
+        }
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Scenario {
     pub slow_machine: Machine,
     pub genesis_unit_count: u64,
     pub leaf_length: u64,
+    /// The steps that `leaf_length` batches take. The scheduler assumes one.
+    pub leaf_step_count: u64,
     /// The time between batches while no throttle applies, or `None` for an idle ledger.
     pub batch_interval_ms: Option<u64>,
 }
@@ -45,6 +47,7 @@ impl Scenario {
         slow_machine: Machine { thread_count: 1, step_ms: 8_000 },
         genesis_unit_count: 1,
         leaf_length: LEAF_LENGTH,
+        leaf_step_count: 1,
         batch_interval_ms: Some(40),
     };
     pub const SMALL: Self = Self::create_uniform(16, 800, Some(40));

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock, Weak};
 
 use borsh::BorshDeserialize;
-use silverbrook_aggregation::{Job, Position, RangeProof, Verdict, Verifier};
+use silverbrook_aggregation::{Job, JobOutput, Position, RangeProof, Verdict, Verifier};
 use silverbrook_selector::{
     self as selector, AggregationInput, Checkpoint, CircuitSelector, GenesisPlan, RangeStatement,
 };
@@ -70,12 +70,13 @@ impl History {
         position.checked_sub(self.genesis_end).map(Height)
     }
 
-    pub fn prove_job(&self, job: &Job) -> Result<Vec<u8>> {
+    pub fn prove_job(&self, job: &Job) -> Result<JobOutput> {
         if job.ranges.is_empty() && job.span.start < self.genesis_end {
             let accounts = self.read_genesis_accounts()?;
             let plan = GenesisPlan::new(&self.descriptor, &accounts)?;
             let unit_index = (job.span.start / self.leaf_length) as usize;
-            return Ok(encode(&self.circuits.prove_genesis_unit(&plan, unit_index)?));
+            let bytes = encode(&self.circuits.prove_genesis_unit(&plan, unit_index)?);
+            return Ok(JobOutput { bytes, step_count: 1 });
         }
         let (mut inputs, mut position) = (Vec::new(), job.span.start);
         while position < job.span.end {
@@ -88,7 +89,9 @@ impl History {
             }
         }
         let children: Vec<_> = inputs.iter().map(Input::as_child).collect();
-        Ok(self.circuits.aggregate(&children)?.iter().flat_map(encode).collect())
+        let mut step_count = 0;
+        let proofs = self.circuits.aggregate(&children, &mut step_count)?;
+        Ok(JobOutput { bytes: proofs.iter().flat_map(encode).collect(), step_count })
     }
 
     /// An error is this validator's own.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Mutex, RwLock};
 use silverbrook_aggregation::{
-    BRANCH_LEAF_COUNT, Job, Message, Output, RangeProof, Scheduler, Span,
+    BRANCH_LEAF_COUNT, Job, JobOutput, Message, Output, RangeProof, Scheduler, Span,
 };
 use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
@@ -94,7 +94,7 @@ struct Service {
 }
 
 struct JobResult {
-    proof: Option<Vec<u8>>,
+    proof: Option<JobOutput>,
     duration: Duration,
 }
 

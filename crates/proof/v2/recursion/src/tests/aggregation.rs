@@ -10,7 +10,7 @@ use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{Digest, GenesisRoot, Height, StateRoot};
 
 use super::{FIRST_RANGE, HISTORY};
-use crate::layouts::{BRANCH, LEAF};
+use crate::layouts::{BRANCH, LEAF, MIN_STEP_BATCHES};
 use crate::testing::TestLedger;
 use crate::{
     AggregationError, Checkpoint, Child, HistoryCheckpoint, KEY_SET, MAX_RANGE_PROOF_BYTES,
@@ -167,7 +167,7 @@ fn documented_mixes_take_one_step() {
     for neighbours in kinds[..kinds.len() - 1].windows(3) {
         (1..=MAX_STEP_BATCHES).for_each(|count| assert_one_step(neighbours, count));
     }
-    assert_one_step(&kinds, 3);
+    (1..=MIN_STEP_BATCHES).for_each(|count| assert_one_step(&kinds, count));
     let ranges = [&LEAF, &BRANCH].map(ChildKind::Range);
     (2..=MAX_STEP_RANGES).for_each(|count| assert_one_step(&ranges, count));
     assert_eq!(count_steps(vec![ranges[1], kinds[0], kinds[1], kinds[1], kinds[0]]), 1);
@@ -175,4 +175,15 @@ fn documented_mixes_take_one_step() {
         count_steps(vec![kinds[3]; MAX_STEP_BATCHES * MAX_STEP_RANGES]),
         MAX_STEP_RANGES + 1
     );
+}
+
+#[test]
+fn leaf_of_any_size_classes_takes_at_most_three_steps() {
+    // Each octal digit of a code is a size class. The stride is a prime.
+    let codes = (0..1_usize << (3 * MAX_STEP_BATCHES)).step_by(499_979);
+    let count_leaf_steps = |code: usize| {
+        let classes = (0..MAX_STEP_BATCHES).map(|index| SizeClass::ALL[code >> (3 * index) & 7]);
+        count_steps(classes.map(ChildKind::Batch).collect())
+    };
+    assert_eq!(codes.map(count_leaf_steps).max(), Some(3));
 }

@@ -6,6 +6,7 @@ use silverbrook_stark::config::ProximityBound;
 use silverbrook_step::genesis::ChunkClass;
 use silverbrook_step::tables::WireBus;
 use silverbrook_tables::SizeClass;
+use silverbrook_types::limits::BRIDGED_PARAMETERS;
 
 use crate::layouts::{BRANCH, LEAF};
 use crate::{BRIDGED_KEY_SET, KEY_SET, MAX_RANGE_PROOF_BYTES, STEPS};
@@ -16,10 +17,11 @@ fn key_sets_have_the_recorded_digests() {
     assert_eq!(
         digests,
         [
-            "a20a78ebe1c5a36b3e5aa72ae5b57559c3d229b278b99712fb2763609807e654",
-            "0caa049bbd7d961bebf6120d46a13e3f4094a604f6adde2034697e68eaa261dd"
+            "6f396fa0986cead2bd95ab5c77f55ca78267bdde00656aad634e78379d6a0453",
+            "b2d2c788495f475426ee6c82bdb1831906f2e11bc0af7423f71d6571f7fee113"
         ]
     );
+    assert_eq!(BRIDGED_KEY_SET.get_proof_parameters(), BRIDGED_PARAMETERS);
     assert_eq!(KEY_SET.check_keys(), Ok(()));
 }
 
