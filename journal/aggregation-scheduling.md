@@ -201,3 +201,4 @@ requests; genesis in 30, 15 and 10 s; a requested height in 2.2 s; intervals wit
 The lag under sustained overload, with steps of 14 s, is close to its limit of 120 s. With a floor of 4 ms a batch, the first seed over it was the 12th,
 and with 5 ms and steeper weights for claims the 46th. With 8 ms the median is 111 s, and the 83rd seed still reaches 126 s. Capping the extension's
 lag at 30 s made it worse. The waiting costs about 1 s of lag under collusion: 23.7 s against 22.7 s.
+`recursion-2-review.md` removed the cause of the 126 s.

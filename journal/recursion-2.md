@@ -45,6 +45,7 @@ Eleven slots fit up to class 4. The scheduler has one leaf length, though, and a
 
 Every mix of three classes in ten slots needs 286 keys, so the key index has two bytes. The 51 layouts for distant triples raise the
 shortest run that a leader can force from two batches to three. Rebuilding all 396 keys takes about 4 core-minutes.
+`recursion-2-review.md` raised that run to five, with 522 keys.
 
 Class 3, with mixes of class 2, on one thread each. The circuits ran side by side three times, at a load average of 40 to 55.
 

@@ -103,14 +103,7 @@ impl<P: TestProver> TestLedger<P> {
         signer_count: u16,
     ) -> FinalityCertificate {
         let committee = Committee::new(&self.descriptor).expect("the descriptor is valid");
-        let message = statement.get_signing_digest(committee.domain());
-        let votes: Vec<_> =
-            (0..signer_count).map(|index| create_keys(index).sign_vote(message)).collect();
-        FinalityCertificate {
-            statement,
-            signers: (0..signer_count).map(ValidatorIndex).collect(),
-            signature: committee.scheme().aggregate_votes(&votes).expect("there is a signer"),
-        }
+        create_certificate(&committee, statement, signer_count)
     }
 
     pub fn prove_genesis(&self) -> RangeProof {
@@ -151,11 +144,33 @@ impl KeySet {
         assert_eq!(Ok(circuit.get_public_block()), statement.compute_public_block(self.get_root()));
     }
 
+    /// [`Self::assert_statement`] for the whole step that proves `child` alone, unused slots included.
+    pub fn assert_layout_statement(&self, child: &dyn Slot, statement: RangeStatement) {
+        let (_, witness) = self.assign_slots(&statement.genesis_root, &[child]);
+        self.assert_statement(&build_step(Builder::new(), &witness), statement);
+    }
+
     /// [`Self::prove_step`] by an aggregator that ignores failed checks.
     pub fn forge_step(&self, statement: RangeStatement, children: &[&dyn Slot]) -> RangeProof {
         let (layout_index, witness) = self.assign_slots(&statement.genesis_root, children);
         let proof = self.prove_circuit(layout_index, build_step(Builder::new(), &witness));
         RangeProof { statement, proof: proof.expect("the wiring does not depend on the witness") }
+    }
+}
+
+/// Returns a certificate that the first `signer_count` members of a [`TestLedger`] signed.
+pub fn create_certificate(
+    committee: &Committee,
+    statement: FinalityHeader,
+    signer_count: u16,
+) -> FinalityCertificate {
+    let message = statement.get_signing_digest(committee.domain());
+    let votes: Vec<_> =
+        (0..signer_count).map(|index| create_keys(index).sign_vote(message)).collect();
+    FinalityCertificate {
+        statement,
+        signers: (0..signer_count).map(ValidatorIndex).collect(),
+        signature: committee.scheme().aggregate_votes(&votes).expect("there is a signer"),
     }
 }
 
@@ -191,7 +206,8 @@ pub fn mutate_hint(index: usize) -> Builder {
     builder
 }
 
-fn create_keys(member_index: u16) -> ValidatorKeys {
+/// The identity key is also the member's transfer key.
+pub fn create_keys(member_index: u16) -> ValidatorKeys {
     ValidatorKeys::from_seed(&Digest::compute("test seed", &member_index).0)
 }
 

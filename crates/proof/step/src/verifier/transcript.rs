@@ -112,3 +112,23 @@ impl Transcript {
         self.output_count = RATE;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use p3_challenger::GrindingChallenger;
+    use silverbrook_stark::config::create_challenger;
+
+    use super::*;
+
+    /// A changed witness of a real proof fails many bits, so it would not show one unchecked bit.
+    #[test]
+    fn proof_of_work_accepts_the_witnesses_of_the_native_challenger() {
+        for (bit_count, witness) in itertools::iproduct!(1..=4, (0..200).map(Val::from_u32)) {
+            let mut builder = Builder::new();
+            Transcript::new().check_work(&mut builder, bit_count, witness);
+            let is_accepted = builder.finish(Wire::ZERO).get_failed_checks().is_empty();
+            let expected = create_challenger().check_witness(bit_count, witness);
+            assert_eq!(is_accepted, expected, "{bit_count} bits, witness {witness}");
+        }
+    }
+}

@@ -153,3 +153,13 @@ fn circuit_1_aggregates_a_mint_from_a_genesis_whose_quotas_exceed_the_tree() {
     assert!(compute_state_root([0; 32], MAX_ACCOUNTS, &[0]).is_ok());
     assert!(compute_state_root([0; 32], MAX_ACCOUNTS, &quotas).is_err());
 }
+
+/// The pinned keys cover the wiring of each class, but not the values that a prover assigns to it.
+#[test]
+fn proof_of_every_size_class_satisfies_its_layout() {
+    let mut ledger = HISTORY.0.clone();
+    for class in SizeClass::ALL {
+        let batch = ledger.prove_next_batch(class.index());
+        KEY_SET.assert_layout_statement(&create_slot(&batch), batch.as_child().get_statement());
+    }
+}

@@ -3,12 +3,14 @@
 use silverbrook_circuit2::PublicValues;
 use silverbrook_circuit2::compute_leaf;
 use silverbrook_circuit2::encode_public_values;
-use silverbrook_circuit2::history::{HistoryPath, InclusionProof, PathError, append_leaf};
+use silverbrook_circuit2::history::{
+    HistoryPath, InclusionProof, PathError, append_leaf, is_entry_of,
+};
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::Digest;
 use silverbrook_state::State;
 use silverbrook_types::limits::MAX_HEIGHT;
-use silverbrook_types::{Height, StateRoot};
+use silverbrook_types::{FinalityHeader, Height, HistoryEntry, LedgerId, StateRoot};
 
 use crate::create_witness;
 use crate::fixtures::create_state;
@@ -90,4 +92,40 @@ fn entries_from_a_height_on_yield_its_path_in_every_later_accumulator() {
     }
     leaf.transition.height = Height(0);
     assert_eq!(append_leaf(None, leaf), Err(PathError::GenesisHeight));
+}
+
+/// A validator appends to the entry that a peer served, so a false one would change its later headers.
+#[test]
+fn header_accepts_only_its_own_entry() {
+    let (_, mut leaf) = compute_leaf(&create_witness(&[], &[]).get_statement()).unwrap();
+    leaf.transition.height = Height(2);
+    let (parent, _) = append_leaf(None, leaf).unwrap();
+    assert!(matches!(append_leaf(Some(&parent), leaf), Err(PathError::Height { .. })));
+    leaf.transition.height = Height(3);
+    let (entry, root) = append_leaf(Some(&parent), leaf).unwrap();
+    let (genesis_root, genesis_state_root) =
+        (leaf.transition.genesis_root, leaf.transition.new_root);
+    let genesis = FinalityHeader::genesis(LedgerId { genesis_root, genesis_state_root });
+    let header = FinalityHeader { height: Height(3), history_root: Some(root), ..genesis };
+    assert!(is_entry_of(&header, Some(&entry)) && !is_entry_of(&header, None));
+
+    for other in [
+        FinalityHeader { history_root: None, ..header },
+        FinalityHeader { height: Height(4), ..header },
+        FinalityHeader { state_root: StateRoot::default(), ..header },
+    ] {
+        assert!(!is_entry_of(&other, Some(&entry)), "{other:?}");
+    }
+    let forgeries: [fn(&mut HistoryEntry); 4] = [
+        |entry| entry.leaf.member_count += 1,
+        |entry| entry.left_siblings.reverse(),
+        // The last sibling is an empty subtree, which decoding would supply.
+        |entry| entry.left_siblings.truncate(1),
+        |entry| entry.left_siblings.push(Default::default()),
+    ];
+    for (index, forge) in forgeries.into_iter().enumerate() {
+        let mut forged = entry.clone();
+        forge(&mut forged);
+        assert!(!is_entry_of(&header, Some(&forged)), "forgery {index}");
+    }
 }

@@ -41,10 +41,13 @@ fn find_failed_native_check(batch: &ProvedBatch) -> Option<Check> {
 }
 
 /// Flips the lowest bit of every `stride`-th word of a valid proof, one at a time.
-fn damage_words(stride: usize) -> impl ParallelIterator<Item = (Check, ProvedBatch)> {
-    let words = (0..HISTORY.1[0].proof.len() * 8 / 31).into_par_iter().step_by(stride);
+fn damage_words(
+    valid: &ProvedBatch,
+    stride: usize,
+) -> impl ParallelIterator<Item = (Check, ProvedBatch)> {
+    let words = (0..valid.proof.len() * 8 / 31).into_par_iter().step_by(stride);
     words.map(|word| {
-        let mut batch = HISTORY.1[0].clone();
+        let mut batch = valid.clone();
         batch.proof[word * 31 / 8] ^= 1 << (word * 31 % 8);
         (find_failed_native_check(&batch).expect("a damaged proof fails a check"), batch)
     })
@@ -87,7 +90,10 @@ fn steps_over_a_minting_batch_yield_rejected_proofs_at_every_depth() {
 
 #[test]
 fn circuit_fails_the_check_that_the_native_verifier_fails() {
-    damage_words(8 * 37).for_each(|(check, batch)| assert_slot_fails(check, &batch));
+    // Class 0 has two oracles, and class 6 has four.
+    for valid in [&HISTORY.1[0], &HISTORY.0.clone().prove_next_batch(6)] {
+        damage_words(valid, 8 * 37).for_each(|(check, batch)| assert_slot_fails(check, &batch));
+    }
 }
 
 /// The stride of the test above misses the hash input check, and the opening check in some runs.
@@ -95,7 +101,7 @@ fn circuit_fails_the_check_that_the_native_verifier_fails() {
 fn circuit_has_each_equation_of_the_native_verifier() {
     use Check::*;
 
-    let batches: BTreeMap<_, _> = damage_words(32).collect();
+    let batches: BTreeMap<_, _> = damage_words(&HISTORY.1[0], 32).collect();
     for check in [BusBalance, BusLayer, Constraints, HashRound, HashInput, Opening] {
         assert_slot_fails(check, &batches[&check]);
     }

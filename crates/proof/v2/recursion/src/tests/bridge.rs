@@ -70,6 +70,17 @@ fn aggregate_continues_from_the_origin_and_states_the_switch_height() {
     assert!(BRIDGED_KEY_SET.verify_range(&proof).is_err());
 }
 
+/// The child's proof fails, but the step still computes its statement.
+#[test]
+fn switch_height_has_both_limbs_of_the_bridged_height() {
+    let end = Checkpoint::State { height: Height((3 << 20) + 5), root: OLD.ledger.state.root() };
+    let statement = RangeStatement { end, ..OLD.aggregate.statement };
+    let slot = RangeSlot { span: statement.encode_span().unwrap(), ..create_slot(&OLD.aggregate) };
+    let bridge = build_bridge(Builder::new(), statement.genesis_root, slot);
+    let expected = start_history(statement).compute_public_block(BRIDGED_KEY_SET.get_root());
+    assert_eq!(Ok(bridge.get_public_block()), expected);
+}
+
 #[test]
 fn each_key_set_has_one_way_to_start_a_history() {
     let list_starts = |key_set: &KeySet| {

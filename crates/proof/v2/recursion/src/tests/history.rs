@@ -89,6 +89,9 @@ fn only_the_siblings_and_the_copied_values_of_a_lone_batch_are_free() {
     let siblings = end - SIBLING_HINT_COUNT..end;
     let expected: Vec<_> = copied.into_iter().chain(siblings.clone()).collect();
     assert_eq!(find_free_hints(0..end + 50, build), expected);
+    // The checkpoints are built after the proof, and must use the wires that it verified.
+    let hint_count = build(Builder::new()).get_hint_count();
+    assert_eq!(find_free_hints(hint_count - 80..hint_count, build), [0; 0]);
 
     let honest_block = build(Builder::new()).get_public_block();
     for index in copied.into_iter().chain(siblings.step_by(DIGEST_LENGTH + 1)) {

@@ -1,11 +1,12 @@
 //! Dishonest witnesses for the chain of slots and for the range slot.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use silverbrook_circuit2::history::HistoryPath;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::split_genesis_root;
 use silverbrook_step::builder::Builder;
 use silverbrook_step::testing::find_free_hints;
-use silverbrook_step::{KeyTree, RangeSlot, StepInput, StepWitness, build_step};
+use silverbrook_step::{CheckpointFields, KeyTree, RangeSlot, StepInput, StepWitness, build_step};
 use silverbrook_tables::{HEIGHT_LIMB_BITS, SizeClass};
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{GenesisRoot, Height};
@@ -41,6 +42,44 @@ fn batch_from_another_state_is_refused() {
     fork.prover.checkpoint.root = fork.state.root();
     let slots = [&HISTORY.1[3], &fork.prove_next_batch(0)].map(create_batch_slot);
     assert_eq!(check_chain(&[&slots[0], &slots[1]], &[0, 1]), ["adjacency"]);
+}
+
+/// Every empty position has a path to the same history root, so only the height shows the gap.
+#[test]
+fn batch_that_skips_heights_is_refused() {
+    let last = &HISTORY.1[3];
+    for skipped_count in [1, 1 << HEIGHT_LIMB_BITS] {
+        let mut fork = HISTORY.0.clone();
+        fork.height = fork.height + skipped_count;
+        fork.prover.checkpoint.height = fork.height;
+        let mut path = HistoryPath::create_first(fork.height.next());
+        for batch in &HISTORY.1 {
+            path.update_sibling(&batch.history_path, &batch.public_values);
+        }
+        fork.prover.next_path = path;
+        let slots = [last, &fork.prove_next_batch(0)].map(create_batch_slot);
+        assert_eq!(check_chain(&[&slots[0], &slots[1]], &[0, 1]), ["adjacency"]);
+    }
+}
+
+#[test]
+fn every_cell_of_a_checkpoint_must_match_its_predecessor() {
+    let third = create_batch_slot(&HISTORY.1[2]);
+    for index in 0..CheckpointFields::WIDTH {
+        let mut range = create_range_slot();
+        let mut cells = range.span[1].as_cells().to_vec();
+        cells[index] += Val::ONE;
+        range.span[1] = *CheckpointFields::from_row(&cells);
+        assert!(check_chain(&[&range, &third], &[0, 1]).contains(&"adjacency"), "cell {index}");
+    }
+}
+
+#[test]
+fn unused_slot_cannot_be_selected_beside_the_child_that_it_repeats() {
+    let [third, fourth] = [2, 3].map(|index| create_batch_slot(&HISTORY.1[index]));
+    let build = |builder| build_chain(builder, &[&third, &fourth, &fourth], &[0, 1]);
+    let hint_count = build(Builder::new()).get_hint_count();
+    assert_eq!(find_free_hints(hint_count - 3 * 3..hint_count, build), [0; 0]);
 }
 
 #[test]
@@ -95,12 +134,12 @@ fn heights_carry_between_limbs_and_reach_the_limit() {
 }
 
 #[test]
-fn proof_of_every_size_class_satisfies_its_slot() {
+fn proof_of_every_size_class_satisfies_its_layout() {
     let mut ledger = HISTORY.0.clone();
     for class in SizeClass::ALL {
         let batch = ledger.prove_next_batch(class.index());
-        let circuit = build_chain(Builder::new(), &[&create_batch_slot(&batch)], &[0]);
-        KEY_SET.assert_statement(&circuit, batch.as_child().get_statement());
+        KEY_SET
+            .assert_layout_statement(&create_batch_slot(&batch), batch.as_child().get_statement());
     }
 }
 
