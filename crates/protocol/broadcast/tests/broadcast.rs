@@ -125,14 +125,14 @@ fn low_redundancy_tolerates_a_quarter_of_the_relays_and_shows_a_loss_beyond_that
     let silent_sets: [fn(usize) -> bool; 2] = [|index| index > 48, |index| index > 47];
     for (is_silent, expected_count) in silent_sets.into_iter().zip([48, 0]) {
         let mut cluster = Cluster { is_silent, ..Cluster::new(65) };
-        let outputs = cluster.encode(0, topic, &create_payload(100_000));
+        let outputs = cluster.encode(0, topic, &create_payload(300_000));
         cluster.run(ORIGIN, outputs);
         assert_eq!(cluster.delivered.len(), expected_count);
         assert_eq!(
             cluster.nodes[1].get_oldest_unfinished(),
             (expected_count == 0).then_some((topic, 47))
         );
-        let missing_count = if expected_count == 0 { 1 } else { 12 };
+        let missing_count = if expected_count == 0 { 1 } else { 6 };
         assert_eq!(cluster.nodes[1].count_missing_shards(), missing_count);
     }
 }

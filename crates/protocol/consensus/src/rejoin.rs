@@ -66,7 +66,7 @@ impl Consensus {
         }
     }
 
-    /// Rule O6: a validator does not lead the term in which it starts. Its record may be from a backup
+    /// Rule L5: a validator does not lead the term in which it starts. Its record may be from a backup
     /// that no certificate exposes, and it has forgotten which heights it has broadcast.
     pub fn may_lead(&self) -> bool {
         self.get_phase() == Phase::Active

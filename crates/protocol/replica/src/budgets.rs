@@ -13,7 +13,7 @@ const SHARED_SERVE_BURST_BYTES: u64 = 2 * MAX_MESSAGE_BYTES as u64;
 /// A leader's reply counts up to this many times, because its followers hold the same data.
 const MAX_LEADER_WEIGHT: u64 = 8;
 /// With few peers the bursts add up to little, so this many or fewer share a multiple of the total.
-const SMALL_COMMITTEE_SIZE: u64 = 8;
+const SMALL_COMMITTEE_SIZE: u64 = 7;
 const SMALL_COMMITTEE_SERVE_FACTOR: u64 = 4;
 /// What all peers together may send unasked: a faulty third gets 32 Mbit/s.
 const TOTAL_UNSOLICITED_BYTES_PER_SECOND: u64 = 12_000_000;

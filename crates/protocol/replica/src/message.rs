@@ -133,6 +133,11 @@ impl Message {
         }
     }
 
+    /// Whether a leader sends more of this kind than any other validator may (rule B4).
+    pub(crate) fn is_part_of_leading(&self) -> bool {
+        !self.is_bulk() || matches!(self, Self::Broadcast(_) | Self::Assignment { .. })
+    }
+
     pub fn is_vote(&self) -> bool {
         use ConsensusMessage::{Complaint, Timeout, Vote};
         matches!(

@@ -2,6 +2,7 @@
 
 mod support;
 
+use clap::ValueEnum;
 use silverbrook_adversary::Kind;
 use silverbrook_simulator::{
     DELAY_BOUND_MS, Fault, Objective, Report, Scenario, TERM_DELAY_BOUND_MS, run_scenario,
@@ -30,6 +31,31 @@ fn create_scenario(
 
 fn run_fault_free(scenario: &Scenario) -> Report {
     run_scenario(&Scenario { adversaries: Vec::new(), ..scenario.clone() }).unwrap()
+}
+
+#[test]
+fn no_kind_of_adversary_exceeds_the_bound_or_replaces_an_honest_leader() {
+    let kinds = Kind::value_variants();
+    let create_scenario = |index: u64| {
+        let (seed, kind) = (index / kinds.len() as u64, kinds[index as usize % kinds.len()]);
+        let mut scenario = Scenario::new(seed, 16).with_uneven_load().with_attack(kind);
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 10_000);
+        scenario.workload.retries_accepted_requests = false;
+        match kind {
+            Kind::InconsistentShards | Kind::JunkShards | Kind::SilentRelay => {
+                scenario.with_sharded_proofs()
+            }
+            _ => scenario,
+        }
+    };
+    check_seeds(kinds.len() as u64, create_scenario, |scenario, report| {
+        // P8 covers the members whose own validator is honest.
+        let mut report = report.clone();
+        report.samples.retain(|sample| {
+            scenario.adversaries.iter().all(|faulty| faulty.machine != usize::from(sample.member))
+        });
+        is_within_bound(scenario, &report)
+    });
 }
 
 #[test]
@@ -253,11 +279,7 @@ fn unsolicited_proofs_do_not_displace_those_that_the_leader_asked_for() {
         scenario
     };
     check_seeds(2, create_scenario, |scenario, report| {
-        // Rule V3 gives each batch two provers. A displaced proof would cost it two more.
-        let expected = run_fault_free(scenario);
-        is_within_bound(scenario, report)
-            && 4 * report.proof_count * expected.batch_count
-                < 5 * expected.proof_count * report.batch_count
+        is_within_bound(scenario, report) && report.proof_count < 2 * report.batch_count
     });
 }
 

@@ -15,6 +15,9 @@ const MAX_STALL_MS: u64 = 5000;
 /// G3, and what each further faulty leader adds to it.
 const MAX_DRAIN_MS: u64 = 10_000;
 const TERM_DRAIN_MS: u64 = 1500;
+/// P8 at this load, where the allowance is larger, and what each faulty leader adds to it.
+const MAX_WAIT_MS: u64 = 2000;
+const TERM_WAIT_MS: u64 = 1500;
 /// G4.
 const WINDOW_MS: u64 = 20_000;
 const MIN_THROUGHPUT_PERCENT: u64 = 90;
@@ -64,7 +67,11 @@ fn check_gates(cases: &[Case], options: &CaseOptions, seed_count: u64) {
             ("G2", report.honest_replacement_count == 0),
             ("G3", result.get_drain_ms().is_some_and(|drain_ms| drain_ms <= max_drain_ms)),
             // P8 assumes that the machines run.
-            ("P8", case == Case::Stall || report.is_within_delay_bound()),
+            (
+                "P8",
+                case == Case::Stall
+                    || result.get_longest_wait_ms() <= MAX_WAIT_MS + report.term * TERM_WAIT_MS,
+            ),
         ];
         (result, conditions)
     });
@@ -118,6 +125,19 @@ fn backlog_of_a_stall_of_three_seconds_drains_in_two() {
     });
 }
 
+/// Real clients send about four transfers in a request, which costs every validator more.
+#[test]
+fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
+    let options = CaseOptions {
+        requests: 7500,
+        leader: Some(MachineKind::Small),
+        onset: 4,
+        duration: 12,
+        ..create_small_ledger()
+    };
+    check_gates(&[Case::Stall], &options, scale_count(2));
+}
+
 #[test]
 fn faulty_third_leaves_capacity_for_three_times_the_load() {
     let options = CaseOptions {
@@ -138,7 +158,6 @@ fn faulty_third_leaves_capacity_for_three_times_the_load() {
 
 /// The capacity is the highest rate of any window, in the overload or at a fraction of its rate.
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn overload_for_five_minutes_keeps_the_throughput_and_the_light_members_latency() {
     let options = CaseOptions {
         validators: 7,

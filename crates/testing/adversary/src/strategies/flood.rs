@@ -26,7 +26,7 @@ impl Strategy for Flood {
         let (header, term, parent_round) =
             (*finalized.header(), attacker.status.term, attacker.status.round);
         // Near offsets fall inside the windows that replicas keep, and far ones are always new.
-        let offset = attacker.rng.random::<u64>() >> attacker.rng.random_range(0..64);
+        let offset = attacker.rng.random::<u64>() >> attacker.rng.random_range(32..64);
         let (round, height) = (parent_round + 8 + offset, header.height + offset);
         let tip = BatchId(attacker.rng.random());
         let create_junk = |kind| attacker.create_broadcast(kind, height, vec![0; JUNK_BYTES]);

@@ -17,6 +17,8 @@ pub fn check_seeds(
             Ok(report) => (is_expected(&scenario, &report), format!("seed {seed}: {report}")),
             Err(violation) => (false, format!("seed {seed}: {violation}")),
         };
+        let kind = scenario.adversaries.first().map(|adversary| adversary.kind);
+        let description = format!("{kind:?}, {description}");
         println!("{description}");
         (!has_passed).then_some(description)
     };
