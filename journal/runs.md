@@ -25,7 +25,7 @@ Rows without an id keep the keys of format version 2, so a request that was in f
 
 ## What the model of clerks found
 
-The test passed 150 seeds before it found any of the last four. 4,500 seeds, with 713,392 commands, now pass.
+The test passed 150 seeds before it found any of the last four. 4,500 seeds, with 713,448 commands, now pass.
 
 | Seed | Fault | Repair |
 | --- | --- | --- |
@@ -41,6 +41,9 @@ programs' payments by amount would refuse most files of a member that trades all
 
 Wrong guess: that a `transfer` with a reference should resemble a bare one of the same amount. An unrelated test did just that, as scripts
 will. It is now refused only if this host has not reported the bare one.
+
+Wrong guess: that a number which looks rounded to 15 digits may stand for any reference. `fault-test payments`, whose references are random
+64-bit numbers, then had new files refused. Such a number now resembles only those with its first six digits.
 
 ## Not detected
 

@@ -10,6 +10,8 @@ use silverbrook_types::{KeyDigest, Reference, Transfer};
 
 /// A spreadsheet keeps this many digits of a number.
 const SPREADSHEET_DIGITS: usize = 15;
+/// Rounding changes these only if the next nine digits are all 9.
+const LEADING_DIGITS: usize = 6;
 const MONTHS: [&str; 12] = [
     "january",
     "february",
@@ -41,6 +43,13 @@ pub(crate) enum FingerprintKind {
     Amount,
 }
 
+/// Two references with equal `leading_digits` may be one, unless both are stable.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) struct ReferenceClass {
+    pub leading_digits: Option<u32>,
+    pub is_stable: bool,
+}
+
 #[derive(BorshSerialize)]
 pub(crate) enum Token<'a> {
     /// In lower case.
@@ -67,8 +76,8 @@ impl Fingerprint {
         })
     }
 
-    pub fn from_amount(transfer: &Transfer, has_stable_reference: bool) -> Self {
-        let contents = (transfer.to, transfer.amount, has_stable_reference);
+    pub fn from_amount(transfer: &Transfer, class: ReferenceClass) -> Self {
+        let contents = (transfer.to, transfer.amount, class);
         Self::new(FingerprintKind::Amount, KeyDigest::compute("row amount", &contents))
     }
 
@@ -90,8 +99,19 @@ pub(crate) fn compute_spelling_digest(text: &str, scope: impl BorshSerialize) ->
     KeyDigest::compute("row spelling", &(tokens, scope))
 }
 
-pub(crate) fn is_stable_reference(reference: &Reference) -> bool {
-    is_stable_text(&reference.to_string())
+/// A long integer is compared with other references by its leading digits, which rounding keeps.
+pub(crate) fn classify_reference(
+    reference: &Reference,
+) -> impl Iterator<Item = ReferenceClass> + use<> {
+    let text = reference.to_string();
+    let is_stable = is_stable_text(&text);
+    let is_long_integer = text.len() > SPREADSHEET_DIGITS
+        && !text.starts_with('0')
+        && text.bytes().all(|byte| byte.is_ascii_digit());
+    let by_digits = is_long_integer
+        .then(|| ReferenceClass { leading_digits: text[..LEADING_DIGITS].parse().ok(), is_stable });
+    let general = ReferenceClass { leading_digits: None, is_stable: is_stable || is_long_integer };
+    std::iter::once(general).chain(by_digits)
 }
 
 /// Whether a spreadsheet saves `text` unchanged, and cannot have lost a part of it. That holds for

@@ -13,7 +13,7 @@ use silverbrook_types::{
     Transfer, encode,
 };
 
-use crate::fingerprint::{Fingerprint, is_stable_reference};
+use crate::fingerprint::{Fingerprint, ReferenceClass, classify_reference};
 use crate::name::RunId;
 use crate::payment::IdKind;
 use crate::{LedgerTime, RunName};
@@ -225,10 +225,14 @@ impl SavedTransfer {
         let reference = self.get_reference();
         let by_id = self.id_kind.and(self.key).map(Fingerprint::from_id);
         let by_reference = Fingerprint::from_reference(&self.transfer, &reference);
-        let is_stable = is_stable_reference(&reference);
-        let by_amount = (self.source != Source::Program || (by_reference.is_some() && !is_stable))
-            .then(|| Fingerprint::from_amount(&self.transfer, is_stable));
-        [by_id, by_reference, by_amount].into_iter().flatten().collect()
+        let classes = classify_reference(&reference).filter_map(|class| match self.source {
+            // A program's reference is an original, so only a rewritten one may stand for it.
+            Source::Program if by_reference.is_none() || class.is_stable => None,
+            Source::Program => Some(ReferenceClass { is_stable: true, ..class }),
+            _ => Some(class),
+        });
+        let by_amount = classes.map(|class| Fingerprint::from_amount(&self.transfer, class));
+        [by_id, by_reference].into_iter().flatten().chain(by_amount).collect()
     }
 }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Height};
 
 use crate::error::Result;
-use crate::fingerprint::{Fingerprint, FingerprintKind, is_stable_reference};
+use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
 use crate::name::RunId;
 use crate::payment::Payment;
 use crate::record::{SavedTransfer, Source};
@@ -289,12 +289,16 @@ fn iterate_fingerprints(
     payment: &Payment,
     PaymentRow { transfer, reference, .. }: &PaymentRow,
 ) -> impl Iterator<Item = Fingerprint> + use<> {
-    [
-        payment.id.filter(|id| id.kind.is_some()).map(|id| Fingerprint::from_id(id.key)),
-        Fingerprint::from_reference(transfer, reference),
-        Some(Fingerprint::from_amount(transfer, false)),
-        (!is_stable_reference(reference)).then(|| Fingerprint::from_amount(transfer, true)),
-    ]
-    .into_iter()
-    .flatten()
+    let by_id = payment.id.filter(|id| id.kind.is_some()).map(|id| Fingerprint::from_id(id.key));
+    let classes = classify_reference(reference).flat_map(|class| {
+        let stabilities =
+            [false, true].into_iter().filter(move |&other| !(class.is_stable && other));
+        stabilities.map(move |is_stable| ReferenceClass { is_stable, ..class })
+    });
+    let transfer = *transfer;
+    let by_amount = classes.map(move |class| Fingerprint::from_amount(&transfer, class));
+    [by_id, Fingerprint::from_reference(&transfer, reference)]
+        .into_iter()
+        .flatten()
+        .chain(by_amount)
 }
