@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
-use crate::request::verify_requests;
+use crate::request::verify_signatures;
 use crate::{
     Digest, Height, LaneKey, MemberOperation, MemberRegistry, Outcome, Request, RequestError,
     RequestKey, Seal, SealError, SignedRequest, deserialize_requests, read_vector,
@@ -129,14 +129,14 @@ impl Batch {
     pub fn check(&self, members: &MemberRegistry, timestamp_ms: u64) -> Result<(), BatchError> {
         self.check_form(members)?;
         self.seal.iter().try_for_each(|seal| members.check_seal(seal, timestamp_ms))?;
-        let mut keys = HashSet::new();
+        let mut keys = HashSet::with_capacity(self.requests.len());
         for SignedRequest { request, .. } in &self.requests {
             request.check_expiry(timestamp_ms)?;
             if !keys.insert(request.key) {
                 return Err(BatchError::Duplicate(request.key));
             }
         }
-        Ok(verify_requests(&self.requests, members)?)
+        Ok(verify_signatures(&self.requests, members)?)
     }
 }
 

@@ -3,6 +3,7 @@
 //! None of it enters the batch circuit. The member's signature and the finality header cover it.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +15,8 @@ use crate::{
     Digest, Height, MemberIndex, Operation, Reference, Request, RequestError, RequestKey,
     TextReference, Transfer,
 };
+
+const CONTENT_DOMAIN: &str = "call content";
 
 define_bytes!(
     /// Digest of a caller's idempotency key.
@@ -84,6 +87,56 @@ pub struct CallHeader {
     pub annotation: Vec<u8>,
 }
 
+/// A call inside its request. It has the encoding of [`Call`].
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) struct CallView<'a> {
+    pub key: Option<KeyDigest>,
+    operations: &'a [Operation],
+    references: ReferenceView<'a>,
+    pub annotation: &'a [u8],
+}
+
+/// The text references of the call whose first operation is at `offset` in its request.
+#[derive(Clone, Copy)]
+struct ReferenceView<'a> {
+    offset: u16,
+    references: &'a [(u16, TextReference)],
+}
+
+impl ReferenceView<'_> {
+    fn iterate_entries(&self) -> impl Iterator<Item = (u16, &TextReference)> {
+        self.references.iter().map(|(index, text)| (index - self.offset, text))
+    }
+}
+
+impl BorshSerialize for ReferenceView<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.references.len() as u32), writer)?;
+        self.iterate_entries().try_for_each(|entry| BorshSerialize::serialize(&entry, writer))
+    }
+}
+
+impl CallView<'_> {
+    /// [`Call::compute_content_digest`] for each of `calls`.
+    pub fn compute_content_digests(
+        calls: impl Iterator<Item = Self>,
+    ) -> impl Iterator<Item = ContentDigest> {
+        let contents = calls.map(|call| (call.operations, call.references));
+        let digests = Digest::compute_each(CONTENT_DOMAIN, contents);
+        digests.into_iter().map(|digest| ContentDigest(digest.truncate()))
+    }
+
+    pub fn to_call(self) -> Call {
+        let references = self.references.iterate_entries();
+        Call {
+            key: self.key,
+            operations: self.operations.to_vec(),
+            references: references.map(|(index, text)| (index, text.clone())).collect(),
+            annotation: self.annotation.to_vec(),
+        }
+    }
+}
+
 impl KeyDigest {
     pub fn compute(domain: &str, value: &impl BorshSerialize) -> Self {
         Self(Digest::compute(domain, value).truncate())
@@ -111,7 +164,7 @@ impl Call {
 
     pub fn compute_content_digest(&self) -> ContentDigest {
         let content = (&self.operations, &self.references);
-        ContentDigest(Digest::compute("call content", &content).truncate())
+        ContentDigest(Digest::compute(CONTENT_DOMAIN, &content).truncate())
     }
 }
 
@@ -144,22 +197,25 @@ impl Request {
 
     /// Each call with the range of its operations. A request without an extension has no calls.
     pub fn iterate_calls(&self) -> impl Iterator<Item = (Range<usize>, Call)> {
+        self.iterate_call_views().map(|(range, view)| (range, view.to_call()))
+    }
+
+    pub(crate) fn iterate_call_views(&self) -> impl Iterator<Item = (Range<usize>, CallView<'_>)> {
         self.extension.iter().flat_map(move |extension| {
-            let mut references = extension.references.iter().peekable();
+            let mut remaining = &extension.references[..];
             extension.iterate_ranges().map_while(move |(range, header)| {
-                let operations = self.operations.get(range.clone())?.to_vec();
-                let mut call = Call {
+                let count = remaining
+                    .iter()
+                    .take_while(|(index, _)| range.contains(&usize::from(*index)))
+                    .count();
+                let references = remaining.split_off(..count)?;
+                let view = CallView {
                     key: header.key,
-                    operations,
-                    references: BTreeMap::new(),
-                    annotation: header.annotation.clone(),
+                    operations: self.operations.get(range.clone())?,
+                    references: ReferenceView { offset: range.start as u16, references },
+                    annotation: &header.annotation,
                 };
-                while let Some((index, text)) =
-                    references.next_if(|it| range.contains(&it.0.into()))
-                {
-                    call.references.insert(index - range.start as u16, text.clone());
-                }
-                Some((range, call))
+                Some((range, view))
             })
         })
     }
@@ -197,7 +253,7 @@ impl RequestExtension {
         } else if actual != operations.len() {
             return Err(RequestError::CallPartition { actual, expected: operations.len() });
         }
-        let mut keys = HashSet::with_capacity(self.calls.len());
+        let mut keys = HashSet::with_capacity(self.calls.iter().flat_map(|call| call.key).count());
         for (call_index, (range, call)) in self.iterate_ranges().enumerate() {
             if range.is_empty() && call.key.is_none() {
                 return Err(RequestError::EmptyCall(call_index));

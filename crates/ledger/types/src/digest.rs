@@ -5,6 +5,8 @@ use std::io;
 use arrayvec::ArrayVec;
 use borsh::BorshSerialize;
 
+use crate::hash_queue::HashQueue;
+
 /// BLAKE3 hashes up to 16 aligned chunks of 1 KiB at once.
 const HASH_BUFFER_BYTES: usize = 16 << 10;
 
@@ -71,6 +73,16 @@ impl Digest {
             None => blake3::hash(&buffer).into(),
             Some(hasher) => hasher.update(&buffer).finalize().into(),
         })
+    }
+
+    /// [`Self::compute`] for each of `values`. Short values are several times faster together.
+    pub fn compute_each(
+        domain: &str,
+        values: impl IntoIterator<Item: BorshSerialize>,
+    ) -> Vec<Self> {
+        let mut queue = HashQueue::default();
+        values.into_iter().for_each(|value| queue.push_value(domain, &value));
+        queue.into_digests()
     }
 
     /// The first 16 bytes.

@@ -6,6 +6,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Digest;
+use crate::hash_queue::HashQueue;
+
+const NODE_KEY: &[u8; 32] = b"silverbrook merkle inner node v1";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MerkleTree {
@@ -21,8 +24,7 @@ pub struct MerklePath {
 impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let levels = std::iter::successors(Some(leaves), |level| {
-            let hash_pair = |pair: &[Digest]| hash_node(pair[0], get_node(pair, 1));
-            (level.len() > 1).then(|| level.chunks(2).map(hash_pair).collect())
+            (level.len() > 1).then(|| hash_pairs(level.chunks(2)))
         });
         Self { levels: levels.collect() }
     }
@@ -39,9 +41,10 @@ impl MerkleTree {
         for depth in 1..self.levels.len() {
             indexes.iter_mut().for_each(|index| *index /= 2);
             indexes.dedup();
-            for &index in &indexes {
-                let children = &self.levels[depth - 1][2 * index..];
-                self.levels[depth][index] = hash_node(children[0], get_node(children, 1));
+            let parents =
+                hash_pairs(indexes.iter().map(|index| &self.levels[depth - 1][2 * index..]));
+            for (&index, parent) in indexes.iter().zip(parents) {
+                self.levels[depth][index] = parent;
             }
         }
     }
@@ -75,11 +78,40 @@ impl MerklePath {
     }
 }
 
+/// The root of each of several trees. `nodes` holds their leaves in order, `leaf_counts` of each.
+pub(crate) fn compute_roots(mut nodes: Vec<Digest>, leaf_counts: &[usize]) -> Vec<Digest> {
+    let mut end = 0;
+    let get_range = |count: &usize| {
+        end += count;
+        end - count..end
+    };
+    // A tree's next level overwrites the start of its current one.
+    let mut levels: Vec<_> = leaf_counts.iter().map(get_range).collect();
+    let mut unfinished: Vec<_> = levels.iter_mut().collect();
+    while !unfinished.is_empty() {
+        unfinished.retain(|level| level.len() > 1);
+        let pairs = unfinished.iter().flat_map(|level| nodes[level.start..level.end].chunks(2));
+        let parents = hash_pairs(pairs);
+        let indexes = unfinished.iter_mut().flat_map(|level| {
+            level.end -= level.len() / 2;
+            level.clone()
+        });
+        indexes.zip(parents).for_each(|(index, parent)| nodes[index] = parent);
+    }
+    levels.into_iter().map(|level| get_node(&nodes[level], 0)).collect()
+}
+
 fn get_node(level: &[Digest], index: usize) -> Digest {
     level.get(index).copied().unwrap_or_default()
 }
 
+/// The parent of the first two nodes of each slice.
+fn hash_pairs<'a>(pairs: impl Iterator<Item = &'a [Digest]>) -> Vec<Digest> {
+    let mut queue = HashQueue::with_key(NODE_KEY);
+    pairs.for_each(|pair| queue.push_bytes([pair[0].0, get_node(pair, 1).0].as_flattened()));
+    queue.into_digests()
+}
+
 fn hash_node(left: Digest, right: Digest) -> Digest {
-    const KEY: &[u8; 32] = b"silverbrook merkle inner node v1";
-    Digest(blake3::keyed_hash(KEY, [left.0, right.0].as_flattened()).into())
+    Digest(blake3::keyed_hash(NODE_KEY, [left.0, right.0].as_flattened()).into())
 }

@@ -17,6 +17,8 @@ use crate::{
 /// Set in the encoded member index if an extension follows the operations.
 pub const EXTENSION_MARKER: u16 = 1 << 15;
 
+const SIGNING_NAMESPACE: &str = "request";
+
 define_bytes!(
     /// Chosen by the member. A ledger executes at most one unexpired request per [`RequestKey`].
     RequestId[16]
@@ -113,7 +115,7 @@ impl Request {
 
     /// The digest that the member signs. It is the same in every epoch.
     pub fn get_signing_digest(&self, genesis_root: GenesisRoot) -> Digest {
-        SigningDomain::from_genesis(genesis_root).compute_digest("request", self)
+        SigningDomain::from_genesis(genesis_root).compute_digest(SIGNING_NAMESPACE, self)
     }
 
     pub fn sign(self, genesis_root: GenesisRoot, key: &TransferKey) -> SignedRequest {
@@ -167,16 +169,31 @@ impl SignedRequest {
     }
 }
 
-pub(crate) fn verify_requests(
+/// The signing digest of each of `requests`.
+pub(crate) fn compute_signing_digests(
+    requests: &[SignedRequest],
+    genesis_root: GenesisRoot,
+) -> Vec<Digest> {
+    let requests = requests.iter().map(|signed| &signed.request);
+    SigningDomain::from_genesis(genesis_root).compute_digests(SIGNING_NAMESPACE, requests)
+}
+
+fn verify_requests(
     requests: &[SignedRequest],
     members: &MemberRegistry,
 ) -> Result<(), RequestError> {
-    let mut items: Vec<(MemberIndex, Digest, Ed25519Signature)> = Vec::new();
-    for SignedRequest { request, signature } in requests {
-        request.check_form(members)?;
-        let digest = request.get_signing_digest(members.genesis_root());
-        items.push((request.key.member, digest, *signature));
-    }
+    requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
+    verify_signatures(requests, members)
+}
+
+pub(crate) fn verify_signatures(
+    requests: &[SignedRequest],
+    members: &MemberRegistry,
+) -> Result<(), RequestError> {
+    let digests = compute_signing_digests(requests, members.genesis_root());
+    let items: Vec<_> = std::iter::zip(requests, digests)
+        .map(|(signed, digest)| (signed.request.key.member, digest, signed.signature))
+        .collect();
     let mut suspects = &items[..];
     if suspects.is_empty() || members.scheme().verify_requests(suspects) {
         return Ok(());

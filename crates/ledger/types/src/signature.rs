@@ -45,7 +45,19 @@ impl SigningDomain {
     }
 
     pub(crate) fn compute_digest(self, namespace: &str, value: &impl BorshSerialize) -> Digest {
-        Digest::compute(namespace, &(FORMAT_VERSION, self.epoch, self.genesis_root, value))
+        Digest::compute(namespace, &self.bind_value(value))
+    }
+
+    pub(crate) fn compute_digests(
+        self,
+        namespace: &str,
+        values: impl Iterator<Item: BorshSerialize>,
+    ) -> Vec<Digest> {
+        Digest::compute_each(namespace, values.map(|value| self.bind_value(value)))
+    }
+
+    fn bind_value(self, value: impl BorshSerialize) -> impl BorshSerialize {
+        (FORMAT_VERSION, self.epoch, self.genesis_root, value)
     }
 }
 

@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountOwners, Batch, ContentDigest, ExecutedRequest, FinalizedBatch, KeyDigest, Lane,
-    LaneError, MemberIndex, Outcome, Reference, RequestId, RequestKey, TextReference, Transfer,
+    AccountOwners, Batch, CallView, ContentDigest, ExecutedRequest, FinalizedBatch, KeyDigest,
+    Lane, LaneError, MemberIndex, Outcome, Reference, RequestId, RequestKey, TextReference,
+    Transfer,
 };
 
 /// The calls of one request that have an idempotency key.
@@ -52,19 +53,37 @@ impl FeedTransfer {
 impl ExecutedRequest<'_> {
     /// `None` unless a call has a key.
     pub fn collect_keyed_calls(self) -> Option<(Lane, KeyedRequest)> {
+        iterate_keyed_requests(&[self]).next().map(|(_, lane, keyed)| (lane, keyed))
+    }
+
+    /// Takes one of `content_digests` for each call that has a key.
+    fn build_keyed_request(
+        self,
+        content_digests: &mut impl Iterator<Item = ContentDigest>,
+    ) -> Option<(MemberIndex, Lane, KeyedRequest)> {
         let lane = self.request.extension.as_ref()?.lane;
-        let calls = self.request.iterate_calls().filter_map(|(range, call)| {
+        let calls = self.request.iterate_call_views().filter_map(|(range, call)| {
             Some(KeyedCall {
                 key: call.key?,
-                content_digest: call.compute_content_digest(),
+                content_digest: content_digests.next()?,
                 first_index: self.first_index + range.start as u32,
                 outcomes: self.outcomes.get(range)?.to_vec(),
-                annotation: call.annotation,
+                annotation: call.annotation.to_vec(),
             })
         });
         let keyed = KeyedRequest { id: self.request.key.id, calls: calls.collect() };
-        (!keyed.calls.is_empty()).then_some((lane, keyed))
+        (!keyed.calls.is_empty()).then_some((self.request.key.member, lane, keyed))
     }
+}
+
+/// The entry of each of `requests` that has a call with a key.
+pub(super) fn iterate_keyed_requests(
+    requests: &[ExecutedRequest],
+) -> impl Iterator<Item = (MemberIndex, Lane, KeyedRequest)> {
+    let calls = requests.iter().flat_map(|executed| executed.request.iterate_call_views());
+    let keyed_calls = calls.map(|(_, call)| call).filter(|call| call.key.is_some());
+    let mut digests = CallView::compute_content_digests(keyed_calls);
+    requests.iter().filter_map(move |executed| executed.build_keyed_request(&mut digests))
 }
 
 impl Batch {

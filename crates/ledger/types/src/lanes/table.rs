@@ -1,17 +1,22 @@
 //! The heads of all chains, and the Merkle tree over them.
 
 use std::io;
+use std::iter::zip;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::entries::iterate_keyed_requests;
+use crate::hash_queue::HashQueue;
 use crate::limits::MAX_MEMBERS;
 use crate::merkle::{MerklePath, MerkleTree};
 use crate::{
-    AccountOwners, Batch, Digest, FinalityHeader, Height, Lane, LaneError, MemberIndex, Outcome,
-    append_encoding, read_vector,
+    AccountOwners, Batch, Digest, ExecutedRequest, FinalityHeader, Height, Lane, LaneError,
+    MemberIndex, Outcome, append_encoding, read_vector,
 };
 
 const CHAINS_PER_MEMBER: usize = 3;
+const LINK_DOMAIN: &str = "lane link";
+const HEAD_DOMAIN: &str = "lane head";
 
 /// The index of a chain in the lane table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,11 +70,11 @@ impl LaneHead {
     #[must_use]
     pub(crate) fn append_link(self, height: Height, timestamp_ms: u64, entries: &[u8]) -> Self {
         let entries_digest = Digest(blake3::hash(entries).into());
-        Self { height, timestamp_ms, digest: Digest::compute("lane link", &(self, entries_digest)) }
+        Self { height, timestamp_ms, digest: Digest::compute(LINK_DOMAIN, &(self, entries_digest)) }
     }
 
     fn compute_leaf(&self) -> Digest {
-        Digest::compute("lane head", self)
+        Digest::compute(HEAD_DOMAIN, self)
     }
 }
 
@@ -97,11 +102,10 @@ impl LaneTable {
         owners: &AccountOwners,
     ) -> Result<(), LaneError> {
         let mut links = Vec::new();
-        for executed in batch.iterate_executed(outcomes) {
-            if let Some((lane, keyed)) = executed.collect_keyed_calls() {
-                let chain = ChainIndex::from_lane(executed.request.key.member, lane);
-                append_encoding(get_link(&mut links, chain), &keyed);
-            }
+        let has_keys = |executed: &ExecutedRequest| executed.request.get_key_lane().is_some();
+        let requests: Vec<_> = batch.iterate_executed(outcomes).filter(has_keys).collect();
+        for (member, lane, keyed) in iterate_keyed_requests(&requests) {
+            append_encoding(get_link(&mut links, ChainIndex::from_lane(member, lane)), &keyed);
         }
         let mut encoding = Vec::new();
         batch.visit_transfers(outcomes, owners, None, |transfer| {
@@ -115,14 +119,24 @@ impl LaneTable {
             self.heads.resize(links.len(), LaneHead::default());
             *self = Self::from_heads(std::mem::take(&mut self.heads));
         }
-        let mut leaves = Vec::new();
-        for (index, entries) in links.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
-            let head = &mut self.heads[index];
-            *head = head.append_link(header.height, header.timestamp_ms, entries);
-            leaves.push((index, head.compute_leaf()));
-        }
-        self.tree.update_leaves(&leaves);
+        self.append_links(header, &links);
         Ok(())
+    }
+
+    /// [`LaneHead::append_link`] for each chain whose item of `links` is not empty.
+    fn append_links(&mut self, header: &FinalityHeader, links: &[Vec<u8>]) {
+        let FinalityHeader { height, timestamp_ms, .. } = *header;
+        let indexes: Vec<_> = (0..links.len()).filter(|&index| !links[index].is_empty()).collect();
+        let mut entries = HashQueue::default();
+        indexes.iter().for_each(|&index| entries.push_bytes(&links[index]));
+        let previous_heads = indexes.iter().map(|&index| self.heads[index]);
+        let digests = Digest::compute_each(LINK_DOMAIN, previous_heads.zip(entries.into_digests()));
+        for (&index, digest) in zip(&indexes, digests) {
+            self.heads[index] = LaneHead { height, timestamp_ms, digest };
+        }
+        let leaves =
+            Digest::compute_each(HEAD_DOMAIN, indexes.iter().map(|&index| self.heads[index]));
+        self.tree.update_leaves(&Vec::from_iter(zip(indexes, leaves)));
     }
 
     fn from_heads(heads: Vec<LaneHead>) -> Self {
