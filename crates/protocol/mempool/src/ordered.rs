@@ -3,27 +3,58 @@
 //! A request is a duplicate in a batch if an ancestor holds its key with an expiry not before the
 //! batch's timestamp. That depends only on the chain, so all validators agree.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hasher, RandomState};
 
-use silverbrook_types::{Batch, MemberIndex, RequestId, RequestKey};
+use hashbrown::HashTable;
+use silverbrook_types::{Batch, RequestKey};
 
-/// Keys are evicted in groups that expire within this period.
-const EVICTION_PERIOD_MS: u64 = 1000;
+/// So many that one rehash or eviction neither doubles the memory of all keys nor delays a vote.
+const SHARD_COUNT: usize = 1024;
+/// The shards drop their expired keys in turn, one per this much ledger time.
+const EVICTION_INTERVAL_MS: u64 = 10;
 
-#[derive(Default)]
 pub struct OrderedRequests {
-    /// A table per member, so that one rehash neither doubles the memory of all keys nor delays a vote.
-    finalized: BTreeMap<MemberIndex, HashMap<RequestId, u64>>,
-    by_expiry_period: BTreeMap<u64, Vec<RequestKey>>,
+    /// By the hash of the key, so that one busy member fills them evenly.
+    finalized: Vec<HashTable<FinalizedRequest>>,
+    /// Has a secret key, because members choose the ids.
+    hash_state: RandomState,
+    /// The finalized timestamp of the last eviction.
+    evicted_at_ms: u64,
     /// Requests in the unfinalized chain.
     unfinalized: HashMap<RequestKey, u64>,
 }
 
+/// Packed, which saves 6 of 32 bytes.
+#[repr(Rust, packed(2))]
+struct FinalizedRequest {
+    key: RequestKey,
+    expiry_ms: u64,
+}
+
+impl Default for OrderedRequests {
+    fn default() -> Self {
+        let finalized = std::iter::repeat_with(HashTable::new).take(SHARD_COUNT).collect();
+        Self {
+            finalized,
+            hash_state: RandomState::new(),
+            evicted_at_ms: 0,
+            unfinalized: HashMap::new(),
+        }
+    }
+}
+
 impl OrderedRequests {
     pub fn contains(&self, key: RequestKey, timestamp_ms: u64) -> bool {
-        let get_finalized = || self.finalized.get(&key.member)?.get(&key.id);
-        let expiry_ms = self.unfinalized.get(&key).or_else(get_finalized);
-        expiry_ms.is_some_and(|&expiry_ms| expiry_ms >= timestamp_ms)
+        let get_finalized = || {
+            let hash = hash_key(&self.hash_state, key);
+            let shard = &self.finalized[select_shard(hash)];
+            shard.find(hash, |request| request.key == key).map(|request| request.expiry_ms)
+        };
+        let expiry_ms = self.unfinalized.get(&key).copied().or_else(get_finalized);
+        // Whether an earlier expiry is still stored depends on `hash_state`.
+        let min_expiry_ms = timestamp_ms.max(self.evicted_at_ms);
+        expiry_ms.is_some_and(|expiry_ms| expiry_ms >= min_expiry_ms)
     }
 
     pub fn is_unfinalized(&self, key: RequestKey) -> bool {
@@ -42,27 +73,39 @@ impl OrderedRequests {
         if self.unfinalized.get(&key) == Some(&expiry_ms) {
             self.unfinalized.remove(&key);
         }
-        let latest_ms = self.finalized.entry(key.member).or_default().entry(key.id).or_default();
-        *latest_ms = expiry_ms.max(*latest_ms);
-        self.by_expiry_period.entry(expiry_ms / EVICTION_PERIOD_MS).or_default().push(key);
+        let hash = hash_key(&self.hash_state, key);
+        let rehash = |request: &FinalizedRequest| hash_key(&self.hash_state, request.key);
+        self.finalized[select_shard(hash)]
+            .entry(hash, |request| request.key == key, rehash)
+            .and_modify(|request| request.expiry_ms = expiry_ms.max(request.expiry_ms))
+            .or_insert(FinalizedRequest { key, expiry_ms });
     }
 
-    /// Forgets requests that no batch after the finalized `timestamp_ms` can repeat.
+    /// Forgets, within about 10 s, the requests that no batch after the finalized `timestamp_ms` can repeat.
     pub fn evict(&mut self, timestamp_ms: u64) {
-        let retained = self.by_expiry_period.split_off(&(timestamp_ms / EVICTION_PERIOD_MS));
-        for key in std::mem::replace(&mut self.by_expiry_period, retained).into_values().flatten() {
-            // The member may have reused the key since, with a later expiry.
-            if let Some(expiries) = self.finalized.get_mut(&key.member)
-                && expiries.get(&key.id).is_some_and(|&expiry_ms| expiry_ms < timestamp_ms)
-            {
-                expiries.remove(&key.id);
-                // Otherwise each member's table would keep the size of its own largest burst.
-                if expiries.len() < expiries.capacity() / 4 {
-                    expiries.shrink_to(2 * expiries.len());
-                }
+        let ticks = self.evicted_at_ms / EVICTION_INTERVAL_MS..timestamp_ms / EVICTION_INTERVAL_MS;
+        for tick in ticks.take(SHARD_COUNT) {
+            let shard = &mut self.finalized[tick as usize % SHARD_COUNT];
+            shard.retain(|request| request.expiry_ms >= timestamp_ms);
+            // Otherwise the shard would keep the size of the largest burst.
+            if shard.len() < shard.capacity() / 4 {
+                shard.shrink_to(2 * shard.len(), |request| hash_key(&self.hash_state, request.key));
             }
         }
+        self.evicted_at_ms = timestamp_ms.max(self.evicted_at_ms);
     }
+}
+
+fn hash_key(hash_state: &RandomState, key: RequestKey) -> u64 {
+    let mut hasher = hash_state.build_hasher();
+    hasher.write(&key.id.0);
+    hasher.write_u16(key.member.0);
+    hasher.finish()
+}
+
+/// A table uses the lowest and the highest bits of `hash`.
+fn select_shard(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARD_COUNT
 }
 
 pub fn iterate_expiries(batch: &Batch) -> impl Iterator<Item = (RequestKey, u64)> {

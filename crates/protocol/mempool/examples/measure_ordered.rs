@@ -1,0 +1,31 @@
+//! Times the deduplication of 200 s of requests from 400 members, in 20 batches a second.
+//!
+//! Argument: the requests per batch. The peak memory of the process is that of the keys.
+
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use silverbrook_mempool::OrderedRequests;
+use silverbrook_types::{MemberIndex, RequestId, RequestKey};
+
+const EXPIRY_MS: u64 = 100_000;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let request_count = std::env::args().nth(1).map_or(Ok(400), |text| text.parse())?;
+    let (mut ordered, mut durations) = (OrderedRequests::default(), Vec::new());
+    let create_key = || RequestKey {
+        member: MemberIndex(rand::random_range(0..400)),
+        id: RequestId(rand::random()),
+    };
+    for timestamp_ms in (0..200_000).step_by(50) {
+        let keys: Vec<_> = std::iter::repeat_with(create_key).take(request_count).collect();
+        let start = Instant::now();
+        assert!(!keys.iter().any(|&key| ordered.contains(key, timestamp_ms)));
+        keys.iter().for_each(|&key| ordered.insert_finalized(key, timestamp_ms + EXPIRY_MS));
+        ordered.evict(timestamp_ms);
+        durations.push(start.elapsed());
+    }
+    let mean = durations.iter().sum::<Duration>() / durations.len() as u32;
+    println!("per batch: mean {mean:?}, maximum {:?}", durations.iter().max().unwrap_or(&mean));
+    Ok(())
+}
