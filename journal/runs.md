@@ -25,7 +25,8 @@ Rows without an id keep the keys of format version 2, so a request that was in f
 
 ## What the model of clerks found
 
-The test passed 150 seeds before it found any of the last four. 4,500 seeds, with 713,448 commands, now pass.
+The test passed 150 seeds before it found any of the last four. 4,500 seeds, with 713,448 commands, now pass. Besides its seven planted
+bugs, it caught each of six mutations of the crate: five within 3 seeds, and the reuse of a paid row's key only at seed 144.
 
 | Seed | Fault | Repair |
 | --- | --- | --- |
