@@ -39,6 +39,9 @@ one key space. Each of these answers came from local state.
 | 3df3f67 | One partition, and those of gateways | 3,016 violations: 2,505 of `FinalRefusal`, 510 of `TrueResult`, and a gateway that was ready after 10 s. Many follow from the shared key space |
 | This design | Every kind, 101 in all | None, in 65,247 keys, with 7,612 answers of 403, 3,873 of 409 and 2,587 of 404 |
 
+Seed 2 on 7 validators had no violation in 65,337 gateway keys, but 75,036 in `submit`: it refused new files because an unrelated reference
+looked rounded. ba3c416 changed that rule.
+
 Both gateways on one devnet of 3df3f67, alternately, at a load average of about 100. Medians of 15 calls, in ms, three runs each.
 The noise exceeds any difference in payments.
 
