@@ -13,6 +13,7 @@
 #![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
 mod deadlines;
+mod decaying_sum;
 mod fair_queue;
 mod forwarder;
 mod history;

@@ -130,3 +130,18 @@ fn r3_only_finality_ends_the_reports_and_a_large_request_gets_more_time() {
     assert_eq!(fixture.handle_event(1200, create_finalized_event(&batch)), Some(700));
     assert_eq!(fixture.poll_report(5000), None);
 }
+
+#[test]
+fn l4_backlog_counts_against_the_leader_unless_the_ledger_is_busy() {
+    for (other_count, expected_ms) in [(0, 1000), (30, 0)] {
+        let (mut fixture, timely) = (Fixture::new(1 << 20), create_request(0, 1, 10));
+        fixture.insert_request(0, create_request(0, 0, 10)).unwrap();
+        fixture.insert_request(5000, timely.clone()).unwrap();
+        let requests: Vec<_> =
+            (0..other_count).map(|id| create_request(1, id, 1000)).chain([timely]).collect();
+        assert_eq!(
+            fixture.handle_event(5000, create_finalized_event(&create_batch(1, 1, &requests))),
+            Some(expected_ms)
+        );
+    }
+}

@@ -194,13 +194,10 @@ impl ProverScheduler {
             }
             let chosen = self.choose_provers(&ranked, is_retry);
             for &index in &chosen {
-                let late_ms = self.provers.entry(index).or_default().assign(
-                    now,
-                    id,
-                    work_ms,
-                    limits.leader_timeout_ms,
-                );
-                self.attempts.entry(id).or_default().push((index, late_ms));
+                let late_ms = self.provers.entry(index).or_default().assign(now, id, work_ms);
+                // A slow or cold prover must leave time for another attempt.
+                let max_ms = now.monotonic_ms + limits.leader_timeout_ms * 2 / 5 + 4 * work_ms;
+                self.attempts.entry(id).or_default().push((index, late_ms.min(max_ms)));
             }
             assignments.push((chosen, id));
         }
@@ -344,11 +341,8 @@ impl Prover {
     }
 
     /// Returns the time at which the assignment is late.
-    fn assign(&mut self, now: Time, id: BatchId, work_ms: u64, leader_timeout_ms: u64) -> u64 {
-        let predicted_ms = self.predict_ms(now, work_ms);
-        // A slow prover must leave time for another attempt.
-        let allowed_ms = (LATE_FACTOR * predicted_ms + LATE_MARGIN_MS)
-            .min(predicted_ms + (leader_timeout_ms / 4 + 2 * work_ms) as f64);
+    fn assign(&mut self, now: Time, id: BatchId, work_ms: u64) -> u64 {
+        let allowed_ms = LATE_FACTOR * self.predict_ms(now, work_ms) + LATE_MARGIN_MS;
         let late_ms = now.monotonic_ms + allowed_ms as u64;
         self.assigned_ms = Some(now.monotonic_ms);
         self.assignment =
