@@ -50,3 +50,9 @@ p99 1,346 to 1,491 ms.
 - With `fdatasync` hung on three of seven, the others named those three as "disk blocked". No link or phase shows that fault.
 
 The health thread used 0.002 core with 400 members and two connected peers. Its cost with 399 connected peers was not measured.
+
+## The throughput chart
+
+A fixed 3 s window showed an even 200/s as 100 and 300 when batches were 1.5 s apart. Dividing by the time between the batches'
+timestamps was flat, but a screenshot showed 33,000/s at a true 4,500/s: five batches were proposed at once and proved slowly. The
+divisor is now the time between their finalizations.

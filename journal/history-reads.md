@@ -35,3 +35,16 @@ target of 1 s. The guess was 0.06 ms. Two ways to close the gap were not built: 
 triples the disk use, and byte offsets of requests in the index, with reads that bypass the frame's checksum.
 
 All figures are from `measure_lanes`, on one thread of a 32-core machine at a load average of 16 to 120.
+
+## A small member's feed
+
+On an idle machine, with 100 million transfers, this was the only read over its target: 10,072 entries took 1.91 to 2.01 s against
+1 s (`measure_history`, the successor of `measure_lanes`; three alternating runs).
+
+| Change | Time |
+| --- | --- |
+| Decode the batches of a page on 4 threads | 1.38 to 1.65 s. The guess that decoding was nearly all of the time was wrong |
+| Also end a full page at a checkpoint, so that its proof replays 1 batch instead of about 20 | Not timed on an idle machine |
+
+A decoder that skips other members' operations would save CPU instead of adding threads, but would be a second reader of the batch
+encoding. It was not built.

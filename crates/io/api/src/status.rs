@@ -51,7 +51,7 @@ pub struct NodeStatus {
     /// The terms in which this validator asked for another leader, by reason.
     #[serde(default)]
     pub complaints: BTreeMap<String, u64>,
-    /// Operations that this validator accepted and that are not yet ordered.
+    /// Operations that this validator knows of and that are not yet saved.
     pub pending_operations: u64,
     /// Timestamp of the last finalized batch, in Unix time.
     pub finalized_timestamp_ms: u64,

@@ -43,7 +43,7 @@ impl StatusMetrics {
         encode("can_vote", status.can_vote.into(), "1 if it counts towards the quorum")?;
         encode("quorum_margin", status.validators.quorum_margin, "Voters that may still stop")?;
         encode("stalled_seconds", status.stalled_ms as i64 / 1000, "Time that work has waited")?;
-        encode("pending_operations", status.pending_operations as i64, "Operations not ordered")?;
+        encode("pending_operations", status.pending_operations as i64, "Operations not saved")?;
         encode("term", status.term as i64, "Current leader term")?;
         encode("round", status.round as i64, "Current ordering round")?;
         encode("history_gap_heights", gap_count, "Finalized heights still to be fetched")?;
