@@ -7,6 +7,7 @@ use silverbrook_adversary::Participant;
 use silverbrook_replica::Message;
 use silverbrook_types::{ApprovedChange, Authority, ChangeProposal};
 
+use crate::Violation;
 use crate::machine::{Input, Machine};
 use crate::simulation::{ProcessEvent, Simulation};
 use crate::stand_ins::{create_committee, create_members, create_successors};
@@ -43,10 +44,13 @@ impl Simulation<'_> {
     }
 
     /// Call it when the replica has no outputs left.
-    pub fn follow_epochs(&mut self, index: usize) {
+    pub fn follow_epochs(&mut self, index: usize) -> Result<(), Violation> {
         let (machine, now_ms) = (&mut self.machines[index], self.now_ms);
         let now = machine.get_time(now_ms);
         if machine.process_mut().replica.is_sealed() {
+            if machine.process_mut().replica.has_later_record() {
+                return self.rebuild_process(index, Vec::new());
+            }
             machine.load_epoch(self.scenario.seed);
             let (context, attack) = (machine.context.clone(), machine.attack.clone());
             let process = machine.process_mut();
@@ -63,7 +67,8 @@ impl Simulation<'_> {
                 self.rng.random(),
             );
             process.later_epoch_seen_ms = None;
-            return self.wake_at(index, now_ms);
+            self.wake_at(index, now_ms);
+            return Ok(());
         }
         let process = machine.process_mut();
         let delay_ms = process.later_epoch_seen_ms.map_or(0, |seen_ms| now_ms - seen_ms);
@@ -80,5 +85,6 @@ impl Simulation<'_> {
                 Message::FinalityCertificate(certificate),
             );
         }
+        Ok(())
     }
 }

@@ -20,6 +20,12 @@ impl Replica {
             && self.outbox.synced_height() == self.shared.finality.tip().height
     }
 
+    /// Whether the history had lost a seal at the start, so that the stored votes are of a later epoch.
+    /// The next replica must then come from storage, which has them.
+    pub fn has_later_record(&self) -> bool {
+        self.has_later_record
+    }
+
     /// Takes a client's change, which the caller has checked against the members of this epoch. A
     /// change that the seal omits is dropped with the epoch.
     pub fn handle_change(&mut self, now: Time, change: Arc<ApprovedChange>) {

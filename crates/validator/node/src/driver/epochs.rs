@@ -156,7 +156,7 @@ impl Driver<'_> {
             return Ok(None);
         };
         let last_certificate = FinalityCertificate::genesis(&next.committee).into_inner();
-        if self.replica.is_sealed() {
+        if self.replica.is_sealed() && !self.replica.has_later_record() {
             tracing::info!(epoch = %next.epoch(), height = %last_certificate.statement.height, "new epoch");
             let has_key = handles.factory.identity.has_key_in(&next);
             return has_key
@@ -166,7 +166,7 @@ impl Driver<'_> {
         }
         let finalized_height = handles.finalized_head.borrow().height;
         if finalized_height >= last_certificate.statement.height {
-            // A restart has ended the epoch.
+            // A restart has ended the epoch, or storage has votes of a later one.
             return rebuild_replica(handles, self.workers).map(Some);
         }
         match self.seal_known_since {
