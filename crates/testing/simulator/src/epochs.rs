@@ -8,13 +8,15 @@ use silverbrook_replica::Message;
 use silverbrook_types::{ApprovedChange, Authority, ChangeProposal};
 
 use crate::Violation;
+use crate::driver::STATE_SYNC_MS;
 use crate::machine::{Input, Machine};
 use crate::simulation::{ProcessEvent, Simulation};
 use crate::stand_ins::{create_committee, create_members, create_successors};
 
-/// After a message of a later epoch, a node has the seal's certificate, and then starts a state sync.
+/// This long after a message of a later epoch, a node has fetched the seal's certificate.
 const CERTIFICATE_DELAY_MS: u64 = 200;
-const STATE_SYNC_DELAY_MS: u64 = 1500;
+/// Its replica gets this long to reach the last seal by itself, before a state sync starts.
+const SEAL_CATCH_UP_TIMEOUT_MS: u64 = 1000;
 
 impl Machine {
     /// Sets the context to that of the epoch after the disk's last height.
@@ -72,7 +74,8 @@ impl Simulation<'_> {
         }
         let process = machine.process_mut();
         let delay_ms = process.later_epoch_seen_ms.map_or(0, |seen_ms| now_ms - seen_ms);
-        if delay_ms >= STATE_SYNC_DELAY_MS {
+        let is_last_seal = process.latest_epoch <= process.replica.epoch().next();
+        if delay_ms >= STATE_SYNC_MS + if is_last_seal { SEAL_CATCH_UP_TIMEOUT_MS } else { 0 } {
             process.later_epoch_seen_ms = None;
             self.schedule_for_process(index, 0, ProcessEvent::StateSync);
         } else if delay_ms >= CERTIFICATE_DELAY_MS

@@ -54,6 +54,8 @@ pub struct Process {
     pub paused_until_ms: u64,
     /// When the first message of an epoch after that of `replica` arrived.
     pub later_epoch_seen_ms: Option<u64>,
+    /// The latest epoch of any message.
+    pub latest_epoch: Epoch,
     /// The time of the earliest scheduled `Event::Wake`.
     pub wake_ms: u64,
     /// The ordering lane and the history lane of storage, which sync independently.
@@ -128,6 +130,7 @@ impl Process {
             inputs: VecDeque::new(),
             paused_until_ms: 0,
             later_epoch_seen_ms: None,
+            latest_epoch: Epoch(0),
             wake_ms: u64::MAX,
             lanes: Default::default(),
             prover: Prover::default(),

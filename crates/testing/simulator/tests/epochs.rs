@@ -34,6 +34,7 @@ fn promises_hold_through_seals_with_crashes_partitions_and_lost_disks() {
 fn promises_hold_when_a_disk_returns_to_an_earlier_epoch() {
     run_with_seals(Profile::Disks.generate_scenario(43, 4), 2691);
     run_with_seals(Profile::Damage.generate_scenario(23, 7), 1951);
+    run_with_seals(Profile::Disks.generate_scenario(200, 7), 1174);
     run_profile(Profile::Damage);
 }
 

@@ -112,6 +112,8 @@ impl Replica {
             .start_epoch(committee.size(), |member| members.has_same_key(previous_members, member));
         next.outbox.continue_from(&self.outbox);
         next.boot_height = self.boot_height;
+        // The first leader owes a batch, so that an absent one is replaced at once.
+        next.heartbeat.handle_request(now, true);
         next.complaint_counts = std::mem::take(&mut self.complaint_counts);
 
         let is_continuing =

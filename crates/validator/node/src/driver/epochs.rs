@@ -19,7 +19,7 @@ use crate::driver_handle::{DriverChannels, Input};
 use crate::epochs::list_retired_validators;
 use crate::finalized::{FinalizedEvent, get_finalized_head};
 
-/// The replica gets this long to reach a known seal by itself, before state sync takes over.
+/// The replica gets this long to reach the last seal by itself, before state sync takes over.
 const SEAL_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const WAIT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -178,7 +178,10 @@ impl Driver<'_> {
                     Message::FinalityCertificate(last_certificate),
                 );
             }
-            Some(since) if since.elapsed() >= SEAL_CATCH_UP_TIMEOUT => {
+            Some(since)
+                if since.elapsed() >= SEAL_CATCH_UP_TIMEOUT
+                    || self.chain.latest_epoch() > next.epoch() =>
+            {
                 self.workers.state_sync.request_sync()
             }
             Some(_) => {}
