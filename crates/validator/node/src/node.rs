@@ -60,6 +60,7 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
     let mut hangup = hangup.map_err(describe_error)?;
     let mut node = Node::start(config)?;
     crate::memory::configure_allocator();
+    warn_about_slow_start();
     // With a handler, a write past the file size limit returns an error that names the file.
     let file_size = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
     let handle_signal = |kind| runtime.block_on(async { signal(kind) }).map_err(describe_error);
@@ -231,6 +232,17 @@ fn fit_descriptor_limit(config: &mut NodeConfig) -> Result<(), NodeError> {
     let count = count.map_err(|error| NodeError::Config(error.to_string()))?;
     *limit = NonZeroU32::new(count as u32).expect("a count of 0 is an error");
     Ok(())
+}
+
+/// A link is idle between its bursts of shards, and no socket option keeps its congestion window.
+fn warn_about_slow_start() {
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_slow_start_after_idle");
+    if setting.is_ok_and(|value| value.trim() != "0") {
+        tracing::warn!(
+            "net.ipv4.tcp_slow_start_after_idle is not 0, which adds round trips to every batch; \
+             set it to 0 with sysctl"
+        );
+    }
 }
 
 fn bind_listener(
