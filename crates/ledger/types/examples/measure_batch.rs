@@ -38,8 +38,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let owners: AccountOwners =
         (0..ACCOUNT_COUNT).map(|index| MemberIndex(index as u16 % MEMBER_COUNT)).collect();
     let header = FinalityHeader::genesis(members.ledger());
-    let chain_batch = ChainBatch::new(header.get_batch_ref(), 0, batch.clone());
+    let chain_batch = ChainBatch::with_round(header.get_batch_ref(), Round(1), 0, batch.clone());
     let (encoding, mut table) = (encode(&chain_batch), LaneTable::default());
+    println!("size: {} bytes", encoding.len());
     measure_step("check", || batch.check(&members, 0).is_ok());
     measure_step("receipts", || ReceiptTree::new(genesis_root, &batch, &outcomes).is_some());
     measure_step("lanes", || table.apply_batch(&header, &batch, &outcomes, &owners).is_ok());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::compact::ExtensionFormat;
 use crate::digest::define_bytes;
 use crate::limits::{MAX_HEIGHT, MAX_ROUND};
 use crate::{
@@ -42,6 +43,7 @@ pub struct ChainBatch {
     /// Unix time. Strictly greater than the parent's.
     pub timestamp_ms: u64,
     pub batch_digest: Digest,
+    pub operation_count: usize,
     pub batch: Arc<Batch>,
     /// The block from which the other fields derive, if release 1 ordered this batch.
     pub(crate) version_1_block: Option<Box<Signed<version_1::Block>>>,
@@ -83,7 +85,17 @@ impl ChainBatch {
             _ => Digest::compute("chain batch", &(parent, timestamp_ms, batch_digest, round)),
         };
         let (id, parent) = (BatchId(digest.0), parent.id);
-        Self { id, height, parent, round, timestamp_ms, batch_digest, batch, version_1_block: None }
+        Self {
+            id,
+            height,
+            parent,
+            round,
+            timestamp_ms,
+            batch_digest,
+            operation_count: batch.count_operations(),
+            batch,
+            version_1_block: None,
+        }
     }
 
     pub fn get_ref(&self) -> BatchRef {
@@ -128,7 +140,7 @@ impl BorshSerialize for ChainBatch {
         let parent = BatchRef { height: self.height.previous(), id: self.parent };
         match &self.version_1_block {
             None => {
-                let requests = encode_requests(&self.batch, self.timestamp_ms);
+                let requests = encode_requests(&self.batch, self.round, self.timestamp_ms);
                 match self.round {
                     Round(0) => ENCODING_MARKER.serialize(writer)?,
                     round => (ROUND_MARKER, round).serialize(writer)?,
@@ -157,7 +169,7 @@ impl BorshDeserialize for ChainBatch {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let batch = compact::decode_batch(&mut &requests[..], timestamp_ms).map(|(batch, _)| batch);
-        let batch = batch.filter(|batch| encode_requests(batch, timestamp_ms) == requests);
+        let batch = batch.filter(|batch| encode_requests(batch, round, timestamp_ms) == requests);
         let message = "the requests of a batch are not in their canonical encoding";
         let batch = batch.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))?;
         Ok(Self::with_round(parent, round, timestamp_ms, Arc::new(batch)))
@@ -175,8 +187,9 @@ fn read_round(reader: &mut impl Read) -> io::Result<Round> {
     }
 }
 
-fn encode_requests(batch: &Batch, timestamp_ms: u64) -> Vec<u8> {
+fn encode_requests(batch: &Batch, round: Round, timestamp_ms: u64) -> Vec<u8> {
     let mut output = Vec::new();
-    compact::encode_batch(&mut output, batch, timestamp_ms, &[]);
+    let format = if round == Round(0) { ExtensionFormat::Borsh } else { ExtensionFormat::Compact };
+    compact::encode_batch(&mut output, batch, timestamp_ms, &[], format);
     output
 }

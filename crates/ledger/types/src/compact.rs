@@ -7,18 +7,43 @@ use borsh::BorshDeserialize;
 use integer_encoding::VarInt;
 
 use crate::batch::SEAL_MARKER;
-use crate::limits::MAX_BATCH_OPERATIONS;
+use crate::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS};
 use crate::{
-    AccountId, Amount, Batch, EXTENSION_MARKER, MemberIndex, Operation, Outcome, Request,
-    RequestKey, SignedRequest, Transfer, append_encoding,
+    AccountId, Amount, Batch, CallHeader, EXTENSION_MARKER, Height, MemberIndex, Operation,
+    Outcome, Request, RequestExtension, RequestKey, SignedRequest, Transfer, append_encoding,
+    deserialize_references,
 };
 
 /// Flags in an operation's tag. Its other bits hold the code of the outcome.
 const LINKED: u8 = 8;
 const OPEN_ACCOUNT: u8 = 16;
+/// Set in the member index, instead of `EXTENSION_MARKER`, if the extension is compact too.
+const COMPACT_EXTENSION_MARKER: u32 = 1 << 16;
+const BORSH_EXTENSION_MARKER: u32 = EXTENSION_MARKER as u32;
+/// Flags in a call's tag. Its higher bits hold the operation count.
+const HAS_KEY: u32 = 1;
+const HAS_ANNOTATION: u32 = 2;
+const CALL_FLAG_BITS: u32 = 2;
+/// No valid batch has more, because a call counts for at least 7 bytes of extension.
+const MAX_BATCH_CALLS: usize = MAX_BATCH_EXTENSION_BYTES / 7;
+
+/// How a batch's request extensions are written. The decoder accepts both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExtensionFormat {
+    /// As in format 2: 7 bytes for a call without a key.
+    Borsh,
+    /// 1 byte for such a call.
+    Compact,
+}
 
 /// Appends `batch` to `output`. An operation beyond the end of `outcomes` gets `Outcome::Applied`.
-pub fn encode_batch(output: &mut Vec<u8>, batch: &Batch, timestamp_ms: u64, outcomes: &[Outcome]) {
+pub fn encode_batch(
+    output: &mut Vec<u8>,
+    batch: &Batch,
+    timestamp_ms: u64,
+    outcomes: &[Outcome],
+    format: ExtensionFormat,
+) {
     let mut outcomes = outcomes.iter().copied();
     if let Some(seal) = &batch.seal {
         put_varint(output, SEAL_MARKER);
@@ -27,8 +52,12 @@ pub fn encode_batch(output: &mut Vec<u8>, batch: &Batch, timestamp_ms: u64, outc
     put_varint(output, batch.requests.len());
     for SignedRequest { request, signature } in &batch.requests {
         append_encoding(output, &(request.key.id, signature));
-        let marker = if request.extension.is_some() { EXTENSION_MARKER } else { 0 };
-        put_varint(output, request.key.member.0 | marker);
+        let marker = match (&request.extension, format) {
+            (None, _) => 0,
+            (Some(_), ExtensionFormat::Borsh) => BORSH_EXTENSION_MARKER,
+            (Some(_), ExtensionFormat::Compact) => COMPACT_EXTENSION_MARKER,
+        };
+        put_varint(output, u32::from(request.key.member.0) | marker);
         put_varint(output, request.expiry_ms.wrapping_sub(timestamp_ms));
         put_varint(output, request.operations.len());
         let mut reference = 0;
@@ -40,7 +69,10 @@ pub fn encode_batch(output: &mut Vec<u8>, batch: &Batch, timestamp_ms: u64, outc
                 &mut reference,
             );
         }
-        request.extension.iter().for_each(|extension| append_encoding(output, extension));
+        request.extension.iter().for_each(|extension| match format {
+            ExtensionFormat::Borsh => append_encoding(output, extension),
+            ExtensionFormat::Compact => encode_extension(output, extension),
+        });
     }
 }
 
@@ -50,10 +82,11 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
     let seal = take_optional(input, prefix == SEAL_MARKER).ok()?;
     let request_count = if seal.is_some() { take_varint(input)? } else { prefix };
     let (mut requests, mut outcomes) = (Vec::new(), Vec::new());
+    let mut remaining_call_count = MAX_BATCH_CALLS;
     for _ in 0..request_count {
         let (id, signature) = BorshDeserialize::deserialize(input).ok()?;
-        let member: u16 = take_varint(input)?;
-        let key = RequestKey { member: MemberIndex(member & !EXTENSION_MARKER), id };
+        let member: u32 = take_varint(input)?;
+        let key = RequestKey { member: MemberIndex(member as u16 & !EXTENSION_MARKER), id };
         let expiry_ms = timestamp_ms.wrapping_add(take_varint(input)?);
         let operation_count: usize = take_varint(input)?;
         // An operation can take 1 byte here and takes 40 in memory, and `input` may be a peer's.
@@ -67,7 +100,14 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
             operations.push(operation);
             outcomes.push(outcome);
         }
-        let extension = take_optional(input, member & EXTENSION_MARKER != 0).ok()?;
+        let extension = match member - u32::from(key.member.0) {
+            0 => None,
+            BORSH_EXTENSION_MARKER => Some(Box::deserialize(input).ok()?),
+            COMPACT_EXTENSION_MARKER => {
+                Some(Box::new(decode_extension(input, &mut remaining_call_count)?))
+            }
+            _ => return None,
+        };
         let request = Request { key, expiry_ms, operations, extension };
         requests.push(SignedRequest { request, signature });
     }
@@ -78,7 +118,10 @@ pub fn decode_batch(input: &mut &[u8], timestamp_ms: u64) -> Option<(Batch, Vec<
 fn put_varint(output: &mut Vec<u8>, value: impl VarInt) {
     let mut buffer = [0; 10];
     let length = value.encode_var(&mut buffer);
-    output.extend_from_slice(&buffer[..length]);
+    // A copy of constant length needs no call.
+    let end = output.len() + length;
+    output.extend_from_slice(&buffer);
+    output.truncate(end);
 }
 
 pub fn take_varint<T: VarInt>(input: &mut &[u8]) -> Option<T> {
@@ -92,6 +135,47 @@ pub fn take_optional<T: BorshDeserialize>(
     is_present: bool,
 ) -> io::Result<Option<T>> {
     is_present.then(|| T::deserialize(input)).transpose()
+}
+
+fn encode_extension(output: &mut Vec<u8>, extension: &RequestExtension) {
+    let RequestExtension { lane, checked_height, salt, calls, references } = extension;
+    append_encoding(output, &(lane, salt));
+    put_varint(output, checked_height.0);
+    put_varint(output, calls.len() << 1 | usize::from(!references.is_empty()));
+    for CallHeader { operation_count, key, annotation } in calls {
+        let annotation = (!annotation.is_empty()).then_some(annotation);
+        let flags = key.map_or(0, |_| HAS_KEY) | annotation.map_or(0, |_| HAS_ANNOTATION);
+        put_varint(output, u32::from(*operation_count) << CALL_FLAG_BITS | flags);
+        key.iter().for_each(|key| append_encoding(output, key));
+        annotation.iter().for_each(|annotation| append_encoding(output, annotation));
+    }
+    if !references.is_empty() {
+        append_encoding(output, references);
+    }
+}
+
+/// A call can take 1 byte here and takes 48 in memory, so it counts against `remaining_call_count`.
+fn decode_extension(
+    input: &mut &[u8],
+    remaining_call_count: &mut usize,
+) -> Option<RequestExtension> {
+    let (lane, salt) = BorshDeserialize::deserialize(input).ok()?;
+    let checked_height = Height(take_varint(input)?);
+    let prefix: usize = take_varint(input)?;
+    let call_count = Some(prefix >> 1).filter(|&count| count <= MAX_REQUEST_CALLS)?;
+    *remaining_call_count = remaining_call_count.checked_sub(call_count)?;
+    let mut calls = Vec::with_capacity(call_count);
+    for _ in 0..call_count {
+        let tag: u32 = take_varint(input)?;
+        calls.push(CallHeader {
+            operation_count: (tag >> CALL_FLAG_BITS).try_into().ok()?,
+            key: take_optional(input, tag & HAS_KEY != 0).ok()?,
+            annotation: take_optional(input, tag & HAS_ANNOTATION != 0).ok()?.unwrap_or_default(),
+        });
+    }
+    let references =
+        if prefix & 1 == 0 { Vec::new() } else { deserialize_references(input).ok()? };
+    Some(RequestExtension { lane, checked_height, salt, calls, references })
 }
 
 /// References are often consecutive, so each is stored as its difference from `reference`, the
@@ -151,4 +235,61 @@ fn decode_operation(input: &mut &[u8], reference: &mut u64) -> Option<(Operation
     *reference = reference.wrapping_add_signed(take_varint(input)?);
     let transfer = Transfer { from, to, amount, reference: *reference, linked: tag & LINKED != 0 };
     Some((Operation::Transfer(transfer), outcome))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Call, KeyDigest, Lane, RequestId, Salt};
+
+    fn create_batch(calls: Vec<Call>, request_count: usize) -> Batch {
+        let key = RequestKey { member: MemberIndex(1023), id: RequestId([1; 16]) };
+        let request =
+            Request::from_calls(key, 9, Lane::Rows, Height(u64::MAX), Salt([2; 16]), calls);
+        Batch::new(vec![SignedRequest { request, signature: Default::default() }; request_count])
+    }
+
+    fn encode_as(batch: &Batch, format: ExtensionFormat) -> Vec<u8> {
+        let mut output = Vec::new();
+        encode_batch(&mut output, batch, 0, &[], format);
+        output
+    }
+
+    #[test]
+    fn extensions_round_trip_in_both_formats_and_no_prefix_decodes() {
+        let create_call = |index: usize| {
+            let mut call = Call {
+                key: (index & 1 != 0).then_some(KeyDigest([3; 16])),
+                operations: vec![Operation::OpenAccount; 10 * index],
+                annotation: vec![4; index & 2],
+                ..Call::default()
+            };
+            if index & 4 != 0 {
+                call.push_transfer(Transfer::default(), "INV-1".parse().unwrap());
+            }
+            call
+        };
+        for call_count in 0..=8 {
+            let batch = create_batch((0..call_count).map(create_call).collect(), 2);
+            for format in [ExtensionFormat::Borsh, ExtensionFormat::Compact] {
+                let bytes = encode_as(&batch, format);
+                assert_eq!(decode_batch(&mut &bytes[..], 0).unwrap().0, batch);
+                assert!((0..bytes.len()).all(|end| decode_batch(&mut &bytes[..end], 0).is_none()));
+            }
+        }
+    }
+
+    #[test]
+    fn calls_over_the_request_or_batch_limit_do_not_decode() {
+        let max_request_count = MAX_BATCH_CALLS / MAX_REQUEST_CALLS;
+        for (call_count, request_count, is_valid) in [
+            (MAX_REQUEST_CALLS, max_request_count, true),
+            (MAX_REQUEST_CALLS, max_request_count + 1, false),
+            (MAX_REQUEST_CALLS + 1, 1, false),
+        ] {
+            let batch = create_batch(vec![Call::default(); call_count], request_count);
+            let bytes = encode_as(&batch, ExtensionFormat::Compact);
+            assert_eq!(decode_batch(&mut &bytes[..], 0).is_some(), is_valid);
+        }
+    }
 }

@@ -42,6 +42,7 @@ pub(crate) fn read_stored_block(reader: &mut impl Read) -> Result<ChainBatch> {
         return Err(Error::new(ErrorKind::InvalidData, "the batch does not match its block"));
     }
     Ok(ChainBatch {
+        operation_count: batch.as_deref().map_or(0, Batch::count_operations),
         id: BatchId(Digest::compute("block", block).0),
         height: block.height,
         parent: block.parent.tip,

@@ -383,7 +383,7 @@ impl BatchStore {
         let min_count = MAX_DETACHED_OPERATIONS / MAX_UNFINALIZED_BATCHES as usize;
         let mut total_count = 0;
         for batch in by_arrival.values().rev() {
-            total_count += batch.batch.count_operations().max(min_count);
+            total_count += batch.operation_count.max(min_count);
             if total_count > MAX_DETACHED_OPERATIONS {
                 self.detached.remove(&batch.id);
             }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use silverbrook_types::compact::{self, take_optional};
+use silverbrook_types::compact::{self, ExtensionFormat, take_optional};
 use silverbrook_types::{FinalityCertificate, FinalizedBatch, append_encoding, encode};
 
 /// Returns `None` unless `finalized` has one outcome per operation.
 pub(crate) fn encode_batch(finalized: &FinalizedBatch) -> Option<Vec<u8>> {
     let FinalizedBatch { certificate, batch, outcomes, checkpoint, history } = finalized;
     let mut output = encode(certificate);
-    compact::encode_batch(&mut output, batch, certificate.statement.timestamp_ms, outcomes);
+    let timestamp_ms = certificate.statement.timestamp_ms;
+    compact::encode_batch(&mut output, batch, timestamp_ms, outcomes, ExtensionFormat::Compact);
     checkpoint.iter().for_each(|checkpoint| append_encoding(&mut output, checkpoint));
     history.iter().for_each(|entry| append_encoding(&mut output, entry));
     (outcomes.len() == batch.count_operations()).then_some(output)

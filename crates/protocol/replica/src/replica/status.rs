@@ -125,7 +125,7 @@ impl Replica {
 
     fn count_pending_operations(&self) -> usize {
         let chain = self.shared.batches.iterate_branch(self.shared.batches.get_tip().id);
-        let ordered_count: usize = chain.map(|batch| batch.batch.count_operations()).sum();
+        let ordered_count: usize = chain.map(|batch| batch.operation_count).sum();
         self.forwarder.count_operations().max(ordered_count + self.queue.count_operations())
     }
 }
