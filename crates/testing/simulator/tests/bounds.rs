@@ -66,7 +66,7 @@ fn summarize_ratios(runs: &[Run], measure: fn(&Report) -> u64) -> (f64, f64) {
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
+#[ignore = "known failure: 11 kinds exceed the delay bound; the p99 ratio reaches 7.7"]
 fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p99() {
     let mut failures = Vec::new();
     for (kind, mut runs) in run_kinds(4, 64) {
@@ -109,7 +109,6 @@ fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p9
 }
 
 #[test]
-#[ignore = "known failure: exceeds its bound"]
 fn five_faulty_of_sixteen_at_most_double_the_memory_and_the_bandwidth() {
     for (kind, runs) in run_kinds(1, DIRECT_PROOF_BYTES) {
         let (_, memory) = summarize_ratios(&runs, |report| report.max_replica_bytes);

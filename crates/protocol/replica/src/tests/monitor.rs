@@ -180,3 +180,11 @@ fn l3_leader_is_not_blamed_while_no_peer_answers_promptly() {
     );
     assert_eq!(fixture.wait_for_complaint(|_| {}), Some((510, Silent)));
 }
+
+#[test]
+fn l3_each_proposal_has_its_own_deadline() {
+    let mut fixture = Fixture::create_idle();
+    fixture.observation.has_proposal = true;
+    assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), None);
+    assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((1010, FinalityTimeout)));
+}
