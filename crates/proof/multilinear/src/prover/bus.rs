@@ -119,8 +119,11 @@ impl Summand for Layer<'_> {
         self.expand_folded([&low, &self.create_row(self.get_children(2 * pair + 1))])
     }
 
-    fn create_folder(&self, point: Challenge) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let point = Multiplier::new(point);
+    fn create_folder(
+        &self,
+        point: &[Challenge],
+    ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
+        let point = Multiplier::new(point[0]);
         move |pair, cells| {
             let (low, high) = (self.get_children(2 * pair), self.get_children(2 * pair + 1));
             let row: [_; 4] =

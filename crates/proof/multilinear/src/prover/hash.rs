@@ -12,9 +12,13 @@ use silverbrook_stark::hash::{DIGEST_LENGTH, WIDTH};
 use silverbrook_stark::{Challenge, PackedVal, Val};
 
 use super::matrix::Matrix;
-use super::sumcheck::{Coefficients, Summand, SummandShape, prove_sumcheck};
+use super::sumcheck::{
+    BASE_STREAMED_VARIABLE_COUNT, Coefficients, Summand, SummandShape, prove_sumcheck,
+    push_combined_row,
+};
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
 use super::writer::ProofWriter;
+use crate::point::tabulate_equality;
 use crate::poseidon2::{
     FINAL_CONSTANTS, INITIAL_CONSTANTS, LinearLayers, PARTIAL_CONSTANTS, SBOX_DEGREE,
     list_state_weights, transpose_external_layer, transpose_internal_layer,
@@ -229,12 +233,9 @@ fn complete_cube<T: Vector>([linear, quadratic, cubic]: [T; SBOX_DEGREE]) -> [T;
     [linear + linear + linear, quadratic + quadratic + quadratic, cubic]
 }
 
-/// The weights that take two inputs to their interpolation at `point`, times `root`.
-fn list_fold_weights(root: Challenge, point: Challenge) -> [Multiplier; 2] {
-    [root - root * point, root * point].map(Multiplier::new)
-}
-
 impl Summand for FullRound<'_> {
+    const STREAMED_VARIABLE_COUNT: usize = BASE_STREAMED_VARIABLE_COUNT;
+
     fn get_shape(&self) -> SummandShape {
         let input_length = self.inputs.get_length();
         SummandShape {
@@ -254,14 +255,15 @@ impl Summand for FullRound<'_> {
         }))
     }
 
-    fn create_folder(&self, point: Challenge) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let weights = self.roots.map(|root| list_fold_weights(root, point));
-        move |pair, cells| {
-            let [low, high] = self.inputs.get_pair(pair);
-            cells.extend(
-                (0..WIDTH).map(|i| BaseVector::combine_few(&[low[i], high[i]], &weights[i])),
-            );
-        }
+    fn create_folder(
+        &self,
+        point: &[Challenge],
+    ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
+        let equality = tabulate_equality(point);
+        let weights = self.roots.map(|root| {
+            equality.iter().map(|&weight| Multiplier::new(root * weight)).collect::<Vec<_>>()
+        });
+        move |index, cells| push_combined_row(self.inputs, index, |column| &weights[column], cells)
     }
 
     fn expand_folded(&self, [low, high]: [&[ExtensionVector]; 2]) -> Coefficients {
@@ -289,8 +291,12 @@ impl Summand for PartialRound<'_> {
         sums
     }
 
-    fn create_folder(&self, point: Challenge) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let (weights, point) = (list_fold_weights(self.root, point), Multiplier::new(point));
+    fn create_folder(
+        &self,
+        point: &[Challenge],
+    ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
+        let weights = [self.root - self.root * point[0], self.root * point[0]].map(Multiplier::new);
+        let point = Multiplier::new(point[0]);
         move |pair, cells| {
             let [low, high] = self.rows.get_pair(pair).map(|row| &row[0]);
             cells.push(BaseVector::combine_few(&[low.input, high.input], &weights));

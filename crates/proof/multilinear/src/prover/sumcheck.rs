@@ -9,24 +9,35 @@ use silverbrook_stark::Challenge;
 
 use super::matrix::{Matrix, halve_length, run_tasks};
 use super::product::{ProductTable, list_equality_factors};
-use super::vector::{ExtensionVector, Multiplier, Vector};
+use super::vector::{BaseVector, ExtensionVector, Multiplier, Vector};
 use super::writer::ProofWriter;
 use crate::element::sum_elements;
 use crate::point::{GROUP_VARIABLE_COUNT, tabulate_equality};
 use crate::table::MAX_DEGREE;
+
+/// [`Summand::STREAMED_VARIABLE_COUNT`] for inputs in the base field.
+pub const BASE_STREAMED_VARIABLE_COUNT: usize = 3;
 
 /// The coefficients of `X`, `X^2` and `X^3`.
 pub type Coefficients = [ExtensionVector; MAX_DEGREE];
 
 /// A polynomial in the columns of an input matrix, which may have any form.
 pub trait Summand: Sync {
+    /// The variables that are bound before folded rows are first stored. An extension element has five
+    /// times the bytes of a base element, so for a few rounds it is cheaper to read base inputs again.
+    const STREAMED_VARIABLE_COUNT: usize = 1;
+
     fn get_shape(&self) -> SummandShape;
 
     /// Expands the polynomial along the line through input rows `2 * pair` and `2 * pair + 1`.
     fn expand_input(&self, pair: usize) -> Coefficients;
 
-    /// Returns the function that appends the row at `point` on the line through a pair of input rows.
-    fn create_folder(&self, point: Challenge) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync;
+    /// Returns the function that appends one row of the input, with its lowest variables bound to `point`.
+    /// `point` has 1 to [`Self::STREAMED_VARIABLE_COUNT`] coordinates.
+    fn create_folder(
+        &self,
+        point: &[Challenge],
+    ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync;
 
     /// Expands the polynomial along the line through two folded rows.
     fn expand_folded(&self, rows: [&[ExtensionVector]; 2]) -> Coefficients;
@@ -42,9 +53,9 @@ pub struct SummandShape {
 }
 
 /// Replaces `point` by the challenges, and returns the folded row at them.
-pub fn prove_sumcheck(
+pub fn prove_sumcheck<S: Summand>(
     writer: &mut ProofWriter,
-    summand: &impl Summand,
+    summand: &S,
     point: &mut [Challenge],
 ) -> Vec<Challenge> {
     let SummandShape { degree, input_length, row_nanoseconds, .. } = summand.get_shape();
@@ -64,10 +75,25 @@ pub fn prove_sumcheck(
         sum_pairs(degree, pairs, &weights, |pair| summand.expand_input(pair))
     });
     group_point[0] = send_round(&sums, lane_weights);
-    let length = halve_length(input_length, 1 << (group_point.len() - 1));
-    let (mut rows, mut sums) =
-        fold_and_expand(summand, length, &mut weights, summand.create_folder(group_point[0]));
-    for round in 1..group_point.len() {
+    let streamed_count = S::STREAMED_VARIABLE_COUNT.min(group_point.len());
+    let mut length = halve_length(input_length, 1 << (group_point.len() - 1));
+    for round in 1..streamed_count {
+        let sums = expand_streamed(
+            summand,
+            length,
+            &mut weights,
+            summand.create_folder(&group_point[..round]),
+        );
+        group_point[round] = send_round(&sums, lane_weights);
+        length = halve_length(length, 1 << (group_point.len() - 1 - round));
+    }
+    let (mut rows, mut sums) = fold_and_expand(
+        summand,
+        length,
+        &mut weights,
+        summand.create_folder(&group_point[..streamed_count]),
+    );
+    for round in streamed_count..group_point.len() {
         group_point[round] = send_round(&sums, lane_weights);
         let length = halve_length(rows.get_length(), 1 << (group_point.len() - 1 - round));
         let point = Multiplier::new(group_point[round]);
@@ -89,13 +115,49 @@ pub fn prove_sumcheck(
     row.iter().map(|cell| cell.get_lane(0)).collect()
 }
 
+/// Appends the combination of the `index`th run of rows of `inputs`. Each column has one weight per row.
 #[inline(always)]
-pub fn push_folded_row<T: Vector>(
+pub fn push_combined_row<'a>(
+    inputs: &Matrix<BaseVector>,
+    index: usize,
+    get_weights: impl Fn(usize) -> &'a [Multiplier],
+    cells: &mut Vec<ExtensionVector>,
+) {
+    let row_count = get_weights(0).len();
+    let rows: [_; 1 << BASE_STREAMED_VARIABLE_COUNT] =
+        std::array::from_fn(|row| inputs.get_row(index * row_count + row.min(row_count - 1)));
+    cells.extend((0..rows[0].len()).map(|column| match get_weights(column).as_array() {
+        Some(weights) => BaseVector::combine_few(&[rows[0][column], rows[1][column]], weights),
+        None => Vector::combine(get_weights(column), |row| rows[row][column]),
+    }));
+}
+
+#[inline(always)]
+fn push_folded_row<T: Vector>(
     [low, high]: [&[T]; 2],
     point: &Multiplier,
     cells: &mut Vec<ExtensionVector>,
 ) {
     cells.extend(low.iter().zip(high).map(|(&low, &high)| low.interpolate(high, point)));
+}
+
+/// [`fold_and_expand`] without keeping the rows.
+fn expand_streamed(
+    summand: &impl Summand,
+    length: usize,
+    weights: &mut ProductTable,
+    push_row: impl Fn(usize, &mut Vec<ExtensionVector>) + Sync,
+) -> Vec<Coefficients> {
+    let SummandShape { degree, folded_width, row_nanoseconds, .. } = summand.get_shape();
+    weights.sum_lowest_bit();
+    run_tasks(length / 2, 2 * row_nanoseconds, |pairs| {
+        let mut cells = Vec::with_capacity(2 * folded_width);
+        sum_pairs(degree, pairs, weights, |pair| {
+            cells.clear();
+            (2 * pair..2 * pair + 2).for_each(|index| push_row(index, &mut cells));
+            summand.expand_folded(cells.split_at(folded_width).into())
+        })
+    })
 }
 
 /// Returns `length` folded rows, and sums of the next round. It expands a pair while it is cached.

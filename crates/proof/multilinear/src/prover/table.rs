@@ -9,8 +9,11 @@ use silverbrook_stark::program::{Instruction, Program};
 use silverbrook_stark::{Challenge, Trace, Val};
 
 use super::matrix::{Matrix, push_group};
-use super::sumcheck::{Coefficients, Summand, SummandShape, push_folded_row};
+use super::sumcheck::{
+    BASE_STREAMED_VARIABLE_COUNT, Coefficients, Summand, SummandShape, push_combined_row,
+};
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
+use crate::point::tabulate_equality;
 use crate::table::{CompiledTable, MAX_DEGREE, run_program};
 
 /// A table's program along a line of inputs. It loads the inputs at 0 from row offset 0, and those
@@ -119,6 +122,8 @@ impl TableSummand<'_> {
 }
 
 impl Summand for TableSummand<'_> {
+    const STREAMED_VARIABLE_COUNT: usize = BASE_STREAMED_VARIABLE_COUNT;
+
     fn get_shape(&self) -> SummandShape {
         SummandShape {
             degree: self.table.degree,
@@ -132,9 +137,12 @@ impl Summand for TableSummand<'_> {
         self.expand_rows(self.cells.get_pair(pair))
     }
 
-    fn create_folder(&self, point: Challenge) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let point = Multiplier::new(point);
-        move |pair, cells| push_folded_row(self.cells.get_pair(pair), &point, cells)
+    fn create_folder(
+        &self,
+        point: &[Challenge],
+    ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
+        let weights = Multiplier::from_each(&tabulate_equality(point));
+        move |index, cells| push_combined_row(self.cells, index, |_| &weights, cells)
     }
 
     fn expand_folded(&self, rows: [&[ExtensionVector]; 2]) -> Coefficients {
