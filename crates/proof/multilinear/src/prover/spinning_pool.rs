@@ -1,4 +1,4 @@
-//! Runs hundreds of short parallel steps without putting a thread to sleep between them.
+//! Runs hundreds of short parallel steps and rarely puts a thread to sleep between them.
 //!
 //! A sumcheck round takes tens of microseconds, which is less than Rayon needs to wake its threads.
 //! Here they poll for the next step instead. Each starts on the same share of every step, so it
@@ -7,16 +7,18 @@
 //! The leader waits only for tasks that have started. A helper that is late or busy delays nothing.
 
 use std::cell::RefCell;
+use std::hint;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{hint, thread};
+use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, RwLock};
 use rayon::prelude::*;
 
-/// Polls before a waiting thread starts to yield its core between polls.
-const SPIN_COUNT: usize = 256;
+/// A thread that has polled for this long sleeps. The thread that it waits for was probably
+/// preempted, and the scheduler moves that one only to an idle core.
+const SPIN_TIMEOUT: Duration = Duration::from_micros(300);
 
 thread_local! {
     /// The spinning pool that this thread leads.
@@ -29,6 +31,10 @@ struct SpinningThreadPool {
     step: RwLock<Option<Arc<Step>>>,
     /// The number of changes to `step`.
     version: AtomicUsize,
+    /// Held to wait and to notify, so that no notification is lost.
+    sleep_lock: Mutex<()>,
+    step_published: Condvar,
+    step_finished: Condvar,
 }
 
 struct Step {
@@ -110,22 +116,44 @@ impl SpinningThreadPool {
         });
         self.publish_step(Some(step.clone()));
         step.run_shares(0);
-        wait_until(|| step.pending_count.load(Ordering::Acquire) == 0);
+        self.wait_until(&self.step_finished, || step.pending_count.load(Ordering::Acquire) == 0);
     }
 
     fn publish_step(&self, step: Option<Arc<Step>>) {
         *self.step.write() = step;
         self.version.fetch_add(1, Ordering::Release);
+        self.notify_threads(&self.step_published);
     }
 
     fn run_helper(&self, thread_index: usize) {
         let mut version = 0;
         loop {
-            wait_until(|| self.version.load(Ordering::Relaxed) != version);
+            self.wait_until(&self.step_published, || {
+                self.version.load(Ordering::Relaxed) != version
+            });
             version = self.version.load(Ordering::Acquire);
             let Some(step) = self.step.read().clone() else { return };
             step.run_shares(thread_index);
+            if step.pending_count.load(Ordering::Relaxed) == 0 {
+                self.notify_threads(&self.step_finished);
+            }
         }
+    }
+
+    fn wait_until(&self, event: &Condvar, is_done: impl Fn() -> bool) {
+        let deadline = Instant::now() + SPIN_TIMEOUT;
+        while !is_done() {
+            if Instant::now() < deadline {
+                hint::spin_loop();
+            } else {
+                event.wait_while(&mut self.sleep_lock.lock(), |()| !is_done());
+            }
+        }
+    }
+
+    fn notify_threads(&self, event: &Condvar) {
+        drop(self.sleep_lock.lock());
+        event.notify_all();
     }
 }
 
@@ -148,12 +176,6 @@ impl Step {
             }
         }
         self.pending_count.fetch_sub(finished_count, Ordering::Release);
-    }
-}
-
-fn wait_until(is_done: impl Fn() -> bool) {
-    for poll_count in (0..).take_while(|_| !is_done()) {
-        if poll_count < SPIN_COUNT { hint::spin_loop() } else { thread::yield_now() }
     }
 }
 
