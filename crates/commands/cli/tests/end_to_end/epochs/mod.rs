@@ -1,5 +1,6 @@
 //! Keys, members and rules change on a running ledger.
 
+mod circuit;
 mod faults;
 mod keys;
 mod members;
