@@ -17,9 +17,9 @@ use silverbrook_types::{
 use crate::NodeError;
 use crate::read_store::{apply_finalized_batch, check_root};
 
-/// Operations a second that are hashed ahead of a task, which takes about 0.1 core. Above that rate,
+/// Operations a second that are hashed ahead of a task, which takes about 0.3 core. Above that rate,
 /// the tree is hashed once a second.
-const EAGER_OPERATIONS_PER_SECOND: u64 = 50_000;
+const EAGER_OPERATIONS_PER_SECOND: u64 = 250_000;
 
 pub(super) struct Speculation {
     genesis_root: GenesisRoot,
