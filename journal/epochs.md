@@ -27,6 +27,12 @@ A stolen transfer key could spend for ever, and nobody could join or leave. Abou
   A seal now gets a finality vote only after its parent is finalized.
 - With one change per seal and no limit, 133 members could pause the ledger for ever by rotating keys, and delay a revocation. Hence the shortest epoch,
   all pending changes in one seal, and a budget per member.
+- Every validator boots for a round trip after a seal. Peers reported that as a lost quorum for up to 2 s, so `/ready` failed. The first second now counts as voting.
+- 3,200 simulated runs with a seal every 1.1 to 3.5 s, under eight fault profiles, found three stalls and no violation of safety. A validator whose history had
+  lost a seal discarded its intact record of the next epoch. A recovery that began at a seal was not stored. A validator five epochs behind took 3.6 s to replay
+  them one by one, and a first leader that was still in an old epoch was replaced only once requests were overdue. After the fixes all runs pass, with 36,644 seals.
+- The guess that no request would wait a second was wrong: with a seal every 1.4 s, the longest simulated wait is 1.14 to 1.35 s. A request that just misses the
+  last batch waits for the seal, which is finalized only after its parent, and then for its own batch.
 
 ## Not built
 

@@ -47,7 +47,7 @@ impl Endpoint {
 
 impl Client {
     /// Asks several validators for newer epochs and addresses, until more than half of them have answered
-    /// or 2 s have elapsed. A client does so by itself when a response or an error calls for it.
+    /// or 2 s bring no new epoch. A client does so by itself when a response or an error calls for it.
     pub async fn refresh_epochs(&self) {
         self.run_refresh(&self.shared.epochs_refreshed_at, SAMPLE_SIZE, |count| count / 2 + 1)
             .await;
@@ -78,7 +78,12 @@ impl Client {
             sample.map(|validator| self.fetch_epochs(validator)).collect();
         let required_count = count_required(responses.len());
         let answers = responses.filter(|result| std::future::ready(result.is_ok()));
-        _ = timeout(REFRESH_TIMEOUT, answers.take(required_count).count()).await;
+        let mut completion = std::pin::pin!(answers.take(required_count).count());
+        let get_epoch = || self.epochs().get_latest().epoch();
+        let mut epoch = get_epoch();
+        while timeout(REFRESH_TIMEOUT, &mut completion).await.is_err()
+            && std::mem::replace(&mut epoch, get_epoch()) != epoch
+        {}
         *refreshed_at = Some(started_at);
     }
 
