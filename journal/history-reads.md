@@ -44,7 +44,7 @@ On an idle machine, with 100 million transfers, this was the only read over its 
 | Change | Time |
 | --- | --- |
 | Decode the batches of a page on 4 threads | 1.38 to 1.65 s. The guess that decoding was nearly all of the time was wrong |
-| Also end a full page at a checkpoint, so that its proof replays 1 batch instead of about 20 | Not timed on an idle machine |
+| Also end a full page at a checkpoint, so that its proof replays 1 batch instead of about 20 | 0.90 to 0.95 s for 9,749 entries. A separate benchmark on another random history, not alternated: the older build could not open its files |
 
 A decoder that skips other members' operations would save CPU instead of adding threads, but would be a second reader of the batch
 encoding. It was not built.
