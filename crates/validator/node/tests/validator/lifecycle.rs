@@ -144,10 +144,12 @@ fn start_refuses_wrong_files_and_names_them() {
     std::fs::write(&config.accounts_file, encode_accounts_file(&[account])).unwrap();
     assert!(get_start_error(config).contains("accounts.bin: these are not the accounts of"));
 
-    let genesis = serde_json::from_slice(&std::fs::read(&config.genesis_file).unwrap()).unwrap();
+    let genesis_bytes = std::fs::read(&config.genesis_file).unwrap();
+    let genesis = serde_json::from_slice(&genesis_bytes).unwrap();
     let genesis = GenesisDescriptor { proof_parameters: Digest::default(), ..genesis };
     std::fs::write(&config.genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
     assert!(get_start_error(config).contains("genesis has the proof parameters 0000"));
+    std::fs::write(&config.genesis_file, genesis_bytes).unwrap();
 
     let other_key = KeyKind::Validator.format_file(&[0xab; 32]);
     std::fs::write(&config.key_file, &other_key).unwrap();
