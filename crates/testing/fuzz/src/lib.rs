@@ -1,7 +1,7 @@
 //! Seeded fuzzing of decoders and verifiers, for tests. `FUZZ_FACTOR` multiplies every case count.
 //!
 //! Invariants: the inputs depend only on the sample and the case index, so a failure replays. This
-//! crate installs a counting global allocator, so it must be only a dev-dependency.
+//! crate installs a counting global allocator, so only tests and fuzz targets may link it.
 
 use std::fmt::Debug;
 
@@ -55,19 +55,21 @@ pub fn run_with_heap_limit<T>(input: &[u8], parse: impl FnOnce(&[u8]) -> T) -> T
     output.expect("`measure` calls its argument")
 }
 
-/// Asserts that decoding `T` never panics, stays within the heap limit, and accepts one encoding per
-/// value. Returns the values that the changed inputs decoded to.
+/// Asserts that decoding `T` stays within the heap limit, and accepts one encoding per value.
+pub fn check_decoder<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> Option<T> {
+    let value = run_with_heap_limit(input, |input| borsh::from_slice::<T>(input)).ok()?;
+    let is_canonical = borsh::to_vec(&value).is_ok_and(|encoding| encoding == input);
+    assert!(is_canonical, "a value of {} has two encodings", std::any::type_name::<T>());
+    Some(value)
+}
+
+/// Runs [`check_decoder`] on changed copies of `sample`, and returns the values that they decoded to.
 pub fn fuzz_decoder<T: BorshSerialize + BorshDeserialize>(
     sample: &[u8],
     case_count: u64,
 ) -> Vec<T> {
     assert!(borsh::from_slice::<T>(sample).is_ok(), "the sample does not decode");
-    let decode_input = |input: Vec<u8>| {
-        let value = run_with_heap_limit(&input, |input| borsh::from_slice::<T>(input)).ok()?;
-        assert_eq!(borsh::to_vec(&value).ok(), Some(input), "a value has two encodings");
-        Some(value)
-    };
-    generate_inputs(sample, case_count).filter_map(decode_input).collect()
+    generate_inputs(sample, case_count).filter_map(|input| check_decoder(&input)).collect()
 }
 
 /// Asserts that `verify` accepts `sample` and no changed input, never panics, and stays within the

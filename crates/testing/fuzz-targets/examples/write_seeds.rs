@@ -1,0 +1,164 @@
+//! Writes valid inputs for each target into a subdirectory of the directory that the argument names.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use silverbrook_aggregation::{Message as AggregationMessage, Span};
+use silverbrook_broadcast::BroadcastMessage;
+use silverbrook_executor::execute_batch;
+use silverbrook_fuzz_targets::*;
+use silverbrook_recursion2::testing::switch_circuit;
+use silverbrook_recursion2::{BRIDGED_KEY_SET, Child, prove_bridge};
+use silverbrook_replica::Message;
+use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
+use silverbrook_step::testing::create_transfer;
+use silverbrook_storage::{ArchiveReader, SnapshotChunk};
+use silverbrook_types::*;
+
+type Seeds = Vec<Vec<u8>>;
+
+const MEMBER_COUNT: u16 = 4;
+
+fn main() {
+    write_seeds("csv", list_csv_files(), check_csv);
+    write_seeds("decoders", [list_peer_messages(), list_stored_values()].concat(), check_decoders);
+    write_seeds("batch-proofs", list_batch_proofs(), verify_batch_proof);
+    write_seeds("range-proofs", list_range_proofs(), verify_range_proof);
+}
+
+fn write_seeds(target: &str, seeds: Seeds, check: fn(&[u8]) -> bool) {
+    let output_directory = std::env::args().nth(1).expect("usage: write_seeds OUTPUT_DIRECTORY");
+    let directory = Path::new(&output_directory).join(target);
+    std::fs::create_dir_all(&directory).unwrap();
+    for (index, seed) in seeds.iter().enumerate() {
+        assert!(check(seed), "seed {index} of {target} is invalid");
+        std::fs::write(directory.join(index.to_string()), seed).unwrap();
+    }
+    println!("{}: {} seeds", directory.display(), seeds.len());
+}
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../fixtures").join(name)
+}
+
+fn read_fixture(name: &str) -> Vec<u8> {
+    std::fs::read(get_fixture_path(name)).unwrap()
+}
+
+fn read_bundle() -> silverbrook_audit::Bundle {
+    silverbrook_audit::Bundle::decode(&read_fixture("v2/audit.bundle")).unwrap()
+}
+
+fn list_csv_files() -> Seeds {
+    let texts = [
+        "from,to,amount,reference,linked,id\n0,1,5,\"a, \"\"b\"\"\",true,x\n0,2,7,'=1,false,y\n",
+        "\u{feff}May;;\r\n\r\nAmount; To ;FROM\r\n12;1;0\r\n;;\r\n18446744073709551615;2;0\r\n",
+        "\u{feff}from\tto\tamount\r0\t1\t3\r",
+    ];
+    let utf_16 = texts[2].encode_utf16().flat_map(u16::to_le_bytes).collect();
+    texts.map(Vec::from).into_iter().chain([utf_16, read_fixture("v2/payments.csv")]).collect()
+}
+
+fn list_peer_messages() -> Seeds {
+    let faulty = (0..4).map(|seed| Profile::Combined.generate_scenario(seed, 4));
+    let mut seeds = Seeds::new();
+    for mut scenario in faulty.chain([Scenario::new(0, 16).with_sharded_proofs()]) {
+        scenario.faults.push((1500, Fault::SubmitChange));
+        scenario.faults.sort_by_key(|&(time_ms, _)| time_ms);
+        for frame in run_scenario(&scenario).unwrap().sample_frames.into_values() {
+            let message: Message = borsh::from_slice(&frame).unwrap();
+            seeds.push(encode(&(Epoch(0), &message)));
+            match message {
+                Message::Broadcast(BroadcastMessage::Direct { payload, .. }) => {
+                    seeds.push(payload.to_vec());
+                    seeds.extend(borsh::from_slice(&payload).map(Record::Batch).iter().map(encode));
+                }
+                Message::Change(change) => seeds.extend(list_seal_encodings(&change)),
+                _ => {}
+            }
+        }
+    }
+    let span = Span::from_origin(5);
+    let proof = silverbrook_aggregation::RangeProof { span, bytes: vec![1; 8].into() };
+    let messages = [AggregationMessage::Claim(span), AggregationMessage::Response(proof)];
+    seeds.extend(messages.iter().map(encode));
+    seeds
+}
+
+fn list_seal_encodings(change: &ApprovedChange) -> Seeds {
+    let seal = Arc::new(Seal { epoch: Epoch(1), changes: vec![change.clone()] });
+    let mut certificate = read_bundle().certificate.unwrap();
+    certificate.statement.epoch = seal.epoch;
+    certificate.statement.history_root = Some(Digest([7; 32]));
+    let batch = Batch { requests: Vec::new(), seal: Some(seal.clone()) };
+    let seals = vec![CertifiedSeal { certificate, seal }];
+    vec![
+        encode(change),
+        encode_compact_batch(&batch, &[]),
+        encode(&SealChain(seals.clone())),
+        encode(&EpochPage { latest_epoch: Epoch(2), seals, addresses: Vec::new() }),
+    ]
+}
+
+fn encode_compact_batch(batch: &Batch, outcomes: &[Outcome]) -> Vec<u8> {
+    let mut encoding = Vec::new();
+    compact::encode_batch(&mut encoding, batch, 0, outcomes);
+    encoding
+}
+
+fn list_stored_values() -> Seeds {
+    let names = ["trade.receipt", "balance.proof", "net/accounts.bin"];
+    let names = names.iter().flat_map(|name| [format!("v1/{name}"), format!("v2/{name}")]);
+    let mut seeds: Seeds = names.map(|name| read_fixture(&name)).collect();
+    let mut bundle = read_bundle();
+    bundle.aggregate.proof.truncate(8);
+    let accounts = decode_accounts_file(&read_fixture("v2/net/accounts.bin")).unwrap();
+    seeds.extend([
+        read_fixture("v2/call.receipt"),
+        bundle.encode(),
+        encode(&bundle.descriptor),
+        encode(&Record::Safety(Box::default())),
+        encode(&SnapshotChunk { account_count: accounts.len() as u32, quotas: vec![1], accounts }),
+    ]);
+    let epochs = EpochHistory::new(bundle.descriptor).unwrap();
+    for finalized in ArchiveReader::open(&get_fixture_path("v2/history.archive"), &epochs).unwrap() {
+        let finalized = finalized.unwrap();
+        if finalized.outcomes.len() < 100 {
+            seeds.push(encode_compact_batch(&finalized.batch, &finalized.outcomes));
+            seeds.extend(finalized.batch.requests.iter().map(encode));
+            seeds.push(encode(&finalized));
+        }
+    }
+    seeds
+}
+
+fn list_batch_proofs() -> Seeds {
+    let mut ledger = silverbrook_recursion2::testing::TestLedger::new(50, MEMBER_COUNT);
+    let opening = MemberOperation { member: MemberIndex(1), operation: Operation::OpenAccount };
+    let operations = [create_transfer(0, 1, 1), create_transfer(0, 99, 1), opening];
+    let genesis_root = ledger.descriptor.compute_root();
+    let (witness, _) =
+        execute_batch(&mut ledger.state, genesis_root, Height(1), &operations).unwrap();
+    let statement = witness.get_statement();
+    let encode_seed = |(circuit_index, member_count): (u8, u16)| {
+        let claim = BatchClaim {
+            circuit_index,
+            transition: statement.transition,
+            member_count,
+            operations: operations.iter().map(|signed| (signed.member, signed.operation)).collect(),
+            outcomes: statement.outcomes.to_vec(),
+        };
+        [encode(&claim), CIRCUITS[usize::from(circuit_index)].prove_batch(&witness)].concat()
+    };
+    [(0, 0), (1, MEMBER_COUNT)].map(encode_seed).into()
+}
+
+fn list_range_proofs() -> Seeds {
+    let ledger = silverbrook_recursion::testing::TestLedger::new(50, MEMBER_COUNT);
+    let first = ledger.prove_genesis();
+    let (bridge, batch) = (prove_bridge(&first).unwrap(), switch_circuit(ledger).prove_next_batch(0));
+    let bridged = BRIDGED_KEY_SET.aggregate(&[Child::Range(&bridge), batch.as_child()]).unwrap();
+    let second = silverbrook_recursion2::KEY_SET.aggregate(&[batch.as_child()]).unwrap();
+    let genesis = silverbrook_recursion2::testing::TestLedger::new(50, MEMBER_COUNT).prove_genesis();
+    [(0_u8, first), (1, genesis), (1, second), (2, bridged)].iter().map(encode).collect()
+}
