@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::Context;
-pub use silverbrook_node::{KeyKind, Seed, get_pending_key_path};
+pub use silverbrook_key_file::{KeyKind, Seed, get_pending_key_path};
 
 use crate::error::InputError;
 use crate::files::sync_parent;

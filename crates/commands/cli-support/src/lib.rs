@@ -13,7 +13,6 @@ pub mod history;
 pub mod keys;
 pub mod log_queue;
 pub mod output_guard;
-pub mod predecessor;
 pub mod process;
 pub mod profile;
 pub mod progress;

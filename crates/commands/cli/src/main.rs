@@ -19,8 +19,8 @@ use silverbrook_api::build;
 use silverbrook_cli_support::log_queue::LogQueue;
 use silverbrook_cli_support::output_guard::register_path_arguments;
 use silverbrook_cli_support::{
-    arguments, cluster_directory, error, files, genesis_directory, history, keys, predecessor,
-    process, progress, session, table,
+    arguments, cluster_directory, error, files, genesis_directory, history, keys, process,
+    progress, session, table,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::MakeWriter;

@@ -13,9 +13,8 @@ use silverbrook_cli_support::cluster_directory::{
 };
 use silverbrook_cli_support::error::{InputContext, ensure_input};
 use silverbrook_cli_support::files::{lock_file, sync_parent, write_json};
-use silverbrook_cli_support::predecessor::{check_resources, wait_for_resources};
 use silverbrook_cli_support::process::listen_for_termination;
-use silverbrook_node::{NodeConfig, read_genesis};
+use silverbrook_node::{NodeConfig, check_resources, read_genesis, wait_for_resources};
 use silverbrook_types::ValidatorIndex;
 use tokio::task::spawn_blocking;
 

@@ -121,7 +121,8 @@ fn list_stored_values() -> Seeds {
         encode(&SnapshotChunk { account_count: accounts.len() as u32, quotas: vec![1], accounts }),
     ]);
     let epochs = EpochHistory::new(bundle.descriptor).unwrap();
-    for finalized in ArchiveReader::open(&get_fixture_path("v2/history.archive"), &epochs).unwrap() {
+    for finalized in ArchiveReader::open(&get_fixture_path("v2/history.archive"), &epochs).unwrap()
+    {
         let finalized = finalized.unwrap();
         if finalized.outcomes.len() < 100 {
             seeds.push(encode_compact_batch(&finalized.batch, &finalized.outcomes));
@@ -156,9 +157,11 @@ fn list_batch_proofs() -> Seeds {
 fn list_range_proofs() -> Seeds {
     let ledger = silverbrook_recursion::testing::TestLedger::new(50, MEMBER_COUNT);
     let first = ledger.prove_genesis();
-    let (bridge, batch) = (prove_bridge(&first).unwrap(), switch_circuit(ledger).prove_next_batch(0));
+    let (bridge, batch) =
+        (prove_bridge(&first).unwrap(), switch_circuit(ledger).prove_next_batch(0));
     let bridged = BRIDGED_KEY_SET.aggregate(&[Child::Range(&bridge), batch.as_child()]).unwrap();
     let second = silverbrook_recursion2::KEY_SET.aggregate(&[batch.as_child()]).unwrap();
-    let genesis = silverbrook_recursion2::testing::TestLedger::new(50, MEMBER_COUNT).prove_genesis();
+    let genesis =
+        silverbrook_recursion2::testing::TestLedger::new(50, MEMBER_COUNT).prove_genesis();
     [(0_u8, first), (1, genesis), (1, second), (2, bridged)].iter().map(encode).collect()
 }

@@ -39,7 +39,7 @@ async fn main() -> Result<()> {
         return measure_calls("reads", rate, &accounts, read, verify_balance).await;
     };
 
-    let seed = silverbrook_node::KeyKind::Transfer.read_file(key_file.as_ref())?;
+    let seed = silverbrook_key_file::KeyKind::Transfer.read_file(key_file.as_ref())?;
     let (key, genesis_root) = (TransferKey::from_seed(&seed), genesis.compute_root());
     let expiry_ms = (SystemTime::UNIX_EPOCH.elapsed()? + EXPIRY).as_millis() as u64;
     let sign_request = |_| {

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use silverbrook_key_file::KeyFileError;
 use silverbrook_storage::StorageError;
 use silverbrook_types::{Epoch, GenesisError, Height, StateRoot};
 
@@ -51,7 +52,19 @@ pub enum NodeError {
     System { action: &'static str, reason: String },
 }
 
+impl From<KeyFileError> for NodeError {
+    fn from(KeyFileError { path, reason }: KeyFileError) -> Self {
+        Self::File { path, reason }
+    }
+}
+
 impl NodeError {
+    /// Whether another process holds `data_dir` or a listening address.
+    pub fn is_resource_in_use(&self) -> bool {
+        matches!(self, Self::Storage(StorageError::Locked { .. }))
+            || matches!(self, Self::Listen { reason, .. } if reason.kind() == io::ErrorKind::AddrInUse)
+    }
+
     pub(crate) fn from_file(path: impl Into<PathBuf>, reason: impl ToString) -> Self {
         Self::File { path: path.into(), reason: reason.to_string() }
     }

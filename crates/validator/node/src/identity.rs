@@ -3,13 +3,14 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use silverbrook_key_file::KeyKind;
 use silverbrook_selector::CircuitSelector;
 use silverbrook_types::{
     Account, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
     decode_accounts_file,
 };
 
-use crate::{KeyKind, NodeConfig, NodeError};
+use crate::{NodeConfig, NodeError};
 
 /// The node starts again when its key changes, so `keys` are those of the latest epoch or retired.
 pub(crate) struct Identity {

@@ -2,11 +2,9 @@
 
 use std::path::PathBuf;
 
-use silverbrook_node::{NodeConfig, NodeError, run_node};
-use silverbrook_storage::StorageError;
+use silverbrook_node::{NodeConfig, NodeError, run_node, wait_for_resources};
 
 use crate::error::{InputContext, InputError};
-use crate::predecessor::wait_for_resources;
 use crate::process::stop_on_stdin_eof;
 
 #[derive(clap::Args)]
@@ -31,9 +29,7 @@ impl Arguments {
         }
         let config = NodeConfig::load(&self.config).blame_input("--config")?;
         let mut result = run_node(config.clone(), &self.config);
-        if let Err(NodeError::Storage(StorageError::Locked { .. }) | NodeError::Listen { .. }) =
-            result
-        {
+        if result.as_ref().is_err_and(NodeError::is_resource_in_use) {
             wait_for_resources(&config)?;
             result = run_node(config, &self.config);
         }

@@ -9,7 +9,8 @@ use borsh::BorshDeserialize;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use silverbrook_api::{Certified, ErrorCode, NodeStatus, Problem, RequestStatus, paths};
-use silverbrook_node::{KeyKind, Node, NodeConfig, ThreadConfig, init_data_dir};
+use silverbrook_key_file::KeyKind;
+use silverbrook_node::{Node, NodeConfig, ThreadConfig, init_data_dir};
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::{
     Account, AccountId, Amount, Committee, FormatVersion, GenesisDescriptor, Height, Member,

@@ -4,7 +4,8 @@ use std::fs::Permissions;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use silverbrook_api::{ErrorCode, RequestStatus, paths};
-use silverbrook_node::{KeyKind, Node, NodeConfig, NodeError, init_data_dir};
+use silverbrook_key_file::KeyKind;
+use silverbrook_node::{Node, NodeConfig, NodeError, init_data_dir};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
     Account, AccountId, Amount, Digest, GenesisDescriptor, Height, encode, encode_accounts_file,

@@ -10,9 +10,14 @@ use hex::FromHex;
 use silverbrook_types::FormatVersion;
 use silverbrook_types::limits::FORMAT_VERSION;
 
-use crate::NodeError;
-
 pub type Seed = [u8; 32];
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}: {reason}", path.display())]
+pub struct KeyFileError {
+    pub path: PathBuf,
+    pub reason: String,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyKind {
@@ -37,16 +42,17 @@ impl KeyKind {
         format!("{}{}\n", header.unwrap_or_default(), hex::encode(seed))
     }
 
-    pub fn read_file(self, path: &Path) -> Result<Seed, NodeError> {
-        let metadata = path.metadata().map_err(|error| NodeError::from_file(path, error))?;
-        check_permissions(metadata.uid(), metadata.mode() & 0o777)
-            .map_err(|reason| NodeError::from_file(path, reason))?;
-        let text = std::fs::read_to_string(path).map_err(|e| NodeError::from_file(path, e))?;
-        self.parse_text(&text).map_err(|reason| NodeError::from_file(path, reason))
+    pub fn read_file(self, path: &Path) -> Result<Seed, KeyFileError> {
+        let read_seed = || -> Result<Seed, Box<dyn std::error::Error>> {
+            let metadata = path.metadata()?;
+            check_permissions(metadata.uid(), metadata.mode() & 0o777)?;
+            Ok(self.parse_text(&std::fs::read_to_string(path)?)?)
+        };
+        read_seed().map_err(|error| KeyFileError { path: path.into(), reason: error.to_string() })
     }
 
     /// The key in `path`, and the pending one beside it. Fails only if it can read neither.
-    pub fn read_with_pending(self, path: &Path) -> Result<Vec<Seed>, NodeError> {
+    pub fn read_with_pending(self, path: &Path) -> Result<Vec<Seed>, KeyFileError> {
         // In this order, a concurrent rename of the pending key to `path` cannot hide it.
         match (self.read_file(&get_pending_key_path(path)), self.read_file(path)) {
             (Err(_), Err(error)) => Err(error),
