@@ -14,7 +14,7 @@ from plan import parse_hosts
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "target/release/silverbrook"
 
 
-def create_measurement_parser():
+def create_measurement_parser() -> argparse.ArgumentParser:
     """The options that must be equal on every host."""
     parser = argparse.ArgumentParser(add_help=False)
     add = parser.add_argument
@@ -38,7 +38,7 @@ def create_measurement_parser():
     return parser
 
 
-def create_parser():
+def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="test_bed", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
@@ -64,7 +64,7 @@ def create_parser():
     return parser
 
 
-def main():
+def main() -> int:
     options = create_parser().parse_args()
     # The exception stops the child processes and deletes the ledger.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))

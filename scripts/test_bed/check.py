@@ -1,23 +1,26 @@
 """Checks the hosts' results by sequential replay, and prints the report as one line of JSON."""
 
+from __future__ import annotations
+
 import json
 import lzma
 import subprocess
 import sys
 import tempfile
 from argparse import Namespace
+from collections.abc import Iterator
 from csv import DictReader
 from pathlib import Path
 
 from host import RECEIPTS_FILE, RESULT_FILE, hash_file, list_workload_options
-from plan import Host, count_validators
+from plan import Host, JsonObject, count_validators
 from summary import find_validator_errors, summarize_validators
 
 COLD_START_S = 8
 RECOVERY_S = 5
 
 
-def check_outputs(directories, checker):
+def check_outputs(directories: list[Path], checker: str) -> int:
     paths = [directory / RESULT_FILE for directory in directories]
     results = [json.loads(lzma.decompress(path.read_bytes())) for path in paths if path.exists()]
     if not results or any(result["options"] != results[0]["options"] for result in results):
@@ -50,7 +53,7 @@ def check_outputs(directories, checker):
     return 1 if errors else 0
 
 
-def list_fault_onsets(options, results):
+def list_fault_onsets(options: Namespace, results: list[JsonObject]) -> list[float]:
     onsets_s = [options.fault_at] if options.crash else []
     for result in results:
         if any(validator["is_byzantine"] for validator in result["validators"]):
@@ -58,7 +61,7 @@ def list_fault_onsets(options, results):
     return onsets_s
 
 
-def list_windows(options, onsets_s):
+def list_windows(options: Namespace, onsets_s: list[float]) -> list[str]:
     """The cold start, the time after recovery from each event, and each minute of a long run."""
     events_s = [min(onsets_s, default=None), options.restart_at]
     starts_s = [round(time_s + RECOVERY_S, 1) for time_s in events_s if time_s is not None]
@@ -71,7 +74,7 @@ def list_windows(options, onsets_s):
     return [f"--window={start}:{end}" for start, end in windows if 0 <= start < end]
 
 
-def describe_leaders(terms, hosts, results):
+def describe_leaders(terms: list[JsonObject], hosts: list[Host], results: list[JsonObject]) -> None:
     """Adds the leader's host to each term, because its size and site move the latency."""
     for result in results:
         host = hosts[result["index"]]
@@ -81,7 +84,7 @@ def describe_leaders(terms, hosts, results):
                 term |= {"host": host._asdict(), "is_faulty": is_faulty}
 
 
-def compare_balances(results, height, expected_sha256):
+def compare_balances(results: list[JsonObject], height: int, expected_sha256: str) -> str | None:
     """Returns an error unless all balances read at `height` or later are the expected ones."""
     states = [result["balances"] for result in results if "balances" in result]
     digests = {state["sha256"] for state in states if state["height"] >= height}
@@ -91,10 +94,12 @@ def compare_balances(results, height, expected_sha256):
 
 
 class Replay:
-    def __init__(self, options, checker, scratch):
+    def __init__(self, options: Namespace, checker: str, scratch: Path) -> None:
         self.options, self.checker, self.scratch = options, checker, scratch
 
-    def check_run(self, directories, results, onsets_s):
+    def check_run(
+        self, directories: list[Path], results: list[JsonObject], onsets_s: list[float]
+    ) -> tuple[JsonObject, str | None]:
         """Returns the latency report, and an error unless all outcomes and balances agree."""
         options, scratch = self.options, self.scratch
         cluster, timeline, balances = (scratch / name for name in ("net", "timeline", "balances"))
@@ -113,7 +118,7 @@ class Replay:
             # Colluders order invalid transfers of their own.
             *(["--allow-gaps"] if (options.byzantine or "").startswith("colluding:") else []),
             "--packed-receipts",
-            *self.extract_receipts(directories),
+            *map(str, self.extract_receipts(directories)),
         ]
         replay = subprocess.run(command, capture_output=True, text=True, check=False)
         if not replay.stdout:
@@ -126,7 +131,7 @@ class Replay:
             return report, replay.stderr.strip()
         return report, compare_balances(results, report["height"], hash_file(balances))
 
-    def extract_receipts(self, directories):
+    def extract_receipts(self, directories: list[Path]) -> Iterator[Path]:
         for index, directory in enumerate(directories):
             if (directory / RECEIPTS_FILE).exists():
                 path = self.scratch / f"receipts-{index}.csv"

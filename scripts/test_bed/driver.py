@@ -1,19 +1,25 @@
 """Runs `host` on every host through a remote command, and collects the results."""
 
+from __future__ import annotations
+
 import shlex
 import subprocess
 import sys
 import time
+from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TextIO
+
+from plan import Host
 
 
-def run_on_all_hosts(hosts, options):
+def run_on_all_hosts(hosts: list[Host], options: Namespace) -> list[Path]:
     """Returns the local copy of each host's output directory."""
     options.output.mkdir(parents=True)
     start_at = int(time.time()) + options.startup
 
-    def run_and_collect(index):
+    def run_and_collect(index: int) -> Path:
         remote = [part.replace("{host}", hosts[index].name) for part in shlex.split(options.remote)]
         remote_output = str(options.data / f"output-{start_at}-{index}")
         command = [
@@ -27,7 +33,9 @@ def run_on_all_hosts(hosts, options):
             *options.options,
         ]
 
-        def run_remotely(arguments, stdout):
+        def run_remotely(
+            arguments: list[str], stdout: int | TextIO
+        ) -> subprocess.CompletedProcess[bytes]:
             # The check names each host that failed or left no result.
             full_command = [*remote, shlex.join(arguments)]
             return subprocess.run(
@@ -36,7 +44,7 @@ def run_on_all_hosts(hosts, options):
 
         run_remotely(command, sys.stderr)
         archive = run_remotely(["tar", "-cf", "-", "-C", remote_output, "."], subprocess.PIPE)
-        local_output = options.output / f"host-{index}"
+        local_output: Path = options.output / f"host-{index}"
         local_output.mkdir()
         subprocess.run(["tar", "-xf", "-", "-C", local_output], input=archive.stdout, check=False)
         return local_output

@@ -9,11 +9,13 @@ import sys
 import tempfile
 import threading
 import time
+from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
-from plan import assign_roles, list_validator_hosts
+from plan import JsonObject, assign_roles, list_validator_hosts
 from validator import Validator
 
 RESULT_FILE = "host.json.xz"
@@ -24,7 +26,7 @@ BALANCES_TIMEOUT_S = 10
 SIZED_TABLES = ("[threads]", "[replica]")
 
 
-def run_host(options):
+def run_host(options: Namespace) -> int:
     if not 0 <= options.index < len(options.hosts):
         sys.exit(f"--index is {options.index}, expected 0 to {len(options.hosts) - 1}")
     if options.start_at < time.time():
@@ -35,7 +37,7 @@ def run_host(options):
         directory.mkdir(parents=True, exist_ok=True)
     local_options = ("index", "data", "output", "binary")
     shared = {name: value for name, value in vars(options).items() if name not in local_options}
-    result = {"index": options.index, "options": shared, "validators": [], "errors": []}
+    result: JsonObject = {"index": options.index, "options": shared, "validators": [], "errors": []}
     with ExitStack() as stack:
         cluster = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.data)))
         try:
@@ -47,7 +49,7 @@ def run_host(options):
     return 1 if result["errors"] else 0
 
 
-def remove_sizing(config_text):
+def remove_sizing(config_text: str) -> str:
     lines, is_sized = [], False
     for line in config_text.splitlines(keepends=True):
         if line.startswith("["):
@@ -57,18 +59,20 @@ def remove_sizing(config_text):
     return "".join(lines)
 
 
-def hash_file(path):
+def hash_file(path: Path) -> str:
     return hashlib.sha256(path.read_bytes()).hexdigest()
 
 
 class HostRun:
-    def __init__(self, options, cluster, stack, result):
+    def __init__(
+        self, options: Namespace, cluster: Path, stack: ExitStack, result: JsonObject
+    ) -> None:
         self.options, self.cluster, self.stack, self.result = options, cluster, stack, result
         self.roles = assign_roles(options.hosts, options.seed)
         self.role = self.roles[options.index]
         self.log = stack.enter_context((options.output / "commands.log").open("ab"))
 
-    def run_measurement(self):
+    def run_measurement(self) -> None:
         options = self.options
         self.generate_cluster()
         validators = self.start_validators() if self.role.validators else []
@@ -88,7 +92,7 @@ class HostRun:
             path = options.output / f"validator-{index}.log.xz"
             path.write_bytes(lzma.compress(validator.read_log_tail()))
 
-    def generate_cluster(self):
+    def generate_cluster(self) -> None:
         options = self.options
         names = list_validator_hosts(options.hosts, self.roles)
         # The start time makes the keys differ from those of any process left by an earlier run.
@@ -109,7 +113,7 @@ class HostRun:
             path = self.cluster / f"validator-{index}/node.toml"
             path.write_text(remove_sizing(path.read_text()))
 
-    def start_validators(self):
+    def start_validators(self) -> list[Validator]:
         options, indices = self.options, self.role.validators
         arguments = [f"--dir={self.cluster}", f"--only={indices[0]}-{indices[-1]}"]
         delay_s = max(0, int(options.start_at + options.fault_at - time.time()))
@@ -127,7 +131,7 @@ class HostRun:
             time.sleep(0.1)
         raise RuntimeError(f"`devnet` exited with {devnet.returncode}; see commands.log")
 
-    def send_load(self):
+    def send_load(self) -> None:
         options, members = self.options, self.role.members
         receipts, balances = self.cluster / "receipts.csv", self.cluster / "balances.csv"
         bench = self.result["bench"] = self.run_command(
@@ -155,14 +159,14 @@ class HostRun:
             with receipts.open("rb") as source, lzma.open(target_path, "wb", preset=1) as target:
                 shutil.copyfileobj(source, target)
 
-    def start_command(self, *arguments):
+    def start_command(self, *arguments: str) -> subprocess.Popen[str]:
         command = [self.options.binary, *arguments]
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self.log, text=True)
         self.stack.enter_context(process)
         self.stack.callback(process.terminate)
         return process
 
-    def run_command(self, *arguments):
+    def run_command(self, *arguments: str) -> Any:
         """Returns the JSON result, if the command has one."""
         process = self.start_command(*arguments)
         lines = process.communicate()[0].splitlines()
@@ -173,6 +177,6 @@ class HostRun:
         return json.loads(lines[-1]) if lines else None
 
 
-def list_workload_options(options):
+def list_workload_options(options: Namespace) -> list[str]:
     load = [f"--rate={options.rate}", f"--duration={options.duration}", f"--seed={options.seed}"]
-    return load + options.workload
+    return [*load, *options.workload]

@@ -7,6 +7,8 @@ measure_keys.py recover DIRECTORY COUNT  times a gateway's rebuild of those keys
 Further arguments go to `devnet`. Build first: cargo build --release --workspace --bins --example submit_keys
 """
 
+from __future__ import annotations
+
 import http.client
 import json
 import random
@@ -27,21 +29,22 @@ mode, directory, key_count = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3])
 cleanup = ExitStack()
 
 
-def start_command(*arguments):
+def start_command(*arguments: str | Path) -> tuple[subprocess.Popen[bytes], bytes]:
     """Returns the process and its first line of output."""
     process = subprocess.Popen([BUILD / "silverbrook", *arguments], stdout=subprocess.PIPE)
     cleanup.callback(process.wait)
     cleanup.callback(process.terminate)
+    assert process.stdout
     return process, process.stdout.readline()
 
 
-def read_balance():
-    arguments = [BUILD / "silverbrook", "balance", "--cluster", directory, "--account", "1"]
+def read_balance() -> int:
+    arguments = [str(BUILD / "silverbrook"), "balance", f"--cluster={directory}", "--account=1"]
     return int(json.loads(subprocess.check_output(arguments))["balance"])
 
 
 class Gateway:
-    def __init__(self, data_directory):
+    def __init__(self, data_directory: str) -> None:
         self.process, line = start_command(
             "gateway",
             "--cluster",
@@ -61,7 +64,9 @@ class Gateway:
         while self.send_call("GET", "/ready")[0] != 200:
             time.sleep(0.05)
 
-    def send_call(self, method, path, key="", body=None):
+    def send_call(
+        self, method: str, path: str, key: str = "", body: str | None = None
+    ) -> tuple[int, bytes]:
         connection = http.client.HTTPConnection(self.address)
         headers = {
             "Authorization": f"Bearer {self.token}",
@@ -72,7 +77,7 @@ class Gateway:
         response = connection.getresponse()
         return response.status, response.read()
 
-    def pay_key(self, key, reference=0):
+    def pay_key(self, key: str, reference: int = 0) -> None:
         body = json.dumps(
             {"transfers": [{"from": 0, "to": 1, "amount": "1", "reference": str(reference)}]}
         )
@@ -80,7 +85,7 @@ class Gateway:
         assert status == 200 and b"applied" in response, response
 
 
-def fill_ledger():
+def fill_ledger() -> None:
     pids = [
         entry["pid"] for entry in json.loads((directory / "cluster.json").read_text())["validators"]
     ]
@@ -97,10 +102,10 @@ def fill_ledger():
     assert load.wait() == 0
 
 
-def time_failover(active, standby):
+def time_failover(active: Gateway, standby: Gateway) -> float:
     """Returns the seconds from `kill -9` until the standby has answered every interrupted call."""
 
-    def pay_until_failover(_):
+    def pay_until_failover(_: int) -> int:
         paid_count = 0
         time.sleep(random.random())
         while True:
@@ -123,7 +128,7 @@ def time_failover(active, standby):
     return round(seconds, 2)
 
 
-def time_recovery():
+def time_recovery() -> None:
     first, second = (
         cleanup.enter_context(tempfile.TemporaryDirectory(dir=directory)) for _ in range(2)
     )

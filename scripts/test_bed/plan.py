@@ -1,7 +1,11 @@
 """Assigns validators, load and crashes to hosts. Every host computes the same assignment."""
 
+from __future__ import annotations
+
 import random
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+JsonObject = dict[str, Any]
 
 DEFAULT_VALIDATORS_PER_HOST = 2
 
@@ -18,8 +22,8 @@ class Role(NamedTuple):
     members: range
 
 
-def parse_hosts(text):
-    def parse_host(name, validator_count="", site=""):
+def parse_hosts(text: str) -> list[Host]:
+    def parse_host(name: str, validator_count: str = "", site: str = "") -> Host:
         return Host(name, int(validator_count or DEFAULT_VALIDATORS_PER_HOST), site)
 
     hosts = [parse_host(*entry.split(":")) for entry in text.replace(",", " ").split()]
@@ -28,11 +32,11 @@ def parse_hosts(text):
     return hosts
 
 
-def count_validators(hosts):
+def count_validators(hosts: list[Host]) -> int:
     return sum(host.validator_count for host in hosts)
 
 
-def assign_roles(hosts, seed):
+def assign_roles(hosts: list[Host], seed: int) -> list[Role]:
     """Returns each host's role.
 
     A site's validators are consecutive, and in random order of host, so an index says nothing about
@@ -55,11 +59,13 @@ def assign_roles(hosts, seed):
     return [roles[index] for index in range(len(hosts))]
 
 
-def list_validator_hosts(hosts, roles):
+def list_validator_hosts(hosts: list[Host], roles: list[Role]) -> list[str]:
     names = {index: host.name for host, role in zip(hosts, roles) for index in role.validators}
     return [names[index] for index in sorted(names)]
 
 
-def select_crashes(validator_count, crash_count, leader, seed):
+def select_crashes(
+    validator_count: int, crash_count: int, leader: int | None, seed: int
+) -> list[int]:
     order = random.Random(f"crash {seed}").sample(range(validator_count), validator_count)
     return sorted(order, key=lambda index: index != leader)[:crash_count]

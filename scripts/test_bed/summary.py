@@ -2,16 +2,19 @@
 
 import re
 from collections import Counter
+from collections.abc import Callable
 from statistics import median, median_high
 
+from plan import JsonObject
 
-def find_validator_errors(validators):
+
+def find_validator_errors(validators: list[JsonObject]) -> list[str]:
     """Validators that make the run another one than was asked for."""
 
-    def is_ready_at_start(validator):
+    def is_ready_at_start(validator: JsonObject) -> bool:
         return any(status["is_ready"] for status in validator["statuses"] if status["second"] <= 0)
 
-    conditions = {
+    conditions: dict[str, Callable[[JsonObject], bool]] = {
         "were not ready when the load started": is_ready_at_start,
         "exited by themselves": lambda validator: (
             validator["is_running"] or validator["is_crashed"]
@@ -24,7 +27,7 @@ def find_validator_errors(validators):
     return errors
 
 
-def summarize_validators(validators):
+def summarize_validators(validators: list[JsonObject]) -> JsonObject:
     summary = {
         "validators": len(validators),
         "crashed": sum(validator["is_crashed"] for validator in validators),
@@ -34,13 +37,13 @@ def summarize_validators(validators):
     return summary | (summarize_statuses(honest) | summarize_costs(honest) if honest else {})
 
 
-def summarize_statuses(validators):
-    by_second = {}
+def summarize_statuses(validators: list[JsonObject]) -> JsonObject:
+    by_second: dict[int, list[JsonObject]] = {}
     for validator in validators:
         for status in validator["statuses"]:
             by_second.setdefault(status["second"], []).append(status)
     seconds = sorted(by_second)
-    terms = []
+    terms: list[JsonObject] = []
     for second in seconds:
         newest = max(by_second[second], key=lambda status: status["term"])
         if not terms or newest["term"] > terms[-1]["term"]:
@@ -57,16 +60,17 @@ def summarize_statuses(validators):
     }
 
 
-def summarize_costs(validators):
+def summarize_costs(validators: list[JsonObject]) -> JsonObject:
     """Covers the validators that were sampled at both ends of the load."""
-    groups, totals = {}, Counter()
+    groups: dict[str, list[dict[str, float]]] = {}
+    totals: Counter[str] = Counter()
     for validator in validators:
         start, end = (validator["counters"].get(key) for key in ("start", "end"))
         if start and end:
             change = Counter({name: value - start.get(name, 0) for name, value in end.items()})
             totals.update(change)
             groups.setdefault(classify_work(change), []).append(compute_cost(validator, change))
-    summary = {name: summarize_group(costs) for name, costs in groups.items()}
+    summary: JsonObject = {name: summarize_group(costs) for name, costs in groups.items()}
     if batch_count := totals["finalized_batches_total"]:
         counts = sum_by_label(totals, "stage_seconds_count", "stage")
         times_s = sum_by_label(totals, "stage_seconds_sum", "stage")
@@ -83,13 +87,13 @@ def summarize_costs(validators):
     return summary
 
 
-def classify_work(change):
+def classify_work(change: Counter[str]) -> str:
     if change["proofs_produced_total"]:
         return "prover"
     return "aggregator" if change['stage_seconds_count{stage="aggregation"}'] else "voter"
 
 
-def compute_cost(validator, change):
+def compute_cost(validator: JsonObject, change: Counter[str]) -> dict[str, float]:
     sizes = sum_by_label(change, "message_bytes_total", "direction")
     return {
         "cores": change["cpu_s"] / change["time_s"],
@@ -99,22 +103,22 @@ def compute_cost(validator, change):
     }
 
 
-def summarize_group(costs):
-    summary = {"count": len(costs)}
+def summarize_group(costs: list[dict[str, float]]) -> JsonObject:
+    summary: JsonObject = {"count": len(costs)}
     for key in costs[0]:
         values = [cost[key] for cost in costs]
         summary[key] = {"median": round(median(values), 2), "max": round(max(values), 2)}
     return summary
 
 
-def sum_by_label(values, metric, label):
+def sum_by_label(values: dict[str, int], metric: str, label: str) -> Counter[str]:
     """The sum of the positive series of `metric` for each value of `label`."""
-    sums = Counter()
+    sums: Counter[str] = Counter()
     for name, value in values.items():
         if value > 0 and (match := re.match(rf'{metric}{{.*\b{label}="([^"]*)"', name)):
             sums[match[1]] += value
     return sums
 
 
-def scale_values(values, factor):
+def scale_values(values: Counter[str], factor: float) -> dict[str, float]:
     return {key: round(value * factor, 2) for key, value in values.most_common()}

@@ -1,5 +1,7 @@
 """Samples one local validator each second, and crashes and restarts it on schedule."""
 
+from __future__ import annotations
+
 import http.client
 import json
 import os
@@ -8,9 +10,11 @@ import ssl
 import subprocess
 import time
 import urllib.request
+from argparse import Namespace
 from pathlib import Path
+from threading import Event
 
-from plan import count_validators, select_crashes
+from plan import JsonObject, count_validators, select_crashes
 
 CALL_TIMEOUT_S = 0.8
 LOG_TAIL_BYTES = 200_000
@@ -22,16 +26,16 @@ OPENER = urllib.request.build_opener(
 
 
 class Validator:
-    def __init__(self, entry, options, log_path):
+    def __init__(self, entry: JsonObject, options: Namespace, log_path: Path) -> None:
         """`entry` is from cluster.json."""
         self.entry, self.options, self.log_path = entry, options, log_path
         self.pid = entry["pid"]
-        self.restarted = None
+        self.restarted: subprocess.Popen[bytes] | None = None
         self.is_crashed = False
-        self.statuses = []
-        self.counters = {}
+        self.statuses: list[JsonObject] = []
+        self.counters: JsonObject = {}
 
-    def run_schedule(self, end_second, stop_event):
+    def run_schedule(self, end_second: int, stop_event: Event) -> JsonObject:
         """Returns the record of the seconds from just before the load until `end_second`."""
         options = self.options
         for second in range(-1, end_second):
@@ -60,10 +64,10 @@ class Validator:
             "counters": self.counters,
         }
 
-    def is_running(self):
+    def is_running(self) -> bool:
         return Path(f"/proc/{self.pid}").exists()
 
-    def crash_if_selected(self):
+    def crash_if_selected(self) -> None:
         options = self.options
         leader = self.statuses[-1]["leader"] if self.statuses else None
         count = count_validators(options.hosts)
@@ -72,28 +76,28 @@ class Validator:
             os.kill(self.pid, signal.SIGKILL)
             self.is_crashed = True
 
-    def restart_process(self):
+    def restart_process(self) -> None:
         with self.log_path.open("ab") as log:
             command = [*self.entry["command"], "--stop-on-stdin-eof"]
             self.restarted = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=log, stderr=log
             )
 
-    def fetch_text(self, path):
+    def fetch_text(self, path: str) -> str | None:
         try:
             with OPENER.open(self.entry["api_url"] + path, timeout=CALL_TIMEOUT_S) as response:
-                return response.read().decode()
+                return str(response.read(), "utf-8")
         except (OSError, http.client.HTTPException):
             return None
 
-    def sample_status(self, second):
+    def sample_status(self, second: int) -> None:
         if text := self.fetch_text("/v1/status"):
             status = json.loads(text)
             keys = ("is_ready", "term", "leader", "aggregation_lag_seconds", "heights", "diagnoses")
             sample = {key: status[key] for key in keys}
             self.statuses.append({"second": second, **sample, **self.read_usage()})
 
-    def read_usage(self):
+    def read_usage(self) -> dict[str, float]:
         """The CPU time and memory of the first process, or nothing once it has exited."""
         try:
             fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
@@ -105,7 +109,7 @@ class Validator:
             "resident_mib": resident_pages * os.sysconf("SC_PAGE_SIZE") >> 20,
         }
 
-    def read_counters(self):
+    def read_counters(self) -> dict[str, float] | None:
         usage, text = self.read_usage(), self.fetch_text("/metrics")
         if not (usage and text):
             return None
@@ -114,5 +118,5 @@ class Validator:
         metrics = {name: float(value) for name, value in pairs if "_bucket{" not in name}
         return {"time_s": time.time(), **usage, **metrics}
 
-    def read_log_tail(self):
+    def read_log_tail(self) -> bytes:
         return self.log_path.read_bytes()[-LOG_TAIL_BYTES:]
