@@ -15,7 +15,9 @@ static SEED_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
 });
 
 #[cfg(fuzzing)]
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = check_input(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    check_input(input);
+});
 
 #[cfg(not(fuzzing))]
 fn main() -> std::io::Result<()> {
