@@ -3,7 +3,8 @@
 
 use silverbrook_cli_support::table::receipts::RowStatus;
 use silverbrook_cli_support::table::transfers::ScheduledTransfer;
-use silverbrook_types::{Account, AccountId, Amount, Height, Outcome};
+use silverbrook_reference_ledger::ReferenceLedger;
+use silverbrook_types::{Account, Amount, Height, MemberIndex, Transfer};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplayError {
@@ -46,11 +47,14 @@ pub fn check_by_replay(
 /// final balances. Every transfer was signed by the owner of `from`. With `allows_gaps`, other
 /// clients' operations may stand between the rows.
 pub fn replay_rows(
-    mut balances: Vec<u64>,
+    balances: Vec<u64>,
     schedule: &[ScheduledTransfer],
     statuses: &[RowStatus],
     allows_gaps: bool,
 ) -> Result<Vec<u64>, ReplayError> {
+    let owner = MemberIndex(0);
+    let accounts = balances.into_iter().map(|balance| Account { owner, balance: Amount(balance) });
+    let mut ledger = ReferenceLedger { accounts: accounts.collect(), quotas: Vec::new() };
     let mut saved_rows = Vec::new();
     for (row_index, &status) in statuses.iter().enumerate() {
         match status {
@@ -71,46 +75,25 @@ pub fn replay_rows(
                 return Err(ReplayError::Position { row_index, height, actual, expected });
             }
             let ScheduledTransfer { from, to, amount, .. } = schedule[row_index];
-            let expected = execute_transfer(&mut balances, from, to, amount, true);
+            let expected = ledger
+                .execute_transfer(owner, Transfer { from, to, amount, ..Transfer::default() });
             if outcome != expected {
                 let (actual, expected) = (outcome.as_str(), expected.as_str());
                 return Err(ReplayError::Outcome { row_index, actual, expected });
             }
         }
     }
-    Ok(balances)
+    Ok(collect_balances(&ledger.accounts))
 }
 
 pub fn collect_balances(accounts: &[Account]) -> Vec<u64> {
     accounts.iter().map(|account| account.balance.0).collect()
 }
 
-/// `is_owner` is whether the signer owns `from`.
-pub fn execute_transfer(
-    balances: &mut [u64],
-    from: AccountId,
-    to: AccountId,
-    amount: Amount,
-    is_owner: bool,
-) -> Outcome {
-    let (from, to, amount) = (from.0 as usize, to.0 as usize, amount.0);
-    if amount == 0 || from == to {
-        Outcome::Invalid
-    } else if from >= balances.len() || to >= balances.len() {
-        Outcome::UnknownAccount
-    } else if !is_owner {
-        Outcome::NotOwner
-    } else if balances[from] < amount {
-        Outcome::InsufficientFunds
-    } else {
-        balances[from] -= amount;
-        balances[to] += amount;
-        Outcome::Applied
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use silverbrook_types::{AccountId, Outcome};
+
     use super::*;
 
     /// Row 0 spends what row 1 receives, so it applies only if it is ordered second.

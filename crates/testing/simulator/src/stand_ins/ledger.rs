@@ -1,7 +1,8 @@
-//! A small ledger of unlinked transfers, which is all that simulated clients submit.
+//! The reference ledger with a few accounts, no quotas and a cheap state root.
 
+use silverbrook_reference_ledger::ReferenceLedger;
 use silverbrook_types::{
-    AccountOwners, Batch, Digest, MemberIndex, Operation, Outcome, StateRoot, Transfer,
+    Account, AccountOwners, Amount, Batch, Digest, MemberIndex, Outcome, StateRoot,
 };
 
 /// Member `i` owns the accounts from `i * ACCOUNTS_PER_MEMBER` on.
@@ -9,52 +10,36 @@ pub const ACCOUNTS_PER_MEMBER: u32 = 2;
 const OPENING_BALANCE: u64 = 1000;
 
 #[derive(Clone)]
-pub struct Ledger {
-    balances: Vec<u64>,
-}
+pub struct Ledger(ReferenceLedger);
 
 impl Ledger {
     pub fn new(member_count: u16) -> Self {
-        let account_count = u32::from(member_count) * ACCOUNTS_PER_MEMBER;
-        Self { balances: vec![OPENING_BALANCE; account_count as usize] }
+        let create_accounts = |member| {
+            let account = Account { owner: MemberIndex(member), balance: Amount(OPENING_BALANCE) };
+            [account; ACCOUNTS_PER_MEMBER as usize]
+        };
+        let accounts = (0..member_count).flat_map(create_accounts).collect();
+        Self(ReferenceLedger { accounts, quotas: Vec::new() })
     }
 
     pub fn list_owners(member_count: u16) -> AccountOwners {
-        let repeat_owner = |member| [MemberIndex(member); ACCOUNTS_PER_MEMBER as usize];
-        (0..member_count).flat_map(repeat_owner).collect()
+        Self::new(member_count).0.accounts.iter().map(|account| account.owner).collect()
     }
 
     pub fn compute_root(&self) -> StateRoot {
-        StateRoot(Digest::compute("simulated state", &self.balances).0)
+        let balances: Vec<_> = self.iterate_balances().collect();
+        StateRoot(Digest::compute("simulated state", &balances).0)
     }
 
     pub fn is_supply_conserved(&self) -> bool {
-        self.balances.iter().sum::<u64>() == OPENING_BALANCE * self.balances.len() as u64
+        self.iterate_balances().sum::<u64>() == OPENING_BALANCE * self.0.accounts.len() as u64
     }
 
     pub fn execute_batch(&mut self, batch: &Batch) -> Vec<Outcome> {
-        let outcomes = batch.collect_operations().into_iter().map(|it| match it.operation {
-            Operation::Transfer(transfer) => self.execute_transfer(it.member, transfer),
-            Operation::OpenAccount => Outcome::QuotaExceeded,
-        });
-        outcomes.collect()
+        self.0.execute_operations(&batch.collect_operations())
     }
 
-    fn execute_transfer(&mut self, member: MemberIndex, transfer: Transfer) -> Outcome {
-        let (from, to) = (transfer.from.0 as usize, transfer.to.0 as usize);
-        let amount = transfer.amount.0;
-        if amount == 0 || from == to {
-            Outcome::Invalid
-        } else if from.max(to) >= self.balances.len() {
-            Outcome::UnknownAccount
-        } else if transfer.from.0 / ACCOUNTS_PER_MEMBER != u32::from(member.0) {
-            Outcome::NotOwner
-        } else if self.balances[from] < amount {
-            Outcome::InsufficientFunds
-        } else {
-            self.balances[from] -= amount;
-            self.balances[to] += amount;
-            Outcome::Applied
-        }
+    fn iterate_balances(&self) -> impl Iterator<Item = u64> {
+        self.0.accounts.iter().map(|account| account.balance.0)
     }
 }

@@ -7,15 +7,15 @@ use rand::{RngExt, SeedableRng};
 use silverbrook_circuit::{OperationsDigest, SizeClass, TreeColumns, verify_batch};
 use silverbrook_executor::{collect_witness, execute_batch};
 use silverbrook_prover::{BatchTraces, prove_batch};
+use silverbrook_reference_ledger::ReferenceLedger;
 use silverbrook_stark::Val;
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{Account, AccountId, Amount, MemberIndex, Outcome};
 
 use crate::fixtures::*;
-use crate::reference_model::ReferenceModel;
 
-fn generate_model() -> impl Strategy<Value = ReferenceModel> {
+fn generate_model() -> impl Strategy<Value = ReferenceLedger> {
     let accounts = prop::collection::vec((generate_member(), generate_amount()), 0..9);
     (accounts, 0..3_u32, any::<bool>()).prop_map(|(accounts, quota, has_max_quota)| {
         let mut remaining_supply = MAX_SUPPLY;
@@ -30,7 +30,7 @@ fn generate_model() -> impl Strategy<Value = ReferenceModel> {
         if has_max_quota {
             quotas[usize::from(LAST_MEMBER)] = MAX_ACCOUNTS - quota - accounts.len() as u32;
         }
-        ReferenceModel { accounts, quotas }
+        ReferenceLedger { accounts, quotas }
     })
 }
 
@@ -50,7 +50,7 @@ proptest! {
         let mut state = State::new(model.accounts.clone(), model.quotas.clone())?;
         for operations in batches {
             let (witness, _) = execute_batch(&mut state, GENESIS_ROOT, HEIGHT, &operations)?;
-            prop_assert_eq!(&witness.outcomes, &model.execute_batch(&operations));
+            prop_assert_eq!(&witness.outcomes, &model.execute_operations(&operations));
             prop_assert_eq!(state.accounts(), &model.accounts);
             prop_assert_eq!(state.quotas(), &model.quotas);
 

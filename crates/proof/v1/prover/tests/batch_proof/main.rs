@@ -10,7 +10,6 @@ mod forgeries;
 mod forging;
 mod mutations;
 mod operation_forgeries;
-mod reference_model;
 mod second_circuit;
 mod statement;
 mod validator;
