@@ -3,6 +3,7 @@
 //! Invariants: a frame is attributed only to the holder of that validator's identity key, on the
 //! same ledger. Frames of one lane and link arrive in order, at most once, and may be lost. Sending
 //! never blocks. Every buffer is bounded per peer and in total, and no peer delays another.
+#![deny(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
 mod chunk;
 mod config;

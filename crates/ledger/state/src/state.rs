@@ -260,7 +260,15 @@ impl State {
                 undo.openers.push(operation.member);
             }
             (_, Outcome::Applied | Outcome::Opened(_)) => return None,
-            _ => {}
+            (
+                _,
+                Outcome::Invalid
+                | Outcome::UnknownAccount
+                | Outcome::NotOwner
+                | Outcome::InsufficientFunds
+                | Outcome::LinkedFailed
+                | Outcome::QuotaExceeded,
+            ) => {}
         }
         Some(())
     }

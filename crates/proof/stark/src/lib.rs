@@ -20,6 +20,7 @@ mod prover;
 mod security;
 mod shape;
 mod table;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod verifier;
 

@@ -7,7 +7,8 @@ use p3_matrix::dense::RowMajorMatrix;
 
 use crate::config::{Challenge, Config, Val};
 use crate::prover::ConstraintCollector;
-use crate::testing::RowChecker;
+#[cfg(feature = "testing")]
+use crate::testing::CheckableAir;
 
 /// The cells of one table, row by row.
 pub type Trace = RowMajorMatrix<Val>;
@@ -17,6 +18,13 @@ pub trait TableBuilder: AirBuilder<F = Val> + InteractionBuilder {}
 
 impl<AB: AirBuilder<F = Val> + InteractionBuilder> TableBuilder for AB {}
 
+/// Requires nothing in a build without the trace checker.
+#[cfg(not(feature = "testing"))]
+pub trait CheckableAir {}
+
+#[cfg(not(feature = "testing"))]
+impl<T> CheckableAir for T {}
+
 /// An AIR that can be proved. `impl<AB: TableBuilder> Air<AB> for T` and `Clone` provide it.
 pub trait Table:
     BaseAir<Val>
@@ -24,7 +32,7 @@ pub trait Table:
     + Air<InteractionSymbolicBuilder<Val, Challenge>>
     + for<'a> Air<ConstraintCollector<'a>>
     + for<'a> Air<VerifierConstraintFolderWithLookups<'a, Config>>
-    + for<'a> Air<RowChecker<'a>>
+    + CheckableAir
 {
 }
 
@@ -34,6 +42,6 @@ impl<T> Table for T where
         + Air<InteractionSymbolicBuilder<Val, Challenge>>
         + for<'a> Air<ConstraintCollector<'a>>
         + for<'a> Air<VerifierConstraintFolderWithLookups<'a, Config>>
-        + for<'a> Air<RowChecker<'a>>
+        + CheckableAir
 {
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use p3_air::{AirBuilder, RowWindow};
+use p3_air::{Air, AirBuilder, RowWindow};
 use p3_field::{Field, PrimeCharacteristicRing};
 use p3_lookup::{Count, InteractionBuilder};
 use p3_matrix::Matrix;
@@ -130,6 +130,11 @@ fn check_balances(balances: Balances) -> Result<(), Violation> {
 fn get_row(trace: &Trace, row: usize) -> &[Val] {
     &trace.values[row % trace.height() * trace.width..][..trace.width]
 }
+
+/// An AIR that [`TraceChecker`] can evaluate.
+pub trait CheckableAir: for<'a> Air<RowChecker<'a>> {}
+
+impl<T: for<'a> Air<RowChecker<'a>>> CheckableAir for T {}
 
 /// The builder through which [`TraceChecker`] evaluates one row.
 pub struct RowChecker<'a> {

@@ -8,6 +8,7 @@
 //! delivers at most one payload, which consists of what the origin signed. Different validators may
 //! get different payloads from a faulty origin. A sender is blamed only for what it could have
 //! checked. Buffered shards are bounded.
+#![deny(clippy::unwrap_used, clippy::panic)]
 
 mod broadcaster;
 mod coding;
