@@ -50,7 +50,8 @@ impl ChangeFile {
             let proposal = ChangeProposal { authority, sequence, expiry_ms, actions };
             descriptor.apply_proposal(&proposal, now_ms).map(|_| proposal)
         };
-        let proposal = create_proposal().blame_input("the ledger would refuse this change")?;
+        let proposal =
+            create_proposal().with_input_context("the ledger would refuse this change")?;
         Ok(Self {
             format_version: FormatVersion,
             genesis_root,

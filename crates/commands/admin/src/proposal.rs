@@ -127,7 +127,7 @@ impl JoinArguments {
     pub fn run(self) -> anyhow::Result<()> {
         let Self { dir, name, genesis_root } = self;
         ensure_input!(is_valid_member_name(&name), "--name: {}", ChangeError::Name);
-        std::fs::create_dir_all(&dir).blame_input(dir.display())?;
+        std::fs::create_dir_all(&dir).with_input_context(dir.display())?;
         if !dir.join(VALIDATOR_KEY_FILE).exists() {
             FirstStartMarker::new(&dir).add_launch(Some(Digest(genesis_root.0)))?;
         }

@@ -71,7 +71,7 @@ pub(crate) fn install_restart(
                 Arc::new(Seal { epoch, changes: vec![collect_approvals(&sealed.descriptor)?] });
             epochs
                 .append_seals(&[CertifiedSeal { certificate, seal }])
-                .blame_input("the restart is invalid")?;
+                .with_input_context("the restart is invalid")?;
             AppliedChange { epoch: epoch.next(), height }
         }
     };
@@ -90,8 +90,9 @@ pub(crate) fn install_restart(
 
 impl StoredLedger {
     fn read(config_path: &Path) -> anyhow::Result<Self> {
-        let config = NodeConfig::load(config_path).blame_input("the validator's configuration")?;
-        let epochs = read_genesis(&config).blame_input(config_path.display())?;
+        let config =
+            NodeConfig::load(config_path).with_input_context("the validator's configuration")?;
+        let epochs = read_genesis(&config).with_input_context(config_path.display())?;
         let last_certificate = storage::read_last_certificate(&config.data_dir, &epochs)?;
         Ok(Self { config, epochs, last_certificate })
     }
@@ -103,7 +104,7 @@ impl StoredLedger {
     ) -> Result<(Arc<EpochState>, FinalityCertificate), InputError> {
         change.check_ledger(self.epochs.genesis_root())?;
         let (seals, certificate): (Vec<CertifiedSeal>, FinalityCertificate) =
-            borsh::from_slice(&change.restart_proof).blame_input("restart_proof")?;
+            borsh::from_slice(&change.restart_proof).with_input_context("restart_proof")?;
         let (header, own_height) = (certificate.statement, self.last_certificate.statement.height);
         ensure_input!(
             own_height <= header.height,
@@ -116,9 +117,10 @@ impl StoredLedger {
             change.proposal.find_restart() == Some((header.height, header.compute_digest())),
             "restart_proof is of another header than the change names"
         );
-        self.epochs.append_seals(&seals).blame_input("restart_proof")?;
+        self.epochs.append_seals(&seals).with_input_context("restart_proof")?;
         let latest = self.epochs.get_latest();
-        let certificate = certificate.verify(&latest.committee).blame_input("restart_proof")?;
+        let certificate =
+            certificate.verify(&latest.committee).with_input_context("restart_proof")?;
         Ok((latest, certificate.into_inner()))
     }
 }

@@ -100,7 +100,7 @@ impl RevokeArguments {
 impl OwnChangeArguments {
     fn open_session(&self) -> Result<(Session, MemberIndex, MemberKeyFiles), InputError> {
         let session = self.ledger.open_session()?;
-        let member = session.resolve_member(self.member).blame_input("--member")?;
+        let member = session.resolve_member(self.member).with_input_context("--member")?;
         let mut files = MemberKeyFiles::locate(&session, member);
         files.admin = self.admin_key.clone().unwrap_or(files.admin);
         let has_admin_key =

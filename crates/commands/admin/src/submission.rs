@@ -55,7 +55,7 @@ impl SubmissionArguments {
         latest
             .members
             .check_change(change, now_ms)
-            .blame_input("the ledger would refuse this change")?;
+            .with_input_context("the ledger would refuse this change")?;
         let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;
         let next_validators = next.iterate_validators().map(|(validator, _)| validator);
         if !latest.committee.validators().eq(next_validators)

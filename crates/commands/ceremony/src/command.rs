@@ -81,7 +81,7 @@ impl Arguments {
 impl ContributeArguments {
     fn run(self) -> anyhow::Result<()> {
         let Self { dir, index, name, api_url, peer_address, account_quota } = self;
-        std::fs::create_dir_all(&dir).blame_input(dir.display())?;
+        std::fs::create_dir_all(&dir).with_input_context(dir.display())?;
         let path = dir.join("contribution.json");
         let key_paths = [VALIDATOR_KEY_FILE, TRANSFER_KEY_FILE].map(|name| dir.join(name));
         for key_path in &key_paths {
@@ -158,7 +158,7 @@ impl AssembleArguments {
             describe_largest_quotas(&declarations)
         );
 
-        std::fs::create_dir_all(&self.output).blame_input(self.output.display())?;
+        std::fs::create_dir_all(&self.output).with_input_context(self.output.display())?;
         let output = GenesisDirectory(self.output);
         ensure_input!(
             !output.get_descriptor_path().exists() || output.read_descriptor()? == genesis,

@@ -109,7 +109,7 @@ impl Contribution {
     }
 
     pub fn verify(&self) -> Result<(), InputError> {
-        self.check_fields().blame_input(self.declaration.get_label())
+        self.check_fields().with_input_context(self.declaration.get_label())
     }
 
     fn check_fields(&self) -> Result<(), InputError> {
@@ -123,7 +123,7 @@ impl Contribution {
                 "the {field} must be 1 to {MAX_TEXT_BYTES} bytes without control characters"
             );
         }
-        parse_api_url(api_url).blame_input("the API URL")?;
+        parse_api_url(api_url).with_input_context("the API URL")?;
         ensure_input!(
             parse_port(peer_address).is_some(),
             "the peer address is {peer_address:?}, expected HOST:PORT"

@@ -42,7 +42,7 @@ impl ClusterDirectory {
     /// Creates the directory if needed. Its path is absolute, so commands work from any directory.
     pub fn create(path: &Path) -> Result<Self, InputError> {
         let absolute = std::fs::create_dir_all(path).and_then(|()| path.canonicalize());
-        absolute.map(Self).blame_input(format_args!("cannot create {}", path.display()))
+        absolute.map(Self).with_input_context(format_args!("cannot create {}", path.display()))
     }
 
     pub fn get_genesis_directory(&self) -> GenesisDirectory {

@@ -25,11 +25,11 @@ pub use ensure_input;
 
 pub trait InputContext<T> {
     /// Converts the error into an [`InputError`] whose message starts with `subject`.
-    fn blame_input(self, subject: impl Display) -> Result<T, InputError>;
+    fn with_input_context(self, subject: impl Display) -> Result<T, InputError>;
 }
 
 impl<T, E: Display> InputContext<T> for Result<T, E> {
-    fn blame_input(self, subject: impl Display) -> Result<T, InputError> {
+    fn with_input_context(self, subject: impl Display) -> Result<T, InputError> {
         self.map_err(|error| InputError(format!("{subject}: {error:#}")))
     }
 }

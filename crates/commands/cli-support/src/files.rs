@@ -36,7 +36,9 @@ impl OutputFile {
         path: &Path,
         is_earlier_output: impl Fn(&[u8]) -> bool,
     ) -> Result<Self, InputError> {
-        match open_stream(path).blame_input(format_args!("cannot write {}", path.display()))? {
+        match open_stream(path)
+            .with_input_context(format_args!("cannot write {}", path.display()))?
+        {
             Some(file) => Ok(Self { target: OutputTarget::Stream(file), path: path.to_owned() }),
             None => check_replaceable(path, is_earlier_output)
                 .and_then(|()| Self::create_replacement(path)),
@@ -45,7 +47,7 @@ impl OutputFile {
 
     fn create_replacement(path: &Path) -> Result<Self, InputError> {
         let file = AtomicFile::create(path)
-            .blame_input(format_args!("cannot write {}", path.display()))?;
+            .with_input_context(format_args!("cannot write {}", path.display()))?;
         Ok(Self { target: OutputTarget::File(file), path: path.to_owned() })
     }
 
@@ -109,7 +111,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 }
 
 pub fn read_file(path: &Path) -> Result<Vec<u8>, InputError> {
-    std::fs::read(path).blame_input(format_args!("cannot read {}", path.display()))
+    std::fs::read(path).with_input_context(format_args!("cannot read {}", path.display()))
 }
 
 /// Reads at most one byte more than `max_bytes`, which is enough for a decoder to refuse the file.
@@ -117,12 +119,12 @@ pub fn read_limited_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>, Input
     let mut bytes = Vec::new();
     let read =
         File::open(path).and_then(|file| file.take(max_bytes as u64 + 1).read_to_end(&mut bytes));
-    read.blame_input(format_args!("cannot read {}", path.display()))?;
+    read.with_input_context(format_args!("cannot read {}", path.display()))?;
     Ok(bytes)
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, InputError> {
-    serde_json::from_slice(&read_file(path)?).blame_input(path.display())
+    serde_json::from_slice(&read_file(path)?).with_input_context(path.display())
 }
 
 /// `path`, or the `*.json` files in it if it is a directory.
@@ -130,10 +132,10 @@ pub fn list_json_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let entries = path.read_dir().blame_input(path.display())?.map_ok(|entry| entry.path());
+    let entries = path.read_dir().with_input_context(path.display())?.map_ok(|entry| entry.path());
     let files =
         entries.filter_ok(|file| file.extension().is_some_and(|extension| extension == "json"));
-    files.collect::<Result<_, _>>().blame_input(path.display())
+    files.collect::<Result<_, _>>().with_input_context(path.display())
 }
 
 /// Prints a command's result as one line of standard output.
@@ -144,7 +146,7 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
 /// Excludes other runs of `command` until the returned file is closed.
 pub fn lock_file(path: &Path, command: &str) -> anyhow::Result<File> {
     let file = File::options().create(true).append(true).open(path);
-    let file = file.blame_input(format_args!("cannot create {}", path.display()))?;
+    let file = file.with_input_context(format_args!("cannot create {}", path.display()))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => {

@@ -27,9 +27,9 @@ pub fn create_descriptor(
     accounts: &[Account],
 ) -> Result<GenesisDescriptor, InputError> {
     let quotas = members.iter().map(|member| member.account_quota).collect();
-    let state = State::new(accounts.to_vec(), quotas).blame_input("genesis")?;
+    let state = State::new(accounts.to_vec(), quotas).with_input_context("genesis")?;
     let descriptor = state.describe_genesis(members, circuit.get_proof_parameters());
-    descriptor.validate().blame_input("genesis")?;
+    descriptor.validate().with_input_context("genesis")?;
     Ok(descriptor)
 }
 
@@ -76,11 +76,11 @@ impl GenesisDirectory {
             file.seek(SeekFrom::End(-ENCODED_ACCOUNT_BYTES * i64::from(account_count - id.0)))?;
             Account::deserialize_reader(&mut file)
         };
-        read_entry().map(Some).blame_input(format_args!("cannot read {}", path.display()))
+        read_entry().map(Some).with_input_context(format_args!("cannot read {}", path.display()))
     }
 
     pub fn read_accounts(&self) -> Result<Vec<Account>, InputError> {
         let path = self.get_accounts_path();
-        decode_accounts_file(&read_file(&path)?).blame_input(path.display())
+        decode_accounts_file(&read_file(&path)?).with_input_context(path.display())
     }
 }

@@ -80,7 +80,7 @@ impl Session {
 
     fn open_profile(path: &Path) -> Result<Self, InputError> {
         let mut profile: Profile =
-            toml::from_slice(&read_file(path)?).blame_input(path.display())?;
+            toml::from_slice(&read_file(path)?).with_input_context(path.display())?;
         let directory = get_parent(path);
         profile.genesis_file = directory.join(profile.genesis_file);
         for file in
@@ -102,15 +102,17 @@ impl Session {
             genesis.compute_root()
         );
         let urls = profile.validator_urls.into_list(genesis.members.len())?;
-        let epochs = EpochHistory::new(genesis).blame_input(genesis_file.display())?;
+        let epochs = EpochHistory::new(genesis).with_input_context(genesis_file.display())?;
         let (epoch_cache, addresses) = EpochCache::load(directory, &epochs);
-        let mut client = Client::with_epochs(epochs, &urls).blame_input(directory.display())?;
+        let mut client =
+            Client::with_epochs(epochs, &urls).with_input_context(directory.display())?;
         client.restore_addresses(addresses);
         if let Some(validator) = preferred_validator {
             if validator.as_usize() >= client.endpoints().len() {
                 refresh_epochs_blocking(&client);
             }
-            client = client.prefer_validator(validator).blame_input("preferred_validator")?;
+            client =
+                client.prefer_validator(validator).with_input_context("preferred_validator")?;
         }
         let access_key_file = (profile.reader_key_file.map(|path| (path, KeyKind::Reader)))
             .or(profile.transfer_key_file.map(|path| (path, KeyKind::Transfer)));
@@ -162,7 +164,7 @@ impl Session {
     /// The client that calls only `validator`, or else the one that fails over.
     pub fn select_client(&self, validator: Option<ValidatorIndex>) -> Result<Client, InputError> {
         let Some(validator) = validator else { return Ok(self.client.clone()) };
-        let client = self.client.pin_validator(validator).blame_input("--validator")?;
+        let client = self.client.pin_validator(validator).with_input_context("--validator")?;
         let endpoint = &client.endpoints()[validator.as_usize()];
         ensure_input!(endpoint.has_url(), "validator_urls has no URL for validator {validator}");
         Ok(client)
@@ -271,7 +273,8 @@ impl Session {
             let seeds = KeyKind::Transfer.read_with_pending(&source_path).unwrap_or_default();
             seeds.iter().map(TransferKey::from_seed).collect()
         };
-        RequestSigner::from_source(&self.client, Arc::new(read_keys)).blame_input(path.display())
+        RequestSigner::from_source(&self.client, Arc::new(read_keys))
+            .with_input_context(path.display())
     }
 
     /// Like [`Self::load_signer`], but in a devnet the default is the owner of `from`.

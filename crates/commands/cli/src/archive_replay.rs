@@ -43,7 +43,7 @@ impl<'a> ArchiveReplay<'a> {
             let accounts = session.genesis_directory.read_accounts()?;
             let state = State::new(accounts, session.client.genesis().get_quotas())?;
             check_state_root(&state, &series.get_genesis_header())
-                .blame_input(accounts_path.display())?;
+                .with_input_context(accounts_path.display())?;
             return Ok(Self { series, state });
         }
         let height = if is_from_genesis { Height(0) } else { series.heights.end.previous() };
@@ -127,9 +127,10 @@ impl<'a> ArchiveReplay<'a> {
 
 impl<'a> ArchiveSeries<'a> {
     fn open(session: &'a Session, path: &'a Path) -> Result<Self, InputError> {
-        let archives = list_archives(path, session.client.epochs()).blame_input("--archive")?;
+        let archives =
+            list_archives(path, session.client.epochs()).with_input_context("--archive")?;
         let (_, first) =
-            archives.first().ok_or("it holds no archive").blame_input(path.display())?;
+            archives.first().ok_or("it holds no archive").with_input_context(path.display())?;
         let (mut files, mut heights) = (Vec::new(), first.start..first.start);
         for (file, Range { start, end }) in archives {
             ensure_input!(

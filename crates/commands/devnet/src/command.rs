@@ -108,9 +108,10 @@ impl Arguments {
     ) -> anyhow::Result<ValidatorEntry> {
         let convert_path =
             |path: PathBuf| path.into_os_string().into_string().map_err(|path| format!("{path:?}"));
-        let executable = convert_path(std::env::current_exe()?).blame_input("path is not UTF-8")?;
+        let executable =
+            convert_path(std::env::current_exe()?).with_input_context("path is not UTF-8")?;
         let config_path = convert_path(directory.get_member_path(index, CONFIG_FILE))
-            .blame_input("path is not UTF-8")?;
+            .with_input_context("path is not UTF-8")?;
         let own_address =
             config.peers.get(usize::from(index)).and_then(|peer| peer.rsplit_once(':'));
         let (host, _) =

@@ -119,13 +119,13 @@ impl ClusterSettings {
         let configs = (0..count).into_par_iter().map(|index| {
             let path = directory.get_member_path(index, CONFIG_FILE);
             let mut config: NodeConfig =
-                toml::from_slice(&read_file(&path)?).blame_input(path.display())?;
+                toml::from_slice(&read_file(&path)?).with_input_context(path.display())?;
             let stored_text = config.to_toml()?;
             config.threads.allow_scalar_prover |= is_scalar_build;
             if self.base_port.is_some() || !self.hosts.is_empty() {
                 self.assign_addresses(&mut config, index, count)?;
             }
-            self.sizing.override_config(&mut config).blame_input("sizing flags")?;
+            self.sizing.override_config(&mut config).with_input_context("sizing flags")?;
             if config.to_toml()? != stored_text {
                 write_file(&path, config.to_toml()?)?;
             }
@@ -270,7 +270,7 @@ impl ClusterSettings {
             validator_count: count.into(),
         };
         hardware.size_config(&mut config);
-        self.sizing.override_config(&mut config).blame_input("sizing flags")?;
+        self.sizing.override_config(&mut config).with_input_context("sizing flags")?;
         Ok(config)
     }
 

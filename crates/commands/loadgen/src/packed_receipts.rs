@@ -52,8 +52,10 @@ pub fn read_packed_receipts(paths: &[PathBuf], samples: &mut [Sample]) -> Result
     let by_member = samples.iter_mut().rev().map(|sample| (sample.member, sample));
     let mut remaining = by_member.into_group_map();
     for path in paths {
-        for run in csv::Reader::from_path(path).blame_input(path.display())?.into_deserialize() {
-            let run: ReceiptRun<String> = run.blame_input(path.display())?;
+        for run in
+            csv::Reader::from_path(path).with_input_context(path.display())?.into_deserialize()
+        {
+            let run: ReceiptRun<String> = run.with_input_context(path.display())?;
             let create_error = |problem| {
                 InputError(format!("{}: member {} has {problem}", path.display(), run.member))
             };

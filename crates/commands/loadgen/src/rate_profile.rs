@@ -60,7 +60,7 @@ impl RateProfile {
             "--rate and --duration give {transfer_count} transfers, expected 1 to {MAX_TRANSFER_COUNT}"
         );
         let duration_ms = u32::try_from((duration_s * 1e3).ceil() as u64);
-        let duration_ms = duration_ms.blame_input("--duration exceeds 49 days")?;
+        let duration_ms = duration_ms.with_input_context("--duration exceeds 49 days")?;
         let mut offsets = Vec::with_capacity(transfer_count as usize);
         let mut due_thousandths = 0.0;
         for offset_ms in 0..duration_ms {

@@ -113,7 +113,7 @@ impl Workload {
 
 impl<T> RankedList<T> {
     fn new(items: Vec<T>, exponent: f64) -> Result<Self, InputError> {
-        let ranks = Zipf::new(items.len() as f64, exponent).blame_input("Zipf exponent")?;
+        let ranks = Zipf::new(items.len() as f64, exponent).with_input_context("Zipf exponent")?;
         Ok(Self { items, ranks })
     }
 

@@ -61,7 +61,7 @@ define_parameters! {
     /// They publish the fastest warm prover, and this leader timeout and batch interval.
     claimed_timeout_ms: [1, 60_000],
     /// Under an honest leader, each delivers this many proofs on time...
-    punctual_proof_count: [1, 3, 10],
+    undelayed_proof_count: [1, 3, 10],
     /// ...and the others this late.
     prover_delay_ms: [40, 100, 300, 60_000],
     /// They claim at once to have completed a withdrawn assignment.
@@ -130,7 +130,7 @@ impl Parameters {
             excluded_percent: 25,
             withholds_answers: 1,
             claimed_timeout_ms: 60_000,
-            punctual_proof_count: 1,
+            undelayed_proof_count: 1,
             prover_delay_ms: 60_000,
             withholds_votes: 1,
             withholds_shards: 1,

@@ -209,7 +209,7 @@ impl LoadArguments {
 }
 
 fn read_record(path: &Path) -> anyhow::Result<Record> {
-    Ok(borsh::from_slice(&read_file(path)?).blame_input(path.display())?)
+    Ok(borsh::from_slice(&read_file(path)?).with_input_context(path.display())?)
 }
 
 fn parse_outage(text: &str) -> Result<Outage, String> {

@@ -10,8 +10,8 @@ use silverbrook_types::{ApprovedChange, Authority, ChangeProposal};
 use crate::Violation;
 use crate::driver::STATE_SYNC_MS;
 use crate::machine::{Input, Machine};
+use crate::mocks::{create_committee, create_members, create_successors};
 use crate::simulation::{ProcessEvent, Simulation};
-use crate::stand_ins::{create_committee, create_members, create_successors};
 
 /// This long after a message of a later epoch, a node has fetched the seal's certificate.
 const CERTIFICATE_DELAY_MS: u64 = 200;

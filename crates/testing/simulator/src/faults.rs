@@ -14,8 +14,8 @@ use silverbrook_types::{
 use crate::aggregation::{AggregationEvent, Aggregator};
 use crate::disk::Disk;
 use crate::machine::{Input, Process};
+use crate::mocks::{Ledger, MockSigner, certify_by_all};
 use crate::simulation::{Event, ProcessEvent, Simulation};
-use crate::stand_ins::{Ledger, SignerStandIn, certify_by_all};
 use crate::transport::Frame;
 use crate::{Direction, Fault, PlantedBug, Violation};
 
@@ -223,7 +223,7 @@ impl Simulation<'_> {
         let next =
             lanes.and_then(|lanes| lanes.derive_next(HeaderVersion::V2, proved, &mut state.owners));
         let header = next.expect("the disk holds a valid history").header;
-        let get_signer = |index| SignerStandIn { index, meter: Arc::default() };
+        let get_signer = |index| MockSigner { index, meter: Arc::default() };
         let certificate = certify_by_all(&self.committee, header);
         let transition = Transition {
             genesis_root,

@@ -14,8 +14,8 @@ use crate::aggregation::Aggregator;
 use crate::checkers::LagChecker;
 use crate::cpu::{Cpu, Thread};
 use crate::disk::Disk;
+use crate::mocks::CpuMeter;
 use crate::prover::Prover;
-use crate::stand_ins::CpuMeter;
 use crate::transport::{FairInbox, LinkQueue};
 
 /// The Unix time at which every run starts.

@@ -7,7 +7,7 @@ use silverbrook_adversary::{Kind, Parameters};
 use silverbrook_replica::{Config, Message};
 use silverbrook_types::ValidatorIndex;
 
-use crate::stand_ins::create_committee;
+use crate::mocks::create_committee;
 use crate::{Circuit, ProverModel};
 
 /// The share of machines with 8 vCPUs on the test bed, and their least number in a small ledger.

@@ -4,7 +4,7 @@
 use silverbrook_adversary::Kind;
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_replica::Message;
-use silverbrook_simulator::stand_ins::{SignerStandIn, create_committee, sign_request};
+use silverbrook_simulator::mocks::{MockSigner, create_committee, sign_request};
 use silverbrook_simulator::{Fault, START_UNIX_MS, Scenario, run_scenario};
 use silverbrook_types::limits::{MAX_EXPIRY_MS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
@@ -118,7 +118,7 @@ fn run_complaints(validator_count: u16, times_ms: &[u64]) -> u64 {
     let order = committee.compute_leader_order();
     let inject = |(&time_ms, &index): (&u64, &ValidatorIndex)| {
         let statement = Complaint::new(Term(0), silverbrook_simulator::START_UNIX_MS + time_ms);
-        let signer = SignerStandIn { index, meter: Default::default() };
+        let signer = MockSigner { index, meter: Default::default() };
         let signature = signer.sign_vote(statement.get_signing_digest(committee.domain()));
         let (vote, term_certificate) = (Vote { statement, signature }, None);
         let message =

@@ -110,10 +110,10 @@ fn unproved_work_of_a_faulty_leader_does_not_replace_its_successor() {
 
 #[test]
 fn provers_that_claim_capacity_and_then_stall_do_not_replace_an_honest_leader() {
-    for (punctual_count, delay_ms) in [(0, 60_000), (1, 60_000), (3, 100)] {
+    for (undelayed_count, delay_ms) in [(0, 60_000), (1, 60_000), (3, 100)] {
         let strategy = format!(
             "reassigns_proof_signers=1,stall_after_ms=4000,withholds_answers=1,claimed_timeout_ms=1,\
-             punctual_proof_count={punctual_count},prover_delay_ms={delay_ms}"
+             undelayed_proof_count={undelayed_count},prover_delay_ms={delay_ms}"
         );
         let create_scenario =
             |seed| create_scenario(seed, 52, 1, &strategy).with_uneven_machines(8);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use silverbrook_consensus::safety::{SafetyError, SafetyRules};
-use silverbrook_simulator::stand_ins::{SignerStandIn, certify_by_all, create_committee};
+use silverbrook_simulator::mocks::{MockSigner, certify_by_all, create_committee};
 use silverbrook_simulator::{Profile, Scenario, run_scenario};
 use silverbrook_types::{
     BatchId, Block, BlockStatement, QuorumCertificate, Round, SafetyRecord, Term, ValidatorIndex,
@@ -41,7 +41,7 @@ fn promises_hold_through_faults_while_the_leader_is_ahead() {
 #[test]
 fn block_gets_no_vote_until_its_own_parent_is_certified() {
     let committee = create_committee(0, 4, Arc::default());
-    let signer = Arc::new(SignerStandIn { index: ValidatorIndex(0), meter: Arc::default() });
+    let signer = Arc::new(MockSigner { index: ValidatorIndex(0), meter: Arc::default() });
     let mut rules = SafetyRules::new(&committee, signer, Some(SafetyRecord::default()));
     let create_child = |parent: BlockStatement, id| Block {
         round: parent.round.next(),

@@ -12,9 +12,7 @@ use silverbrook_broadcast::{
 };
 use silverbrook_consensus::{Certificates, ConsensusMessage};
 use silverbrook_replica::{Message, ProveTask};
-use silverbrook_simulator::stand_ins::{
-    ProofOracle, SignerStandIn, create_committee, sign_request,
-};
+use silverbrook_simulator::mocks::{MockSigner, ProofOracle, create_committee, sign_request};
 use silverbrook_simulator::{DELAY_BOUND_MS, Fault, START_UNIX_MS, Scenario};
 use silverbrook_types::*;
 
@@ -66,8 +64,8 @@ fn get_genesis_ref(committee: &Committee) -> BatchRef {
     BatchRef { height: Height(0), id: BatchId(committee.genesis_root().0) }
 }
 
-fn create_signer(machine: usize) -> SignerStandIn {
-    SignerStandIn { index: ValidatorIndex(machine as u16), meter: Arc::default() }
+fn create_signer(machine: usize) -> MockSigner {
+    MockSigner { index: ValidatorIndex(machine as u16), meter: Arc::default() }
 }
 
 /// A request of one operation. All such requests of `member` have the same idempotency key.

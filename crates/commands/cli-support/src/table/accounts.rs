@@ -78,6 +78,6 @@ fn order_by_id<T>(path: &Path, mut rows: Vec<(u32, usize, T)>) -> Result<Vec<T>,
         }
         (expected_id, previous_line_number) = (id + 1, line_number);
     }
-    errors.into_result().blame_input(path)?;
+    errors.into_result().with_input_context(path)?;
     Ok(rows.into_iter().map(|(_, _, value)| value).collect())
 }

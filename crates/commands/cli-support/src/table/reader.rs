@@ -14,5 +14,5 @@ pub fn read_table<T>(
     schema: Schema,
     convert_row: impl FnMut(&Row) -> Result<T, String>,
 ) -> Result<Vec<T>, InputError> {
-    parse_table(&read_file(path)?, schema, convert_row).blame_input(path.display())
+    parse_table(&read_file(path)?, schema, convert_row).with_input_context(path.display())
 }

@@ -102,7 +102,7 @@ impl TokenArguments {
             expiry_ms,
         );
         if directory.find_member(token.key).is_some() {
-            token.check_member_lifetime(now_ms).blame_input("--days")?;
+            token.check_member_lifetime(now_ms).with_input_context("--days")?;
         }
         let token = token.to_string();
         print_json(&json!({ "token": token, "url": endpoint.url(), "expiry_ms": expiry_ms }))
@@ -147,12 +147,13 @@ impl ReaderArguments {
                 Endpoint::new(url)?.fetch_epochs(&epochs).await?;
             }
             let member = epochs.get_latest().descriptor.members.get(index.as_usize()).cloned();
-            let member = member.ok_or("it is not a validator of this ledger").blame_input(url)?;
+            let member =
+                member.ok_or("it is not a validator of this ledger").with_input_context(url)?;
             tracing::info!("{url} is validator {index}, of the member {:?}", member.name);
             preferred_validator.get_or_insert(index);
             urls.insert(index.to_string(), url.clone());
         }
-        std::fs::create_dir_all(&self.dir).blame_input(self.dir.display())?;
+        std::fs::create_dir_all(&self.dir).with_input_context(self.dir.display())?;
         if !key_path.exists() {
             write_key_file(&key_path, KeyKind::Reader, &rand::random())?;
         }
@@ -180,7 +181,7 @@ impl ReaderArguments {
         url: &str,
         path: &str,
     ) -> anyhow::Result<T> {
-        let endpoint = Endpoint::new(url).blame_input("--url")?;
+        let endpoint = Endpoint::new(url).with_input_context("--url")?;
         retry_call(self.timeout, async || endpoint.get_json(path).await).await
     }
 
@@ -195,5 +196,8 @@ impl ReaderArguments {
 }
 
 fn find_audience(directory: &KeyDirectory, validator: ValidatorIndex) -> anyhow::Result<Audience> {
-    Ok(directory.get_audience(validator).ok_or("it was removed").blame_input("--validator")?)
+    Ok(directory
+        .get_audience(validator)
+        .ok_or("it was removed")
+        .with_input_context("--validator")?)
 }

@@ -77,7 +77,7 @@ impl BundleVerifier<'_> {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let endpoints = self.url.iter().map(|url| Endpoint::new(url).blame_input("--url"));
+        let endpoints = self.url.iter().map(|url| Endpoint::new(url).with_input_context("--url"));
         let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
         if self.follow {
             return block_on(self.follow_ledger(&endpoints));

@@ -23,13 +23,13 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let genesis: GenesisDescriptor = read_json(&self.genesis_file)?;
-        let epochs = EpochHistory::new(genesis).blame_input(self.genesis_file.display())?;
+        let epochs = EpochHistory::new(genesis).with_input_context(self.genesis_file.display())?;
         let (_, bytes) =
-            read_evidence_file(&self.file, epochs.genesis_root()).blame_input("FILE")?;
+            read_evidence_file(&self.file, epochs.genesis_root()).with_input_context("FILE")?;
         let mut bytes = &bytes[..];
-        let evidence = Evidence::deserialize(&mut bytes).blame_input(self.file.display())?;
-        let seals = SealChain::decode_all(bytes).blame_input(self.file.display())?;
-        epochs.append_seals(&seals.0).blame_input(self.file.display())?;
+        let evidence = Evidence::deserialize(&mut bytes).with_input_context(self.file.display())?;
+        let seals = SealChain::decode_all(bytes).with_input_context(self.file.display())?;
+        epochs.append_seals(&seals.0).with_input_context(self.file.display())?;
         let epoch = epochs.get_latest();
         let offender = evidence.get_offender();
         let is_valid = verify_evidence(&evidence, &epochs, &epoch.committee)?;

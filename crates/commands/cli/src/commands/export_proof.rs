@@ -28,7 +28,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let endpoint = Endpoint::new(&self.url).blame_input("--url")?;
+        let endpoint = Endpoint::new(&self.url).with_input_context("--url")?;
         let output = OutputFile::create(&self.output, has_header("SBKAUDIT"))?;
         let bytes = fetch_bundle(&endpoint, self.read).await?;
         // A damaged bundle must not replace a good file. Which ledger it shows is for `audit` to check.

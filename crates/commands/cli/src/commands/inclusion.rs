@@ -54,7 +54,8 @@ impl InclusionArguments {
         height: Height,
         verify_path: impl FnOnce(&AuditReport, Option<&[u8]>) -> Result<(), InclusionError>,
     ) -> anyhow::Result<Option<Height>> {
-        let endpoint = self.url.as_deref().map(Endpoint::new).transpose().blame_input("--url")?;
+        let endpoint =
+            self.url.as_deref().map(Endpoint::new).transpose().with_input_context("--url")?;
         let create_output = |path| OutputFile::create(path, has_header("SBKHPATH"));
         let output = self.save_path.as_deref().map(create_output).transpose()?;
         let read = ReadArguments { min_height: height, timeout: self.timeout };

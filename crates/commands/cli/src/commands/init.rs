@@ -151,8 +151,9 @@ impl Arguments {
             "{} exists, so this validator is initialized. After a lost disk, only start `node` again",
             config_path.display()
         );
-        let genesis =
-            GenesisDirectory(self.genesis.canonicalize().blame_input(self.genesis.display())?);
+        let genesis = GenesisDirectory(
+            self.genesis.canonicalize().with_input_context(self.genesis.display())?,
+        );
         let declarations = self.verify_genesis(&genesis)?;
         let key_path = self.dir.join(VALIDATOR_KEY_FILE);
         let identity_key = ValidatorKeys::from_seed(&read_key_file(&key_path, KeyKind::Validator)?)
@@ -185,7 +186,7 @@ impl Arguments {
             )?;
         }
 
-        let api_url = parse_api_url(&mark_proxy(own_api_url)).blame_input("--api-url")?;
+        let api_url = parse_api_url(&mark_proxy(own_api_url)).with_input_context("--api-url")?;
         let api_host = api_url.host_str().unwrap_or_default();
         let default_api_listen = match (is_proxy_url(&api_url), api_url.port()) {
             (true, _) => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT).into(),
@@ -193,7 +194,7 @@ impl Arguments {
         };
         let peer_port = parse_port(own_peer_address)
             .ok_or("expected HOST:PORT")
-            .blame_input("--peer-address")?;
+            .with_input_context("--peer-address")?;
         let (peer_host, _) = own_peer_address.rsplit_once(':').unwrap_or_default();
         let config = NodeConfig {
             format_version: FormatVersion,
@@ -265,7 +266,8 @@ impl Arguments {
 /// An existing profile may have been edited. It stays, under another name if its ledger differs.
 fn write_profile(path: &Path, profile: &Profile) -> anyhow::Result<()> {
     if path.exists() {
-        let existing: Profile = toml::from_slice(&read_file(path)?).blame_input(path.display())?;
+        let existing: Profile =
+            toml::from_slice(&read_file(path)?).with_input_context(path.display())?;
         if existing.genesis_root == profile.genesis_root {
             tracing::info!("keeping the existing {}", path.display());
             return Ok(());

@@ -27,7 +27,7 @@ impl Arguments {
         if self.stop_on_stdin_eof {
             stop_on_stdin_eof()?;
         }
-        let config = NodeConfig::load(&self.config).blame_input("--config")?;
+        let config = NodeConfig::load(&self.config).with_input_context("--config")?;
         let mut result = run_node(config.clone(), &self.config);
         if result.as_ref().is_err_and(NodeError::is_resource_in_use) {
             wait_for_resources(&config)?;

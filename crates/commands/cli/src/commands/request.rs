@@ -150,8 +150,12 @@ impl Arguments {
         signed: SignedRequest,
     ) -> anyhow::Result<VerifiedReceipt> {
         source.session.fetch_latest_epoch();
-        let signed =
-            source.session.client.epochs().verify_past_request(signed).blame_input("--resubmit")?;
+        let signed = source
+            .session
+            .client
+            .epochs()
+            .verify_past_request(signed)
+            .with_input_context("--resubmit")?;
         let client = source.session.get_member_client(signed.request.key.member)?;
         let completion = client.submit_request(signed, self.history.timeout).await;
         let (status, message) = match completion {

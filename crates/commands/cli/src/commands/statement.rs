@@ -140,7 +140,8 @@ impl Arguments {
             time_zone => time_zone?,
         };
         let (from, to) = ((self.from_height, self.from_date), (self.to_height, self.to_date));
-        let period = Period::new(from, to, &time_zone).blame_input("--from-date and --to-date")?;
+        let period =
+            Period::new(from, to, &time_zone).with_input_context("--from-date and --to-date")?;
         let has_times =
             has_date || self.time_zone.is_some() || format == StatementFormat::Spreadsheet;
         let layout = StatementCsv {

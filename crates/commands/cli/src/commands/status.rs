@@ -42,7 +42,7 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let endpoint = match &self.url {
-            Some(url) => Endpoint::new(url).blame_input("--url")?,
+            Some(url) => Endpoint::new(url).with_input_context("--url")?,
             None if self.all => return self.show_all_validators().await,
             None => self.ledger.open_session()?.select_endpoint(self.validator)?.1,
         };

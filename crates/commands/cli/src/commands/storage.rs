@@ -142,14 +142,14 @@ impl BackupArguments {
 
 impl Validator {
     fn load(&self) -> Result<(NodeConfig, EpochHistory), InputError> {
-        let config = NodeConfig::load(&self.config).blame_input("--config")?;
+        let config = NodeConfig::load(&self.config).with_input_context("--config")?;
         read_epochs(&config.genesis_file).map(|epochs| (config, epochs))
     }
 }
 
 fn read_epochs(genesis_file: &Path) -> Result<EpochHistory, InputError> {
     EpochHistory::new(read_json::<GenesisDescriptor>(genesis_file)?)
-        .blame_input(genesis_file.display())
+        .with_input_context(genesis_file.display())
 }
 
 /// Shows the progress of `operation`, and prints its summary.

@@ -123,7 +123,8 @@ impl IssueArguments {
                     "--output {} exists; give a new file",
                     path.display()
                 );
-                let mut file = NamedTempFile::new_in(get_parent(path)).blame_input("--output")?;
+                let mut file =
+                    NamedTempFile::new_in(get_parent(path)).with_input_context("--output")?;
                 writeln!(file, "{token}")?;
                 file.as_file().sync_all()?;
                 Some((file, path))
@@ -131,7 +132,7 @@ impl IssueArguments {
             None => {
                 let stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
                 if stdout.metadata()?.is_file() {
-                    (stdout.set_permissions(PermissionsExt::from_mode(0o600))).blame_input(
+                    (stdout.set_permissions(PermissionsExt::from_mode(0o600))).with_input_context(
                         "cannot make the file of standard output private; give --output",
                     )?;
                 }

@@ -71,7 +71,8 @@ struct TransferRow {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let descriptor: GenesisDescriptor = read_json(&self.genesis_file)?;
-        let epochs = EpochHistory::new(descriptor).blame_input(self.genesis_file.display())?;
+        let epochs =
+            EpochHistory::new(descriptor).with_input_context(self.genesis_file.display())?;
         ensure_input!(
             epochs.genesis_root() == self.genesis_root,
             "{} has the genesis root {}, but --genesis-root is {}",
@@ -144,9 +145,10 @@ impl Arguments {
             tracing::warn!("outcomes and state roots are not checked: a replay needs {input}");
             return Ok(HistoryVerifier::without_replay(epochs.clone()));
         }
-        let accounts = decode_accounts_file(&read_file(path)?).blame_input(path.display())?;
-        let state =
-            State::new(accounts, epochs.genesis().get_quotas()).blame_input(path.display())?;
+        let accounts =
+            decode_accounts_file(&read_file(path)?).with_input_context(path.display())?;
+        let state = State::new(accounts, epochs.genesis().get_quotas())
+            .with_input_context(path.display())?;
         HistoryVerifier::with_replay(epochs.clone(), state).ok_or_else(|| {
             InputError(format!("{} holds the accounts of another genesis", path.display()))
         })

@@ -1,5 +1,5 @@
 use silverbrook_finality::CertificateStore;
-use silverbrook_simulator::stand_ins::certify_by_all;
+use silverbrook_simulator::mocks::certify_by_all;
 use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
     Collected, FinalityCertificate, FinalityHeader, Height, Signable, ValidatorIndex,

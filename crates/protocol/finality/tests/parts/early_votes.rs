@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use silverbrook_finality::{CertificateStore, Finality, Output};
-use silverbrook_simulator::stand_ins::certify_by_all;
+use silverbrook_simulator::mocks::certify_by_all;
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::*;
 

@@ -10,17 +10,17 @@ use silverbrook_finality::{
     CertificateStore, Finality, HistoryResponse, ProveTask, VerifiedHistory, VerifiedProof,
 };
 use silverbrook_simulator::Scenario;
-use silverbrook_simulator::stand_ins::{
-    self, ProofOracle, ProofStandIn, SignerStandIn, certify_by_all,
+use silverbrook_simulator::mocks::{
+    self, MockProofSystem, MockSigner, ProofOracle, certify_by_all,
 };
 use silverbrook_types::*;
 
 fn create_committee() -> Committee {
-    stand_ins::create_committee(0, 4, Arc::default())
+    mocks::create_committee(0, 4, Arc::default())
 }
 
-fn create_signer(index: u16) -> SignerStandIn {
-    SignerStandIn { index: ValidatorIndex(index), meter: Arc::default() }
+fn create_signer(index: u16) -> MockSigner {
+    MockSigner { index: ValidatorIndex(index), meter: Arc::default() }
 }
 
 fn create_header(height: u64) -> FinalityHeader {
@@ -37,8 +37,8 @@ fn create_finality() -> Finality {
     Finality::new(Default::default(), genesis, None, Default::default())
 }
 
-fn create_proof_system() -> ProofStandIn {
-    ProofStandIn { meter: Arc::default(), skips_check: false, model: Scenario::new(0, 4).prover }
+fn create_proof_system() -> MockProofSystem {
+    MockProofSystem { meter: Arc::default(), skips_check: false, model: Scenario::new(0, 4).prover }
 }
 
 /// A proof of the last of the empty batches `chain`, which follow `base`.

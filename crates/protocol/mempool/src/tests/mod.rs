@@ -8,7 +8,7 @@ mod reports;
 
 use std::sync::Arc;
 
-use silverbrook_simulator::stand_ins;
+use silverbrook_simulator::mocks;
 use silverbrook_types::*;
 
 use crate::{Deadlines, RequestHistory};
@@ -28,7 +28,7 @@ fn create_time(time_ms: u64) -> Time {
 }
 
 fn create_committee(size: u16) -> Committee {
-    stand_ins::create_committee(0, size, Arc::default())
+    mocks::create_committee(0, size, Arc::default())
 }
 
 fn create_history() -> RequestHistory {
@@ -38,11 +38,11 @@ fn create_history() -> RequestHistory {
 fn create_request(member: u16, id: u128, cost: usize) -> SignedRequest {
     let key = RequestKey { member: MemberIndex(member), id: RequestId(id.to_le_bytes()) };
     let request = Request::new(key, EXPIRY_MS, vec![Operation::OpenAccount; cost - 4]);
-    stand_ins::sign_request(request, create_committee(4).genesis_root())
+    mocks::sign_request(request, create_committee(4).genesis_root())
 }
 
 fn verify_request(signed: SignedRequest) -> Verified<SignedRequest> {
-    signed.verify(&stand_ins::create_members(&create_committee(4), Arc::default())).unwrap()
+    signed.verify(&mocks::create_members(&create_committee(4), Arc::default())).unwrap()
 }
 
 fn list_ids<'a>(requests: impl IntoIterator<Item = &'a SignedRequest>) -> Vec<u128> {

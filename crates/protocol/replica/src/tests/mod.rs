@@ -35,7 +35,7 @@ fn create_batch_ref(height: u64) -> BatchRef {
 }
 
 fn create_committee(size: u16) -> Committee {
-    silverbrook_simulator::stand_ins::create_committee(0, size, Default::default())
+    silverbrook_simulator::mocks::create_committee(0, size, Default::default())
 }
 
 fn create_profile(prover_thread_count: u16) -> Profile {

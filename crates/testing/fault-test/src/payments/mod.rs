@@ -129,7 +129,7 @@ impl Arguments {
     async fn create_run(&self) -> anyhow::Result<Run> {
         ensure_input!(!self.dir.exists(), "--dir {} exists; give a new one", self.dir.display());
         let binary = Binary(match &self.binary {
-            Some(path) => path.canonicalize().blame_input("--binary")?,
+            Some(path) => path.canonicalize().with_input_context("--binary")?,
             None => std::env::current_exe()?,
         });
         let directory = ClusterDirectory::create(&self.dir)?;

@@ -10,7 +10,7 @@ use silverbrook_types::{
 use super::votes::VoteLog;
 use crate::clients::Clients;
 use crate::disk::HistoryEntry;
-use crate::stand_ins::{Ledger, create_successors};
+use crate::mocks::{Ledger, create_successors};
 use crate::{Property, Violation};
 
 pub struct SafetyChecker {

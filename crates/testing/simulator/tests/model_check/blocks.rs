@@ -1,6 +1,6 @@
 //! Every block that a leader can get a vote for, with its certificate.
 
-use silverbrook_simulator::stand_ins::certify_by_all;
+use silverbrook_simulator::mocks::certify_by_all;
 use silverbrook_types::{Block, Committee, Lock, QuorumCertificate, Round, Term, Verified};
 
 use crate::batches::{BatchIndex, BatchKind, BatchTree};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silverbrook_consensus::safety::SafetyRules;
-use silverbrook_simulator::stand_ins::create_committee;
+use silverbrook_simulator::mocks::create_committee;
 use silverbrook_types::{Committee, FinalityCertificate, FinalityHeader, Height, SafetyRecord};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use silverbrook_consensus::safety::SafetyRules;
-use silverbrook_simulator::stand_ins::{
-    SignatureStandIn, SignerStandIn, certify_by_all, create_committee,
+use silverbrook_simulator::mocks::{
+    MockSignatureScheme, MockSigner, certify_by_all, create_committee,
 };
 use silverbrook_types::{
     Certificate, Committee, FinalityCertificate, Round, SafetyRecord, TimeoutCertificate,
@@ -146,7 +146,7 @@ impl Ordering {
             ((round, high_round), certificate.verify(&committee).unwrap())
         };
         let rounds = (1..=round_count).flat_map(|round| (0..round).map(move |high| (round, high)));
-        let scheme = Arc::new(SignatureStandIn { validator_count, meter: Arc::default() });
+        let scheme = Arc::new(MockSignatureScheme { validator_count, meter: Arc::default() });
         let start = FinalityCertificate::genesis(&committee);
         Self {
             variant,
@@ -440,6 +440,6 @@ impl Model for Ordering {
 }
 
 pub fn create_rules(committee: &Committee, record: Option<SafetyRecord>) -> SafetyRules {
-    let signer = SignerStandIn { index: ValidatorIndex(0), meter: Arc::default() };
+    let signer = MockSigner { index: ValidatorIndex(0), meter: Arc::default() };
     SafetyRules::new(committee, Arc::new(signer), record)
 }

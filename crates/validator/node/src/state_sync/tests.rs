@@ -227,7 +227,7 @@ fn edit_offer(mut response: Response, edit: impl FnOnce(&mut Offer)) -> Option<R
 }
 
 /// Each lies about one thing, and so reaches the check for that lie.
-const LIARS: [Behaviour; 6] = [
+const FAULTY_PEERS: [Behaviour; 6] = [
     |_, response| edit_offer(response, |offer| offer.certificate.statement.height.0 += 5),
     |source, response| {
         edit_offer(response, |offer| offer.certificate = source.get_certificate(299))
@@ -304,7 +304,7 @@ fn one_honest_peer_is_enough_among_liars_and_slow_peers() {
         }
         _ => None,
     };
-    for others in [&LIARS[..], &[SILENT, trickling, offering_only]] {
+    for others in [&FAULTY_PEERS[..], &[SILENT, trickling, offering_only]] {
         let (_directory, storage) = open_storage(&source.epochs);
         source.sync(&storage, &[others, &[HONEST]].concat()).unwrap();
         source.check_synced(&storage);
@@ -312,19 +312,19 @@ fn one_honest_peer_is_enough_among_liars_and_slow_peers() {
 }
 
 /// Serves a false snapshot at a greater height, one chunk for each wait that no other peer ends.
-struct SlowLiar<'a> {
+struct SlowFaultyPeer<'a> {
     peers: MockPeers<'a>,
     pending_index: Cell<Option<u32>>,
     served_count: Cell<u32>,
 }
 
-impl SlowLiar<'_> {
+impl SlowFaultyPeer<'_> {
     const INDEX: ValidatorIndex = ValidatorIndex(1);
     const HEIGHT: Height = Height(280);
     const CHUNK_COUNT: u32 = 64;
 }
 
-impl Transport for SlowLiar<'_> {
+impl Transport for SlowFaultyPeer<'_> {
     fn list_peers(&self) -> Vec<ValidatorIndex> {
         self.peers.list_peers()
     }
@@ -364,25 +364,27 @@ fn honest_snapshot_is_taken_before_a_slow_false_one_ends() {
     else {
         panic!("expected an offer")
     };
-    let newer = Offer { snapshot: source.get_certificate(SlowLiar::HEIGHT.0), ..*honest.clone() };
-    let offers = [(SlowLiar::INDEX, newer), (ValidatorIndex(0), *honest)];
+    let newer =
+        Offer { snapshot: source.get_certificate(SlowFaultyPeer::HEIGHT.0), ..*honest.clone() };
+    let offers = [(SlowFaultyPeer::INDEX, newer), (ValidatorIndex(0), *honest)];
     let peers = MockPeers { source: &source, behaviours: &[HONEST], responses: RefCell::default() };
-    let liar = SlowLiar { peers, pending_index: Cell::default(), served_count: Cell::default() };
+    let faulty_peer =
+        SlowFaultyPeer { peers, pending_index: Cell::default(), served_count: Cell::default() };
     let fetched = source.run_client(&storage, &[], |client| {
-        let client = Client { transport: &liar, max_account_count: u32::MAX, ..*client };
+        let client = Client { transport: &faulty_peer, max_account_count: u32::MAX, ..*client };
         client.fetch_newer_snapshot(&offers, Height(0)).unwrap()
     });
     assert_eq!(fetched.unwrap().1.height, Height(250));
-    assert!((1..SlowLiar::CHUNK_COUNT / 2).contains(&liar.served_count.get()));
+    assert!((1..SlowFaultyPeer::CHUNK_COUNT / 2).contains(&faulty_peer.served_count.get()));
 }
 
 #[test]
 fn no_lie_gets_anything_installed() {
     let source = Source::generate(250, None);
-    for liar in LIARS.into_iter().chain([SILENT]) {
+    for faulty_peer in FAULTY_PEERS.into_iter().chain([SILENT]) {
         let (_directory, storage) = open_storage(&source.epochs);
         assert!(matches!(
-            source.sync(&storage, &[liar]),
+            source.sync(&storage, &[faulty_peer]),
             Err(SyncError::Unavailable(_) | SyncError::MissingBatch(_))
         ));
         let recovered = storage.recover().unwrap();

@@ -114,7 +114,7 @@ impl Arguments {
 
     fn read_payment_file(&self) -> Result<PaymentFile, InputError> {
         let (bytes, path) = (read_file(&self.transfers)?, self.transfers.display());
-        let file = PaymentFile::parse(&bytes, self.expect_total).blame_input(&path)?;
+        let file = PaymentFile::parse(&bytes, self.expect_total).with_input_context(&path)?;
         let count = file.rows().len();
         let expected_count = self.expect_rows.unwrap_or(count);
         ensure_input!(
@@ -130,7 +130,7 @@ impl Arguments {
             get_unix_time_ms().saturating_sub(retention.as_millis() as u64)
         });
         let intent = Intent {
-            name: file.select_run(self.key.clone()).blame_input(self.transfers.display())?,
+            name: file.select_run(self.key.clone()).with_input_context(self.transfers.display())?,
             is_repeat: self.repeat,
             skips_paid: self.skip_paid,
             earliest_payment_ms: if self.ignore_pruned_keys {

@@ -73,7 +73,7 @@ impl JournalReader<'_> {
             let subject_path = directory.join(SUBJECT_FILE);
             let subject = read_text(&subject_path)?;
             FormatVersion::check_first_line(&subject, "version ")
-                .blame_input(subject_path.display())?;
+                .with_input_context(subject_path.display())?;
             if subject.contains(&owner) {
                 has_own_journal |= subject == own_subject;
                 let entries = read_entries(&directory)?;

@@ -107,7 +107,7 @@ impl SubmissionArguments {
         };
         let create_file = |path| OutputFile::create(path, is_own_receipt);
         let receipt_file = self.receipt.as_deref().map(create_file).transpose()?;
-        signer.check_operations(call.operations.clone()).blame_input("cannot sign")?;
+        signer.check_operations(call.operations.clone()).with_input_context("cannot sign")?;
         let context = PaymentContext::open(session, signer, self.timeout)?;
         let PaymentContext { ledger, index, .. } = &context;
         let _lock = match self.key {

@@ -41,16 +41,17 @@ pub async fn find_paid_command(
     let calls = Vec::from_iter((!call.references.is_empty()).then_some(call));
     let contents = (client.committee().genesis_root(), ledger.member(), &call.operations, calls);
     let prefix = Digest::compute("pending command", &contents).to_string();
-    for entry in directory.read_dir().blame_input(directory.display())? {
+    for entry in directory.read_dir().with_input_context(directory.display())? {
         let entry = entry?;
         if !entry.file_name().to_string_lossy().starts_with(&prefix) {
             continue;
         }
         let path = entry.path();
         let signed: SignedRequest =
-            FORMAT.decode_file(&read_file(&path)?).blame_input(path.display())?;
+            FORMAT.decode_file(&read_file(&path)?).with_input_context(path.display())?;
         // A damaged request would be proved absent, and then paid again.
-        let signed = client.epochs().verify_past_request(signed).blame_input(path.display())?;
+        let signed =
+            client.epochs().verify_past_request(signed).with_input_context(path.display())?;
         let receipt = client.resolve_request(signed.into(), timeout).await.with_context(|| {
             format!(
                 "an equal command may have executed. If its history is pruned, check an archive \

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rustix::process::Signal;
 use serde_json::{Map, Value, json};
-use silverbrook_node::{Evidence, KeyKind};
+use silverbrook_cli_support::keys::KeyKind;
+use silverbrook_node::Evidence;
 use silverbrook_state::State;
 use silverbrook_storage::Options;
 use silverbrook_types::{

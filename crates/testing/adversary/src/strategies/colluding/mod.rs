@@ -172,7 +172,7 @@ impl Strategy for Colluding {
                 if is_leader_honest && to == [attacker.status.leader] =>
             {
                 self.proof_count += 1;
-                let is_late = self.proof_count > parameters.punctual_proof_count;
+                let is_late = self.proof_count > parameters.undelayed_proof_count;
                 let delay_ms = u64::from(is_late) * parameters.prover_delay_ms;
                 return attacker.send_after(delay_ms, to, message);
             }

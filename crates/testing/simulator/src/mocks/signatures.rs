@@ -24,12 +24,12 @@ enum KeyRole {
     Transfer,
 }
 
-pub struct SignatureStandIn {
+pub struct MockSignatureScheme {
     pub validator_count: u16,
     pub meter: Arc<CpuMeter>,
 }
 
-pub struct SignerStandIn {
+pub struct MockSigner {
     pub index: ValidatorIndex,
     pub meter: Arc<CpuMeter>,
 }
@@ -43,13 +43,13 @@ pub fn create_committee(seed: u64, validator_count: u16, meter: Arc<CpuMeter>) -
     Committee::with_scheme(
         ledger,
         validator_count,
-        Arc::new(SignatureStandIn { validator_count, meter }),
+        Arc::new(MockSignatureScheme { validator_count, meter }),
     )
 }
 
 /// Each validator of `committee` belongs to the member of the same index.
 pub fn create_members(committee: &Committee, meter: Arc<CpuMeter>) -> MemberRegistry {
-    let scheme = SignatureStandIn { validator_count: committee.size() as u16, meter };
+    let scheme = MockSignatureScheme { validator_count: committee.size() as u16, meter };
     MemberRegistry::with_scheme(committee.ledger(), committee.size(), Arc::new(scheme))
 }
 
@@ -59,7 +59,7 @@ pub fn create_successors(
     certificate: &FinalityCertificate,
     meter: Arc<CpuMeter>,
 ) -> (MemberRegistry, Committee) {
-    let scheme = Arc::new(SignatureStandIn { validator_count: committee.size() as u16, meter });
+    let scheme = Arc::new(MockSignatureScheme { validator_count: committee.size() as u16, meter });
     let verified = certificate.clone().verify(committee).expect("a finalized seal is certified");
     (
         members.create_successor(&certificate.statement, committee.size(), scheme.clone()),
@@ -70,7 +70,7 @@ pub fn create_successors(
 /// A certificate with the votes of all validators.
 pub fn certify_by_all<T: Signable>(committee: &Committee, statement: T) -> Certificate<T> {
     let message = statement.get_signing_digest(committee.domain());
-    let sign = |index| SignerStandIn { index, meter: Arc::default() }.sign_vote(message);
+    let sign = |index| MockSigner { index, meter: Arc::default() }.sign_vote(message);
     let votes: Vec<_> = committee.validators().map(sign).collect();
     let signature = committee.scheme().aggregate_votes(&votes).expect("there is a vote");
     Certificate { statement, signers: committee.validators().collect(), signature }
@@ -82,7 +82,7 @@ pub fn sign_request(request: Request, genesis_root: GenesisRoot) -> SignedReques
     SignedRequest { request, signature: Ed25519Signature(pad_product(product)) }
 }
 
-impl ValidatorSigner for SignerStandIn {
+impl ValidatorSigner for MockSigner {
     fn sign_vote(&self, message: Digest) -> BlsSignature {
         self.meter.charge(VOTE_SIGNING_US);
         BlsSignature(pad_product(compute_product(KeyRole::Voting, self.index.0, message)))
@@ -93,14 +93,14 @@ impl ValidatorSigner for SignerStandIn {
     }
 }
 
-impl SignatureStandIn {
+impl MockSignatureScheme {
     fn is_valid(&self, role: KeyRole, index: u16, message: Digest, signature: &[u8; 64]) -> bool {
         index < self.validator_count
             && *signature == pad_product(compute_product(role, index, message))
     }
 }
 
-impl SignatureScheme for SignatureStandIn {
+impl SignatureScheme for MockSignatureScheme {
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
         self.meter.charge(signatures.len() as u64);
         let sum = signatures.iter().try_fold(0u128, |sum, signature| {
@@ -156,7 +156,7 @@ impl SignatureScheme for SignatureStandIn {
     }
 }
 
-impl RequestScheme for SignatureStandIn {
+impl RequestScheme for MockSignatureScheme {
     fn get_request_key(&self, _: MemberIndex) -> Option<Ed25519PublicKey> {
         Some(Ed25519PublicKey::default())
     }

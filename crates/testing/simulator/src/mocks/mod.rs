@@ -8,9 +8,9 @@ mod signatures;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use ledger::{ACCOUNTS_PER_MEMBER, Ledger};
-pub use proofs::{ProofOracle, ProofStandIn};
+pub use proofs::{MockProofSystem, ProofOracle};
 pub use signatures::{
-    SignatureStandIn, SignerStandIn, certify_by_all, create_committee, create_members,
+    MockSignatureScheme, MockSigner, certify_by_all, create_committee, create_members,
     create_successors, sign_request,
 };
 

@@ -13,7 +13,7 @@ use silverbrook_types::{
 use super::{CpuMeter, Ledger};
 use crate::{Circuit, ProverModel};
 
-pub struct ProofStandIn {
+pub struct MockProofSystem {
     pub meter: Arc<CpuMeter>,
     /// The planted bug that accepts every proof.
     pub skips_check: bool,
@@ -28,7 +28,7 @@ pub struct ProofOracle {
     results: HashMap<(StateRoot, Digest), (StateRoot, Vec<Outcome>)>,
 }
 
-impl ProofSystem for ProofStandIn {
+impl ProofSystem for MockProofSystem {
     fn verify_batch(
         &self,
         _: Epoch,
