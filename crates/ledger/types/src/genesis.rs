@@ -174,10 +174,15 @@ impl BorshDeserialize for GenesisDescriptor {
             BorshDeserialize::deserialize_reader(reader)?;
         let has_nonce = flagged_version & LAUNCH_NONCE_FLAG != 0;
         let launch_nonce = has_nonce.then(|| Digest::deserialize_reader(reader)).transpose()?;
-        let admin_keys = match flagged_version & ADMIN_KEYS_FLAG {
-            0 => Vec::new(),
-            _ => read_vector(reader, "admin key count", MAX_MEMBERS)?,
+        let has_admin_keys = flagged_version & ADMIN_KEYS_FLAG != 0;
+        let admin_keys = match has_admin_keys {
+            false => Vec::new(),
+            true => read_vector(reader, "admin key count", MAX_MEMBERS)?,
         };
+        if has_admin_keys && admin_keys.is_empty() {
+            let message = "the admin key count is 0, expected at least 1 after its flag";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         Ok(Self {
             format_version,
             rules_version: flagged_version & !(LAUNCH_NONCE_FLAG | ADMIN_KEYS_FLAG),
@@ -197,6 +202,18 @@ impl BorshDeserialize for GenesisDescriptor {
 mod tests {
     use super::*;
     use crate::encode;
+
+    #[test]
+    fn descriptor_without_admin_keys_has_one_encoding() {
+        let mut genesis = GenesisDescriptor::from_members(Vec::new());
+        genesis.admin_keys.push(None);
+        let bytes = encode(&genesis);
+        assert_eq!(borsh::from_slice(&bytes).ok().as_ref(), Some(&genesis));
+        let prefix = bytes.strip_suffix(&encode(&genesis.admin_keys)[..]).unwrap();
+        assert!(
+            borsh::from_slice::<GenesisDescriptor>(&[prefix, &encode(&0_u32)].concat()).is_err()
+        );
+    }
 
     #[test]
     fn launch_nonce_changes_the_root_and_decodes_inside_a_container() {

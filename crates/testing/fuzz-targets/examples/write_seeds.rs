@@ -92,18 +92,13 @@ fn list_seal_encodings(change: &ApprovedChange) -> Seeds {
     certificate.statement.history_root = Some(Digest([7; 32]));
     let batch = Batch { requests: Vec::new(), seal: Some(seal.clone()) };
     let seals = vec![CertifiedSeal { certificate, seal }];
+    let [compact_batch, _] = list_compact_encodings(&batch, &[]);
     vec![
         encode(change),
-        encode_compact_batch(&batch, &[]),
+        compact_batch,
         encode(&SealChain(seals.clone())),
         encode(&EpochPage { latest_epoch: Epoch(2), seals, addresses: Vec::new() }),
     ]
-}
-
-fn encode_compact_batch(batch: &Batch, outcomes: &[Outcome]) -> Vec<u8> {
-    let mut encoding = Vec::new();
-    compact::encode_batch(&mut encoding, batch, 0, outcomes);
-    encoding
 }
 
 fn list_stored_values() -> Seeds {
@@ -125,7 +120,7 @@ fn list_stored_values() -> Seeds {
     {
         let finalized = finalized.unwrap();
         if finalized.outcomes.len() < 100 {
-            seeds.push(encode_compact_batch(&finalized.batch, &finalized.outcomes));
+            seeds.extend(list_compact_encodings(&finalized.batch, &finalized.outcomes));
             seeds.extend(finalized.batch.requests.iter().map(encode));
             seeds.push(encode(&finalized));
         }

@@ -7,6 +7,7 @@ use silverbrook_fuzz::{check_decoder, run_with_heap_limit};
 use silverbrook_recursion2::{BRIDGED_KEY_SET, KeySet};
 use silverbrook_runs::PaymentFile;
 use silverbrook_selector::{Circuit, RangeProof};
+use silverbrook_types::compact::ExtensionFormat;
 use silverbrook_types::*;
 
 pub const CIRCUITS: [Circuit; 2] = [Circuit::V1, Circuit::V2];
@@ -93,6 +94,14 @@ pub fn verify_range_proof(input: &[u8]) -> bool {
     key_sets.get(usize::from(index)).is_some_and(|key_set| key_set.verify_range(&proof).is_ok())
 }
 
+pub fn list_compact_encodings(batch: &Batch, outcomes: &[Outcome]) -> [Vec<u8>; 2] {
+    [ExtensionFormat::Borsh, ExtensionFormat::Compact].map(|format| {
+        let mut encoding = Vec::new();
+        compact::encode_batch(&mut encoding, batch, 0, outcomes, format);
+        encoding
+    })
+}
+
 fn decode_canonical<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> bool {
     check_decoder::<T>(input).is_some()
 }
@@ -107,8 +116,9 @@ fn decode_versioned<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> bool 
 fn decode_compact_batch(input: &[u8]) -> bool {
     let decode_batch = |mut bytes: &[u8]| compact::decode_batch(&mut bytes, 0);
     let Some(decoded) = run_with_heap_limit(input, decode_batch) else { return false };
-    let mut encoding = Vec::new();
-    compact::encode_batch(&mut encoding, &decoded.0, 0, &decoded.1);
-    assert_eq!(decode_batch(&encoding), Some(decoded));
-    encoding == input
+    let encodings = list_compact_encodings(&decoded.0, &decoded.1);
+    for encoding in &encodings {
+        assert_eq!(decode_batch(encoding).as_ref(), Some(&decoded));
+    }
+    encodings.iter().any(|encoding| encoding == input)
 }
