@@ -35,14 +35,6 @@ impl Row<'_> {
         })
     }
 
-    /// Like [`Self::parse_number`], but an empty value is `None`.
-    pub fn parse_optional_number<T: TryFrom<u64>>(
-        &self,
-        column: &str,
-    ) -> Result<Option<T>, String> {
-        (!self.get_text(column).is_empty()).then(|| self.parse_number(column)).transpose()
-    }
-
     /// Like [`Self::parse_number`], but `1,500` is always 1500. The caller must confirm that reading.
     pub fn parse_grouped_number<T: TryFrom<u64>>(&self, column: &str) -> Result<T, String> {
         self.convert_number(column, |_| true)
