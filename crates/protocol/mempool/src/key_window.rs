@@ -8,6 +8,7 @@
 //! The signer has checked the heights up to `checked_height`. Both rules depend only on the chain,
 //! so all validators agree, and a request that fails on a chain fails on every extension of it.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use silverbrook_types::limits::KEY_WINDOW_MS;
@@ -65,9 +66,13 @@ impl KeyWindow {
 
     /// Extends the chain by its next height. Batches without keys count too.
     pub fn append_batch(&mut self, batch: BatchKeys) {
-        let insert = |&key| Some((key, self.get_table(key).insert(key.digest, batch.height)?));
-        let previous = batch.keys.iter().filter_map(insert);
-        let reused = previous.filter(|&(_, height)| height < batch.height).collect();
+        let mut reused = Vec::new();
+        for keys in split_by_lane(&batch) {
+            let table = self.get_table(keys[0]);
+            let previous =
+                keys.iter().filter_map(|&key| Some((key, table.insert(key.digest, batch.height)?)));
+            reused.extend(previous.filter(|&(_, height)| height < batch.height));
+        }
         self.batches.push_back(WindowBatch { batch, reused });
     }
 
@@ -154,10 +159,14 @@ impl KeyWindow {
 
     /// Removes the keys of `batch` that no later batch has reused.
     fn remove_keys(&mut self, batch: &BatchKeys) {
-        for &key in &batch.keys {
-            let table = self.get_table(key);
-            if table.get(&key.digest) == Some(&batch.height) {
-                table.remove(&key.digest);
+        for keys in split_by_lane(batch) {
+            let table = self.get_table(keys[0]);
+            for key in keys {
+                if let Entry::Occupied(entry) = table.entry(key.digest)
+                    && *entry.get() == batch.height
+                {
+                    entry.remove();
+                }
             }
             // Otherwise each table would keep the size of its own largest burst.
             if table.len() < table.capacity() / 4 {
@@ -165,6 +174,11 @@ impl KeyWindow {
             }
         }
     }
+}
+
+/// The runs of consecutive keys with the same member and lane.
+fn split_by_lane(batch: &BatchKeys) -> impl Iterator<Item = &[LaneKey]> {
+    batch.keys.chunk_by(|left, right| (left.member, left.lane) == (right.member, right.lane))
 }
 
 impl KeySelection<'_> {
