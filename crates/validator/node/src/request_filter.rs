@@ -4,34 +4,55 @@
 //! (journal/overload.md). A false positive, or a period that the filter did not see, costs only
 //! that look-up.
 
+use std::collections::VecDeque;
+
 use fastbloom::BloomFilter;
 use silverbrook_types::RequestKey;
 
 use crate::finalized::FinalizedHead;
 
-/// 4 MiB. At 8,000 requests a second, a generation of 10 minutes has 4% false positives.
-const GENERATION_BITS: usize = 1 << 25;
+/// The keys that one generation is sized for: 1 to 32 MiB.
+const MIN_CAPACITY: usize = 1 << 19;
+const MAX_CAPACITY: usize = 1 << 24;
+/// A full generation has 0.25% false positives.
+const BITS_PER_KEY: usize = 16;
 const HASH_COUNT: u32 = 4;
+/// At a steady rate, the retention period spans about this many generations.
+const GENERATION_COUNT: u64 = 4;
 
 pub(crate) struct RequestFilter {
-    current: BloomFilter,
-    previous: BloomFilter,
-    /// The timestamp of the newest batch in `previous`.
-    rotated_at_ms: u64,
+    current: Generation,
+    /// Oldest first, each with the timestamp of its newest batch.
+    previous: VecDeque<(Generation, u64)>,
     /// The filter holds every batch up to `head` whose timestamp is above this.
     covered_after_ms: u64,
     head: FinalizedHead,
     retention_ms: u64,
 }
 
+struct Generation {
+    filter: BloomFilter,
+    key_count: usize,
+    start_ms: u64,
+}
+
+impl Generation {
+    fn new(capacity: usize, start_ms: u64) -> Self {
+        let bit_count = capacity.clamp(MIN_CAPACITY, MAX_CAPACITY) * BITS_PER_KEY;
+        Self {
+            filter: BloomFilter::with_num_bits(bit_count).hashes(HASH_COUNT),
+            key_count: 0,
+            start_ms,
+        }
+    }
+}
+
 impl RequestFilter {
     /// Covers the batches after `head`, each for at least `retention_ms`.
     pub fn new(head: FinalizedHead, retention_ms: u64) -> Self {
-        let create_generation = || BloomFilter::with_num_bits(GENERATION_BITS).hashes(HASH_COUNT);
         Self {
-            current: create_generation(),
-            previous: create_generation(),
-            rotated_at_ms: head.timestamp_ms,
+            current: Generation::new(0, head.timestamp_ms),
+            previous: VecDeque::new(),
             covered_after_ms: head.timestamp_ms,
             head,
             retention_ms,
@@ -46,13 +67,16 @@ impl RequestFilter {
         if head.height != self.head.height.next() {
             self.covered_after_ms = head.timestamp_ms;
         }
-        if head.timestamp_ms.saturating_sub(self.rotated_at_ms) > self.retention_ms {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
-            self.covered_after_ms = self.covered_after_ms.max(self.rotated_at_ms);
-            self.rotated_at_ms = self.head.timestamp_ms;
+        let Generation { ref filter, key_count, start_ms } = self.current;
+        if key_count * BITS_PER_KEY >= filter.num_bits()
+            || head.timestamp_ms.saturating_sub(start_ms) > self.retention_ms / GENERATION_COUNT
+        {
+            self.start_generation(head.timestamp_ms);
         }
-        keys.for_each(|key| _ = self.current.insert(&key));
+        for key in keys {
+            self.current.filter.insert(&key);
+            self.current.key_count += 1;
+        }
         self.head = head;
     }
 
@@ -60,8 +84,23 @@ impl RequestFilter {
     pub fn is_absent(&self, key: RequestKey, since_ms: u64, head: FinalizedHead) -> bool {
         self.head.height >= head.height
             && since_ms > self.covered_after_ms
-            && !self.current.contains(&key)
-            && !self.previous.contains(&key)
+            && !self.current.filter.contains(&key)
+            && !self.previous.iter().any(|(generation, _)| generation.filter.contains(&key))
+    }
+
+    /// Sizes the next generation by the rate of the current one, and drops those past the retention.
+    fn start_generation(&mut self, now_ms: u64) {
+        let duration_ms = now_ms.saturating_sub(self.current.start_ms).max(1);
+        let capacity =
+            self.current.key_count as u64 * self.retention_ms / GENERATION_COUNT / duration_ms;
+        let finished =
+            std::mem::replace(&mut self.current, Generation::new(capacity as usize, now_ms));
+        self.previous.push_back((finished, self.head.timestamp_ms));
+        let min_end_ms = now_ms.saturating_sub(self.retention_ms);
+        while let Some((_, end_ms)) = self.previous.pop_front_if(|(_, end_ms)| *end_ms < min_end_ms)
+        {
+            self.covered_after_ms = self.covered_after_ms.max(end_ms);
+        }
     }
 }
 
@@ -99,6 +138,20 @@ mod tests {
             let since_ms = head.timestamp_ms.saturating_sub(RETENTION_MS).max(1);
             assert!(filter.is_absent(create_key(0), since_ms, head));
         }
+    }
+
+    #[test]
+    fn new_keys_rarely_need_a_look_up_at_100_000_requests_a_second() {
+        let create_keys = || {
+            let create_key =
+                |_| RequestKey { member: MemberIndex(0), id: RequestId(rand::random()) };
+            (0..100_000).map(create_key)
+        };
+        let mut filter = RequestFilter::new(FinalizedHead::default(), 600_000);
+        (1..=60).for_each(|height| filter.insert_batch(create_head(height), create_keys()));
+        let look_up_count =
+            create_keys().filter(|&key| !filter.is_absent(key, 1, create_head(60))).count();
+        assert!(look_up_count < 1000, "{look_up_count} false positives");
     }
 
     #[test]
