@@ -155,17 +155,25 @@ impl Request {
 impl SignedRequest {
     /// Checks the form and the signature.
     pub fn verify(self, members: &MemberRegistry) -> Result<Verified<Self>, RequestError> {
-        verify_requests(std::slice::from_ref(&self), members)?;
+        Self::verify_all(std::slice::from_ref(&self), members)?;
         Ok(Verified(self))
     }
 
-    /// Like [`Self::verify`] for all of `requests`, at about half the cost per signature.
-    pub fn verify_all(
+    /// Checks that [`Self::verify`] accepts all of `requests`, at a fraction of its cost per signature.
+    pub fn verify_all(requests: &[Self], members: &MemberRegistry) -> Result<(), RequestError> {
+        requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
+        verify_signatures(requests, members)
+    }
+
+    /// [`Self::verify`] for each of `requests`. It checks them separately only if one is invalid.
+    pub fn verify_each(
         requests: Vec<Self>,
         members: &MemberRegistry,
-    ) -> Result<Vec<Verified<Self>>, RequestError> {
-        verify_requests(&requests, members)?;
-        Ok(requests.into_iter().map(Verified).collect())
+    ) -> Vec<Result<Verified<Self>, RequestError>> {
+        let are_valid = Self::verify_all(&requests, members).is_ok();
+        let verify_request =
+            |signed: Self| if are_valid { Ok(Verified(signed)) } else { signed.verify(members) };
+        requests.into_iter().map(verify_request).collect()
     }
 }
 
@@ -176,14 +184,6 @@ pub(crate) fn compute_signing_digests(
 ) -> Vec<Digest> {
     let requests = requests.iter().map(|signed| &signed.request);
     SigningDomain::from_genesis(genesis_root).compute_digests(SIGNING_NAMESPACE, requests)
-}
-
-fn verify_requests(
-    requests: &[SignedRequest],
-    members: &MemberRegistry,
-) -> Result<(), RequestError> {
-    requests.iter().try_for_each(|signed| signed.request.check_form(members))?;
-    verify_signatures(requests, members)
 }
 
 pub(crate) fn verify_signatures(

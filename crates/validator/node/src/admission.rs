@@ -9,9 +9,7 @@ use parking_lot::RwLock;
 use silverbrook_replica::SubmitError;
 use silverbrook_storage::{RequestLookup, Storage};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
-use silverbrook_types::{
-    AbsenceStatement, Height, MemberRegistry, Request, RequestError, SignedRequest, Verified,
-};
+use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedRequest};
 use tokio::sync::watch;
 
 use crate::clock::get_unix_ms;
@@ -57,8 +55,8 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
         let (requests, replies): (_, Vec<_>) = group.unzip();
         let is_full = replies.len() == MAX_GROUP_REQUESTS;
         let (metrics, members) = (&handles.metrics, &handles.identity.epochs.get_latest().members);
-        let results =
-            metrics.measure_stage("request_signatures", || verify_each(requests, members));
+        let results = metrics
+            .measure_stage("request_signatures", || SignedRequest::verify_each(requests, members));
         let mut submissions = Vec::new();
         for (result, reply) in results.into_iter().zip(replies) {
             let look_up = || look_up_new_request(handles, reply.summary);
@@ -141,15 +139,5 @@ fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission 
             decided => decided,
         },
         Err(_) => look_up_request(handles, summary),
-    }
-}
-
-fn verify_each(
-    requests: Vec<SignedRequest>,
-    members: &MemberRegistry,
-) -> Vec<Result<Verified<SignedRequest>, RequestError>> {
-    match SignedRequest::verify_all(requests.clone(), members) {
-        Ok(verified) => verified.into_iter().map(Ok).collect(),
-        Err(_) => requests.into_iter().map(|request| request.verify(members)).collect(),
     }
 }
