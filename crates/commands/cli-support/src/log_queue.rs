@@ -96,7 +96,8 @@ mod tests {
             (&*queue).write_all(format!("{record}\n").as_bytes()).unwrap();
         }
         let mut received_count = 0;
-        for line in BufReader::new(reader).lines().map(Result::unwrap).take_while(|it| it != "end")
+        for line in
+            BufReader::new(reader).lines().map(Result::unwrap).take_while(|line| line != "end")
         {
             assert_eq!(line, record);
             received_count += 1;

@@ -166,7 +166,8 @@ impl TransfersRoute {
         let mut builder = h2::client::Builder::new();
         builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let (sender, connection) = builder.handshake(socket).await?;
-        let calls = stream::iter([first_call]).chain(stream::poll_fn(|it| calls.poll_recv(it)));
+        let calls =
+            stream::iter([first_call]).chain(stream::poll_fn(|context| calls.poll_recv(context)));
         let sender = &sender;
         let send_call = |Call { rows, scheduled_at, on_result }| async move {
             on_result(self.post_transfers(sender, &rows, scheduled_at).await)

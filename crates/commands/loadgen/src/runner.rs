@@ -82,7 +82,8 @@ pub async fn send_transfers(
         indices.sort_by_key(|&index| rows[index].member);
         let by_member = indices.chunk_by(|&a, &b| rows[a].member == rows[b].member);
         let get_sender = |indices: &[usize]| &senders[&rows[indices[0]].member];
-        for group in by_member.flat_map(|it| it.chunks(get_sender(it).get_max_group_length())) {
+        for group in by_member.flat_map(|rows| rows.chunks(get_sender(rows).get_max_group_length()))
+        {
             let operations = group.iter().map(|&index| create_operation(&rows[index])).collect();
             let Ok(completion) = get_sender(group).send_operations(operations) else {
                 group.iter().for_each(|&index| statuses.lock()[index] = RowStatus::Refused);

@@ -161,7 +161,9 @@ impl Connection {
         if !self.is_admitted.load(Relaxed) {
             if let Err(problem) = self.context.registry.promote_connection(&self.usage) {
                 self.overflow_call.notify_one();
-                return Some(admission?).filter(|&it| it == CallClass::Monitoring).ok_or(problem);
+                return Some(admission?)
+                    .filter(|&class| class == CallClass::Monitoring)
+                    .ok_or(problem);
             }
             self.is_admitted.store(true, Relaxed);
         }

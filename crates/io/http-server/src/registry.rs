@@ -139,8 +139,9 @@ impl Table {
             caller.or_default().push((id, entry.prefix, entry.usage.get_buffered_bytes()));
         }
         let get_bytes = |&(_, _, bytes): &(ConnectionId, IpAddr, usize)| bytes;
-        let largest =
-            callers.into_values().max_by_key(|it| it.iter().map(get_bytes).sum::<usize>());
+        let largest = callers
+            .into_values()
+            .max_by_key(|connections| connections.iter().map(get_bytes).sum::<usize>());
         largest?.into_iter().max_by_key(get_bytes)
     }
 }

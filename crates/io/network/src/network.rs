@@ -183,7 +183,7 @@ impl Network {
         let (validators, now) =
             ((0..self.mesh.peers.len() as u16).map(ValidatorIndex), Instant::now());
         validators
-            .filter(|&it| self.mesh.get_peer(it).instances.lock().is_duplicated(now))
+            .filter(|&peer| self.mesh.get_peer(peer).instances.lock().is_duplicated(now))
             .collect()
     }
 

@@ -56,7 +56,9 @@ pub(crate) fn evaluate_batch(
 fn preload_accounts(accounts: &[Account], operations: &[MemberOperation]) {
     for operation in operations {
         if let Operation::Transfer(Transfer { from, to, .. }) = operation.operation {
-            black_box([from, to].map(|id| accounts.get(id.0 as usize).map(|it| it.owner)));
+            black_box(
+                [from, to].map(|id| accounts.get(id.0 as usize).map(|account| account.owner)),
+            );
         }
     }
 }

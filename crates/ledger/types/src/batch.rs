@@ -118,7 +118,8 @@ impl Batch {
         if self.count_operations() > MAX_BATCH_OPERATIONS {
             return Err(BatchError::OperationCount(self.count_operations()));
         }
-        let byte_count = self.requests.iter().map(|it| it.request.count_extension_bytes()).sum();
+        let byte_count =
+            self.requests.iter().map(|signed| signed.request.count_extension_bytes()).sum();
         if byte_count > MAX_BATCH_EXTENSION_BYTES {
             return Err(BatchError::ExtensionBytes(byte_count));
         }

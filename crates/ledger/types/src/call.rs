@@ -241,7 +241,10 @@ impl Request {
 
     /// The length of the extension's encoding, which counts towards `MAX_BATCH_EXTENSION_BYTES`.
     pub fn count_extension_bytes(&self) -> usize {
-        self.extension.as_ref().and_then(|it| borsh::object_length(it).ok()).unwrap_or(0)
+        self.extension
+            .as_ref()
+            .and_then(|extension| borsh::object_length(extension).ok())
+            .unwrap_or(0)
     }
 }
 

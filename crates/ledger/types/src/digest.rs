@@ -144,7 +144,7 @@ mod tests {
     #[test]
     fn digest_equals_the_hash_of_the_encoding_around_the_buffer_length() {
         let lengths =
-            (1..4).flat_map(|count| (0..40).map(move |it| count * HASH_BUFFER_BYTES - it));
+            (1..4).flat_map(|count| (0..40).map(move |offset| count * HASH_BUFFER_BYTES - offset));
         for length in lengths.chain([0]) {
             let value =
                 ((0..length).map(|index| (index % 251) as u8).collect::<Vec<_>>(), u64::MAX);

@@ -177,9 +177,10 @@ impl FinalizedBatch {
     pub fn find_call(&self, member: MemberIndex, index: u32) -> Option<(usize, usize)> {
         let requests = self.batch.iterate_executed(&self.outcomes).enumerate();
         let (request_index, executed) =
-            requests.take_while(|it| it.1.first_index <= index).last()?;
+            requests.take_while(|entry| entry.1.first_index <= index).last()?;
         let offset = (index - executed.first_index) as usize;
-        let call_index = executed.request.iterate_calls().position(|it| it.0.contains(&offset))?;
+        let call_index =
+            executed.request.iterate_calls().position(|call| call.0.contains(&offset))?;
         (executed.request.key.member == member).then_some((request_index, call_index))
     }
 }

@@ -123,7 +123,8 @@ impl RecoveredState {
             let keys = BatchKeys::new(header.height, header.timestamp_ms, &finalized.batch);
             self.recent_keys.push_front(keys);
         }
-        let has_checkpoint = self.lane_batches.front().is_some_and(|it| it.checkpoint.is_some());
+        let has_checkpoint =
+            self.lane_batches.front().is_some_and(|finalized| finalized.checkpoint.is_some());
         if header.lanes.is_some() && !has_checkpoint {
             self.lane_batches.push_front(finalized.clone());
         }

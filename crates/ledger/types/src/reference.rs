@@ -50,7 +50,7 @@ impl FromStr for TextReference {
         let character_count = text.chars().count();
         if !(1..=MAX_REFERENCE_CHARACTERS).contains(&character_count) {
             Err(ReferenceError::Length(character_count))
-        } else if let Some(character) = text.chars().find(|it| it.is_control()) {
+        } else if let Some(character) = text.chars().find(|character| character.is_control()) {
             Err(ReferenceError::ControlCharacter(character))
         } else {
             Ok(Self(text.into()))

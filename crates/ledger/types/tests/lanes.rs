@@ -146,24 +146,36 @@ fn malformed_extension_is_refused() {
     use RequestError::*;
     const EMPTY: CallHeader = CallHeader { operation_count: 0, key: None, annotation: Vec::new() };
     assert_eq!(
-        check(|it, _| it.calls.push(CallHeader { key: Some(KeyDigest([0; 16])), ..EMPTY })),
+        check(|extension, _| extension
+            .calls
+            .push(CallHeader { key: Some(KeyDigest([0; 16])), ..EMPTY })),
         None
     );
-    assert_eq!(check(|it, _| it.calls.push(EMPTY)), Some(EmptyCall(2)));
-    assert_eq!(check(|it, _| it.calls.resize(1025, EMPTY)), Some(CallCount(1025)));
-    assert_eq!(check(|it, _| it.calls.truncate(1)), Some(CallPartition { actual: 1, expected: 2 }));
-    assert!(matches!(check(|it, _| it.calls[1].key = it.calls[0].key), Some(DuplicateKey(_))));
-    assert_eq!(check(|it, _| it.calls[0].annotation = vec![0; 33]), Some(AnnotationLength(33)));
+    assert_eq!(check(|extension, _| extension.calls.push(EMPTY)), Some(EmptyCall(2)));
+    assert_eq!(check(|extension, _| extension.calls.resize(1025, EMPTY)), Some(CallCount(1025)));
+    assert_eq!(
+        check(|extension, _| extension.calls.truncate(1)),
+        Some(CallPartition { actual: 1, expected: 2 })
+    );
+    assert!(matches!(
+        check(|extension, _| extension.calls[1].key = extension.calls[0].key),
+        Some(DuplicateKey(_))
+    ));
+    assert_eq!(
+        check(|extension, _| extension.calls[0].annotation = vec![0; 33]),
+        Some(AnnotationLength(33))
+    );
     assert_eq!(check(|_, first| first.linked = true), Some(LinkAcrossCalls(0)));
     assert_eq!(check(|_, first| first.reference = 1), Some(TextReference(0)));
-    assert_eq!(check(|it, _| it.references[1].0 = 0), Some(TextReference(0)));
-    assert_eq!(check(|it, _| it.references[1].0 = 2), Some(TextReference(2)));
+    assert_eq!(check(|extension, _| extension.references[1].0 = 0), Some(TextReference(0)));
+    assert_eq!(check(|extension, _| extension.references[1].0 = 2), Some(TextReference(2)));
 }
 
 #[test]
 fn call_receipt_verifies_and_holds_no_other_call() {
     let references = ["first reference", "second reference", "third reference"];
-    let request = create_request(1, (0..).zip(references).map(|(key, it)| create_call(key, 2, it)));
+    let request =
+        create_request(1, (0..).zip(references).map(|(key, text)| create_call(key, 2, text)));
     let plain = Request::new(request.key, 9, vec![Operation::OpenAccount]);
     let mut chain = Chain::new();
     chain.append_batch(HeaderVersion::V2, 1, vec![plain.clone(), request.clone(), plain]);
@@ -179,7 +191,8 @@ fn call_receipt_verifies_and_holds_no_other_call() {
         assert_eq!(receipt.leaf.first_index as usize, 1 + index);
         let bytes = encode(&receipt);
         let contains = |part: &[u8]| bytes.windows(part.len()).any(|window| window == part);
-        let shown: Vec<_> = references.into_iter().filter(|it| contains(it.as_bytes())).collect();
+        let shown: Vec<_> =
+            references.into_iter().filter(|text| contains(text.as_bytes())).collect();
         assert_eq!((shown, contains(&[0xAB; 16])), (vec![references[index]], false));
         receipt.leaf.outcomes[0] = Outcome::InsufficientFunds;
         assert!(!receipt.is_included_in(chain.get_header()));
@@ -229,7 +242,8 @@ fn feed_holds_a_transfer_to_an_account_that_the_same_batch_opened() {
     let open = Request::new(key, 9, vec![Operation::OpenAccount]);
     let transfers = create_request(0, [create_call(1, 1, "other"), create_call(2, 4, "RE-1")]);
     chain.append_batch(HeaderVersion::V2, 1, vec![open, transfers]);
-    let collect_feed = |it: &FinalizedBatch| it.collect_feed(member, &chain.owners).unwrap();
+    let collect_feed =
+        |finalized: &FinalizedBatch| finalized.collect_feed(member, &chain.owners).unwrap();
     let page = chain.build_page(ChainIndex::from_feed(member), 0, collect_feed);
     assert!(page.links[0].entries.iter().map(|entry| entry.index).eq([2]));
     page.verify(member, LaneStart::default(), chain.get_header()).unwrap();
@@ -243,7 +257,7 @@ fn state_is_recovered_at_every_height_across_the_upgrade() {
         request.extension.take_if(|_| height != 4);
         chain.append_batch(HeaderVersion::V1, 20_000 * u64::from(height), vec![request]);
         assert_eq!(
-            chain.get_header().lanes.map(|it| it.first_height.0),
+            chain.get_header().lanes.map(|lanes| lanes.first_height.0),
             (height >= 4).then_some(4)
         );
         let mut recovered = RecoveredState::default();

@@ -324,10 +324,10 @@ fn receipt_verifies_only_with_its_own_outcome_and_position() {
         assert_eq!(receipt.leaf.first_index as usize, 2 * index);
         assert!(receipt.is_included_in(&header));
         let forgeries: [fn(&mut Receipt); 4] = [
-            |it| it.leaf.outcomes[1] = Outcome::QuotaExceeded,
-            |it| it.leaf.first_index += 1,
-            |it| it.path.index += 8,
-            |it| it.height = Height(2),
+            |receipt| receipt.leaf.outcomes[1] = Outcome::QuotaExceeded,
+            |receipt| receipt.leaf.first_index += 1,
+            |receipt| receipt.path.index += 8,
+            |receipt| receipt.height = Height(2),
         ];
         for forge in forgeries {
             let mut forged = receipt.clone();
@@ -363,7 +363,7 @@ fn h3_invalid_timeout_certificate_costs_at_most_twenty_times_that_of_one_group()
     let Fixture { committee, validators, .. } = Fixture::new(250);
     let signers: Vec<_> = committee.validators().collect();
     let measure_rejection = |group_size| {
-        let signer_sets = signers.chunks(group_size).map(|it| it.iter().copied().collect());
+        let signer_sets = signers.chunks(group_size).map(|group| group.iter().copied().collect());
         let groups = (0..).map(Round).zip(signer_sets).collect();
         let signature = validators[0].sign_vote(Digest::default());
         let certificate = TimeoutCertificate { round: Round(1000), groups, signature };

@@ -131,10 +131,13 @@ impl HistoryVerifier {
         let first = *self.first_header.get_or_insert(*header);
         // A window that lacks its oldest batches would refuse valid requests as stale.
         let has_whole_window = first.height == Height(1)
-            || self.parent.is_some_and(|it| it.timestamp_ms - first.timestamp_ms > KEY_WINDOW_MS);
+            || self
+                .parent
+                .is_some_and(|parent| parent.timestamp_ms - first.timestamp_ms > KEY_WINDOW_MS);
         let mut selection = self.key_window.start_selection();
         if has_whole_window
-            && let Some(signed) = batch.requests.iter().find(|it| !selection.try_add(&it.request))
+            && let Some(signed) =
+                batch.requests.iter().find(|signed| !selection.try_add(&signed.request))
         {
             return Err(RuleViolation::IdempotencyKey(signed.request.key));
         }

@@ -27,7 +27,8 @@ struct History {
 
 fn create_state(balances: [u64; 2]) -> State {
     let accounts = (0..).zip(balances);
-    let accounts = accounts.map(|(id, it)| Account { owner: MemberIndex(id), balance: Amount(it) });
+    let accounts =
+        accounts.map(|(id, balance)| Account { owner: MemberIndex(id), balance: Amount(balance) });
     State::new(accounts.collect(), vec![1; 2]).unwrap()
 }
 

@@ -85,8 +85,9 @@ async fn time_requests(
     });
     print_time("get_account, all at once", async { Ok(run_tasks(reads).await?.len()) }).await?;
 
-    let encode_file =
-        |it: &SavedOperations| ProofFile::from_receipt(client.epochs(), it.receipt()).encode();
+    let encode_file = |saved: &SavedOperations| {
+        ProofFile::from_receipt(client.epochs(), saved.receipt()).encode()
+    };
     let files: Vec<_> = saved.iter().map(encode_file).collect();
     let genesis_root = client.committee().genesis_root();
     print_time("ProofFile::verify", async {

@@ -259,7 +259,7 @@ impl Client {
         let (shared, route) = (self.shared.clone(), self.route.clone());
         let grace_end = Instant::now() + SILENCE_GRACE_PERIOD;
         tokio::spawn(async move {
-            if let Some(skip_at) = skip_at.filter(|&it| it < grace_end)
+            if let Some(skip_at) = skip_at.filter(|&instant| instant < grace_end)
                 && timeout_at(skip_at, attempts.wait_for_all()).await.is_err()
                 && let Some((oldest, _)) = attempts.0.first()
             {

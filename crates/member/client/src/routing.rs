@@ -67,7 +67,10 @@ impl Suspensions {
 
     pub(crate) fn observe_certificate(&self, certificate: &SharedCertificate) {
         let mut highest = self.certificate.lock();
-        if highest.as_ref().is_none_or(|it| it.statement.height < certificate.statement.height) {
+        if highest
+            .as_ref()
+            .is_none_or(|known| known.statement.height < certificate.statement.height)
+        {
             *highest = Some(certificate.clone());
         }
     }
@@ -129,9 +132,13 @@ impl Route {
         let certificate = suspensions.certificate.lock().clone();
         let is_preferred = |validator: ValidatorIndex| {
             validator == self.order[start]
-                || certificate.as_ref().is_none_or(|it| it.signers.contains(validator))
+                || certificate
+                    .as_ref()
+                    .is_none_or(|certificate| certificate.signers.contains(validator))
         };
-        let preferred = candidates.clone().find(|it| is_preferred(*it) && get_fault(it).is_none());
+        let preferred = candidates
+            .clone()
+            .find(|candidate| is_preferred(*candidate) && get_fault(candidate).is_none());
         preferred.or_else(|| candidates.min_by_key(get_fault))
     }
 

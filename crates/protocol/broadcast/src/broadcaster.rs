@@ -183,7 +183,8 @@ impl Broadcaster {
 
     /// The least number of further shards that can complete a payload.
     pub fn count_missing_shards(&self) -> usize {
-        let counts = self.buffers.values().map(|it| it.original_count - it.shards.len());
+        let counts =
+            self.buffers.values().map(|buffer| buffer.original_count - buffer.shards.len());
         counts.fold(self.code.map_or(0, Code::get_min_original_count), usize::min)
     }
 

@@ -49,7 +49,8 @@ fn window_agrees_with_the_whole_chain_across_reverts_and_restarts() {
                 1 => {
                     chain.truncate(finalized_count);
                     let last_ms = chain.last().map_or(0, |last| last.timestamp_ms);
-                    let is_recent = |it: &&BatchKeys| it.timestamp_ms + KEY_WINDOW_MS >= last_ms;
+                    let is_recent =
+                        |keys: &&BatchKeys| keys.timestamp_ms + KEY_WINDOW_MS >= last_ms;
                     window = KeyWindow::new(chain.iter().filter(is_recent).cloned());
                 }
                 2..5 => {

@@ -37,7 +37,7 @@ pub struct Attacker {
 impl Attacker {
     pub fn new(context: Context, junk_proof_count: usize, seed: u64) -> Self {
         Self {
-            peers: context.committee.validators().filter(|&it| it != context.index).collect(),
+            peers: context.committee.validators().filter(|&peer| peer != context.index).collect(),
             context,
             junk_proof_count,
             now: Time::default(),
@@ -96,7 +96,7 @@ impl Attacker {
     }
 
     pub fn send_after(&mut self, delay_ms: u64, mut to: Vec<ValidatorIndex>, message: Message) {
-        to.retain(|&it| it != self.context.index);
+        to.retain(|&peer| peer != self.context.index);
         self.push_output(delay_ms, Output::Send { to, message });
     }
 
@@ -140,7 +140,8 @@ impl Attacker {
 
     pub(crate) fn collect_vote(&mut self, voter: ValidatorIndex, message: &Message) {
         if let Message::Consensus(ConsensusMessage::Vote(vote)) = message
-            && let Some((_, votes)) = self.forged.as_mut().filter(|it| it.0 == vote.statement)
+            && let Some((_, votes)) =
+                self.forged.as_mut().filter(|forged| forged.0 == vote.statement)
             && let Some(set) = votes.add_vote(&self.context.committee, voter, vote.clone())
             && let Ok(quorum) = set.aggregate(&self.context.committee).result
         {
@@ -167,7 +168,7 @@ impl Attacker {
 
     pub(crate) fn poll_output(&mut self) -> Option<Output> {
         let mut entry =
-            self.outputs.first_entry().filter(|it| *it.key() <= self.now.monotonic_ms)?;
+            self.outputs.first_entry().filter(|entry| *entry.key() <= self.now.monotonic_ms)?;
         let output = entry.get_mut().pop_front();
         if entry.get().is_empty() {
             entry.remove();

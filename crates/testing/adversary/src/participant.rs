@@ -89,8 +89,8 @@ impl Participant {
         now: Time,
         request: Verified<SignedRequest>,
     ) -> Result<(), SubmitError> {
-        let is_admitted =
-            activate(&mut self.adversary, now).is_none_or(|it| it.0.admits_request(&request));
+        let is_admitted = activate(&mut self.adversary, now)
+            .is_none_or(|active| active.0.admits_request(&request));
         if is_admitted { self.replica.handle_request(now, request) } else { Ok(()) }
     }
 
@@ -119,8 +119,10 @@ impl Participant {
     }
 
     pub fn poll_deadline(&self) -> u64 {
-        let tick_ms =
-            self.adversary.as_ref().map(|it| it.attacker.now.monotonic_ms + TICK_INTERVAL_MS);
+        let tick_ms = self
+            .adversary
+            .as_ref()
+            .map(|adversary| adversary.attacker.now.monotonic_ms + TICK_INTERVAL_MS);
         self.replica.poll_deadline().min(tick_ms.unwrap_or(u64::MAX))
     }
 

@@ -157,7 +157,7 @@ impl MockLedger {
 
     fn has_key_conflict(&self, request: &Request) -> bool {
         let checked_height =
-            request.extension.as_ref().map_or(0, |it| it.checked_height.0 as usize);
+            request.extension.as_ref().map_or(0, |extension| extension.checked_height.0 as usize);
         let records = self.records.lock();
         let is_unchecked = |executed: &&Request| {
             records.receipts[&executed.key].value.height.0 as usize > checked_height
@@ -178,8 +178,9 @@ impl MockLedger {
         let (witness, _) =
             execute_batch(&mut records.state, root, height, &batch.collect_operations()).unwrap();
         let (receipt, lanes) = self.certify_batch(&records, &batch, height, &witness.outcomes, 3);
-        let keys =
-            batch.iterate_executed(&witness.outcomes).find_map(|it| it.collect_keyed_calls());
+        let keys = batch
+            .iterate_executed(&witness.outcomes)
+            .find_map(|executed| executed.collect_keyed_calls());
         records.lanes.push((lanes, keys.map(|(_, keys)| keys)));
         records.certificate = receipt.certificate.clone();
         records.executed.push(signed.request.clone());
@@ -264,7 +265,8 @@ impl MockLedger {
             receipt_root: tree.root(),
             history_root: None,
         };
-        let mut owners = self.genesis_state.accounts().iter().map(|it| it.owner).collect();
+        let mut owners =
+            self.genesis_state.accounts().iter().map(|account| account.owner).collect();
         let (parent, _) = records.lanes.last().unwrap();
         let lanes = parent.derive_next(HeaderVersion::V2, proved, &mut owners).unwrap();
         let statement = FinalityHeader { height, ..lanes.header };

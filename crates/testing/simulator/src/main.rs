@@ -93,7 +93,7 @@ fn main() -> ExitCode {
             result
                 .inspect_err(|violation| println!("seed {seed}: {violation}"))
                 .ok()
-                .map(|it| (seed, it))
+                .map(|violation| (seed, violation))
         })
         .collect();
     reports.sort_by_key(|(seed, _)| *seed);

@@ -314,7 +314,10 @@ impl Scenario {
         let first_leaders = &leaders[..=count.min(self.adversaries.len())];
         let machines = (first_leaders.iter().copied().take(count))
             .chain(others.filter(|machine| !first_leaders.contains(machine)));
-        self.adversaries.iter_mut().zip(machines).for_each(|(it, machine)| it.machine = machine);
+        self.adversaries
+            .iter_mut()
+            .zip(machines)
+            .for_each(|(adversary, machine)| adversary.machine = machine);
         self
     }
 
@@ -340,8 +343,9 @@ impl Scenario {
 
     /// Greedy and colluding members may exceed their fair shares, and so delay their own requests.
     pub fn is_measured(&self, member: u16) -> bool {
-        let is_colluding =
-            |it: &Adversary| (it.machine, it.kind) == (member.into(), Kind::Colluding);
+        let is_colluding = |adversary: &Adversary| {
+            (adversary.machine, adversary.kind) == (member.into(), Kind::Colluding)
+        };
         !self.is_greedy(member) && !self.adversaries.iter().any(is_colluding)
     }
 

@@ -48,7 +48,9 @@ pub fn search_strategies(
                 candidates.push(candidate);
             }
         }
-        trials.par_extend(candidates.into_par_iter().map(|it| run_trial(scenarios, objective, it)));
+        trials.par_extend(
+            candidates.into_par_iter().map(|candidate| run_trial(scenarios, objective, candidate)),
+        );
         trials.sort_by_key(|trial| std::cmp::Reverse(*trial.result.as_ref().unwrap_or(&u64::MAX)));
     }
     trials
@@ -72,7 +74,10 @@ fn run_trial(scenarios: &[Scenario], objective: Objective, parameters: Parameter
         Ok(objective.measure_report(&report).div_ceil(scenarios.len() as u64))
     });
     let values: Result<Vec<_>, _> = values.collect::<Vec<_>>().into_iter().collect();
-    Trial { parameters, result: values.map(|it| it.into_iter().fold(0, u64::saturating_add)) }
+    Trial {
+        parameters,
+        result: values.map(|values| values.into_iter().fold(0, u64::saturating_add)),
+    }
 }
 
 fn mutate_parameters(mut parameters: Parameters, rng: &mut StdRng) -> Parameters {

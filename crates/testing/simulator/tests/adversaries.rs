@@ -26,8 +26,9 @@ fn promises_hold_with_adversaries_crashes_and_partitions_at_once() {
     let runs: Vec<_> = (0..30).flat_map(|seed| [(seed, 4), (seed, 7)]).collect();
     runs.into_par_iter().for_each(|(seed, validator_count)| {
         let result = run_scenario(&Profile::Byzantine.generate_scenario(seed, validator_count));
-        let report =
-            result.unwrap_or_else(|it| panic!("seed {seed}, {validator_count} validators: {it}"));
+        let report = result.unwrap_or_else(|violation| {
+            panic!("seed {seed}, {validator_count} validators: {violation}")
+        });
         assert!(report.saved_count > 0);
     });
 }
@@ -142,7 +143,8 @@ fn cold_replacement_prover_stays_off_the_critical_path() {
 fn validator_that_is_needed_for_a_quorum_catches_up_past_silent_peers() {
     // The run fails on a stall of 5 s. The returning validator has 200 heights to fetch.
     let mut scenario = Scenario::new(0, 7).with_adversaries(Kind::Withhold, 22_000);
-    let is_honest = |index: &usize| scenario.adversaries.iter().all(|it| it.machine != *index);
+    let is_honest =
+        |index: &usize| scenario.adversaries.iter().all(|adversary| adversary.machine != *index);
     let machine = (0..7).find(is_honest).unwrap();
     scenario.faults = vec![(2000, Fault::Crash(machine)), (22_000, Fault::Restart(machine))];
     scenario.workload.end_ms = 25_000;

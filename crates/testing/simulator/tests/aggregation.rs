@@ -42,7 +42,8 @@ fn shortage_of_capacity_slows_ordering_and_replaces_no_leader() {
         assert_eq!(violation.property, Property::AggregateLag, "seed {seed}");
 
         (scenario.aggregation.max_lag_ms, scenario.workload.measure_from_ms) = (200_000, 250_000);
-        let report = run_scenario(&scenario).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        let report =
+            run_scenario(&scenario).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         let summary = format!("seed {seed}: {} batches in 300 s; {report}", report.batch_count);
         println!("{summary}");
         assert!((300..5 * 300).contains(&report.batch_count), "{summary}");

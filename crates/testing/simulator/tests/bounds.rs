@@ -35,11 +35,12 @@ fn run_kinds(seed_count: u64, direct_proof_bytes: usize) -> Vec<(Kind, Vec<Run>)
         if !is_sharded {
             scenario.prover.proof_bytes = direct_proof_bytes;
         }
-        run_scenario(&scenario).unwrap_or_else(|it| panic!("{kind:?}, seed {seed}: {it}"))
+        run_scenario(&scenario)
+            .unwrap_or_else(|violation| panic!("{kind:?}, seed {seed}: {violation}"))
     };
     let seeds = || (0..scale_count(seed_count)).into_par_iter();
     let fault_free: Vec<_> =
-        seeds().map(|seed| [false, true].map(|it| run(None, seed, it))).collect();
+        seeds().map(|seed| [false, true].map(|is_sharded| run(None, seed, is_sharded))).collect();
     let run_kind = |&kind: &Kind| {
         use Kind::{
             Colluding, InconsistentShards, JunkShards, SilentProver, SilentRelay, Withhold,

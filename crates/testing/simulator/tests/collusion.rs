@@ -356,7 +356,8 @@ fn search_finds_a_longer_delay_than_that_of_honest_validators_and_none_beyond_th
     let scenario = create_scenario(0, 7, 1, "");
     let fault_free_ms = run_fault_free(&scenario).get_percentile_ms(99);
     let worst = search_strategies(&[scenario], Objective::Delay, 2).swap_remove(0);
-    let delay_ms = worst.result.unwrap_or_else(|(_, it)| panic!("{}: {it}", worst.parameters));
+    let delay_ms =
+        worst.result.unwrap_or_else(|(_, violation)| panic!("{}: {violation}", worst.parameters));
     let expected_ms = 3 * fault_free_ms..=DELAY_BOUND_MS + TERM_DELAY_BOUND_MS;
     assert!(expected_ms.contains(&delay_ms), "{}: {delay_ms} ms", worst.parameters);
 }

@@ -20,8 +20,10 @@ fn decoders_survive_mutations_of_every_kind_of_message() {
     let runs = [(0, 4), (1, 4), (2, 4), (3, 4), (4, 4), (5, 7), (0, 8)];
     let scenarios = runs.map(|(seed, size)| Profile::Combined.generate_scenario(seed, size));
     let lossy = Scenario::new(0, 16).with_sharded_proofs().with_adversaries(Kind::SilentRelay, 0);
-    let reports =
-        [lossy.with_faulty_leaders(0)].into_iter().chain(scenarios).map(|it| run_scenario(&it));
+    let reports = [lossy.with_faulty_leaders(0)]
+        .into_iter()
+        .chain(scenarios)
+        .map(|scenario| run_scenario(&scenario));
     let samples: Vec<_> = reports.flat_map(|report| report.unwrap().sample_frames).collect();
     let by_kind: BTreeMap<_, _> = samples.iter().rev().cloned().collect();
     assert_eq!(by_kind.len(), MESSAGE_KIND_COUNT, "{:?}", by_kind.keys());

@@ -39,8 +39,9 @@ fn skipped_proof_check_is_detected_as_an_unproved_state() {
 #[test]
 fn skipped_fsync_is_detected_as_a_lost_height() {
     assert_detected(PlantedBug::SkippedFsync, Property::Durability, |seed| {
-        let faults =
-            (0..4).flat_map(|it| [(4000, Fault::PowerLoss(it)), (5000, Fault::Restart(it))]);
+        let faults = (0..4).flat_map(|machine| {
+            [(4000, Fault::PowerLoss(machine)), (5000, Fault::Restart(machine))]
+        });
         Scenario { faults: faults.collect(), ..Scenario::new(seed, 4) }
     });
 }
@@ -73,8 +74,9 @@ fn weak_rejoin_is_detected_as_a_contradicted_signature() {
 fn more_than_a_third_withholding_is_detected_as_a_failure_to_converge() {
     let mut scenario = Scenario::new(0, 7).with_adversaries(Kind::Withhold, 2000);
     let mut third = scenario.adversaries[0];
-    third.machine =
-        (0..7).find(|&index| scenario.adversaries.iter().all(|it| it.machine != index)).unwrap();
+    third.machine = (0..7)
+        .find(|&index| scenario.adversaries.iter().all(|adversary| adversary.machine != index))
+        .unwrap();
     scenario.adversaries.push(third);
     assert_eq!(run_scenario(&scenario).unwrap_err().property, Property::Convergence);
 }

@@ -157,7 +157,7 @@ fn create_full_proof_inbox(seed: u64, sender_count: usize) -> Scenario {
     scenario.workload.idle_ms = 0..ANSWER_MS + 2000;
     (scenario.workload.end_ms, scenario.max_stall_ms) = (ANSWER_MS + 4000, 25_000);
     let (committee, leaders) = (get_committee(&scenario), scenario.list_leaders());
-    let faulty: Vec<_> = scenario.adversaries.iter().map(|it| it.machine).collect();
+    let faulty: Vec<_> = scenario.adversaries.iter().map(|adversary| adversary.machine).collect();
     let victim = *leaders.iter().rfind(|machine| !faulty.contains(machine)).unwrap();
     let create_batch = |offset_ms| {
         ChainBatch::new(get_genesis_ref(&committee), START_UNIX_MS + offset_ms, Arc::default())
@@ -173,7 +173,7 @@ fn create_full_proof_inbox(seed: u64, sender_count: usize) -> Scenario {
     for &sender in faulty.iter().skip(1).take(sender_count) {
         inject_message(&mut scenario, ANSWER_MS, sender, victim, Message::Proof(proof.clone()));
     }
-    scenario.faults.extend(faulty.iter().map(|&it| (ANSWER_MS + 100, Fault::Crash(it))));
+    scenario.faults.extend(faulty.iter().map(|&machine| (ANSWER_MS + 100, Fault::Crash(machine))));
     scenario
 }
 
@@ -221,17 +221,20 @@ fn h6_shards_of_a_term_that_only_the_relay_knows_do_not_get_it_muted() {
     let create_scenario = |seed| {
         let mut scenario = create_scenario(seed, 16, 2, "");
         let (committee, leaders) = (get_committee(&scenario), scenario.list_leaders());
-        let mut voters: Vec<_> = scenario.adversaries.iter().map(|it| it.machine).collect();
-        let honest: Vec<_> = leaders.iter().copied().filter(|it| !voters.contains(it)).collect();
+        let mut voters: Vec<_> =
+            scenario.adversaries.iter().map(|adversary| adversary.machine).collect();
+        let honest: Vec<_> =
+            leaders.iter().copied().filter(|leader| !voters.contains(leader)).collect();
         let statement = Complaint::new(Term(0), START_UNIX_MS + ONSET_MS);
         for &machine in &honest[..statement.get_threshold(&committee) - voters.len()] {
             scenario.faults.push((ONSET_MS, Fault::ResetLink(leaders[0], machine)));
             voters.push(machine);
         }
         let digest = statement.get_signing_digest(committee.domain());
-        let votes: Vec<_> = voters.iter().map(|&it| create_signer(it).sign_vote(digest)).collect();
+        let votes: Vec<_> =
+            voters.iter().map(|&voter| create_signer(voter).sign_vote(digest)).collect();
         let signature = committee.scheme().aggregate_votes(&votes).unwrap();
-        let signers = voters.iter().map(|&it| ValidatorIndex(it as u16)).collect();
+        let signers = voters.iter().map(|&voter| ValidatorIndex(voter as u16)).collect();
         let (quorum, term) = (
             QuorumCertificate::genesis(&committee).into_inner(),
             Some(Certificate { statement, signers, signature }),
@@ -268,11 +271,11 @@ fn create_invalid_timeouts(seed: u64, group_count: usize) -> Scenario {
     (scenario.workload.requests_per_second, scenario.max_stall_ms) = (10, 28_000);
     scenario.workload.retries_accepted_requests = false;
     let (committee, leaders) = (get_committee(&scenario), scenario.list_leaders());
-    let faulty: Vec<_> = scenario.adversaries.iter().map(|it| it.machine).collect();
+    let faulty: Vec<_> = scenario.adversaries.iter().map(|adversary| adversary.machine).collect();
     let victim = *leaders.iter().rfind(|machine| !faulty.contains(machine)).unwrap();
     let validators: Vec<_> = committee.validators().collect();
     let signer_sets = validators.chunks(validators.len().div_ceil(group_count));
-    let groups = (0..).map(Round).zip(signer_sets.map(|it| it.iter().copied().collect()));
+    let groups = (0..).map(Round).zip(signer_sets.map(|signers| signers.iter().copied().collect()));
     let signature = create_signer(faulty[0]).sign_vote(Digest::default());
     let timeout = TimeoutCertificate { round: Round(1 << 40), groups: groups.collect(), signature };
     let quorum = QuorumCertificate::genesis(&committee).into_inner();
@@ -415,7 +418,8 @@ fn d6_largest_batch_of_a_faulty_leader_does_not_replace_its_successor() {
 fn create_isolated_complaints(seed: u64, strategy: &str) -> Scenario {
     let mut scenario = create_scenario(seed, 16, 0, strategy);
     let (leaders, adversaries) = (scenario.list_leaders(), scenario.adversaries.clone());
-    let honest = leaders[1..].iter().filter(|&&it| adversaries.iter().all(|a| a.machine != it));
+    let honest =
+        leaders[1..].iter().filter(|&&leader| adversaries.iter().all(|a| a.machine != leader));
     for (&machine, time_ms) in honest.zip([5000, 15_000, 25_000]) {
         scenario.faults.push((time_ms, Fault::ResetLink(machine, leaders[0])));
     }

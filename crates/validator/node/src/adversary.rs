@@ -40,7 +40,7 @@ pub(crate) fn wrap_replica(replica: Replica, context: &Context) -> Participant {
 }
 
 pub(crate) fn is_active(kind: Kind, index: ValidatorIndex) -> bool {
-    ATTACK.get().is_some_and(|it| it.is_active(kind, index, get_unix_ms()))
+    ATTACK.get().is_some_and(|attack| attack.is_active(kind, index, get_unix_ms()))
 }
 
 /// The attack on aggregation, once one is active.

@@ -47,12 +47,13 @@ impl KeyConflicts {
             return;
         }
         let requests = finalized.batch.requests.iter().map(|signed| &signed.request);
-        let holders: HashMap<_, _> =
-            requests.flat_map(|it| it.iterate_keys().map(|key| (key, it.key))).collect();
+        let holders: HashMap<_, _> = requests
+            .flat_map(|request| request.iterate_keys().map(|key| (key, request.key)))
+            .collect();
         let height = finalized.header().height;
-        for waiting in self.0.lock().values().filter(|it| it.checked_height < height) {
+        for waiting in self.0.lock().values().filter(|waiter| waiter.checked_height < height) {
             let is_taken =
-                |key: &&LaneKey| holders.get(key).is_some_and(|it| *it != waiting.request);
+                |key: &&LaneKey| holders.get(key).is_some_and(|holder| *holder != waiting.request);
             if let Some(key) = waiting.keys.iter().find(is_taken) {
                 waiting.sender.send_replace(Some(KeyError::Conflict { key: key.digest, height }));
             }

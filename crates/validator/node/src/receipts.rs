@@ -93,7 +93,7 @@ impl Receipts {
     fn get_tree(&self, finalized: &FinalizedBatch) -> Option<Arc<CertifiedTree>> {
         let build_tree = || {
             let root = finalized.header().receipt_root;
-            let proved = self.proved_trees.lock().iter().rfind(|it| it.root() == root).cloned();
+            let proved = self.proved_trees.lock().iter().rfind(|tree| tree.root() == root).cloned();
             let tree = proved.or_else(|| {
                 ReceiptTree::new(self.genesis_root, &finalized.batch, &finalized.outcomes)
                     .map(Arc::new)

@@ -262,7 +262,8 @@ pub(crate) fn read_value<T: BorshDeserialize>(directory: &Directory, name: &str)
 
 /// Whether a file from [`write_value`] exists and passes its checksums.
 pub(crate) fn is_value_intact(directory: &Directory, name: &str) -> Result<bool> {
-    let frame = FrameReader::open(directory, name).and_then(|it| it.read_frame(FILE_HEADER_BYTES));
+    let frame =
+        FrameReader::open(directory, name).and_then(|reader| reader.read_frame(FILE_HEADER_BYTES));
     Ok(tolerate_loss(frame)?.is_some())
 }
 

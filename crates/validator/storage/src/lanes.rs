@@ -47,7 +47,8 @@ impl Storage {
     pub fn read_key_page(&self, query: LaneQuery, lane: Lane) -> Result<(KeyPage, Height)> {
         self.read_lane_page(ChainIndex::from_lane(query.member, lane), query, |finalized| {
             let requests = finalized.batch.iterate_executed(&finalized.outcomes);
-            let own = requests.filter(|it| it.request.get_key_lane() == Some((query.member, lane)));
+            let own = requests
+                .filter(|executed| executed.request.get_key_lane() == Some((query.member, lane)));
             Ok(own.filter_map(|executed| Some(executed.collect_keyed_calls()?.1)).collect())
         })
     }
@@ -188,7 +189,7 @@ impl Storage {
         };
         let Some(last) = batches.first() else { return Ok(table) };
         for FinalizedBatch { certificate, batch, outcomes, .. } in
-            batches.iter().rev().map(|it| &**it)
+            batches.iter().rev().map(|finalized| &**finalized)
         {
             let owners = self.store.history.owners.read();
             Arc::make_mut(&mut table).apply_batch(

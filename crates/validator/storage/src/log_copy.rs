@@ -30,7 +30,9 @@ impl HeightLog {
         }
         copier.finish()?;
         let stored = self.get_stored();
-        for heights in damaged_segments.iter().filter(|it| stored.gaps(it).next().is_none()) {
+        for heights in
+            damaged_segments.iter().filter(|heights| stored.gaps(heights).next().is_none())
+        {
             // It has the same heights, so it replaces the damaged file.
             let mut segment = SegmentWriter::create(&self.directory)?;
             for height in heights.clone() {
@@ -44,7 +46,9 @@ impl HeightLog {
 
 impl LogCopier<'_> {
     pub fn append(&mut self, height: u64, payload: &[u8]) -> Result<()> {
-        if let Some(full) = self.segment.take_if(|it| !it.can_append(height, SEGMENT_BYTES)) {
+        if let Some(full) =
+            self.segment.take_if(|segment| !segment.can_append(height, SEGMENT_BYTES))
+        {
             self.log.install(full)?;
         }
         let segment = match &mut self.segment {

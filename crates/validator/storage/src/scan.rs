@@ -21,7 +21,8 @@ impl Storage {
         let snapshot_sizes = self.list_snapshots()?.into_iter().rev().map(|height| {
             Ok(self.read_snapshot(height)?.map_or(0, |found| size_of_val(&found.accounts[..])))
         });
-        let read_entry = |log: &HeightLog, height| Ok(log.read(height)?.map_or(0, |it| it.len()));
+        let read_entry =
+            |log: &HeightLog, height| Ok(log.read(height)?.map_or(0, |bytes| bytes.len()));
         let proof_sizes = self.get_unaggregated().map(|at| read_entry(&self.store.proofs, at));
         let heights = (start..retained.end).chain(retained.start..start);
         let batch_sizes = heights.map(|height| -> Result<_> { read_entry(&history.log, height) });

@@ -89,7 +89,10 @@ impl Arguments {
         let found = search_archives(archives, client.epochs(), height, |finalized| {
             let Some(position) = self.position else {
                 let mut requests = finalized.batch.requests.iter();
-                return Some((requests.position(|it| it.request.key == key)?, 0..usize::MAX));
+                return Some((
+                    requests.position(|signed| signed.request.key == key)?,
+                    0..usize::MAX,
+                ));
             };
             let (request_index, call_index) = finalized.find_call(member, position.index)?;
             Some((request_index, call_index..call_index + 1))

@@ -112,13 +112,15 @@ pub fn describe_receipt(receipt: &VerifiedReceipt) -> Value {
 pub fn describe_calls(calls: &[VerifiedCall]) -> Value {
     let leaves = calls.iter().map(|call| &call.receipt().leaf);
     let operations =
-        leaves.flat_map(|it| describe_operations(&it.call, it.first_index, &it.outcomes));
+        leaves.flat_map(|leaf| describe_operations(&leaf.call, leaf.first_index, &leaf.outcomes));
     describe_request(calls[0].header(), calls[0].receipt().leaf.request, operations.collect())
 }
 
 fn describe_request(header: &FinalityHeader, key: RequestKey, operations: Vec<Value>) -> Value {
-    let rejected_count =
-        operations.iter().filter(|it| it["status"] != Outcome::Applied.as_str()).count();
+    let rejected_count = operations
+        .iter()
+        .filter(|operation| operation["status"] != Outcome::Applied.as_str())
+        .count();
     if rejected_count > 0 {
         tracing::warn!(
             "the receipt proves that {rejected_count} of {} operations were rejected, and paid nothing",

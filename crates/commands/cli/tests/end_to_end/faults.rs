@@ -56,10 +56,11 @@ fn evidence_of_junk_proofs_verifies_offline_and_only_for_its_own_ledger() {
     let mut paths = Vec::new();
     crate::harness::wait_until("an honest validator stores evidence", || {
         workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300");
-        let directories = (0..3).map(|it| format!("{}/evidence", devnet.get_field(it, "data_dir")));
+        let directories =
+            (0..3).map(|index| format!("{}/evidence", devnet.get_field(index, "data_dir")));
         let entries = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
         paths = entries.map(|entry| entry.unwrap().path()).collect();
-        paths.retain(|path| path.extension().is_some_and(|it| it == "evidence"));
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "evidence"));
         !paths.is_empty()
     });
     workspace.write_file("copy", std::fs::read(&paths[0]).unwrap());

@@ -146,7 +146,8 @@ impl FinalizedBatch {
         owners: &AccountOwners,
     ) -> Result<Vec<FeedTransfer>, LaneError> {
         let mut entries = Vec::new();
-        self.batch.visit_transfers(&self.outcomes, owners, Some(member), |it| entries.push(it))?;
+        self.batch
+            .visit_transfers(&self.outcomes, owners, Some(member), |entry| entries.push(entry))?;
         Ok(entries)
     }
 }

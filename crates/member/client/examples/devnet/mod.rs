@@ -14,7 +14,8 @@ pub fn create_client(directory: &Path) -> Result<Client> {
     let manifest: serde_json::Value =
         serde_json::from_slice(&std::fs::read(directory.join("cluster.json"))?)?;
     let validators = manifest["validators"].as_array().into_iter().flatten();
-    let urls: Vec<_> = validators.filter_map(|it| Some(it["api_url"].as_str()?.into())).collect();
+    let urls: Vec<_> =
+        validators.filter_map(|validator| Some(validator["api_url"].as_str()?.into())).collect();
     Ok(Client::new(genesis, &urls)?)
 }
 

@@ -98,7 +98,7 @@ fn f4_only_one_answer_of_a_peer_that_was_asked_is_verified_at_a_time() {
     let asked: BTreeSet<_> = requests.map(|(peer, _)| peer).collect();
     assert!(asked.len() > 1 && !follower.catch_up.handle_response(ValidatorIndex(0), &response));
     assert_eq!(
-        asked.iter().filter(|&&it| follower.catch_up.handle_response(it, &response)).count(),
+        asked.iter().filter(|&&peer| follower.catch_up.handle_response(peer, &response)).count(),
         1
     );
     assert_eq!(follower.poll_requests(100 * RETRY_INTERVAL_MS), []);
@@ -117,7 +117,9 @@ fn f4_invalid_answer_or_refusal_is_followed_by_a_new_request_at_once() {
 fn f4_silent_third_of_the_peers_costs_only_a_few_timeouts() {
     for mut follower in (0..20).map(|seed| Follower::new(seed, 500)) {
         for now_ms in 0..8 * RETRY_INTERVAL_MS {
-            for request in follower.poll_requests(now_ms).into_iter().filter(|it| it.0.0 % 3 != 0) {
+            for request in
+                follower.poll_requests(now_ms).into_iter().filter(|request| request.0.0 % 3 != 0)
+            {
                 follower.answer_request(request, true);
             }
         }

@@ -101,6 +101,6 @@ fn f3_window_moves_with_the_finalized_height() {
         voter,
         create_header(height + 1)
     )));
-    let heights = store.iterate_above(Height(0)).map(|it| it.statement.height.0);
+    let heights = store.iterate_above(Height(0)).map(|certificate| certificate.statement.height.0);
     assert!(heights.eq(height + 1 - MAX_UNFINALIZED_BATCHES..=height + 1));
 }

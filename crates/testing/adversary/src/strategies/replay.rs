@@ -36,7 +36,10 @@ impl Strategy for Replay {
         if !self.resend.try_acquire(attacker.now, RESEND_INTERVAL_MS) {
             return;
         }
-        let newest = attacker.last_finalized.as_ref().and_then(|it| it.0.batch.requests.first());
+        let newest = attacker
+            .last_finalized
+            .as_ref()
+            .and_then(|finalized| finalized.0.batch.requests.first());
         let Some(signed) = newest.or(self.finalized_request.as_ref()).cloned() else { return };
         let to = attacker.sample_peers(8);
         attacker.send(to, Message::Report(vec![signed.clone()]));

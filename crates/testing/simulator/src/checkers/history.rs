@@ -65,7 +65,10 @@ impl SafetyChecker {
     /// Replaces a finalized record by the history's equivalent, so that disks share its memory.
     pub fn share_record(&self, record: Record) -> Record {
         let Record::Finalized { batch, .. } = &record else { return record };
-        match self.find_entry(batch.header().height).filter(|it| it.0.header() == batch.header()) {
+        match self
+            .find_entry(batch.header().height)
+            .filter(|entry| entry.0.header() == batch.header())
+        {
             Some((batch, proof)) => {
                 Record::Finalized { batch: batch.clone(), proof: proof.clone() }
             }

@@ -70,7 +70,7 @@ impl Simulation<'_> {
             let machine = &self.machines[validator.as_usize()];
             if machine.is_honest { machine.disk.get_height() } else { Height(0) }
         };
-        let others = self.committee.validators().filter(|it| it.as_usize() != index);
+        let others = self.committee.validators().filter(|validator| validator.as_usize() != index);
         let mut heights: Vec<_> = others.map(get_height).collect();
         heights.sort_unstable();
         let rank = self.committee.quorum().checked_sub(2);
@@ -109,7 +109,7 @@ impl Simulation<'_> {
                     is_on_side && self.machines[index].process.is_some()
                 })
             };
-            3 * self.committee.validators().filter(|&it| is_running(it)).count()
+            3 * self.committee.validators().filter(|&validator| is_running(validator)).count()
                 > 2 * self.committee.size()
         });
         let lost_ms = &mut self.liveness.quorum_lost_ms;
@@ -122,7 +122,8 @@ impl Simulation<'_> {
     }
 
     fn check_status(&mut self, index: usize, status: &Status) -> Result<(), Violation> {
-        let banned = status.banned_validators.iter().find(|&&it| self.is_blameless(it));
+        let banned =
+            status.banned_validators.iter().find(|&&validator| self.is_blameless(validator));
         let describe = || format!("machine {index} banned the honest validator {banned:?}");
         Property::NoFalseBlame.require(banned.is_none(), describe)?;
         let used_core_us = self.machines[index].process_mut().cpu.used_core_us();
@@ -158,9 +159,10 @@ impl Simulation<'_> {
         };
         for (index, status) in statuses {
             let Some(since_ms) = get_since_ms(&logs[*index]) else { continue };
-            let accepted = self.machines[*index].process.iter().flat_map(|it| &it.accepted);
+            let accepted =
+                self.machines[*index].process.iter().flat_map(|process| &process.accepted);
             let mut pending =
-                accepted.filter(|it| !self.clients.requests[it.0].is_expired(self.now_ms));
+                accepted.filter(|entry| !self.clients.requests[entry.0].is_expired(self.now_ms));
             let Some(&(request, accepted_ms)) = pending.next() else { continue };
             let start_ms = since_ms.max(quorum_since_ms).max(self.liveness.stable_since_ms);
             let delay_ms = self.now_ms.saturating_sub(start_ms.max(accepted_ms));
@@ -197,8 +199,8 @@ impl Simulation<'_> {
     pub fn finish_report(&mut self) {
         (0..self.clients.requests.len()).for_each(|index| self.resolve_request(index, u64::MAX));
         let statuses = self.list_statuses();
-        let is_banned = |it: &ValidatorIndex| {
-            statuses.iter().any(|(_, status)| status.banned_validators.contains(it))
+        let is_banned = |validator: &ValidatorIndex| {
+            statuses.iter().any(|(_, status)| status.banned_validators.contains(validator))
         };
         self.report.banned_count = self.committee.validators().filter(is_banned).count();
         self.report.height = self.safety.get_height().0;

@@ -99,6 +99,7 @@ fn compute_tag(
     operations: &[MemberOperation],
     outcomes: &[Outcome],
 ) -> Digest {
-    let operations: Vec<_> = operations.iter().map(|it| (it.member, it.operation)).collect();
+    let operations: Vec<_> =
+        operations.iter().map(|signed| (signed.member, signed.operation)).collect();
     Digest::compute("simulated proof", &(transition, operations, outcomes))
 }

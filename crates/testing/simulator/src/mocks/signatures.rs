@@ -118,7 +118,9 @@ impl SignatureScheme for MockSignatureScheme {
         self.meter.charge(PAIRING_US * (groups.len() as u64 + 1));
         let mut sum = 0u128;
         for (message, validators) in groups {
-            if validators.is_empty() || validators.iter().any(|it| it.0 >= self.validator_count) {
+            if validators.is_empty()
+                || validators.iter().any(|validator| validator.0 >= self.validator_count)
+            {
                 return false;
             }
             for validator in validators {

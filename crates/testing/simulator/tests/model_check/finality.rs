@@ -69,7 +69,8 @@ impl Finalization {
     /// The faulty validator signs both headers.
     fn count_certified(&self, validators: &[Validator], height: u64) -> usize {
         let is_certified = |header: &Header| {
-            let honest_count = validators.iter().filter(|it| it.votes.contains(header)).count();
+            let honest_count =
+                validators.iter().filter(|validator| validator.votes.contains(header)).count();
             honest_count + self.committee.max_faulty() >= self.committee.quorum()
         };
         [(height, false), (height, true)].into_iter().filter(is_certified).count()
@@ -78,7 +79,7 @@ impl Finalization {
     /// Repeats the validator's calls since its last start.
     fn load_rules(&self, validator: &Validator) -> SafetyRules {
         let headers: Vec<_> =
-            validator.recovered.iter().map(|&it| self.create_header(it)).collect();
+            validator.recovered.iter().map(|&header| self.create_header(header)).collect();
         let mut rules = create_rules(&self.committee, Some(SafetyRecord::default()))
             .with_signed_headers(&headers);
         for &(finalized_height, header) in &validator.signed {
@@ -128,7 +129,8 @@ impl Model for Finalization {
                 validator.finalized_height += 1;
             }
             Action::Restart => {
-                let is_stored = |it: &Header| self.has_durable_headers && it.0 > finalized_height;
+                let is_stored =
+                    |header: &Header| self.has_durable_headers && header.0 > finalized_height;
                 validator.recovered = validator.votes.iter().copied().filter(is_stored).collect();
                 validator.signed.clear();
             }

@@ -90,9 +90,10 @@ impl AccessControl {
             config.advertise.peer_address.as_ref().or(config.peers.get(identity.index.as_usize()));
         let (peer_host, _) =
             peer_address.and_then(|address| address.rsplit_once(':')).unwrap_or(("localhost", ""));
-        let listen_address = Some(config.api_listen.ip()).filter(|it| !it.is_unspecified());
+        let listen_address =
+            Some(config.api_listen.ip()).filter(|address| !address.is_unspecified());
         let names = [peer_host, "localhost", "127.0.0.1", "::1"].map(String::from).into_iter();
-        let names = names.chain(listen_address.map(|it| it.to_string()));
+        let names = names.chain(listen_address.map(|address| address.to_string()));
         let names = names.chain(config.access.tls_names.iter().cloned());
         let names = names.map(|name| remove_brackets(&name).to_owned()).sorted().dedup().collect();
         let certificate = ApiCertificate::new(&identity.keys, names);
@@ -191,7 +192,8 @@ fn is_addressed_to_loopback(head: &Parts) -> bool {
     let parse_header = || Authority::try_from(head.headers.get(HOST)?.as_bytes()).ok();
     let is_loopback = |authority: Authority| {
         let host = remove_brackets(authority.host());
-        host.parse().map_or(host.eq_ignore_ascii_case("localhost"), |it: IpAddr| it.is_loopback())
+        host.parse()
+            .map_or(host.eq_ignore_ascii_case("localhost"), |address: IpAddr| address.is_loopback())
     };
     let proxy_headers = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
     head.uri.authority().cloned().or_else(parse_header).is_some_and(is_loopback)

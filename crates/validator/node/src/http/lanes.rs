@@ -165,7 +165,8 @@ async fn wait_for_link(
             () = tokio::time::sleep_until(refresh_at), if has_advanced => return,
         };
         let Ok(FinalizedEvent::Batch { batch: finalized, .. }) = event else { return };
-        if finalized.batch.requests.iter().any(|it| it.request.get_key_lane() == Some(lane)) {
+        if finalized.batch.requests.iter().any(|signed| signed.request.get_key_lane() == Some(lane))
+        {
             return;
         }
         has_advanced = true;

@@ -109,7 +109,7 @@ impl Speculation {
                 && done
                     .witness
                     .as_ref()
-                    .is_none_or(|it| it.transition.new_root == header.state_root)
+                    .is_none_or(|witness| witness.transition.new_root == header.state_root)
         };
         if self.executed.pop_front_if(is_finalized).is_none() {
             self.revert_to(0);

@@ -58,8 +58,9 @@ impl Client<'_> {
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<(), SyncError> {
         let claimed = list_claimed(inventories, min_claims);
-        let has_height =
-            |peer, height| inventories.get(&peer).is_some_and(|it| it.contains(height));
+        let has_height = |peer, height| {
+            inventories.get(&peer).is_some_and(|inventory| inventory.contains(height))
+        };
         let check_interrupt =
             || if is_interrupted() { Err(SyncError::Interrupted) } else { Ok(()) };
         while let Some(heights) = select_step(&self.storage.list_absent(), &claimed) {
@@ -127,7 +128,7 @@ fn list_claimed(inventories: &Inventories, min_claims: usize) -> Vec<Range<Heigh
 /// The newest heights that are both absent and claimed.
 fn select_step(absent: &[Range<Height>], claimed: &[Range<Height>]) -> Option<Range<Height>> {
     absent.iter().rev().find_map(|gap| {
-        let supplied = claimed[..claimed.partition_point(|it| it.start < gap.end)].last()?;
+        let supplied = claimed[..claimed.partition_point(|range| range.start < gap.end)].last()?;
         let end = gap.end.min(supplied.end);
         let start = gap.start.max(supplied.start).max(Height(end.0.saturating_sub(STEP_HEIGHTS)));
         (start < end).then_some(start..end)

@@ -13,7 +13,9 @@ pub(super) fn forge_answer(storage: &Storage, epochs: &EpochHistory, request: Re
         // A valid offer with the newest possible snapshot, which the requester tries first.
         Response::Offer(offer) if rand::random() => offer.snapshot = offer.certificate.clone(),
         Response::Offer(offer) => flip_last_bit(&mut offer.aggregate),
-        Response::Batches { batches, .. } => batches.iter_mut().for_each(|it| flip_last_bit(it)),
+        Response::Batches { batches, .. } => {
+            batches.iter_mut().for_each(|batch| flip_last_bit(batch))
+        }
         _ => {}
     }
     forge_chunk(storage, request).unwrap_or(response)

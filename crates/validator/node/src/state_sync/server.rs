@@ -69,7 +69,9 @@ pub(super) fn answer_request(
             .read_snapshot_chunk(height, index)
             .map(|chunk| chunk.map(|chunk| Response::Chunk { height, index, chunk })),
         Request::Batches { first_height, count } => Ok(read_batches(storage, first_height, count)),
-        Request::Proof { height } => storage.read_proof(height).map(|it| it.map(Response::Proof)),
+        Request::Proof { height } => {
+            storage.read_proof(height).map(|proof| proof.map(Response::Proof))
+        }
         Request::Inventory => Ok(Some(build_inventory(storage))),
     };
     let response = response.inspect_err(|error| tracing::debug!(%error, ?request, "refusing"));

@@ -70,7 +70,9 @@ fn key_executes_once_across_validators_a_restart_and_a_wiped_disk() {
         parse_borsh(cluster.get(3, &paths::format_feed_proof(payee)));
     value.verify(payee, LaneStart::default(), &certificate.statement).unwrap();
     let transfers = value.links.iter().flat_map(|link| &link.entries);
-    assert!(transfers.map(|it| it.get_reference().to_string()).eq(["a", "b", "c", "b"]));
+    assert!(
+        transfers.map(|transfer| transfer.get_reference().to_string()).eq(["a", "b", "c", "b"])
+    );
 }
 
 #[test]

@@ -196,8 +196,9 @@ impl View<'_> {
     ) -> Result<()> {
         for (share, part) in self.intersect(heights) {
             let mut visit_entries = |entries: &[Entry]| {
-                let selected =
-                    entries.iter().filter(|it| it.key < end_key && share.contains(&it.height));
+                let selected = entries
+                    .iter()
+                    .filter(|entry| entry.key < end_key && share.contains(&entry.height));
                 selected.for_each(|entry| visit(entry.key, entry.change));
             };
             match &part.source {

@@ -39,7 +39,8 @@ fn every_source_gives_the_same_history() {
     let output = read_output(&workspace, &format!("{balances} --at-height {height}"));
     assert!(output.starts_with("account,balance\n0,999999995\n4,1000000000\n{"), "{output}");
     let timestamp_ms = parse_line(&output, 3)["timestamp_ms"].as_i64().unwrap();
-    let [earlier, time] = [1, 0].map(|it| Timestamp::from_millisecond(timestamp_ms - it).unwrap());
+    let [earlier, time] =
+        [1, 0].map(|offset_ms| Timestamp::from_millisecond(timestamp_ms - offset_ms).unwrap());
     let date = time.to_zoned_datetime(TimeZone::get(TIME_ZONE).unwrap()).date();
     let statement = format!("statement --account 0 --time-zone {TIME_ZONE}");
     let commands = [

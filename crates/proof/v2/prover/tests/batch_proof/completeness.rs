@@ -23,7 +23,7 @@ proptest! {
     ) {
         let mut quotas = vec![1; usize::from(LAST_MEMBER) + 1];
         let mut state = State::new(create_state().accounts().to_vec(), quotas.clone())?;
-        let changes: Vec<_> = changes.into_iter().map(|(member, it)| create_change(member, it)).collect();
+        let changes: Vec<_> = changes.into_iter().map(|(member, quota)| create_change(member, quota)).collect();
         let (witness, _) = execute_batch(&mut state, GENESIS_ROOT, HEIGHT, create_input(&changes, &operations))?;
         prop_assert_eq!(verify_batch(&witness.get_statement(), &prove_batch(&witness)).err(), None);
 

@@ -34,7 +34,8 @@ fn forge_rows(
 ) -> MemoryTraces {
     let mut rows = list_rows(&witness.get_statement()).unwrap();
     edit(&mut rows);
-    let addresses = rows.iter().flat_map(|row| row.addresses.map(|it| it.as_canonical_u32()));
+    let addresses =
+        rows.iter().flat_map(|row| row.addresses.map(|address| address.as_canonical_u32()));
     (witness.leaves, witness.siblings) = collect_leaves(&create_state(), addresses);
     MemoryTraces::from_rows(&rows, &witness.leaves, witness.account_count)
 }
@@ -159,7 +160,8 @@ fn new_root_that_is_not_the_hash_of_its_children_is_rejected() {
 /// Only an active even row sends a pair, so the digest would not bind the odd row after padding.
 #[test]
 fn quota_change_after_a_padding_row_is_rejected() {
-    let changes = [(0, 1), (0, 1), (1, 0), (1, 1_000_000)].map(|it| create_change(it.0, it.1));
+    let changes =
+        [(0, 1), (0, 1), (1, 0), (1, 1_000_000)].map(|change| create_change(change.0, change.1));
     let witness = create_witness(&changes, &[]);
     let mut traces = MemoryTraces::generate(&witness);
     let rows = traces.get_rows_mut().0;

@@ -14,7 +14,7 @@ use crate::{create_traces, create_witness};
 /// Proofs with two and with three oracles.
 static PROOFS: LazyLock<[(Vec<u8>, BatchTraces); 2]> = LazyLock::new(|| {
     let batches =
-        [0, 150].map(|it| create_traces(&create_witness(&[], &create_scattered_batch(it))));
+        [0, 150].map(|count| create_traces(&create_witness(&[], &create_scattered_batch(count))));
     batches.map(|batch| (batch.prove_traces(), batch))
 });
 

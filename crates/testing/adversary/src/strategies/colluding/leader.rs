@@ -129,7 +129,8 @@ impl ColludingLeader {
         let height = attacker.status.ordered_height;
         if std::mem::replace(&mut self.height, height) != height {
             // A decoy that repeats an ordered request would have this validator banned.
-            let ordered = attacker.last_batch.as_ref().map_or(&[][..], |it| &it.batch.requests);
+            let ordered =
+                attacker.last_batch.as_ref().map_or(&[][..], |ordered| &ordered.batch.requests);
             for requests in self.decoy_requests.values_mut() {
                 requests.retain(|signed| !ordered.contains(signed));
             }
@@ -181,7 +182,8 @@ impl ColludingLeader {
                 && !validators.contains(from)
             {
                 let decoys = self.decoy_requests.entry(from).or_default();
-                let count: usize = decoys.iter().map(|it| it.request.operations.len()).sum();
+                let count: usize =
+                    decoys.iter().map(|signed| signed.request.operations.len()).sum();
                 if !decoys.contains(&signed)
                     && count + MAX_REQUEST_OPERATIONS <= MAX_BATCH_OPERATIONS
                 {

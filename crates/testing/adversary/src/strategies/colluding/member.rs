@@ -81,7 +81,7 @@ impl ColludingMember {
         let Coalition { validators, parameters, .. } = &self.coalition;
         let higher =
             attacker.context.committee.validators().skip(attacker.context.index.as_usize());
-        let rank = higher.filter(|&it| validators.contains(it)).count();
+        let rank = higher.filter(|&validator| validators.contains(validator)).count();
         let is_small =
             100 * rank <= parameters.small_report_percent as usize * validators.count_signers();
         let max_count = if is_small { 1 } else { MAX_REQUEST_OPERATIONS };
@@ -109,7 +109,7 @@ impl ColludingMember {
         for &follower in self
             .honest
             .sample(&mut attacker.rng, recipient_count)
-            .filter(|&&it| count > 0 && it != leader)
+            .filter(|&&validator| count > 0 && validator != leader)
         {
             let request = match parameters.sends_equal_reports {
                 0 => self.create_request(attacker, count, VALID_LIFETIME_MS),

@@ -48,8 +48,10 @@ pub struct Colluding {
 impl Colluding {
     pub fn new(attacker: &mut Attacker, coalition: Coalition) -> Self {
         let committee = &attacker.context.committee;
-        let honest: Vec<_> =
-            committee.validators().filter(|&it| !coalition.validators.contains(it)).collect();
+        let honest: Vec<_> = committee
+            .validators()
+            .filter(|&validator| !coalition.validators.contains(validator))
+            .collect();
         Self {
             leader_order: committee.compute_leader_order(),
             leader: ColludingLeader::new(attacker, coalition.clone(), &honest),

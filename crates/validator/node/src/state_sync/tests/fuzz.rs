@@ -32,7 +32,8 @@ fn fuzzed_requests_get_an_answer_of_bounded_size() {
 #[test]
 fn fuzzed_responses_decode_within_the_heap_limit() {
     let source = Source::generate(250, None);
-    let answers = SAMPLE_REQUESTS.map(|it| answer_request(&source.storage, &source.epochs, it));
+    let answers =
+        SAMPLE_REQUESTS.map(|request| answer_request(&source.storage, &source.epochs, request));
     assert!(!answers.iter().any(|answer| matches!(answer, Response::Refusal(_))));
     for response in answers.into_iter().chain(SAMPLE_REQUESTS.map(Response::Refusal)) {
         assert!(!fuzz_decoder::<Message>(&encode(&Message::Response(response)), 2000).is_empty());

@@ -80,7 +80,9 @@ impl StoredStates {
             for header in finalized.map(|last| &last.statement).chain(self.iterate_proved()) {
                 assert_eq!(read_header(header.height), *header, "validator {index}");
             }
-            for (batch, _) in self.list_unfinalized().into_iter().filter(|it| it.1 >= min_stage) {
+            for (batch, _) in
+                self.list_unfinalized().into_iter().filter(|entry| entry.1 >= min_stage)
+            {
                 assert_eq!(read_header(batch.height).batch_id, batch.id, "validator {index}");
             }
         });
@@ -92,14 +94,19 @@ impl StoredStates {
 
     fn list_unfinalized(&self) -> Vec<(&ChainBatch, Stage)> {
         let records = self.0.values().flat_map(|state| &state.safety);
-        let statements = records.flat_map(|record| &record.high_certificate).map(|it| it.statement);
+        let statements = records
+            .flat_map(|record| &record.high_certificate)
+            .map(|certificate| certificate.statement);
         let Some(highest) = statements.max_by_key(|statement| statement.round) else {
             return Vec::new();
         };
         let chain = self.list_ancestors(highest.tip);
         let parents = chain.iter().filter_map(|batch| Some(batch.version_1_block()?.parent));
-        let commit = parents.chain([highest]).rfind(|it| it.parent_round.next() == it.round);
-        let committed_count = commit.map_or(0, |it| self.list_ancestors(it.parent_tip).len());
+        let commit = parents
+            .chain([highest])
+            .rfind(|statement| statement.parent_round.next() == statement.round);
+        let committed_count =
+            commit.map_or(0, |statement| self.list_ancestors(statement.parent_tip).len());
         let get_stage = |index, batch: &ChainBatch| {
             if batch.is_placeholder() {
                 Stage::Placeholder
@@ -118,9 +125,12 @@ impl StoredStates {
     fn list_ancestors(&self, tip: BatchId) -> Vec<&ChainBatch> {
         let finalized_height = Height(self.list_finalized_heights().into_iter().max().unwrap());
         let batches = self.0.values().flat_map(|state| &state.batches);
-        let batches: HashMap<_, _> =
-            batches.filter(|it| it.is_above(finalized_height)).map(|it| (it.id, &**it)).collect();
-        let ancestors = std::iter::successors(batches.get(&tip), |it| batches.get(&it.parent));
+        let batches: HashMap<_, _> = batches
+            .filter(|batch| batch.is_above(finalized_height))
+            .map(|batch| (batch.id, &**batch))
+            .collect();
+        let ancestors =
+            std::iter::successors(batches.get(&tip), |batch| batches.get(&batch.parent));
         ancestors.copied().sorted_by_key(|batch| batch.timestamp_ms).collect()
     }
 }
