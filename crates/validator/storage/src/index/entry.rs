@@ -64,43 +64,48 @@ pub(super) fn compute_entries(
     owners: &AccountOwners,
 ) -> Result<Box<[Entry]>, LaneError> {
     let height = finalized.header().height.0;
-    let mut entries = Vec::with_capacity(3 * finalized.outcomes.len());
-    let mut push_entry = |key, change| entries.push(Entry { key, height, change });
+    // Each kind of key is sorted separately, which is faster, and appended in `KeyKind` order.
+    let mut changes = Vec::with_capacity(2 * finalized.outcomes.len());
+    let (mut request_keys, mut chain_keys, mut reference_keys) =
+        (Vec::new(), Vec::new(), Vec::new());
+    let mut opened_count = 0;
     let mut has_transfers = Vec::new();
     for executed in finalized.batch.iterate_executed(&finalized.outcomes) {
-        push_entry(compute_request_key(executed.request.key), 0);
+        request_keys.push(compute_request_key(executed.request.key));
         if let Some((member, lane)) = executed.request.get_key_lane() {
-            push_entry(get_chain_key(ChainIndex::from_lane(member, lane)), 0);
+            chain_keys.push(get_chain_key(ChainIndex::from_lane(member, lane)));
         }
         for (operation, &outcome) in executed.request.operations.iter().zip(executed.outcomes) {
-            for (account, change) in operation.list_balance_changes(outcome) {
-                push_entry(get_account_key(account), change);
-            }
-            if let Outcome::Opened(_) = outcome {
-                push_entry(ACCOUNT_COUNT_KEY, 1);
-            }
+            changes.extend(operation.list_balance_changes(outcome));
+            opened_count += i64::from(matches!(outcome, Outcome::Opened(_)));
         }
     }
     finalized.batch.visit_transfers(&finalized.outcomes, owners, None, |transfer| {
-        if let Some(key) = compute_reference_key(&transfer.get_reference()) {
-            push_entry(key, 0);
-        }
+        reference_keys.extend(compute_reference_key(&transfer.get_reference()));
         for member in transfer.iterate_members().map(MemberIndex::as_usize) {
             has_transfers.resize(has_transfers.len().max(member + 1), false);
             has_transfers[member] = true;
         }
     })?;
     for member in (0..has_transfers.len()).filter(|&member| has_transfers[member]) {
-        push_entry(get_chain_key(ChainIndex::from_feed(MemberIndex(member as u16))), 0);
+        chain_keys.push(get_chain_key(ChainIndex::from_feed(MemberIndex(member as u16))));
     }
-    entries.sort_unstable_by_key(|entry| entry.key);
-    entries.dedup_by(|duplicate, kept| {
-        let is_duplicate = duplicate.key == kept.key;
-        if is_duplicate {
-            kept.change = kept.change.wrapping_add(duplicate.change);
-        }
-        is_duplicate
-    });
+    radsort::sort_by_key(&mut changes, |(account, _)| account.0);
+    let key_lists = [request_keys, chain_keys, reference_keys];
+    let mut entries =
+        Vec::with_capacity(changes.len() + key_lists.iter().map(Vec::len).sum::<usize>() + 1);
+    for group in changes.chunk_by(|left, right| left.0 == right.0) {
+        let change = group.iter().map(|&(_, change)| change).fold(0, i64::wrapping_add);
+        entries.push(Entry { key: get_account_key(group[0].0), height, change });
+    }
+    for mut keys in key_lists {
+        keys.sort_unstable();
+        keys.dedup();
+        entries.extend(keys.into_iter().map(|key| Entry { key, height, change: 0 }));
+    }
+    if opened_count > 0 {
+        entries.push(Entry { key: ACCOUNT_COUNT_KEY, height, change: opened_count });
+    }
     Ok(entries.into())
 }
 
