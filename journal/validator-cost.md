@@ -60,7 +60,7 @@ delay, would stay. It does not. The test covers the allocator calls, not the tim
 The first saves about 1.7 ms a batch, or 0.013 core. It needed our own batch equation, because `ed25519-zebra` takes
 only encoded keys. Tests compare it with that library's single verification on all 196 small-order pairs, on points of
 mixed order, on an unreduced scalar and on every flipped bit. It is commit 2679fd4, and it was taken out again: a
-home-made signature check that every validator must agree on is too much risk for 2.4% of a validator's CPU.
+home-made signature check that every validator must agree on is too much risk for 2.4% of a validator's CPU. It [returned later](request-cost.md).
 
 The second was a wrong guess: `hash_pairs` already loads 32 pairs before it hashes, so the misses overlap. Prefetch
 instructions that overlap them with the hashing were not tried. Neither were reuse of the Reed-Solomon buffers, or a
