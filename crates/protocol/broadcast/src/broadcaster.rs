@@ -132,19 +132,22 @@ impl Broadcaster {
         }
     }
 
-    /// The caller has checked that the topic is admissible and that the message names its origin.
-    /// Returns false for a second shard of one sender and topic, which no honest validator sends.
-    pub fn handle_message(&mut self, from: ValidatorIndex, message: BroadcastMessage) -> bool {
-        let senders = &mut self.instances.entry(message.topic()).or_default().senders;
+    /// Returns false for a second message of one sender and admissible `topic`, which no honest relay sends.
+    pub fn record_sender(&mut self, from: ValidatorIndex, topic: Topic) -> bool {
+        let senders = &mut self.instances.entry(topic).or_default().senders;
         let is_first = !senders.contains(from);
         senders.insert(from);
+        is_first
+    }
+
+    /// The caller has checked that the topic is admissible and that the message names its origin.
+    pub fn handle_message(&mut self, from: ValidatorIndex, message: BroadcastMessage) {
         let result = match message {
             BroadcastMessage::Direct { topic, payload } => check_length(topic, payload.len())
                 .map(|()| self.deliver_once(from, topic, payload.into())),
             BroadcastMessage::Shard(shard) => self.handle_shard(from, shard),
         };
         self.report_error(from, result);
-        is_first
     }
 
     /// Takes a message whose topic is not admissible. It is neither relayed nor delivered, but its
@@ -338,7 +341,7 @@ impl Broadcaster {
     /// with one order for all, the same validators would get every shard last.
     fn list_peers_except(&self, excluded: ValidatorIndex) -> Vec<ValidatorIndex> {
         let mut peers: Vec<_> = self.committee.validators().collect();
-        peers.rotate_left(self.index.as_usize());
+        peers.rotate_left(self.committee.get_position(self.index).unwrap_or(0));
         peers.retain(|&peer| peer != self.index && peer != excluded);
         peers
     }

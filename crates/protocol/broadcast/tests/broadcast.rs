@@ -72,6 +72,7 @@ impl Cluster {
                     for peer in to.into_iter().filter(|peer| !(self.is_silent)(peer.as_usize())) {
                         assert_ne!(peer, from);
                         let node = &mut self.nodes[peer.as_usize()];
+                        node.record_sender(from, message.topic());
                         node.handle_message(from, message.clone());
                         queue.extend(std::iter::from_fn(|| Some((peer, node.poll_output()?))));
                     }
@@ -155,7 +156,8 @@ fn only_the_first_shard_of_a_sender_and_topic_is_expected_whatever_its_header() 
     let [first, second] =
         [300_000, 300_001].map(|length| cluster.encode_shards(0, TOPIC, &create_payload(length)));
     let results = [&first[0], &second[1], &first[0], &first[1]].map(|shard| {
-        cluster.nodes[9].handle_message(get_relay(shard), BroadcastMessage::Shard(shard.clone()))
+        cluster.nodes[9].handle_message(get_relay(shard), BroadcastMessage::Shard(shard.clone()));
+        cluster.nodes[9].record_sender(get_relay(shard), TOPIC)
     });
     assert_eq!(results, [true, true, false, false]);
 }
@@ -202,7 +204,10 @@ fn flood_of_unneeded_shards_blames_its_sender_only_if_they_are_altered() {
         let (node, message) = (&mut cluster.nodes[5], BroadcastMessage::Shard(shard));
         for _ in 0..1000 {
             match is_admissible {
-                true => assert!(!node.handle_message(relay, message.clone())),
+                true => {
+                    assert!(!node.record_sender(relay, TOPIC));
+                    node.handle_message(relay, message.clone());
+                }
                 false => node.discard_message(relay, &message),
             }
         }

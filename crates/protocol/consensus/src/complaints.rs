@@ -37,7 +37,9 @@ impl Complaints {
         &mut self,
         subject: ComplaintSubject,
     ) -> Option<&mut VoteCollector<Complaint>> {
-        let ComplaintSubject::Report(digest) = subject else { return Some(&mut self.slot_votes) };
+        let ComplaintSubject::Report { digest, .. } = subject else {
+            return Some(&mut self.slot_votes);
+        };
         let mut reports = self.report_votes.iter_mut();
         reports.find(|(collected, _)| *collected == digest).map(|(_, votes)| votes)
     }
@@ -67,13 +69,14 @@ impl Consensus {
     }
 
     /// Tells `reporter` that the current leader has not finalized its report `digest` in time.
-    pub fn send_report_complaint(&mut self, reporter: ValidatorIndex, digest: Digest) {
-        self.send_complaint_vote(reporter.into(), ComplaintSubject::Report(digest));
+    pub fn send_report_complaint(&mut self, now: Time, reporter: ValidatorIndex, digest: Digest) {
+        let slot = Complaint::compute_slot(now.unix_ms);
+        self.send_complaint_vote(reporter.into(), ComplaintSubject::Report { digest, slot });
     }
 
     /// Collects the complaints about this validator's own report `digest`, also in later terms.
     pub fn collect_report_complaints(&mut self, digest: Digest) {
-        if self.complaints.find_collector(ComplaintSubject::Report(digest)).is_none() {
+        if self.complaints.report_votes.iter().all(|(collected, _)| *collected != digest) {
             self.complaints.report_votes.push_front((digest, VoteCollector::default()));
             self.complaints.report_votes.truncate(MAX_COLLECTED_REPORTS);
         }

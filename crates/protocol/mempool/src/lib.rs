@@ -28,7 +28,7 @@ mod tests;
 mod watch_list;
 
 pub use deadlines::{Deadlines, compute_cost, sum_costs};
-pub use forwarder::{Forwarder, Overloaded};
+pub use forwarder::{Forwarder, Overloaded, TOTAL_FORWARDS_PER_MS};
 pub use history::RequestHistory;
 pub use key_window::{KeyError, KeySelection, KeyWindow};
 pub use leader_queue::{Delivery, LeaderQueue, Selected};

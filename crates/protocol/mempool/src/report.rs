@@ -7,6 +7,8 @@ use crate::{Deadlines, sum_costs};
 
 /// A validator watches this many reports of each peer, which span more than their deadline.
 pub const MAX_WATCHES_PER_REPORTER: usize = 3;
+/// A watch that has not replaced the leader within this many deadlines never will.
+pub const LIFETIME_DEADLINES: u64 = 2;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -27,6 +29,11 @@ impl ReportId {
     pub fn new(reporter: ValidatorIndex, requests: &[SignedRequest]) -> Self {
         let cost = sum_costs(requests).try_into().unwrap_or(u32::MAX);
         Self { cost, reporter, digest: Digest::compute("report", &(reporter, requests)) }
+    }
+
+    /// Rule R5: the time from the arrival of this report to its finality.
+    pub(crate) fn get_deadline_ms(&self, deadlines: &Deadlines) -> u64 {
+        deadlines.get_deadline_ms() + deadlines.get_queue_delay_ms(self.cost as usize)
     }
 }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use silverbrook_types::{Committee, Throttle, Time, ValidatorIndex};
+use silverbrook_types::{Committee, Complaint, Throttle, Time, ValidatorIndex};
 
-use crate::report::ReportRateLimiter;
+use crate::report::{LIFETIME_DEADLINES, ReportRateLimiter};
 use crate::{Deadlines, ReportId};
 
 const PULLS_PER_TIMEOUT: u64 = 8;
@@ -19,8 +19,9 @@ pub struct ReportFetcher {
     /// By watcher and reporter.
     limiters: HashMap<(ValidatorIndex, ValidatorIndex), ReportRateLimiter>,
     notices: HashMap<ReportId, Notices>,
-    /// The reports that have reached the threshold and have not arrived.
-    pulls: BTreeMap<ReportId, Throttle>,
+    /// The reports that have reached the threshold and have not arrived, each with the time of its
+    /// last new watcher.
+    pulls: BTreeMap<ReportId, (Throttle, u64)>,
     eviction_timer: Throttle,
 }
 
@@ -54,19 +55,20 @@ impl ReportFetcher {
             let new = Notices { watchers: Vec::new(), last_ms: 0 };
             let Notices { watchers, last_ms } = self.notices.entry(id).or_insert(new);
             *last_ms = now.monotonic_ms;
-            if watchers.len() < self.threshold && !watchers.contains(&watcher) {
+            if !watchers.contains(&watcher) {
                 watchers.push(watcher);
-                if watchers.len() == self.threshold {
-                    self.pulls.insert(id, Throttle::default());
+                if watchers.len() >= self.threshold {
+                    self.pulls.entry(id).or_default().1 = now.monotonic_ms;
                 }
             }
         }
         is_within_limit
     }
 
-    /// Returns whether the report `id` was being pulled, and so belongs in the leader's queue.
+    /// Returns whether the report `id` was being pulled, and so belongs in the leader's queue. Its
+    /// notices count from zero again, because the queue drops a request that is not orderable yet.
     pub fn complete_pull(&mut self, id: ReportId) -> bool {
-        self.pulls.remove(&id).is_some()
+        self.pulls.remove(&id).is_some() && self.notices.remove(&id).is_some()
     }
 
     /// The reports to request now, each with a validator that watches it.
@@ -78,11 +80,16 @@ impl ReportFetcher {
     ) -> Vec<(ValidatorIndex, ReportId)> {
         if self.eviction_timer.try_acquire(now, deadlines.timeout_ms) {
             let deadline_ms = deadlines.get_deadline_ms();
-            self.notices.retain(|_, notices| now.since(notices.last_ms) < 2 * deadline_ms);
-            self.pulls.retain(|id, _| self.notices.contains_key(id));
+            // A notice lasts as long as the complaints that may follow it.
+            self.notices.retain(|id, notices| {
+                let watch_ms = LIFETIME_DEADLINES * id.get_deadline_ms(deadlines);
+                now.since(notices.last_ms) < watch_ms + Complaint::MAX_SPAN_MS
+            });
+            self.pulls
+                .retain(|_, (_, time_ms)| now.since(*time_ms) < LIFETIME_DEADLINES * deadline_ms);
         }
         let mut pulls = Vec::new();
-        for (&id, retry) in &mut self.pulls {
+        for (&id, (retry, _)) in &mut self.pulls {
             if retry.try_acquire(now, deadlines.timeout_ms / PULLS_PER_TIMEOUT)
                 && let Some(notices) = self.notices.get(&id)
             {

@@ -2,15 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use silverbrook_types::{Committee, SignedRequest, Throttle, Time, ValidatorIndex};
+use silverbrook_types::{Committee, Complaint, SignedRequest, Throttle, Time, ValidatorIndex};
 
-use crate::report::{MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
+use crate::report::{LIFETIME_DEADLINES, MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
 use crate::{Deadlines, ReportId, RequestHistory};
 
 /// Watches are examined this many times per leader timeout, which bounds the rate of notices.
 const POLLS_PER_TIMEOUT: u64 = 16;
-/// A watch that has not replaced the leader within this many deadlines never will.
-const LIFETIME_DEADLINES: u64 = 2;
 
 /// The grace period while every validator has a backlog, in leader timeouts.
 const MAX_GRACE_TIMEOUTS: u64 = 3;
@@ -29,6 +27,9 @@ pub struct WatchList {
     limiters: BTreeMap<ValidatorIndex, ReportRateLimiter>,
     /// By reporter, oldest first.
     watches: BTreeMap<ValidatorIndex, VecDeque<Watch>>,
+    /// The leader may pull a report for as long as a complaint about it counts. Each has the time of
+    /// its last complaint.
+    expired_reports: BTreeMap<ReportId, (u64, Vec<SignedRequest>)>,
     timer: Throttle,
 }
 
@@ -36,7 +37,8 @@ pub struct WatchList {
 pub struct WatchActions {
     /// Reports that the leader may not have. Send it their ids.
     pub notices: Vec<ReportId>,
-    /// Reports past their deadline, with all of their requests. Complain if the signatures are valid.
+    /// Reports past their deadline, with all of their requests, once per time slot. Complain if the
+    /// signatures are valid.
     pub expired: Vec<(ReportId, Vec<SignedRequest>)>,
 }
 
@@ -49,7 +51,8 @@ struct Watch {
     /// The end of the grace period, from which the leader has a whole deadline.
     start_ms: Option<u64>,
     has_sent_notice: bool,
-    has_expired: bool,
+    /// The time slot of the last complaint.
+    complaint_slot: Option<u64>,
 }
 
 impl WatchList {
@@ -63,6 +66,7 @@ impl WatchList {
             grace_peak_ms,
             limiters,
             watches,
+            expired_reports: BTreeMap::new(),
             timer,
         }
     }
@@ -89,35 +93,40 @@ impl WatchList {
             return false;
         }
         let (outstanding, arrival_ms) = ((0..requests.len()).collect(), now.monotonic_ms);
-        let (has_sent_notice, has_expired) = (false, false);
         let mut watch = Watch {
             id,
             requests,
             outstanding,
             arrival_ms,
             start_ms: None,
-            has_sent_notice,
-            has_expired,
+            has_sent_notice: false,
+            complaint_slot: None,
         };
         if watch.retain_outstanding(now, history) {
             let watches = self.watches.entry(reporter).or_default();
             if watches.len() == MAX_WATCHES_PER_REPORTER {
                 // The oldest is the nearest to its deadline.
-                watches
-                    .remove(usize::from(watches.front().is_some_and(|oldest| !oldest.has_expired)));
+                watches.remove(usize::from(
+                    watches.front().is_some_and(|oldest| oldest.complaint_slot.is_none()),
+                ));
             }
             watches.push_back(watch);
         }
         true
     }
 
-    /// Starts again with each reporter's last report, for a new leader or after a lost connection.
+    /// For a new connection to the leader. The leader can cause that, so no deadline moves.
+    pub fn repeat_notices(&mut self) {
+        self.watches.values_mut().flatten().for_each(|watch| watch.has_sent_notice = false);
+    }
+
+    /// Starts again with each reporter's last report, for a new leader.
     pub fn restart_watches(&mut self) {
         for watches in self.watches.values_mut() {
             let restart_watch = |watch| Watch {
                 start_ms: None,
                 has_sent_notice: false,
-                has_expired: false,
+                complaint_slot: None,
                 ..watch
             };
             *watches = watches.pop_back().map(restart_watch).into_iter().collect();
@@ -136,6 +145,7 @@ impl WatchList {
         }
         self.update_grace(now, history, deadlines);
         let grace_ms = self.get_grace_ms(now);
+        let slot = Complaint::compute_slot(now.unix_ms);
         let mut poll_watch = |watch: &mut Watch| {
             let Some(age_ms) = deadlines.get_age_ms(now, watch.arrival_ms).checked_sub(grace_ms)
             else {
@@ -143,8 +153,7 @@ impl WatchList {
             };
             let first_ms = if grace_ms == 0 { watch.arrival_ms } else { now.monotonic_ms };
             let age_ms = age_ms.min(now.since(*watch.start_ms.get_or_insert(first_ms)));
-            let deadline_ms =
-                deadlines.get_deadline_ms() + deadlines.get_queue_delay_ms(watch.id.cost as usize);
+            let deadline_ms = watch.id.get_deadline_ms(deadlines);
             if age_ms > LIFETIME_DEADLINES * deadline_ms {
                 return false;
             }
@@ -153,7 +162,7 @@ impl WatchList {
                 watch.has_sent_notice = true;
                 actions.notices.push(watch.id);
             }
-            if age_ms >= deadline_ms && !std::mem::replace(&mut watch.has_expired, true) {
+            if age_ms >= deadline_ms && watch.complaint_slot.replace(slot) != Some(slot) {
                 actions.expired.push((watch.id, watch.requests.clone()));
             }
             true
@@ -162,12 +171,19 @@ impl WatchList {
             watches.retain_mut(&mut poll_watch);
             !watches.is_empty()
         });
+        self.expired_reports.retain(|_, (time_ms, _)| now.since(*time_ms) < Complaint::MAX_SPAN_MS);
+        for (id, requests) in &actions.expired {
+            self.expired_reports.insert(*id, (now.monotonic_ms, requests.clone()));
+        }
         actions
     }
 
     pub fn get_requests(&self, id: ReportId) -> Option<&[SignedRequest]> {
-        let watch = self.watches.get(&id.reporter)?.iter().find(|watch| watch.id == id)?;
-        Some(&watch.requests)
+        let mut watches = self.watches.get(&id.reporter).into_iter().flatten();
+        match watches.find(|watch| watch.id == id) {
+            Some(watch) => Some(&watch.requests),
+            None => Some(&self.expired_reports.get(&id)?.1),
+        }
     }
 
     pub fn is_empty(&self) -> bool {

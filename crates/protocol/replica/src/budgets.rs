@@ -1,5 +1,6 @@
 //! What each peer may make this validator receive and send (rule B4).
 
+use silverbrook_mempool::TOTAL_FORWARDS_PER_MS;
 use silverbrook_peers::{FIRST_BAN_MS, TokenBucket};
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Time, ValidatorIndex};
@@ -21,6 +22,8 @@ const TOTAL_UNSOLICITED_BYTES_PER_SECOND: u64 = 12_000_000;
 const TOTAL_UNSOLICITED_BURST_BYTES: u64 = 200_000_000;
 /// The frames that all peers together may send unasked. Each may get a reply of the highest certificates.
 const TOTAL_FRAMES_PER_SECOND: u64 = 8000;
+/// The forwards, reports and notices that are free. The last two are fewer than the first.
+const TOTAL_REQUEST_FRAMES_PER_SECOND: u64 = 2 * 1000 * TOTAL_FORWARDS_PER_MS as u64;
 const FRAME_BURST_SECONDS: u64 = 2;
 /// This many votes or finality certificates count as one frame.
 const VOTES_PER_FRAME: u64 = 16;
@@ -43,6 +46,7 @@ struct Budget {
     serve: TokenBucket,
     unsolicited: TokenBucket,
     frames: TokenBucket,
+    request_frames: TokenBucket,
     pause_ms: std::ops::Range<u64>,
     votes_ignored_until_ms: u64,
     exempt_until_ms: u64,
@@ -56,6 +60,7 @@ impl PeerBudgets {
         let serve_rate = factor * TOTAL_SERVE_BYTES_PER_SECOND / size;
         let sharing_size = size.max(MIN_SHARING_SIZE);
         let frame_rate = VOTES_PER_FRAME * TOTAL_FRAMES_PER_SECOND / size;
+        let request_rate = TOTAL_REQUEST_FRAMES_PER_SECOND / size;
         let budget = Budget {
             serve: TokenBucket::new(serve_rate, MAX_MESSAGE_BYTES as u64),
             unsolicited: TokenBucket::new(
@@ -63,6 +68,7 @@ impl PeerBudgets {
                 TOTAL_UNSOLICITED_BURST_BYTES / sharing_size,
             ),
             frames: TokenBucket::new(frame_rate, FRAME_BURST_SECONDS * frame_rate),
+            request_frames: TokenBucket::new(request_rate, FRAME_BURST_SECONDS * request_rate),
             pause_ms: 0..0,
             votes_ignored_until_ms: 0,
             exempt_until_ms: 0,
@@ -110,6 +116,12 @@ impl PeerBudgets {
     pub fn is_exempt(&self, now: Time, origin: ValidatorIndex) -> bool {
         let budget = self.budgets.get(origin.as_usize());
         budget.is_some_and(|budget| now.monotonic_ms < budget.exempt_until_ms)
+    }
+
+    /// Counts a forward, report or notice of `peer`, and returns whether it is within an honest rate.
+    pub fn try_acquire_request_frame(&mut self, now: Time, peer: ValidatorIndex) -> bool {
+        let budget = self.budgets.get_mut(peer.as_usize());
+        budget.is_some_and(|budget| budget.request_frames.try_acquire(now.monotonic_ms, 1))
     }
 
     /// Charges `byte_count` that `peer` sent unasked. After an overdraft, returns how long its link

@@ -115,13 +115,14 @@ impl Dissemination {
         outbox: &mut Outbox,
     ) -> bool {
         let origin = message.origin(from);
-        let is_admissible = origin == view.get_leader()
-            && !view.peers.is_banned(origin)
-            && is_current(view, message.topic());
-        if !is_admissible {
+        let is_admissible = origin == view.get_leader() && is_current(view, message.topic());
+        // A ban is local, so an honest relay may not share it.
+        let is_expected = is_admissible && self.broadcaster.record_sender(from, message.topic());
+        if is_admissible && !view.peers.is_banned(origin) {
+            self.broadcaster.handle_message(from, message);
+        } else {
             self.broadcaster.discard_message(from, &message);
         }
-        let is_expected = is_admissible && self.broadcaster.handle_message(from, message);
         while let Some(output) = self.broadcaster.poll_output() {
             let (validator, result) = match output {
                 BroadcastOutput::Send { to, message } => {

@@ -138,6 +138,11 @@ impl Message {
         !self.is_bulk() || matches!(self, Self::Broadcast(_) | Self::Assignment { .. })
     }
 
+    /// Whether a rule limits the requests or ids in the message, but not the number of such messages.
+    pub(crate) fn is_request_traffic(&self) -> bool {
+        matches!(self, Self::Forward(_) | Self::Report(_) | Self::Notice(_))
+    }
+
     pub fn is_vote(&self) -> bool {
         use ConsensusMessage::{Complaint, Timeout, Vote};
         matches!(

@@ -124,7 +124,7 @@ impl Node {
         })?;
         recovered.state.owners = storage.record_owners(accounts.state.accounts());
         let metrics = Arc::new(Metrics::new());
-        let account_count = accounts.state.account_count();
+        let account_count = identity.epochs.genesis().account_count;
         let proof_system =
             jobs.install(|| StarkProofSystem::new(circuits, metrics.clone(), account_count));
         let config = Arc::new(config);

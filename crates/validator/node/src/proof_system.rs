@@ -14,7 +14,8 @@ use crate::{NodeError, ThreadConfig};
 pub(crate) struct StarkProofSystem {
     circuits: CircuitSelector,
     metrics: Arc<Metrics>,
-    /// Only estimates the cost of opening accounts, so the count at start-up is close enough.
+    /// That of genesis. It only estimates the cost of opening accounts, but all validators must use
+    /// the same, or a voter would refuse a batch that its leader has filled to the limit (rule O4).
     account_count: u32,
 }
 

@@ -50,7 +50,7 @@ fn complaints_about_a_report_need_a_quorum_and_count_in_every_term() {
         [(unknown, 0..4, 0), (collected, 0..2, 0), (collected, 2..3, 1), (collected, 0..3, 2)]
     {
         for node in &mut cluster.nodes[nodes] {
-            node.consensus.send_report_complaint(reporter, digest);
+            node.consensus.send_report_complaint(cluster.now, reporter, digest);
         }
         cluster.deliver_messages();
         assert_eq!(cluster.map_nodes(Consensus::get_term), [Term(term); 4]);

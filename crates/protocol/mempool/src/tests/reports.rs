@@ -155,3 +155,15 @@ fn r6_only_work_on_the_reports_of_more_than_a_third_earns_a_grace_period() {
         assert_eq!(expiry_ms, Some(1000 + allowance_ms + expected_ms));
     }
 }
+
+#[test]
+fn r4_faulty_third_that_names_a_report_first_does_not_get_all_of_its_pulls() {
+    for seed in 0..20 {
+        let mut fetcher = ReportFetcher::new(&create_committee(400));
+        (0..267).for_each(|watcher| assert!(send_notice(&mut fetcher, watcher, 0)));
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut pulls = (0..1000)
+            .flat_map(|time_ms| fetcher.poll_pulls(create_time(time_ms), &DEADLINES, &mut rng));
+        assert!(pulls.any(|(watcher, _)| watcher.0 >= 133), "seed {seed}");
+    }
+}

@@ -1,4 +1,10 @@
-use silverbrook_broadcast::Redundancy;
+use std::sync::Arc;
+
+use silverbrook_broadcast::{
+    BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Redundancy, Topic,
+};
+use silverbrook_simulator::mocks::{MockSignatureScheme, MockSigner};
+use silverbrook_types::{FinalityCertificate, Term};
 
 use super::*;
 use crate::leader::redundancy::RedundancyController;
@@ -59,5 +65,24 @@ fn b2_repeated_or_sporadic_reports_do_not_raise_the_redundancy() {
             ValidatorIndex(index),
             400
         ));
+    }
+}
+
+#[test]
+fn b1_validator_whose_index_exceeds_the_size_of_its_committee_reaches_all_peers() {
+    let (committee, index) = (create_committee(6), ValidatorIndex(5));
+    let scheme = Arc::new(MockSignatureScheme { validator_count: 6, meter: Arc::default() });
+    let signer = Arc::new(MockSigner { index, meter: Arc::default() });
+    let (kind, redundancy) = (PayloadKind::Batch, Redundancy::Low);
+    let topic = Topic { term: Term(0), height: Height(1), kind, redundancy };
+    for removed_count in 0..=2 {
+        let validators = (removed_count..6).map(ValidatorIndex);
+        let last_certificate = FinalityCertificate::genesis(&committee);
+        let successor = committee.create_successor(last_certificate, validators, scheme.clone());
+        let mut broadcaster = Broadcaster::new(successor, index, signer.clone(), 0);
+        broadcaster.broadcast(topic, &[], &[]);
+        let to = (removed_count..5).map(ValidatorIndex).collect();
+        let message = BroadcastMessage::Direct { topic, payload: Vec::new() };
+        assert_eq!(broadcaster.poll_output(), Some(BroadcastOutput::Send { to, message }));
     }
 }

@@ -105,3 +105,13 @@ fn b4_pause_doubles_while_the_flood_lasts() {
         time_ms += expected_ms;
     }
 }
+
+#[test]
+fn b4_forwards_and_notices_are_free_only_at_an_honest_rate() {
+    for (interval_ms, expected_count) in [(8, 1250), (1, 2399)] {
+        let mut budgets = create_budgets();
+        let times = (0..10_000).step_by(interval_ms).map(create_time);
+        let free = times.filter(|&now| budgets.try_acquire_request_frame(now, HONEST));
+        assert_eq!(free.count(), expected_count);
+    }
+}

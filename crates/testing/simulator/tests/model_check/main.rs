@@ -227,6 +227,12 @@ fn early_votes_never_fork_two_batches_that_are_proposed_in_turn_for_four_rounds(
     check_exhaustively(create_sibling_model(Variant::Production));
 }
 
+/// Few random executions reach this fork, and the search uses every reduction of the states.
+#[test]
+fn exhaustive_search_finds_the_fork_of_a_commit_across_a_gap() {
+    assert_discovery(create_sibling_model(Variant::CommitAcrossGap), NO_BATCH_FORK);
+}
+
 #[test]
 fn early_votes_of_different_rounds_add_up_to_a_fork() {
     assert_discovery(create_sibling_model(Variant::EarlyVoteInAnyRound), NO_BATCH_FORK);
