@@ -126,7 +126,7 @@ fn low_redundancy_tolerates_a_quarter_of_the_relays_and_shows_a_loss_beyond_that
     let silent_sets: [fn(usize) -> bool; 2] = [|index| index > 48, |index| index > 47];
     for (is_silent, expected_count) in silent_sets.into_iter().zip([48, 0]) {
         let mut cluster = Cluster { is_silent, ..Cluster::new(65) };
-        let outputs = cluster.encode(0, topic, &create_payload(300_000));
+        let outputs = cluster.encode(0, topic, &create_payload(650_000));
         cluster.run(ORIGIN, outputs);
         assert_eq!(cluster.delivered.len(), expected_count);
         assert_eq!(

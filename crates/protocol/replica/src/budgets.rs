@@ -31,9 +31,10 @@ const VOTES_PER_FRAME: u64 = 16;
 const MIN_SHARING_SIZE: u64 = 100;
 const MAX_SHARING_SIZE: u64 = 400;
 
-/// An overdraft this soon after a pause doubles that pause, up to the limit.
+/// An overdraft this soon after a pause multiplies that pause, up to the limit.
 const REPEAT_WINDOW_MS: u64 = 1000;
-const MAX_DOUBLED_PAUSE_MS: u64 = 60_000;
+const REPEAT_FACTOR: u64 = 8;
+const MAX_REPEATED_PAUSE_MS: u64 = 60_000;
 
 pub struct PeerBudgets {
     budgets: Vec<Budget>,
@@ -142,8 +143,8 @@ impl PeerBudgets {
         // Frames that were already read still arrive during a pause.
         if now.monotonic_ms >= pause_ms.end {
             if !is_frequent && now.since(pause_ms.end) < REPEAT_WINDOW_MS {
-                duration_ms = duration_ms
-                    .max((2 * (pause_ms.end - pause_ms.start)).min(MAX_DOUBLED_PAUSE_MS));
+                let repeated_ms = REPEAT_FACTOR * (pause_ms.end - pause_ms.start);
+                duration_ms = duration_ms.max(repeated_ms.min(MAX_REPEATED_PAUSE_MS));
             }
             pause_ms.start = now.monotonic_ms;
         }

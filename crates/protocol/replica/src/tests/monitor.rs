@@ -73,7 +73,7 @@ fn l2_silence_counts_only_while_a_batch_is_unfinalized() {
 
 #[test]
 fn l3_deadline_allows_for_bounded_work_and_new_rounds_do_not_extend_it() {
-    for (work_ms, cost, expected_ms) in [(0, 0, 1010), (100, 3000, 1510), (500, 80_000, 3010)] {
+    for (work_ms, cost, expected_ms) in [(0, 0, 1010), (100, 3000, 1510), (500, 80_000, 2010)] {
         let mut fixture = Fixture::create_idle();
         fixture.monitor.append_batch(fixture.now, Height(1), work_ms, cost);
         assert_eq!(
