@@ -63,9 +63,11 @@ impl PendingChanges {
 
     /// Drops the changes that a leader with a tolerable clock may consider expired.
     pub fn remove_expiring(&mut self, now: Time) {
-        let limit_ms = now.unix_ms + 2 * MAX_CLOCK_DRIFT_MS;
+        let limit_ms = now.unix_ms + MAX_CLOCK_DRIFT_MS;
         self.candidates.retain(|_, change| change.proposal.expiry_ms > limit_ms);
-        self.submitted.retain(|_, (change, _)| change.proposal.expiry_ms > limit_ms);
+        // A follower stops waiting before a leader whose clock is ahead drops the candidate.
+        self.submitted
+            .retain(|_, (change, _)| change.proposal.expiry_ms > limit_ms + MAX_CLOCK_DRIFT_MS);
     }
 
     pub fn iterate_submitted(&self) -> impl Iterator<Item = &Arc<ApprovedChange>> {

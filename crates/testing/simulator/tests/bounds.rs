@@ -78,6 +78,9 @@ fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p9
             for samples in [&mut report.samples, &mut fault_free.samples] {
                 samples.retain(|sample| sample.created_ms >= SETTLED_MS);
             }
+            if report.get_percentile_ms(100) > MAX_SETTLED_DELAY_MS {
+                failures.push(format!("{kind}, seed {seed}: settled delay: {report}"));
+            }
         }
         let (median, max) = summarize_ratios(&runs, |report| report.get_percentile_ms(99));
         let (_, member_max) = summarize_ratios(&runs, Report::get_worst_member_p99_ms);
@@ -89,6 +92,14 @@ fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p9
         if max > MAX_P99_RATIO || member_max > 2.0 * MAX_P99_RATIO {
             failures.push(format!("{kind}: p99 ratio {max:.2}, of a member {member_max:.2}"));
         }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn five_faulty_of_sixteen_replace_no_honest_leader_and_leave_evidence_or_bans() {
+    let mut failures = Vec::new();
+    for (kind, runs) in run_kinds(4, 64) {
         let is_provable = matches!(kind, Kind::JunkProofs | Kind::ForeignProofs);
         let is_bannable = matches!(
             kind,
@@ -96,7 +107,6 @@ fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p9
         );
         for Run { seed, report, .. } in runs {
             let bounds = [
-                ("longest delay", report.get_percentile_ms(100) <= MAX_SETTLED_DELAY_MS),
                 ("honest leaders", report.honest_replacement_count == 0),
                 ("evidence", !is_provable || report.evidence_count > 0),
                 ("bans", !is_bannable || report.banned_count > 0),

@@ -11,7 +11,7 @@ use silverbrook_broadcast::{
 };
 use silverbrook_replica::Message;
 use silverbrook_simulator::mocks::{MockSigner, create_committee, sign_request};
-use silverbrook_simulator::{Fault, START_UNIX_MS, Scenario};
+use silverbrook_simulator::{Fault, Report, START_UNIX_MS, Scenario};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::*;
 
@@ -93,21 +93,31 @@ fn control_report_whose_requests_are_all_orderable_needs_one_pull() {
 
 /// The first leader censors a member, and resets its link to one follower `reset_count` times.
 fn create_censor(seed: u64, reset_count: u64) -> Scenario {
-    let mut scenario = Scenario::new(seed, 4).with_adversaries(Kind::Censor, 3000);
+    // The complaints fall in every part of a time slot.
+    let onset_ms = 3000 + 330 * seed % 4000;
+    let mut scenario = Scenario::new(seed, 4).with_adversaries(Kind::Censor, onset_ms);
+    scenario.workload.end_ms = onset_ms + 7000;
     let leaders = scenario.list_leaders();
-    let create_reset = |step| (3000 + 400 * step, Fault::ResetLink(leaders[0], leaders[3]));
+    let create_reset = |step| (onset_ms + 400 * step, Fault::ResetLink(leaders[0], leaders[3]));
     scenario.faults.extend((0..reset_count).map(create_reset));
     scenario
 }
 
+/// P8 covers the members whose own validator is honest.
+fn are_honest_members_within_bound(scenario: &Scenario, report: &Report) -> bool {
+    let mut report = report.clone();
+    report.samples.retain(|sample| usize::from(sample.member) != scenario.adversaries[0].machine);
+    is_within_bound(scenario, &report)
+}
+
 #[test]
 fn censoring_leader_does_not_keep_its_term_by_resetting_a_link() {
-    check_seeds(12, |seed| create_censor(seed, 17), is_within_bound);
+    check_seeds(12, |seed| create_censor(seed, 17), are_honest_members_within_bound);
 }
 
 #[test]
 fn control_censoring_leader_with_stable_links_is_replaced() {
-    check_seeds(12, |seed| create_censor(seed, 0), is_within_bound);
+    check_seeds(12, |seed| create_censor(seed, 0), are_honest_members_within_bound);
 }
 
 /// The first leader gives one relay eight large shards. If `is_banned`, its successor has banned it.

@@ -64,6 +64,19 @@ fn r5_each_leader_gets_one_notice_and_a_whole_deadline() {
 }
 
 #[test]
+fn r5_complaint_repeats_in_a_new_slot_and_its_report_outlasts_the_watch() {
+    let mut fixture = Fixture::new();
+    fixture.handle_report(2500, &[create_request(0, 0, 10)]);
+    let counts = [2500, 3500, 3900, 4000, 4400].map(|time_ms| fixture.count_actions(time_ms).1);
+    assert_eq!(counts, [0, 1, 0, 1, 0]);
+    for (time_ms, is_held) in [(9900, true), (10_000, false)] {
+        fixture.count_actions(time_ms);
+        assert!(fixture.watches.is_empty());
+        assert_eq!(fixture.watches.get_requests(create_id(0)).is_some(), is_held);
+    }
+}
+
+#[test]
 fn r5_only_the_finality_of_all_its_requests_ends_a_watch() {
     let (mut fixture, requests) = (Fixture::new(), [0, 1].map(|id| create_request(0, id, 10)));
     let second = create_batch(2, 2, &requests[1..]);
