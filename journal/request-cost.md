@@ -32,6 +32,9 @@ loaded, and the worst run was up to 40% slower. A column is a batch's requests t
   the rate, at 2 bytes a key for up to 15 minutes: 13 MB at 7,000 requests a second, and 180 MB at 100,000.
 - **The replica thread polls frames at most once a millisecond**, after a burst of 8. Job results still wake it at once. This was not measured alone,
   and neither was keeping a chain batch's operation count, which was 1% of a voter's profile in a burst.
+- **The leader checks forwarded requests on plain threads.** In the rayon pool each short job woke all threads, which then yielded dozens of times.
+  On 4 validators at 1,500 requests a second for 5 s, two alternating runs, all job threads went from 1.46 and 1.58 s of CPU to 0.95 and 0.80, and from
+  about 314,000 context switches to 17,000. The median latency did not change.
 
 With the first two rows, the request ids and the poll limit, six validators of the next run with 400 took 0.49 to 0.55 core. The two that had never
 held a prover's memory peaked at 405 and 419 MiB. That run was shorter and had other changes too. **The target of 0.4 core is still missed.**

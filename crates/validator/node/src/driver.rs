@@ -34,7 +34,7 @@ use crate::stage_timer::StageTimer;
 use crate::state_sync::StateSyncHandle;
 use crate::status::ReplicaView;
 use crate::storage_writer::StorageWriter;
-use crate::supervisor::Supervisor;
+use crate::supervisor::{Supervisor, WorkerTask};
 
 /// Timers run after at most this many peer messages.
 const MAX_BURST_EVENTS: usize = 256;
@@ -64,6 +64,8 @@ pub(crate) struct Handles {
 pub(crate) struct Workers {
     pub writer: StorageWriter,
     pub jobs: ThreadPool,
+    /// The leader's queue bounds how many are in flight.
+    pub request_checks: crossbeam_channel::Sender<WorkerTask>,
     pub prover: ProverHandle,
     pub state_sync: StateSyncHandle,
     /// Its blocking pool runs the rare disk accesses.
@@ -271,7 +273,8 @@ impl<'a> Driver<'a> {
                 Output::Store { sequence, record } => self.store_record(sequence, record),
                 Output::Job(job) => {
                     let (handles, context) = (handles.clone(), self.context.clone());
-                    self.workers.jobs.spawn_fifo(move || {
+                    let is_request_check = job.is_request_check();
+                    let run_job = move || {
                         let (name, start) = (job.get_name(), Instant::now());
                         let result = Box::new(job.run(&context));
                         handles.metrics.record_job(name, start.elapsed());
@@ -279,7 +282,12 @@ impl<'a> Driver<'a> {
                             handles.receipts.insert_proved_tree(tree.clone());
                         }
                         handles.driver.send(Input::JobResult { generation, result });
-                    });
+                    };
+                    if is_request_check {
+                        self.workers.request_checks.send(Box::new(run_job)).ok();
+                    } else {
+                        self.workers.jobs.spawn_fifo(run_job);
+                    }
                 }
                 Output::Prove(task) => self.workers.prover.send(ProverCommand::Prove(task)),
                 Output::ExecuteAhead(batch) => {

@@ -35,6 +35,8 @@ struct Inner {
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
+pub(crate) type WorkerTask = Box<dyn FnOnce() + Send>;
+
 impl Supervisor {
     pub fn new() -> Self {
         let (stop_sender, stop_receiver) = crossbeam_channel::bounded(0);
@@ -105,6 +107,26 @@ impl Supervisor {
             .panic_handler(move |_| supervisor.check(Err(NodeError::Panic(name))))
             .build()
             .map_err(|error| NodeError::from_system("start a thread pool", error))
+    }
+
+    /// Threads that run the sent tasks. Unlike those of a pool, they do not yield dozens of times
+    /// before they sleep, which costs more than a short task on a busy machine.
+    pub fn spawn_workers(
+        &self,
+        name: &'static str,
+        priority: Priority,
+        thread_count: usize,
+    ) -> Result<Sender<WorkerTask>, NodeError> {
+        let (sender, tasks) = crossbeam_channel::unbounded::<WorkerTask>();
+        for (supervisor, tasks) in std::iter::repeat_n((self.clone(), tasks), thread_count) {
+            self.spawn_thread(name, priority, move || {
+                while let Some(run_task) = supervisor.receive(&tasks) {
+                    run_task();
+                }
+                Ok(())
+            })?;
+        }
+        Ok(sender)
     }
 
     /// Stops the node if `result` is an error.

@@ -166,7 +166,19 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         aggregation: aggregation.clone(),
         started_at,
     });
-    let workers = Workers { writer, jobs, prover, state_sync, runtime: resources.peer_runtime };
+    let request_checks = supervisor.spawn_workers(
+        "request_check",
+        Priority::Voting,
+        config.threads.get_job_count(),
+    )?;
+    let workers = Workers {
+        writer,
+        jobs,
+        request_checks,
+        prover,
+        state_sync,
+        runtime: resources.peer_runtime,
+    };
     let drive =
         move || run_replicas(&handles, &workers, replica, &driver_channels, inboxes.replica);
     supervisor.spawn_thread("replica", Priority::Voting, drive)?;
