@@ -96,12 +96,13 @@ impl<'a> CommandUser<'a> {
             Scenario::UnkeyedTransfer => {
                 let indices = [self.add_payment(Interface::Transfer, None, transfer)];
                 if !self.run_command(Interface::Transfer, &indices, "", true).await?[0].is_final() {
-                    self.pay_until_final(Interface::Transfer, &indices, "--skip-paid").await?;
+                    self.pay_until_final(Interface::Transfer, &indices, "").await?;
                 }
             }
             Scenario::ResortedFile => {
                 let indices = self.add_random_rows();
-                self.interrupt_and_rerun(Interface::Submit, &indices, &key_option).await?;
+                let options = if self.rng.random() { &key_option } else { "" };
+                self.interrupt_and_rerun(Interface::Submit, &indices, options).await?;
             }
             Scenario::CorrectedFile => {
                 let mut indices = self.add_random_rows();
@@ -197,7 +198,13 @@ impl<'a> CommandUser<'a> {
             false => self.format_transfer(indices[0]),
         };
         let arguments = format!("{arguments} {PROFILE_OPTION} {options}");
-        let output = self.run_process(&arguments, is_interrupted).await?;
+        let mut output = self.run_process(&arguments, is_interrupted).await?;
+        // Only the rerun of a command without a key may be in doubt.
+        if !(is_interrupted || arguments.contains("--key="))
+            && let Some(flags) = find_retry_flags(&output)
+        {
+            output = self.run_process(&format!("{arguments} {flags}"), false).await?;
+        }
         let end_ms = self.run.get_time_ms();
         if !is_interrupted {
             self.command_duration =
@@ -306,5 +313,13 @@ fn convert_failure(output: &Output, is_interrupted: bool) -> Response {
 
 fn reports_pruning(output: &Output) -> bool {
     let log = String::from_utf8_lossy(&output.stderr);
-    log.lines().skip_while(|line| !line.starts_with("error: ")).any(|line| line.contains("pruned"))
+    log.lines().any(|line| line.starts_with("error: ") && line.contains("pruned"))
+}
+
+/// The flags that a refusal gives for a retry.
+fn find_retry_flags(output: &Output) -> Option<String> {
+    let log = String::from_utf8_lossy(&output.stderr);
+    let mut choices = log.lines().filter_map(|line| line.split_once(" give: "));
+    let (_, flags) = choices.find(|(meaning, _)| meaning.contains("retry"))?;
+    (output.status.code() == Some(2)).then(|| flags.to_owned())
 }

@@ -140,18 +140,26 @@ fn expired_submission_executes_once_after_a_retry() {
     // Only the validators can prove expiry, so a retry is not signed again yet.
     let call = caller.create_post("/v1/transfers?wait_ms=0", "key", &body);
     assert_eq!(send_once(call)["code"], "result_pending");
+    let call = caller.create_post("/v1/transfers?wait_ms=4000", "other", &body);
+    assert_eq!(send_once(call)["code"], "result_pending");
     (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
-    let get_code = || caller.get_json("/v1/submissions/key")["code"].take();
-    wait_until("the submission resolves", || get_code() != "result_pending");
-    assert_eq!(get_code(), "request_expired");
+    for key in ["key", "other"] {
+        let get_code = || caller.get_json(&format!("/v1/submissions/{key}"))["code"].take();
+        wait_until("the submission resolves", || get_code() != "result_pending");
+        assert_eq!(get_code(), "request_expired");
+    }
     assert_eq!(caller.get_balance(1), 0);
 
-    // The ledger has no record of the key, so another gateway would accept any body for it.
-    let saved = caller.post_transfers("key", create_body(0, 1, 8));
+    let saved = caller.post_transfers("key", &body);
     assert_eq!(saved["results"][0]["status"], "applied");
-    assert_eq!(caller.post_transfers("key", create_body(0, 1, 8)), saved);
-    assert_eq!(caller.post_transfers("key", &body)["code"], "request_conflict");
-    assert_eq!(caller.get_balance(1), 8);
+    assert_eq!(caller.post_transfers("key", &body), saved);
+    assert_eq!(caller.get_balance(1), 7);
+
+    // The ledger has no record of the key, so another gateway would accept any body for it.
+    let saved = caller.post_transfers("other", create_body(0, 1, 8));
+    assert_eq!(caller.post_transfers("other", create_body(0, 1, 8)), saved);
+    assert_eq!(caller.post_transfers("other", &body)["code"], "request_conflict");
+    assert_eq!(caller.get_balance(1), 15);
 }
 
 #[test]

@@ -136,7 +136,9 @@ fn each_token_has_its_own_keys_on_all_gateways() {
             first.post_transfers(key, create_body(0, 1, 20)),
             second.post_transfers(key, create_body(0, 1, 20))
         );
-        assert_eq!(get_status(&look_up(&other, key)), "forbidden");
+        for path in [key, &format!("{key}/receipt")] {
+            assert_eq!(get_status(&look_up(&other, path)), "forbidden");
+        }
     }
     assert_eq!(first.get_balance(1), 51);
 }

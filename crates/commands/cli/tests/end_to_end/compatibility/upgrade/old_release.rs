@@ -64,7 +64,7 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
                     let mut rollback =
                         start_old_release(&run.workspace, &format_node_command(index));
                     rollback.wait_for_exit();
-                    assert!(rollback.read_log().contains("has format version"));
+                    assert!(rollback.read_log().contains("has format version 3"));
                 }
                 run.validators[index] = start_validator(&run.workspace, index);
             }
@@ -74,7 +74,10 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
         submit.send_signal(Signal::KILL);
         submit.wait_for_exit();
         run.bench.wait_for_exit();
-        run.workspace.expect_json(0, &format!("{SUBMIT} --skip-paid"));
+        if run.workspace.run_command(SUBMIT).code != 0 {
+            let flags = run.workspace.expect_advice(SUBMIT, "retry");
+            run.workspace.expect_json(0, &format!("{SUBMIT} {flags}"));
+        }
         // Aggregation takes ten times as long as the rest of a run.
         if seed % 5 == 0 {
             audit_ledger(&run.workspace);
