@@ -12,14 +12,17 @@ costs a flag, or misses a clerk's mistake, but never skips a due row.
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | The rerun of an unnamed, unfinished file | Refused, with the generated name | Resuming it: next month's run of a standing order looks the same |
-| Equal rows under two names | Refused, unless the names differ only in numbers or months and the earlier run is complete | Always paying: two clerks rarely pick one name. Always refusing: every scheduled job would carry `--repeat`, and lose all checks |
+| Equal rows under two names | Refused | Always paying: two clerks rarely pick one name. Paying if the names differ only in numbers or months (3b6eb14), which spared scheduled jobs `--repeat`: `run-1` then `run-2`, and February's file under March's name, paid every invoice twice |
+| A file and a `transfer` of one invoice, in flight together | Both carry a key of the payee and reference. That halves the rows of a request, so 64 are in flight | One of the run's guard keys on each `transfer`, with which a stream of transfers starves a run. A row key without the run's name, which an in-flight request of format version 2 lacks |
+| A payment behind a newer row with another id | The index separates payments by their kind of identifier, and a search skips its own kind | Ending the search at that row, which hid the older payment |
 | References that a spreadsheet rewrites | Classify a reference as stable or not. Only two stable ones tell equal amounts apart | Normalizing, which misses dates. Matching every equal amount, which refuses `INV-2` after `INV-1` |
 | What earlier payments are compared | The member's feed, joined with the lane by position. It covers release 1, format version 2 and gateways alike | Contents in the annotation: 32 bytes hold no linked group, and no older payment has them |
 | The local index | SQLite | The fjall key cache. One process locks it, so a second command rebuilt it from the whole history, and each start replays its journal |
-| Two clerks at once | 32 guard keys: a plan's first request has all, each later one has one | Row keys alone, which differ once a file is re-saved. One guard, which allows one request in flight |
+| Two clerks at once | 64 guard keys: a plan's first request has all, each later one has one | Row keys alone, which differ once a file is re-saved. One guard, which allows one request in flight |
 | A file of rejected rows | Generated ids, and the height at which it was written | Ids alone: a row corrected in the whole file gets another id, and is paid again from the rejected file. The height alone: of two equal rows, the paid one is taken for the rejected one |
 | A keyless `transfer` | Equal calls share a key, and the host records which results it has reported | `pending/`, where losing a file paid twice. Now losing one only refuses. Refusing all equal transfers breaks scripts |
-| Pruning | Each command records the summaries of up to 150 runs again, each with its 4 lowest fingerprints of a kind | Keeping the lane for ever on validators, which changes storage, backups and state sync. Refusing on every new host after the first prune |
+| Equal transfers on a devnet, after one timed out and then executed | One refusal, after which they pay again | Refusing until a flag decides, as with a profile: a script that probes through an outage then fails for ever |
+| Pruning | A host that missed pruned payments refuses. Each command also records the summaries of up to 150 runs again, each with its 4 lowest fingerprints of a kind | Keeping the lane for ever on validators, which changes storage, backups and state sync. Trusting those samples, with which a new host paid an invoice that an old host refused |
 
 Rows without an id keep the keys of format version 2, so a request that was in flight at the upgrade excludes the new one.
 
@@ -37,8 +40,8 @@ bugs, it caught each of six mutations of the crate: five within 3 seeds, and the
 | 494, 1874 | A refusal quoted the amount due while runs were unknown | Unknown runs are reported first |
 
 Three failures were the model's: two jobs drew one reference, an expired request counted as no progress, and the clerk forgot a second run
-of one job. One was a limit, which the model now avoids: a gateway's payment is not matched to a row that has lost its reference. Matching
-programs' payments by amount would refuse most files of a member that trades all day.
+of one job. One was real: a gateway's payment was not matched to a row that had lost its reference. It now is, if that reference is a text.
+Matching all programs' payments by amount would refuse most files of a member that trades all day, or that has run `bench`.
 
 Wrong guess: that a `transfer` with a reference should resemble a bare one of the same amount. An unrelated test did just that, as scripts
 will. It is now refused only if this host has not reported the bare one.
@@ -48,9 +51,9 @@ Wrong guess: that a number which looks rounded to 15 digits may stand for any re
 
 ## Not detected
 
-- A file and a `transfer` or gateway call for one invoice that are in flight together. They share no key.
-- On a host that never read it, a pruned payment outside any run, or a part of a pruned run that has none of its samples, under a new name.
-- A payment behind a newer one that is declared different, by series or id. The search stops there, which keeps its cost constant.
+- A gateway call for an invoice that a file pays before it or at the same time, and `transfer --key` at the same time. An idempotency key
+  declares a payment of its own, and its lane shares no key with the rows.
+- A keyed payment with a numeric reference or none, and then a row for it without a reference.
 
 ## Cost
 

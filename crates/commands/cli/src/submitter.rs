@@ -20,8 +20,8 @@ pub struct RetentionArguments {
     #[arg(long, value_name = "DAYS", default_value_t = DEFAULT_KEY_RETENTION_DAYS)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     key_retention_days: u16,
-    /// Assert that no key from pruned history or from release 1 is used again. Without it, an unknown
-    /// key that may be one of those is refused
+    /// Assert that no key or payment from pruned history or from release 1 is repeated. Without it,
+    /// one that may be is refused
     #[arg(long)]
     pub ignore_pruned_keys: bool,
 }

@@ -1,8 +1,9 @@
 //! Pays the single call of a command such as `transfer`.
 //!
 //! Each command is a new payment. It is in doubt if the last equal call was applied without this host
-//! reporting so, or if it has a reference and resembles an earlier payment. Equal calls share a key, so
-//! the ledger orders one only if its command has seen the others.
+//! reporting so, or if it has a reference and resembles an earlier payment. Equal calls share a key, as
+//! do all calls and rows with one payee and reference, so the ledger orders one only if its command
+//! has seen the others.
 
 use std::time::Duration;
 
@@ -11,15 +12,20 @@ use silverbrook_types::{Call, KeyDigest, KeyedRequest, Reference, SignedRequest}
 use tokio::time::Instant;
 
 use crate::error::Result;
+use crate::payment::iterate_reference_keys;
 use crate::record::Header;
 use crate::sender::{RequestEnd, Sender};
 use crate::similarity::{Identity, search_index};
-use crate::{Doubt, Index, Ledger, LedgerTime, PaymentFile, PaymentRow, SavedCall};
+use crate::{
+    Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, PaymentRow, RunError, SavedCall,
+};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct CallOptions {
-    /// The call is the earlier payment that it resembles, if there is one.
-    pub skips_paid: bool,
+    pub intent: Intent,
+    /// A call without a reference is refused only once for each earlier one. Scripts probe a devnet
+    /// with equal calls, and have no flag for the one after a timeout.
+    pub refuses_once: bool,
     pub expiry: Duration,
     pub deadline: Instant,
 }
@@ -48,20 +54,35 @@ pub async fn pay_call(
     mut report_request: impl FnMut(SignedRequest),
 ) -> Result<CallEnd> {
     let key = compute_call_key(call);
-    let has_key = |request: &KeyedRequest| request.calls.iter().any(|call| call.key == key);
+    let mut guard_keys = vec![KeyDigest::compute("call header", &key)];
+    guard_keys
+        .extend(convert_to_file(call).iter().flat_map(|file| iterate_reference_keys(&file.rows)));
+    let has_key =
+        |request: &KeyedRequest| request.calls.iter().any(|call| guard_keys.contains(&call.key));
     loop {
         let checked = index.synchronize_runs(ledger).await?;
-        let earlier =
-            find_payment(ledger, index, call, Identity::None, checked, options.skips_paid);
-        if let Some(saved) = earlier.await? {
-            return Ok(CallEnd::SavedEarlier(saved));
+        let earlier = find_payment(ledger, index, call, Identity::None, checked, &options.intent);
+        match earlier.await {
+            Ok(Some(saved)) => return Ok(CallEnd::SavedEarlier(saved)),
+            Ok(None) => {}
+            Err(RunError::Doubt(mut doubt))
+                if options.refuses_once
+                    && convert_to_file(call).filter(has_reference).is_none()
+                    && let Some(last) = index.find_call(key)? =>
+            {
+                let refusal_id = KeyDigest::compute("refused call", &last.request_id);
+                if !index.is_reported(&refusal_id.0)? {
+                    index.mark_reported(&refusal_id.0)?;
+                    doubt.details.push("with --cluster, the next equal command pays".to_owned());
+                    return Err(doubt.into());
+                }
+            }
+            Err(error) => return Err(error),
         }
         let checkpoint = index
             .read_snapshot(|| index.create_checkpoint(checked.height, ledger.get_time_ms()))?;
         let mut calls = vec![Call { key: Some(key), ..call.clone() }];
-        calls.extend(
-            Header::Call(checkpoint).encode_calls(&[KeyDigest::compute("call header", &key)]),
-        );
+        calls.extend(Header::Call(checkpoint).encode_calls(&guard_keys));
         index.add_attempt(key, checked)?;
         let mut sender = Sender::new(ledger, checked);
         report_request(sender.start_request((), calls, options.expiry, options.deadline)?);
@@ -87,7 +108,10 @@ pub async fn finish_call(
         CallEnd::Unknown(_) => return Ok(()),
     };
     index.mark_call_reported(compute_call_key(call), saved)?;
-    index.synchronize_runs(ledger).await.map(drop)
+    match convert_to_file(call).filter(has_reference) {
+        Some(_) => index.synchronize_payments(ledger).await.map(drop),
+        None => index.synchronize_runs(ledger).await.map(drop),
+    }
 }
 
 /// For a call whose idempotency key is unused. Returns the earlier payment that `skips_paid` selects.
@@ -95,24 +119,23 @@ pub async fn check_keyed_call(
     ledger: &impl Ledger,
     index: &Index,
     call: &Call,
-    is_repeat: bool,
-    skips_paid: bool,
+    intent: &Intent,
 ) -> Result<Option<SavedCall>> {
     let checked = index.synchronize_runs(ledger).await?;
-    if is_repeat {
+    if intent.is_repeat {
         let key = compute_call_key(call);
         return index.mark_call_reported(key, index.find_call(key)?.as_ref()).map(|()| None);
     }
-    find_payment(ledger, index, call, Identity::Key, checked, skips_paid).await
+    find_payment(ledger, index, call, Identity::Key, checked, intent).await
 }
 
 async fn find_payment(
     ledger: &impl Ledger,
     index: &Index,
     call: &Call,
-    identity: Identity<'_>,
+    identity: Identity,
     checked: LedgerTime,
-    skips_paid: bool,
+    &Intent { skips_paid, earliest_payment_ms, .. }: &Intent,
 ) -> Result<Option<SavedCall>> {
     let (key, file) = (compute_call_key(call), convert_to_file(call));
     let attempt = index.find_attempt(key)?;
@@ -133,13 +156,17 @@ async fn find_payment(
         return Err(Doubt::from_pruned_attempt(attempt).into());
     }
 
-    let has_reference = |file: &PaymentFile| file.rows[0].reference != Reference::default();
     let Some(file) = file.filter(has_reference) else { return Ok(None) };
     index.synchronize_feed(ledger, checked.height).await?;
     index.read_snapshot(|| {
         let findings = search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
         if !(findings.is_empty() || skips_paid && findings.is_paired()) {
             return Err(Doubt::from_similar_call(index, &findings)?.into());
+        }
+        if let Some(gap) = index.find_gap()?.filter(|gap| gap.timestamp_ms >= earliest_payment_ms)
+            && findings.is_empty()
+        {
+            return Err(Doubt::from_unchecked_call(gap).into());
         }
         Ok(findings.pairs.first().map(|(_, first)| SavedCall {
             time: first.time,
@@ -148,6 +175,10 @@ async fn find_payment(
             outcomes: findings.pairs.iter().map(|(_, saved)| saved.outcome).collect(),
         }))
     })
+}
+
+fn has_reference(call: &PaymentFile) -> bool {
+    call.rows[0].reference != Reference::default()
 }
 
 /// `None` unless the call consists of transfers.

@@ -51,6 +51,7 @@ impl ClientLedger {
     ) -> Result<Page<FeedTransfer>, ClientError> {
         let (mut links, mut cursor, mut end) =
             (Vec::new(), Cursor { height: after.next(), index: 0 }, last);
+        let mut pruned_height = None;
         while cursor.height <= end {
             let (to_height, limit) = (Some(end), Some(MAX_PAGE_ENTRIES));
             let query =
@@ -59,7 +60,8 @@ impl ClientLedger {
                 Err(ClientError::Pruned(Problem { first_height: Some(height), .. }))
                     if height > cursor.height =>
                 {
-                    cursor = Cursor { height, index: 0 };
+                    (cursor, pruned_height) =
+                        (Cursor { height, index: 0 }, Some(height.previous()));
                 }
                 result => {
                     let page = result?;
@@ -71,8 +73,11 @@ impl ClientLedger {
                 }
             }
         }
+        // The time of a pruned height is unknown, so a later one stands for it.
+        let timestamp_ms = links.first().map_or(self.get_time_ms(), |link| link.timestamp_ms);
+        let gap = pruned_height.map(|height| LedgerTime { height, timestamp_ms });
         let end = LedgerTime { height: end, timestamp_ms: 0 };
-        Ok(Page { links, end, gap: None, is_caught_up: false, first_lane_height: last.next() })
+        Ok(Page { links, end, gap, is_caught_up: false, first_lane_height: last.next() })
     }
 }
 

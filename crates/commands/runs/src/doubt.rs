@@ -14,13 +14,14 @@ use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCa
 
 /// In the flags of a [`Choice`], this stands for a name that the user has not used before.
 pub const NEW_NAME: &str = "NEW-NAME";
+const PRUNING_FLAG: &str = "--ignore-pruned-keys";
 const MAX_LISTED_ROWS: usize = 20;
 const MAX_LISTED_RUNS: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub struct Doubt {
     cause: String,
-    details: Vec<String>,
+    pub(crate) details: Vec<String>,
     pub choices: Vec<Choice>,
 }
 
@@ -41,8 +42,9 @@ pub enum Meaning {
     StaleRejectedRows,
     /// The rest of a pruned run is due.
     PrunedRemainder,
-    /// No pruned run has paid a row of the file.
+    /// No pruned payment is a row of the file.
     UnprunedRows,
+    UnprunedCall,
     /// No row of the file is paid.
     NewRun,
     /// The file belongs to its run, and repeats no payment outside it.
@@ -93,6 +95,21 @@ impl Doubt {
         let mut doubt = Self::new("this transfer resembles an earlier payment".to_owned());
         doubt.add_findings(index, findings, |_| "it".to_owned())?;
         Ok(doubt.add_call_choices(findings.is_paired()))
+    }
+
+    pub(crate) fn from_unchecked_call(gap: LedgerTime) -> Self {
+        let mut doubt = Self::from_gap(gap);
+        doubt.add_choice(Meaning::UnprunedCall, PRUNING_FLAG.to_owned());
+        doubt
+    }
+
+    fn from_gap(gap: LedgerTime) -> Self {
+        Self::new(format!(
+            "the validators pruned this member's payments up to {} before this host read them, so \
+             this may repeat one. Check an archive, or copy payment-index/ from a host that has \
+             read them",
+            format_time(gap.timestamp_ms)
+        ))
     }
 
     fn new(cause: String) -> Self {
@@ -166,13 +183,9 @@ impl DoubtBuilder<'_> {
     }
 
     pub fn describe_gap(&self, gap: LedgerTime) -> Doubt {
-        let mut doubt = Doubt::new(format!(
-            "the validators pruned this member's runs up to {} before this host read them, so this \
-             file may be paid. Check an archive, or submit it on a host that has read them",
-            format_time(gap.timestamp_ms)
-        ));
+        let mut doubt = Doubt::from_gap(gap);
         let Intent { name, is_repeat, skips_paid, .. } = self.intent;
-        let flags = format_flags(name.as_ref(), *is_repeat, *skips_paid) + " --ignore-pruned-keys";
+        let flags = format_flags(name.as_ref(), *is_repeat, *skips_paid) + " " + PRUNING_FLAG;
         doubt.add_choice(Meaning::UnprunedRows, flags.trim_start().to_owned());
         doubt.add_new_name_choice(Meaning::PrunedRemainder);
         doubt
@@ -301,9 +314,10 @@ impl fmt::Display for Meaning {
             Self::OtherRetry => "To retry another run, which `silverbrook runs` lists, give",
             Self::StaleRejectedRows => "To finish the run, submit its whole corrected file with",
             Self::PrunedRemainder => {
-                "To finish a pruned run, copy the rows that an archive shows as unpaid to a new file, and give"
+                "If some rows are paid, copy the rows that an archive shows as unpaid to a new file, and give"
             }
             Self::UnprunedRows => "If none of its rows was paid by then, give",
+            Self::UnprunedCall => "If it was not paid by then, add",
             Self::NewRun => "To pay all rows as a new run, give",
             Self::NewRows => "If they are new payments, give",
             Self::MixedRows => "If only some are paid, remove those from the file, and give",

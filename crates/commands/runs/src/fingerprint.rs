@@ -4,6 +4,9 @@
 //! that it may repeat: one with the same id; one with the same payee and reference; and one with the
 //! same payee and amount, unless two stable references tell them apart.
 
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_types::{KeyDigest, Reference, Transfer};
@@ -12,19 +15,20 @@ use silverbrook_types::{KeyDigest, Reference, Transfer};
 const SPREADSHEET_DIGITS: usize = 15;
 /// Rounding changes these only if the next nine digits are all 9.
 const LEADING_DIGITS: usize = 6;
+/// In English, German, French, Spanish, Italian, Portuguese, Dutch and the Nordic languages.
 const MONTHS: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
+    "january jänner janvier enero gennaio janeiro januari",
+    "february février febrero febbraio fevereiro februari",
+    "march märz mrz mars marzo março maart mrt marts",
+    "april avril abril aprile",
+    "may mayo maggio maio mei maj",
+    "june juin junio giugno junho",
+    "july juillet julio luglio julho",
+    "august août agosto augustus augusti",
+    "september septembre septiembre settembre setembro",
+    "october oktober octobre octubre ottobre outubro",
+    "november novembre noviembre novembro",
+    "december dezember décembre diciembre dicembre dezembro desember",
 ];
 /// The words that follow digits in a number or time that a spreadsheet parses.
 const SUFFIX_WORDS: [&str; 5] = ["e", "t", "z", "am", "pm"];
@@ -51,7 +55,7 @@ pub(crate) struct ReferenceClass {
 }
 
 #[derive(BorshSerialize)]
-pub(crate) enum Token<'a> {
+enum Token<'a> {
     /// In lower case.
     Word(String),
     /// Without leading zeros.
@@ -122,26 +126,25 @@ pub(crate) fn is_stable_text(text: &str) -> bool {
             && text.bytes().skip(SPREADSHEET_DIGITS).all(|digit| digit == b'0');
         return !text.starts_with('0') && !is_rounded;
     }
-    let is_plain_word = |(index, token)| match token {
-        Token::Word(word) => {
-            (index == 0 || !SUFFIX_WORDS.contains(&&*word))
-                && word.parse::<bool>().is_err()
-                && find_month(&word).is_none()
-        }
-        Token::Number(_) => false,
+    let lowercase = text.to_lowercase();
+    let is_plain_word = |word: &str| {
+        let is_suffix = SUFFIX_WORDS.contains(&word) && !lowercase.starts_with(word);
+        !(word.is_empty() || is_suffix || word.parse::<bool>().is_ok() || is_month(word))
     };
     !text.starts_with(['=', '+', '-', '#'])
-        && split_into_tokens(text).enumerate().any(is_plain_word)
+        && lowercase.split(|character: char| !character.is_alphabetic()).any(is_plain_word)
 }
 
-/// The number of the month that `word` names or abbreviates.
-pub(crate) fn find_month(word: &str) -> Option<u64> {
-    let index = MONTHS.iter().position(|month| word.len() >= 3 && month.starts_with(word))?;
-    Some(index as u64 + 1)
+/// Whether `word` names or abbreviates a month.
+fn is_month(word: &str) -> bool {
+    static NAMES: LazyLock<BTreeSet<&str>> =
+        LazyLock::new(|| MONTHS.iter().flat_map(|names| names.split(' ')).collect());
+    word.chars().count() >= 3
+        && NAMES.range(word..).next().is_some_and(|name| name.starts_with(word))
 }
 
 /// The sequences of ASCII letters and of digits in `text`.
-pub(crate) fn split_into_tokens(text: &str) -> impl Iterator<Item = Token<'_>> {
+fn split_into_tokens(text: &str) -> impl Iterator<Item = Token<'_>> {
     let get_class = |byte: &u8| (byte.is_ascii_digit(), byte.is_ascii_alphabetic());
     let parts = text.as_bytes().chunk_by(move |left, right| get_class(left) == get_class(right));
     parts.filter(|part| part[0].is_ascii_alphanumeric()).flat_map(str::from_utf8).map(|part| {
@@ -171,6 +174,9 @@ mod tests {
             "+4912345",
             "2027-01",
             "Jan-27",
+            "März 2027",
+            "Okt 27",
+            "févr.-27",
             "1/2",
             "10:30 PM",
             "true",

@@ -1,15 +1,13 @@
 //! The name of a run, and the digest under which the ledger records it.
 
-use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use itertools::{Either, Itertools};
 use silverbrook_submitter::{IdempotencyKey, KeyError};
 use silverbrook_types::KeyDigest;
 
-use crate::fingerprint::{Token, find_month, get_prefix, split_into_tokens};
+use crate::fingerprint::get_prefix;
 
 /// With 16 hexadecimal digits, this spells the id of a run that the user did not name.
 const GENERATED_PREFIX: &str = "run-";
@@ -27,27 +25,6 @@ pub struct RunName {
 impl RunId {
     pub fn compute(domain: &str, value: &impl BorshSerialize) -> Self {
         Self(get_prefix(KeyDigest::compute(domain, value)))
-    }
-}
-
-impl RunName {
-    /// The order of two names of one series, which differ only in their numbers or months. `None`
-    /// for other names, and for two spellings of the same numbers.
-    pub(crate) fn compare_in_series(&self, other: &Self) -> Option<Ordering> {
-        let ((words, numbers), (other_words, other_numbers)) =
-            (self.split_text()?, other.split_text()?);
-        let is_series = words == other_words && numbers.len() == other_numbers.len();
-        Some(numbers.cmp(&other_numbers))
-            .filter(|_| is_series && !numbers.iter().sorted().eq(other_numbers.iter().sorted()))
-    }
-
-    fn split_text(&self) -> Option<(Vec<String>, Vec<u64>)> {
-        Some(split_into_tokens(self.text.as_ref()?).partition_map(|token| match token {
-            Token::Word(word) => find_month(&word).map_or(Either::Left(word), Either::Right),
-            Token::Number(digits) => {
-                digits.parse().map_or_else(|_| Either::Left(digits.to_owned()), Either::Right)
-            }
-        }))
     }
 }
 
@@ -81,30 +58,6 @@ impl fmt::Display for RunName {
         match &self.text {
             Some(text) => formatter.write_str(text),
             None => write!(formatter, "{GENERATED_PREFIX}{:016x}", u64::from_be_bytes(self.id.0)),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn names_form_a_series_only_if_their_numbers_differ() {
-        for (left, right, expected) in [
-            ("rent-2027-02", "rent-2027-03", Some(Ordering::Less)),
-            ("rent-2028-01", "Rent_2027_12", Some(Ordering::Greater)),
-            ("feb", "march", Some(Ordering::Less)),
-            ("feb", "Feb", None),
-            ("feb", "february", None),
-            ("feb", "feb-2", None),
-            ("rent-2027-02", "rent-2027-2", None),
-            ("rent-2027-02", "rent-02-2027", None),
-            ("rent-2027-02", "fees-2027-03", None),
-            ("run-0000000000000001", "run-0000000000000002", None),
-        ] {
-            let [left, right] = [left, right].map(|text| text.parse::<RunName>().unwrap());
-            assert_eq!(left.compare_in_series(&right), expected, "{left} and {right}");
         }
     }
 }

@@ -8,11 +8,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
 
-use crate::fingerprint::{compute_spelling_digest, get_prefix, is_stable_text};
+use crate::fingerprint::{Fingerprint, compute_spelling_digest, get_prefix, is_stable_text};
 use crate::{PaymentRow, RunName};
 
 /// With a key and a checksum, this spells the id of a rejected row that the user gave none.
 const GENERATED_PREFIX: &str = "row-";
+/// This many calls fit in a request beside the largest header.
+const MAX_REFERENCE_KEYS: usize = 128;
 
 /// A row, or a group of linked rows.
 pub(crate) struct Payment {
@@ -101,6 +103,15 @@ impl Payment {
             None => format_generated_id(key, self.contents),
         }
     }
+}
+
+/// A key for each payee and reference of a linked group. A file's row and a command's call both
+/// carry it, so the ledger orders the second only if its command has seen the first.
+pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
+    let fingerprints =
+        rows.iter().filter_map(|row| Fingerprint::from_reference(&row.transfer, &row.reference));
+    let distinct = fingerprints.sorted_unstable().dedup().take(MAX_REFERENCE_KEYS);
+    distinct.map(|fingerprint| KeyDigest::compute("reference guard", &fingerprint))
 }
 
 /// A digest of the accounts, amounts and references of a linked group, in any order.

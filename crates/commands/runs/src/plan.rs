@@ -3,14 +3,15 @@
 //! 1. A row is paid if its run has paid a row with its identity and contents.
 //! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
 //! 3. No unpaid row resembles a payment outside the run.
-//! 4. No run that could change these answers is unknown because of pruning.
+//! 4. No payment that could change these answers is unknown because of pruning.
 //!
 //! `--skip-paid` counts the resembling rows of rules 2 and 3 as paid. `--repeat` waives rule 3.
 
 use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use itertools::Itertools;
-use silverbrook_types::{Height, KeyDigest, Transfer};
+use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Transfer};
 
 use crate::doubt::DoubtBuilder;
 use crate::error::Result;
@@ -29,7 +30,7 @@ pub struct Intent {
     pub is_repeat: bool,
     /// A row that resembles a payment with its payee and amount is that payment.
     pub skips_paid: bool,
-    /// No row of the file was paid before this time, so runs that were pruned before it are irrelevant.
+    /// No row of the file was paid before this time, so pruned history before it is irrelevant.
     pub earliest_payment_ms: u64,
 }
 
@@ -78,32 +79,28 @@ pub(crate) fn plan_run(
 
     let (missing, mut edited) = plan.match_identities(file, &paid);
     let unidentified = plan.list_unpaid(file, &edited);
-    let identified: HashSet<_> = edited
-        .pairs
-        .iter()
-        .chain(&edited.conflicts)
-        .map(|(_, saved)| saved.get_position())
-        .collect();
-    let unclaimed =
-        missing.iter().copied().filter(|saved| !identified.contains(&saved.get_position()));
-    let similar = search_transfers(file, &unidentified, &unclaimed.collect_vec());
+    let similar = search_transfers(file, &unidentified, &list_unclaimed(&missing, &edited));
     edited.pairs.extend(similar.pairs);
     edited.conflicts.extend(similar.conflicts);
+    let (unpaid, unclaimed) = (plan.list_unpaid(file, &edited), list_unclaimed(&missing, &edited));
+    edited.conflicts.extend(find_equal_amounts(file, &unpaid, &unclaimed));
 
     let (unpaid, mut outside) = (plan.list_unpaid(file, &edited), Findings::default());
-    // Any pruned run may have paid an older file of rejected rows, without those being its samples.
-    let last_gap = index.read_progress()?.gap;
-    let predates_gap = file.origin.as_ref().is_some_and(|origin| origin.height < last_gap.height);
-    let gap = index.find_uncovered_gap()?.or(predates_gap.then_some(last_gap));
+    let search_outside = || search_index(index, file, &unpaid, Identity::Run(run.id));
+    // Only its own run can have paid a row of a repeat.
+    let gap = if intent.is_repeat {
+        index.find_uncovered_gap()?
+    } else {
+        outside = search_outside()?;
+        // A pruned run that the file resembles is the more specific doubt.
+        index.find_gap()?.filter(|_| outside.pruned.is_empty())
+    };
     if let Some(gap) = gap.filter(|gap| gap.timestamp_ms >= intent.earliest_payment_ms)
         && !unpaid.is_empty()
     {
         return Err(doubts.describe_gap(gap).into());
     }
-    let search_outside = || search_index(index, file, &unpaid, Identity::Run(run));
-    if !intent.is_repeat {
-        outside = search_outside()?;
-    } else if intent.name.is_none() {
+    if intent.is_repeat && intent.name.is_none() {
         doubts.check_repeat_is_reported(&search_outside()?, start_ms)?;
     }
     let mismatch = Mismatch { missing, edited, unpaid, outside };
@@ -227,13 +224,42 @@ impl Plan {
     }
 }
 
+/// The transfers of `missing` that no row in `findings` resembles.
+fn list_unclaimed<'a>(
+    missing: &[&'a SavedTransfer],
+    findings: &Findings,
+) -> Vec<&'a SavedTransfer> {
+    let found = findings.pairs.iter().chain(&findings.conflicts);
+    let positions: HashSet<_> = found.map(|(_, saved)| saved.get_position()).collect();
+    missing.iter().copied().filter(|saved| !positions.contains(&saved.get_position())).collect()
+}
+
+/// The rows with the payee and amount of one of `transfers`, whose reference they may have replaced.
+fn find_equal_amounts(
+    file: &PaymentFile,
+    payments: &[&Payment],
+    transfers: &[&SavedTransfer],
+) -> Vec<(usize, Rc<SavedTransfer>)> {
+    let by_credit: HashMap<_, _> =
+        transfers.iter().map(|&saved| (get_credit(&saved.transfer), saved)).collect();
+    let row_indices = payments.iter().flat_map(|payment| payment.rows.clone());
+    let matches = row_indices.filter_map(|row_index| {
+        let &saved = by_credit.get(&get_credit(&file.rows[row_index].transfer))?;
+        Some((row_index, saved.clone().into()))
+    });
+    matches.collect()
+}
+
+fn get_credit(transfer: &Transfer) -> (AccountId, Amount) {
+    (transfer.to, transfer.amount)
+}
+
 /// Pairs the rows of `payment` with those of `group`, if they have the same payees and amounts.
 fn pair_by_amount<'a>(
     file: &PaymentFile,
     payment: &Payment,
     group: SavedGroup<'a>,
 ) -> Option<Vec<(usize, &'a SavedTransfer)>> {
-    let get_credit = |transfer: &Transfer| (transfer.to, transfer.amount);
     let get_order = |transfer: &Transfer| (get_credit(transfer), transfer.from);
     let rows = payment.rows.clone().sorted_by_key(|&index| get_order(&file.rows[index].transfer));
     let pairs =

@@ -2,8 +2,6 @@
 //!
 //! A request's [`Header`] is split over the annotations of its calls without operations.
 
-use std::cmp::Ordering;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_submitter::CallRecord;
@@ -24,7 +22,7 @@ const SAMPLES_PER_KIND: usize = 4;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Header {
     /// The first request that follows a plan.
-    Opening { name: RunName, is_repeat: bool, unpaid_row_count: u64, checkpoint: Checkpoint },
+    Opening { name: RunName, is_repeat: bool, checkpoint: Checkpoint },
     /// Each further one.
     Continuation(RunId),
     /// A command's single call.
@@ -49,8 +47,6 @@ pub struct RunSummary {
     pub first_timestamp_ms: u64,
     pub last_timestamp_ms: u64,
     pub row_count: u64,
-    /// The most rows that a command of the run has meant it to pay.
-    pub(crate) intended_row_count: u64,
     pub amount: u128,
     /// The lowest fingerprints of each kind, by which a file of a pruned run is recognized.
     pub(crate) samples: [Vec<Fingerprint>; 3],
@@ -91,6 +87,15 @@ pub(crate) enum Source {
     Program,
 }
 
+/// The kind of identifier that the user gave a transfer. Two different identifiers of one kind
+/// declare two payments, however alike.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Namespace {
+    Anonymous,
+    StableId,
+    IdempotencyKey,
+}
+
 /// The annotation of a row in format version 2, which had no header.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Version2Annotation {
@@ -112,12 +117,7 @@ impl Header {
         let run: Version2Annotation = borsh::from_slice(&request.calls.first()?.annotation).ok()?;
         let name = run.scope.unwrap_or_else(|| RunId::compute("version 2 run", &run)).into();
         let is_repeat = run.repeat_height.is_some();
-        Some(Self::Opening {
-            name,
-            is_repeat,
-            unpaid_row_count: 0,
-            checkpoint: Checkpoint::default(),
-        })
+        Some(Self::Opening { name, is_repeat, checkpoint: Checkpoint::default() })
     }
 
     /// Calls without operations, among whose keys are all of `guard_keys`, which is not empty.
@@ -149,16 +149,9 @@ impl RunSummary {
             first_timestamp_ms: u64::MAX,
             last_timestamp_ms: 0,
             row_count: 0,
-            intended_row_count: 0,
             amount: 0,
             samples: Default::default(),
         }
-    }
-
-    /// Like [`RunName::compare_in_series`]. An unfinished run is in no series, because its retry may
-    /// have been given the next number or date.
-    pub(crate) fn compare_in_series(&self, name: &RunName) -> Option<Ordering> {
-        self.name.compare_in_series(name).filter(|_| self.row_count >= self.intended_row_count)
     }
 
     /// Counts `saved`, whose fingerprints are `fingerprints`, if it is paid.
@@ -216,8 +209,16 @@ impl SavedTransfer {
         self.id_kind == Some(IdKind::Stable)
     }
 
-    /// Empty for a rejected transfer. Programs pay so many equal amounts that only a reference
-    /// relates one of their transfers to a row.
+    pub fn get_namespace(&self) -> Namespace {
+        match self.source {
+            Source::Program => Namespace::IdempotencyKey,
+            _ if self.has_stable_id() => Namespace::StableId,
+            _ => Namespace::Anonymous,
+        }
+    }
+
+    /// Empty for a rejected transfer. Programs pay so many equal amounts that the amount relates one
+    /// of their transfers to a row only if its reference is a text, or a number that may be rounded.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         if !self.outcome.is_payment() {
             return Vec::new();
@@ -226,8 +227,10 @@ impl SavedTransfer {
         let by_id = self.id_kind.and(self.key).map(Fingerprint::from_id);
         let by_reference = Fingerprint::from_reference(&self.transfer, &reference);
         let classes = classify_reference(&reference).filter_map(|class| match self.source {
-            // A program's reference is an original, so only a rewritten one may stand for it.
-            Source::Program if by_reference.is_none() || class.is_stable => None,
+            Source::Program if self.text_reference.is_none() && class.leading_digits.is_none() => {
+                None
+            }
+            // A program's reference is an original, so only a lost or rewritten one stands for it.
             Source::Program => Some(ReferenceClass { is_stable: true, ..class }),
             _ => Some(class),
         });

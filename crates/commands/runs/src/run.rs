@@ -3,18 +3,20 @@
 //! Each request carries one of the member's guard keys, and the first request after a plan carries
 //! all of them. So the ledger orders that request only if the plan has seen every row of every run,
 //! and then orders no request of an older plan. A command that is preempted plans again.
+//! A request also carries the keys of its rows' references, which exclude a concurrent `transfer`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use itertools::Itertools;
 use silverbrook_client::DEFAULT_EXPIRY;
-use silverbrook_types::limits::{MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
-use silverbrook_types::{Height, KeyDigest, KeyedRequest, Outcome, RequestId};
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
+use silverbrook_types::{Call, Height, KeyDigest, KeyedRequest, Outcome, RequestId};
 use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::name::RunId;
+use crate::payment::iterate_reference_keys;
 use crate::plan::plan_run;
 use crate::prediction::predict_outcomes;
 use crate::record::{Header, SavedTransfer};
@@ -22,9 +24,11 @@ use crate::sender::{RequestEnd, Sender};
 use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall};
 
 /// Also the most requests in flight. Every writer of a lane must use the same value.
-const GUARD_KEY_COUNT: usize = 32;
-/// Up to this many rows, waiting for each request in turn takes only seconds.
-const MAX_SEQUENTIAL_ROWS: usize = 8 * MAX_REQUEST_OPERATIONS;
+const GUARD_KEY_COUNT: usize = 64;
+/// Two full batches.
+const MAX_ROWS_IN_FLIGHT: usize = 2 * MAX_BATCH_OPERATIONS;
+/// Up to this many, waiting for each request in turn takes only seconds.
+const MAX_SEQUENTIAL_REQUESTS: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
@@ -98,6 +102,13 @@ pub(crate) struct RowRecord {
     run: Option<RunId>,
 }
 
+/// A payment to send.
+struct DuePayment {
+    payment_index: usize,
+    /// Those that no earlier payment has, since requests that share a key exclude each other.
+    reference_keys: Vec<KeyDigest>,
+}
+
 struct RunPayment<'a, L> {
     ledger: &'a L,
     index: &'a Index,
@@ -106,6 +117,8 @@ struct RunPayment<'a, L> {
     result: RunResult,
     /// Of this command's saved requests.
     latencies: HashMap<RequestId, Duration>,
+    /// Of the due payments of the last plan.
+    reference_keys: HashSet<KeyDigest>,
     /// The ledger's time at the first plan.
     start_ms: Option<u64>,
     /// For the next saved request.
@@ -125,8 +138,17 @@ pub async fn pay_run(
     let (rows, keys, end) = (Vec::new(), Vec::new(), RunEnd::Finished);
     let result = RunResult { name, height: Height(0), rows, end, keys };
     let (latencies, deadline) = (HashMap::new(), Instant::now() + options.timeout);
-    let mut payment =
-        RunPayment { ledger, index, file, options, result, latencies, start_ms: None, deadline };
+    let mut payment = RunPayment {
+        ledger,
+        index,
+        file,
+        options,
+        result,
+        latencies,
+        reference_keys: HashSet::new(),
+        start_ms: None,
+        deadline,
+    };
     let end = loop {
         match payment.plan_and_send(&report_progress).await.transpose() {
             Some(end) => break end,
@@ -146,7 +168,7 @@ pub async fn finish_run(ledger: &impl Ledger, index: &Index, result: &RunResult)
         index.mark_reported(&result.name.id.0)?;
     }
     if matches!(result.end, RunEnd::Finished) {
-        index.synchronize_feed(ledger, index.synchronize_runs(ledger).await?.height).await?;
+        index.synchronize_payments(ledger).await?;
     }
     Ok(())
 }
@@ -155,8 +177,7 @@ impl<L: Ledger> RunPayment<'_, L> {
     /// Returns `None` if another command preempted this one.
     async fn plan_and_send(&mut self, report_progress: impl Fn(usize)) -> Result<Option<RunEnd>> {
         let Self { ledger, index, file, options, .. } = *self;
-        let checked = index.synchronize_runs(ledger).await?;
-        index.synchronize_feed(ledger, checked.height).await?;
+        let checked = index.synchronize_payments(ledger).await?;
         let (name, start_ms) =
             (self.result.name.clone(), *self.start_ms.get_or_insert(checked.timestamp_ms));
         let (plan, checkpoint) = index.read_snapshot(|| {
@@ -169,6 +190,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         let prediction = predict_outcomes(ledger, file, &unpaid).await?;
 
         let (mut due, mut rows) = (Vec::new(), Vec::with_capacity(file.rows.len()));
+        self.reference_keys.clear();
         for (payment_index, payment) in file.payments.iter().enumerate() {
             let records = plan.records[payment.rows.clone()].iter().flatten();
             let predicted = prediction.outcomes[payment.rows.clone()].iter().copied();
@@ -177,7 +199,9 @@ impl<L: Ledger> RunPayment<'_, L> {
                 rows.extend(records.map(|record| self.convert_record(record)));
             } else {
                 rows.extend(predicted.map(RowState::Unsent));
-                due.push(payment_index);
+                let keys = iterate_reference_keys(file.get_rows(payment));
+                let reference_keys = keys.filter(|&key| self.reference_keys.insert(key)).collect();
+                due.push(DuePayment { payment_index, reference_keys });
             }
         }
         (self.result.rows, self.result.keys, self.result.height) =
@@ -185,31 +209,24 @@ impl<L: Ledger> RunPayment<'_, L> {
         if options.is_dry_run || due.is_empty() {
             return Ok(Some(RunEnd::Finished));
         }
-        let due_rows =
-            due.iter().flat_map(|&payment_index| file.payments[payment_index].rows.clone());
+        let due_rows = due.iter().flat_map(|due| file.payments[due.payment_index].rows.clone());
         let is_partial =
             !due_rows.clone().map(|index| prediction.outcomes[index].is_payment()).all_equal();
         if is_partial && !options.allows_partial && self.latencies.is_empty() {
             return Ok(Some(RunEnd::Partial));
         }
-        let is_unordered =
-            due_rows.count() > MAX_SEQUENTIAL_ROWS && prediction.is_order_independent;
-        let concurrency =
-            options.concurrency.unwrap_or(if is_unordered { GUARD_KEY_COUNT } else { 1 });
+        let concurrency = options.concurrency.unwrap_or(match prediction.is_order_independent {
+            true => select_concurrency(&due, due_rows.count()),
+            false => 1,
+        });
         tracing::info!("paying the run {name}");
-        let unpaid_row_count = unpaid.iter().map(|payment| payment.rows.len() as u64).sum();
-        let header = Header::Opening {
-            name,
-            is_repeat: options.intent.is_repeat,
-            unpaid_row_count,
-            checkpoint,
-        };
+        let header = Header::Opening { name, is_repeat: options.intent.is_repeat, checkpoint };
         self.send_payments(&due, header, checked, concurrency, report_progress).await
     }
 
     async fn send_payments(
         &mut self,
-        mut due: &[usize],
+        mut due: &[DuePayment],
         opening: Header,
         checked: LedgerTime,
         concurrency: usize,
@@ -217,9 +234,6 @@ impl<L: Ledger> RunPayment<'_, L> {
     ) -> Result<Option<RunEnd>> {
         let guard_keys: [_; GUARD_KEY_COUNT] =
             std::array::from_fn(|index| KeyDigest::compute("run guard", &(index as u32)));
-        let is_run_request = |request: &KeyedRequest| {
-            Header::decode(request).is_some_and(|header| header.get_run().is_some())
-        };
         let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked));
         let (mut opening, mut free_guards) = (Some(opening), vec![&guard_keys[..]]);
         let mut end = Some(RunEnd::Finished);
@@ -234,11 +248,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                 let payments;
                 (payments, due) =
                     due.split_at(self.count_fitting_payments(due, header_calls.len()));
-                let calls = payments.iter().map(|&payment_index| {
-                    let payment = &self.file.payments[payment_index];
-                    payment
-                        .create_call(self.file.get_rows(payment), self.result.keys[payment_index])
-                });
+                let calls = payments.iter().flat_map(|due| self.create_calls(due));
                 let (calls, expiry) = (calls.chain(header_calls), DEFAULT_EXPIRY.min(timeout / 2));
                 sender.start_request(
                     (payments, guards),
@@ -247,10 +257,11 @@ impl<L: Ledger> RunPayment<'_, L> {
                     Instant::now() + timeout,
                 )?;
             }
-            let request_ends = sender.wait_for_ends(is_run_request).await;
+            let request_ends = sender.wait_for_ends(|request| self.is_conflict(request)).await;
             if request_ends.is_empty() {
                 return Ok(end);
             }
+            let mut is_outdated = sender.has_conflict && !due.is_empty();
             for ((payments, guards), request_end) in request_ends {
                 match request_end {
                     RequestEnd::Saved(calls, latency) => {
@@ -258,7 +269,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                         report_progress(calls.iter().map(|call| call.outcomes.len()).sum());
                         self.record_calls(payments, calls, latency);
                     }
-                    RequestEnd::Preempted => end = None,
+                    RequestEnd::Preempted => is_outdated = true,
                     RequestEnd::Expired => {
                         self.set_states(payments, RowState::Expired);
                         end = Some(RunEnd::Expired);
@@ -269,25 +280,41 @@ impl<L: Ledger> RunPayment<'_, L> {
                     }
                 }
             }
+            end.take_if(|end| is_outdated && matches!(end, RunEnd::Finished));
         }
     }
 
-    /// How many of `due` fit in one request beside the calls of its header.
-    fn count_fitting_payments(&self, due: &[usize], header_call_count: usize) -> usize {
+    /// Whether another command's `request` could change the plan.
+    fn is_conflict(&self, request: &KeyedRequest) -> bool {
+        Header::decode(request).is_some_and(|header| header.get_run().is_some())
+            || request.calls.iter().any(|call| self.reference_keys.contains(&call.key))
+    }
+
+    fn create_calls(&self, due: &DuePayment) -> impl Iterator<Item = Call> {
+        let (payment, key) =
+            (&self.file.payments[due.payment_index], self.result.keys[due.payment_index]);
+        let guards =
+            due.reference_keys.iter().map(|&key| Call { key: Some(key), ..Call::default() });
+        std::iter::once(payment.create_call(self.file.get_rows(payment), key)).chain(guards)
+    }
+
+    /// How many of `due` fit in one request beside the `call_count` calls of its header.
+    fn count_fitting_payments(&self, due: &[DuePayment], mut call_count: usize) -> usize {
         let mut row_count = 0;
-        let fitting =
-            due.iter().take(MAX_REQUEST_CALLS - header_call_count).take_while(|&&index| {
-                row_count += self.file.payments[index].rows.len();
-                row_count <= MAX_REQUEST_OPERATIONS
-            });
+        let fitting = due.iter().take_while(|due| {
+            row_count += self.file.payments[due.payment_index].rows.len();
+            call_count += due.count_calls();
+            row_count <= MAX_REQUEST_OPERATIONS && call_count <= MAX_REQUEST_CALLS
+        });
         fitting.count()
     }
 
-    fn record_calls(&mut self, payments: &[usize], calls: Vec<SavedCall>, latency: Duration) {
+    fn record_calls(&mut self, payments: &[DuePayment], calls: Vec<SavedCall>, latency: Duration) {
         self.deadline = Instant::now() + self.options.timeout;
         self.latencies.insert(calls[0].request_id, latency);
         self.result.height = calls[0].time.height;
-        for (&payment_index, call) in payments.iter().zip(calls) {
+        let calls = calls.into_iter().filter(|call| !call.outcomes.is_empty());
+        for (&DuePayment { payment_index, .. }, call) in payments.iter().zip(calls) {
             let states = &mut self.result.rows[self.file.payments[payment_index].rows.clone()];
             for ((state, outcome), index) in
                 states.iter_mut().zip(call.outcomes).zip(call.first_index..)
@@ -298,8 +325,8 @@ impl<L: Ledger> RunPayment<'_, L> {
         }
     }
 
-    fn set_states(&mut self, payments: &[usize], state: RowState) {
-        for &payment_index in payments {
+    fn set_states(&mut self, payments: &[DuePayment], state: RowState) {
+        for &DuePayment { payment_index, .. } in payments {
             self.result.rows[self.file.payments[payment_index].rows.clone()].fill(state);
         }
     }
@@ -311,6 +338,21 @@ impl<L: Ledger> RunPayment<'_, L> {
             None => Payer::Other,
         };
         RowState::Saved { outcome: record.outcome, time: record.time, index: record.index, payer }
+    }
+}
+
+impl DuePayment {
+    fn count_calls(&self) -> usize {
+        1 + self.reference_keys.len()
+    }
+}
+
+/// For `row_count` rows whose order cannot matter.
+fn select_concurrency(due: &[DuePayment], row_count: usize) -> usize {
+    let call_count: usize = due.iter().map(DuePayment::count_calls).sum();
+    match row_count.div_ceil(MAX_REQUEST_OPERATIONS).max(call_count.div_ceil(MAX_REQUEST_CALLS)) {
+        ..=MAX_SEQUENTIAL_REQUESTS => 1,
+        request_count => MAX_ROWS_IN_FLIGHT * request_count / row_count,
     }
 }
 

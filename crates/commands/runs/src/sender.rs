@@ -1,9 +1,10 @@
 //! Sends requests, and learns their results from the lane.
 //!
 //! Requests that share a key exclude each other unless the later one's `checked_height` covers the
-//! earlier one. The sender raises that height only over links without a conflicting request, so a
-//! request executes only while its plan is current, and signing it again is safe.
+//! earlier one. The sender raises a request's height only over links that share no key with it, so
+//! it executes only while its plan is current, and signing it again is safe.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -24,8 +25,10 @@ const SEND_MARGIN: Duration = Duration::from_millis(20);
 /// `T` identifies a request to the caller.
 pub(crate) struct Sender<'a, L, T> {
     ledger: &'a L,
-    /// The lane has no conflicting request through this height.
+    /// No request through this height excludes a pending one.
     checked: LedgerTime,
+    /// Another command's request has outdated the plan, so no further request may start.
+    pub has_conflict: bool,
     pending: Vec<PendingRequest<'a, T>>,
 }
 
@@ -55,7 +58,7 @@ struct PendingRequest<'a, T> {
 impl<'a, L: Ledger, T> Sender<'a, L, T> {
     /// The plan has seen the lane through `checked`.
     pub fn new(ledger: &'a L, checked: LedgerTime) -> Self {
-        Self { ledger, checked, pending: Vec::new() }
+        Self { ledger, checked, has_conflict: false, pending: Vec::new() }
     }
 
     /// The request is sent while [`Self::wait_for_ends`] runs.
@@ -82,7 +85,7 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
     }
 
     /// Returns the requests that have ended, and nothing only if none is pending. `is_conflict`
-    /// recognizes another command's request that excludes all pending ones.
+    /// recognizes another command's request that outdates the plan.
     pub async fn wait_for_ends(
         &mut self,
         is_conflict: impl Fn(&KeyedRequest) -> bool,
@@ -144,7 +147,6 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
                 "the validators have pruned the heights that may hold the result".to_owned()
             );
         }
-        let mut is_preempted = false;
         for link in page.links {
             let time = LedgerTime { height: link.height, timestamp_ms: link.timestamp_ms };
             for saved in link.entries {
@@ -160,14 +162,18 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
                             RequestEnd::Saved(calls.collect(), request.start.elapsed()),
                         ));
                     }
-                    None => is_preempted |= is_conflict(&saved),
+                    None if is_conflict(&saved) => {
+                        self.has_conflict = true;
+                        let keys: HashSet<_> =
+                            saved.calls.iter().map(|call| Some(call.key)).collect();
+                        let excluded = self.pending.extract_if(.., |request| {
+                            request.calls.iter().any(|call| keys.contains(&call.key))
+                        });
+                        ends.extend(excluded.map(|request| (request.tag, RequestEnd::Preempted)));
+                    }
+                    None => {}
                 }
             }
-        }
-        if is_preempted {
-            // `checked` stays below the conflict, so a later request is preempted too.
-            ends.extend(self.pending.drain(..).map(|request| (request.tag, RequestEnd::Preempted)));
-            return Ok(());
         }
         self.checked = page.end;
         let expired =

@@ -1,7 +1,5 @@
 //! Finds the earlier payments that unpaid rows resemble, and pairs them one to one.
 
-use std::cmp::Ordering;
-use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::rc::Rc;
@@ -13,8 +11,8 @@ use crate::error::Result;
 use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
 use crate::name::RunId;
 use crate::payment::Payment;
-use crate::record::{SavedTransfer, Source};
-use crate::{Index, PaymentFile, PaymentRow, RunName, RunSummary};
+use crate::record::{Namespace, SavedTransfer};
+use crate::{Index, PaymentFile, PaymentRow, RunSummary};
 
 /// A search reads this many more transfers than it has rows, since some have other amounts.
 const EXTRA_CANDIDATES: usize = 3;
@@ -31,14 +29,12 @@ pub(crate) struct Findings {
     pub latest_runs: Vec<RunId>,
 }
 
-/// What the user has declared to differ from earlier payments.
-#[derive(Clone, Copy)]
-pub(crate) enum Identity<'a> {
+/// What identifies the payments of a command.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Identity {
     None,
-    /// It differs from every other idempotency key.
     Key,
-    /// It differs from the other runs of its series.
-    Run(&'a RunName),
+    Run(RunId),
 }
 
 /// A search, which all rows with the same parameters share.
@@ -92,82 +88,32 @@ pub(crate) fn search_transfers(
 }
 
 /// Compares `payments` with the member's payments outside their run.
-///
-/// A search ends at the first transfer that is declared to differ. The older ones were compared with
-/// that transfer when it was paid, so the cost does not grow with the history of a recurring row.
 pub(crate) fn search_index(
     index: &Index,
     file: &PaymentFile,
     payments: &[&Payment],
     identity: Identity,
 ) -> Result<Findings> {
-    let mut series_orders = HashMap::new();
-    let mut compare_source = |source| -> Result<Option<Ordering>> {
-        Ok(match (identity, source) {
-            (Identity::Key, Source::Program) => Some(Ordering::Less),
-            (Identity::Run(run), Source::Run(id)) if id == run.id => Some(Ordering::Equal),
-            (Identity::Run(run), Source::Run(id)) => match series_orders.entry(id) {
-                Entry::Occupied(entry) => *entry.get(),
-                Entry::Vacant(entry) => {
-                    *entry.insert(index.read_run(id)?.summary.compare_in_series(run))
-                }
-            },
-            _ => None,
-        })
-    };
-    let samples = collect_samples(index)?;
+    let (samples, gap) = (collect_samples(index)?, index.read_progress()?.gap);
     let (mut candidates, mut pruned_runs) = (Candidates::default(), HashMap::new());
     let (mut next_stored, mut latest_runs) = (Some(Fingerprint(i64::MIN)), Vec::new());
     let queries = iterate_queries(file, payments).map(|(_, query)| query);
     for (row_count, query) in queries.sorted_unstable().dedup_with_count() {
-        // Returns whether a payment of `source` is a candidate, or `None` to end the search.
-        let mut classify_source = |source| -> Result<Option<bool>> {
-            Ok(match compare_source(source)? {
-                Some(Ordering::Equal) => Some(false),
-                Some(_) if query.fingerprint.kind() == FingerprintKind::Id => Some(true),
-                Some(Ordering::Less) => None,
-                Some(Ordering::Greater) => Some(false),
-                None => Some(true),
-            })
-        };
         if next_stored.is_some_and(|stored| stored < query.fingerprint) {
             next_stored = index.seek_fingerprint(query.fingerprint)?;
         }
-        // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
-        let ignores_reported_calls = !matches!(identity, Identity::Run(_))
-            && query.fingerprint.kind() == FingerprintKind::Amount;
-        let (mut found, mut end_ms) = (Vec::new(), 0);
-        if next_stored == Some(query.fingerprint) {
-            index.visit_transfers(query.fingerprint, |saved| {
-                let is_decided = saved.time.height <= query.after
-                    || (query.excludes_stable_ids && saved.has_stable_id())
-                    || (ignores_reported_calls && index.is_reported(&saved.request_id.0)?);
-                match classify_source(saved.source)? {
-                    Some(false) => {}
-                    Some(true) if !is_decided && found.len() < row_count + EXTRA_CANDIDATES => {
-                        found.push(Rc::new(saved));
-                    }
-                    _ => {
-                        end_ms = saved.time.timestamp_ms;
-                        return Ok(ControlFlow::Break(()));
-                    }
-                }
-                Ok(ControlFlow::Continue(()))
-            })?;
-        }
-        latest_runs.extend(found.first().and_then(|saved| saved.get_run()));
-        found.iter().rev().for_each(|saved| candidates.insert_transfer(query, saved));
-        let runs = samples.get(&query.fingerprint).into_iter().flatten();
-        for run in runs.take_while(|run| found.is_empty() && run.last_timestamp_ms > end_ms) {
-            match classify_source(Source::Run(run.name.id))? {
-                Some(false) => continue,
-                Some(true) => {
-                    latest_runs.push(run.name.id);
-                    pruned_runs.insert(query, run.clone());
-                }
-                None => {}
-            }
-            break;
+        if next_stored == Some(query.fingerprint)
+            && let found = list_candidates(index, query, identity, row_count + EXTRA_CANDIDATES)?
+            && let Some(newest) = found.last()
+        {
+            latest_runs.extend(newest.get_run());
+            found.iter().for_each(|saved| candidates.insert_transfer(query, saved));
+        } else if let Some(run) = samples.get(&query.fingerprint)
+            && !query.excludes_stable_ids
+            && query.after < gap.height
+        {
+            latest_runs.push(run.name.id);
+            pruned_runs.insert(query, run.clone());
         }
     }
     let mut findings = Findings { latest_runs, ..candidates.pair_payments(file, payments) };
@@ -181,6 +127,40 @@ pub(crate) fn search_index(
             .collect();
     }
     Ok(findings)
+}
+
+/// The newest results of `query`, up to `limit` of each namespace, in ledger order. The query's own
+/// namespace is not read, so the cost does not grow with the history of a recurring row.
+fn list_candidates(
+    index: &Index,
+    query: Query,
+    identity: Identity,
+    limit: usize,
+) -> Result<Vec<Rc<SavedTransfer>>> {
+    // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
+    let ignores_reported_calls = !matches!(identity, Identity::Run(_))
+        && query.fingerprint.kind() == FingerprintKind::Amount;
+    let namespaces = [
+        Some(Namespace::Anonymous),
+        (!query.excludes_stable_ids).then_some(Namespace::StableId),
+        (identity != Identity::Key).then_some(Namespace::IdempotencyKey),
+    ];
+    let mut found = Vec::new();
+    for namespace in namespaces.into_iter().flatten() {
+        let max_count = found.len() + limit;
+        index.visit_transfers(query.fingerprint, namespace, |saved| {
+            if saved.time.height <= query.after || found.len() == max_count {
+                return Ok(ControlFlow::Break(()));
+            }
+            let is_own_row = saved.get_run().map(Identity::Run) == Some(identity);
+            if !(is_own_row || ignores_reported_calls && index.is_reported(&saved.request_id.0)?) {
+                found.push(Rc::new(saved));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+    }
+    found.sort_by_key(|saved| saved.get_position());
+    Ok(found)
 }
 
 impl Candidates {
@@ -254,14 +234,12 @@ impl Candidates {
     }
 }
 
-/// The pruned runs that have each fingerprint among their samples, newest first.
-fn collect_samples(index: &Index) -> Result<HashMap<Fingerprint, Vec<Rc<RunSummary>>>> {
-    let mut samples = HashMap::<_, Vec<_>>::new();
+/// The newest pruned run that has each fingerprint among its samples.
+fn collect_samples(index: &Index) -> Result<HashMap<Fingerprint, Rc<RunSummary>>> {
+    let mut samples = HashMap::new();
     let runs = index.list_pruned_runs()?.into_iter().sorted_by_key(|run| run.last_timestamp_ms);
-    for run in runs.rev().map(Rc::new) {
-        for &fingerprint in run.samples.iter().flatten() {
-            samples.entry(fingerprint).or_default().push(run.clone());
-        }
+    for run in runs.map(Rc::new) {
+        samples.extend(run.samples.iter().flatten().map(|&sample| (sample, run.clone())));
     }
     Ok(samples)
 }

@@ -29,7 +29,7 @@ impl Arguments {
         let signer = session.load_signer(self.member)?;
         let PaymentContext { ledger, index, .. } =
             PaymentContext::open(&session, &signer, self.timeout)?;
-        let height = index.synchronize_runs(&ledger).await?.height;
+        let height = index.synchronize_payments(&ledger).await?.height;
         let runs: Value = index.list_runs()?.iter().map(describe_run).collect();
         let gap_end = index.find_uncovered_gap()?.map(|gap| format_time(gap.timestamp_ms));
         if let Some(time) = &gap_end {

@@ -96,16 +96,23 @@ fn settlement_run_stops_first_and_its_corrections_pay_only_the_unpaid_rows() {
     write_rows("jan.csv", "2,1,4000,\n0,1,3,4711\n0,1,20,=cmd()\n0,1,100,RE-2027-0001\n");
     let rerun = submit_file(&workspace, 0, "jan.csv --key jan");
     assert_eq!((&rerun["paid_now"], &rerun["saved_earlier"]), (&json!(0), &json!(4)));
-    for flags in ["", " --key Jan", " --key other"] {
+    for flags in ["", " --key Jan", " --key feb"] {
         workspace.expect_error(
             2,
             &format!("{submit}{flags}"),
             "the run jan paid 4 rows with a total of 4123",
         );
     }
+    for (rows, expected) in [
+        ("0,1,101,RE-2027-0001,\n", "line 2 (amount 101) resembles 100"),
+        ("0,1,1,A,true\n0,1,100,RE-2027-0001,\n", "line 3 (amount 100) resembles 100"),
+    ] {
+        workspace.write_file("changed.csv", format!("from,to,amount,reference,linked\n{rows}"));
+        workspace.expect_error(2, &format!("{SUBMIT} changed.csv"), expected);
+    }
     assert_eq!(get_balance(&workspace), 4123);
 
-    for (flags, expected) in [("--key feb", 4), ("--key feb", 0), ("--repeat", 4)] {
+    for (flags, expected) in [("--key feb --repeat", 4), ("--key feb", 0), ("--repeat", 4)] {
         assert_eq!(submit_file(&workspace, 0, &format!("jan.csv {flags}"))["paid_now"], expected);
     }
     workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 9 --reference INV-9");
@@ -185,8 +192,11 @@ fn rerun_of_an_interrupted_transfer_on_another_host_pays_once_and_a_later_one_pa
     // The ledger orders one of the two requests.
     if second.wait_for_exit() != Some(0) {
         assert!(second.read_log().contains("an equal command was applied"));
-        let flags = workspace.expect_advice(transfer, "retry");
-        assert_eq!(workspace.expect_json(0, &format!("{transfer} {flags}"))["saved_earlier"], true);
+        assert!(second.read_log().contains("retry of it, give: --skip-paid"));
+        assert_eq!(
+            workspace.expect_json(0, &format!("{transfer} --skip-paid"))["saved_earlier"],
+            true
+        );
     }
     assert_eq!(get_balance(&workspace), 7);
     for mut process in [(); 3].map(|()| workspace.start_command(transfer)) {
@@ -202,4 +212,10 @@ fn rerun_of_an_interrupted_transfer_on_another_host_pays_once_and_a_later_one_pa
     workspace.expect_json(0, &format!("{transfer} {flags}"));
     workspace.expect_json(0, transfer);
     assert_eq!(get_balance(&workspace), 7 * 7);
+
+    // A script that probes a devnet is refused only once.
+    wipe_index(&workspace);
+    workspace.expect_error(2, transfer, "the next equal command pays");
+    workspace.expect_json(0, transfer);
+    assert_eq!(get_balance(&workspace), 8 * 7);
 }

@@ -18,7 +18,7 @@ use silverbrook_types::{Height, KeyDigest, encode};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::name::RunId;
-use crate::record::{SavedTransfer, compute_position};
+use crate::record::{Namespace, SavedTransfer, compute_position};
 use crate::{LedgerTime, SavedCall};
 
 /// Each column named `value` is in Borsh.
@@ -30,7 +30,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS transfers (position INTEGER PRIMARY KEY, run BLOB, value BLOB);
     CREATE INDEX IF NOT EXISTS transfers_by_run ON transfers (run) WHERE run IS NOT NULL;
     CREATE TABLE IF NOT EXISTS fingerprints (
-        fingerprint INTEGER, position INTEGER, PRIMARY KEY (fingerprint, position)) WITHOUT ROWID;
+        fingerprint INTEGER, namespace INTEGER, position INTEGER,
+        PRIMARY KEY (fingerprint, namespace, position)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS runs (
         id BLOB PRIMARY KEY, recorded_height INTEGER, is_pruned INTEGER, value BLOB);
     CREATE INDEX IF NOT EXISTS runs_by_recorded_height ON runs (recorded_height);
@@ -51,6 +52,8 @@ pub(crate) struct Progress {
     feed_height: Height,
     /// The last link of the lane that was pruned before it was read.
     pub gap: LedgerTime,
+    /// The same for the feed.
+    feed_gap: LedgerTime,
     /// The highest `covered_height` of a checkpoint.
     covered_height: Height,
 }
@@ -114,6 +117,13 @@ impl Index {
         Ok(self.read_value("SELECT value FROM progress", [])?.unwrap_or_default())
     }
 
+    /// The end of the history that was pruned before it was read. Any row may repeat a payment in it.
+    pub(crate) fn find_gap(&self) -> Result<Option<LedgerTime>> {
+        let Progress { gap, feed_gap, .. } = self.read_progress()?;
+        let last = std::cmp::max_by_key(gap, feed_gap, |gap| gap.height);
+        Ok((last.height > Height(0)).then_some(last))
+    }
+
     /// The paid and rejected rows of `run` above the height `after`, in ledger order.
     pub(crate) fn list_rows(&self, run: RunId, after: Height) -> Result<Vec<SavedTransfer>> {
         let query = "SELECT value FROM transfers WHERE run = ? AND position >= ? ORDER BY position";
@@ -128,15 +138,16 @@ impl Index {
         Ok(found.map(Fingerprint))
     }
 
-    /// Visits the paid transfers with `fingerprint`, newest first.
+    /// Visits the paid transfers of `namespace` with `fingerprint`, newest first.
     pub(crate) fn visit_transfers(
         &self,
         fingerprint: Fingerprint,
+        namespace: Namespace,
         visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let query = "SELECT value FROM fingerprints CROSS JOIN transfers USING (position)
-                     WHERE fingerprint = ? ORDER BY fingerprints.position DESC";
-        self.visit_values(query, [fingerprint.0], visit)
+                     WHERE fingerprint = ? AND namespace = ? ORDER BY fingerprints.position DESC";
+        self.visit_values(query, (fingerprint.0, namespace as u8), visit)
     }
 
     /// Gives all reads of `read` one state of the index.

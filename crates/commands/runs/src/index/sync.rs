@@ -13,7 +13,7 @@ use super::{Index, Progress};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::name::RunId;
-use crate::record::{Header, SavedTransfer, Source, compute_position};
+use crate::record::{Header, Namespace, SavedTransfer, Source, compute_position};
 use crate::{Ledger, LedgerTime, RunError, SavedCall};
 
 /// One transaction adds about this many transfers, which take 100 MB until then.
@@ -32,12 +32,18 @@ struct Update<'a> {
     index: &'a Index,
     progress: Progress,
     /// With their positions. They are inserted in order, which visits each page once.
-    fingerprints: Vec<(Fingerprint, i64)>,
+    fingerprints: Vec<(Fingerprint, Namespace, i64)>,
 }
 
 impl Index {
+    /// Reads all of the member's payments, and returns the height through which the index has them.
+    pub async fn synchronize_payments(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
+        let end = self.synchronize_runs(ledger).await?;
+        self.synchronize_feed(ledger, end.height).await.map(|()| end)
+    }
+
     /// Reads the runs and keyless calls, and returns the height through which the index has them.
-    pub async fn synchronize_runs(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
+    pub(crate) async fn synchronize_runs(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
         loop {
             let start = self.read_progress()?.lane_height;
             let (mut requests, mut gap, mut after) = (Vec::new(), None, start);
@@ -64,9 +70,10 @@ impl Index {
     /// Reads the member's other payments through `end`, which [`Self::synchronize_runs`] returned.
     pub(crate) async fn synchronize_feed(&self, ledger: &impl Ledger, end: Height) -> Result<()> {
         let (mut after, mut transfers) = (self.read_progress()?.feed_height, Vec::new());
+        let mut gap = None;
         while after < end {
             let page = ledger.read_feed(after, None).await?;
-            after = page.end.height.min(end);
+            (gap, after) = (page.gap.or(gap), page.end.height.min(end));
             for link in page.links.into_iter().filter(|link| link.height <= end) {
                 let (time, has_lanes) =
                     (get_link_time(&link), link.height >= page.first_lane_height);
@@ -78,7 +85,7 @@ impl Index {
                 transfers.extend(outgoing.map(|entry| convert_entry(time, entry, source)));
             }
             if after == end || transfers.len() >= MAX_BUFFERED_TRANSFERS {
-                self.apply_update(|update| update.append_feed(&mut transfers, after))?;
+                self.apply_update(|update| update.append_feed(&mut transfers, gap, after))?;
                 transfers.clear();
             }
         }
@@ -125,9 +132,9 @@ impl Index {
             update.fingerprints.sort_unstable();
             let mut statement = self
                 .connection
-                .prepare_cached("INSERT OR IGNORE INTO fingerprints VALUES (?, ?)")?;
-            for (fingerprint, position) in update.fingerprints {
-                statement.execute((fingerprint.0, position))?;
+                .prepare_cached("INSERT OR IGNORE INTO fingerprints VALUES (?, ?, ?)")?;
+            for (fingerprint, namespace, position) in update.fingerprints {
+                statement.execute((fingerprint.0, namespace as u8, position))?;
             }
             self.execute_statement(
                 "REPLACE INTO progress VALUES (0, ?)",
@@ -156,11 +163,9 @@ impl Update<'_> {
         let LaneRequest { time, header, request, rows } = request;
         if let Some(id) = header.get_run() {
             let mut run = self.index.read_run(id)?;
-            if let Header::Opening { name, is_repeat, unpaid_row_count, .. } = &header {
+            if let Header::Opening { name, is_repeat, .. } = &header {
                 run.summary.name.text = name.text.clone().or(run.summary.name.text);
                 run.summary.is_repeat |= is_repeat;
-                run.summary.intended_row_count =
-                    run.summary.intended_row_count.max(run.summary.row_count + unpaid_row_count);
             }
             for saved in &rows {
                 run.summary.add_transfer(saved, &self.insert_transfer(saved)?);
@@ -186,8 +191,15 @@ impl Update<'_> {
     }
 
     /// Skips the requests that the index has, which include those of runs.
-    fn append_feed(&mut self, transfers: &mut [SavedTransfer], end: Height) -> Result<()> {
-        self.progress.feed_height = self.progress.feed_height.max(end);
+    fn append_feed(
+        &mut self,
+        transfers: &mut [SavedTransfer],
+        gap: Option<LedgerTime>,
+        end: Height,
+    ) -> Result<()> {
+        let Progress { feed_height, feed_gap, .. } = &mut self.progress;
+        *feed_gap = gap.filter(|gap| gap.height > *feed_height).unwrap_or(*feed_gap);
+        *feed_height = end.max(*feed_height);
         for request in transfers.chunk_by_mut(|left, right| left.request_id == right.request_id) {
             let position = [request[0].get_position()];
             if self.index.has_row("SELECT 1 FROM transfers WHERE position = ?", position)? {
@@ -209,7 +221,9 @@ impl Update<'_> {
             let columns = (position, run, encode(saved));
             self.index.execute_statement("REPLACE INTO transfers VALUES (?, ?, ?)", columns)?;
         }
-        self.fingerprints.extend(fingerprints.iter().map(|&fingerprint| (fingerprint, position)));
+        let namespace = saved.get_namespace();
+        self.fingerprints
+            .extend(fingerprints.iter().map(|&fingerprint| (fingerprint, namespace, position)));
         Ok(fingerprints)
     }
 }

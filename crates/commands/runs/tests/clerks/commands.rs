@@ -129,16 +129,19 @@ impl Office {
         &mut self,
         job_index: usize,
         call: &Call,
-        skips_paid: bool,
+        intent: Intent,
         kill_after: Duration,
     ) -> Check<Exit> {
         let (command_index, host_index) =
             (self.add_command(Some(job_index), None), self.draw_host());
-        self.log
-            .push(format!("job {job_index}, host {host_index}: transfer {skips_paid}: {call:?}"));
+        self.log.push(format!("job {job_index}, host {host_index}: transfer {intent:?}: {call:?}"));
         let (ledger, index) = (self.ledger.connect_command(command_index), &self.hosts[host_index]);
-        let options =
-            CallOptions { skips_paid, expiry: TIMEOUT / 2, deadline: Instant::now() + TIMEOUT };
+        let options = CallOptions {
+            intent,
+            refuses_once: false,
+            expiry: TIMEOUT / 2,
+            deadline: Instant::now() + TIMEOUT,
+        };
         let payment = timeout(kill_after, pay_call(&ledger, index, call, options, drop));
         let exit = match ledger.run_beside(payment).await {
             Ok(Ok(end)) => {

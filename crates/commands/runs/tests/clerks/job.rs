@@ -30,9 +30,6 @@ pub struct Job {
     pub run: Option<String>,
     /// Whether another run paid an earlier one.
     pub has_other_runs: bool,
-    /// Its files may have another name for the column `reference`. No gateway pays such a job's
-    /// rows, because only a reference relates a gateway's payment to a row.
-    pub may_lose_references: bool,
     pub rejected_files: Vec<RejectedFile>,
 }
 
@@ -94,7 +91,7 @@ impl Job {
             row.id =
                 if id_prefix.is_empty() { String::new() } else { format!("{id_prefix}{serial}") };
         }
-        Self { rows, may_lose_references: rng.random(), ..Self::default() }
+        Self { rows, ..Self::default() }
     }
 
     pub fn has_recurring_rows(&self) -> bool {
@@ -146,11 +143,7 @@ impl Job {
                 .map(|text| if is_resaved { resave_cell(text) } else { text.clone() });
             format!("{from},{to},{},{reference},{},{id}\n", row.credit.1, row.is_linked)
         });
-        let reference_column = if renames_column && self.may_lose_references {
-            "Verwendungszweck"
-        } else {
-            "reference"
-        };
+        let reference_column = if renames_column { "Verwendungszweck" } else { "reference" };
         let text = format!("from,to,amount,{reference_column},linked,id\n{}", lines.format(""));
         if has_semicolons { text.replace(',', ";") } else { text }
     }

@@ -119,9 +119,9 @@ impl MockLedger {
         state.pruned_height = state.pruned_height.max(Height(count as u64).previous());
     }
 
-    pub fn has_pruned_lane(&self) -> bool {
+    pub fn has_pruned_transfers(&self) -> bool {
         let state = self.state.borrow();
-        state.lane.first().is_some_and(|link| link.height <= state.pruned_height)
+        state.feed.first().is_some_and(|link| link.height <= state.pruned_height)
     }
 
     pub fn get_balance(&self, account: u32) -> u64 {
@@ -153,8 +153,7 @@ impl Ledger for MockLedger {
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError> {
         sleep(wait.min(BATCH_INTERVAL)).await;
-        let mut page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
-        page.gap.take_if(|_| self.state.borrow().bug == Some(PlantedBug::IgnoresPruning));
+        let page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
         self.delay_response().await;
         Ok(page)
     }
@@ -303,7 +302,8 @@ impl LedgerState {
             end: get_time(
                 kept.get(link_count).map_or(self.get_height(), |next| next.height.previous()),
             ),
-            gap: pruned.last().map(|link| get_time(link.height)),
+            gap: (pruned.last().filter(|_| self.bug != Some(PlantedBug::IgnoresPruning)))
+                .map(|link| get_time(link.height)),
             is_caught_up: kept.len() <= link_count,
             first_lane_height: Height(1),
         }

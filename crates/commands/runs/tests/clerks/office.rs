@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use silverbrook_runs::{Doubt, Index, Meaning, NEW_NAME, check_keyed_call};
+use silverbrook_runs::{Doubt, Index, Intent, Meaning, NEW_NAME, check_keyed_call};
 use silverbrook_types::{AccountId, Amount, Call, Transfer};
 
 use crate::commands::{CommandRecord, Exit};
@@ -19,6 +19,8 @@ use crate::{Check, PlantedBug, ensure};
 pub const HOST_COUNT: usize = 3;
 /// A clerk who follows the advice is refused at most this often in a row.
 const MAX_REFUSALS: usize = 4;
+/// The mock ledger rarely delays every signature of a request past its expiry.
+const MAX_EXPIRIES: usize = 1;
 const PRUNING_FLAG: &str = "--ignore-pruned-keys";
 
 pub struct Office {
@@ -99,11 +101,11 @@ impl Office {
         let exits = self.submit_carelessly(job_index, &vec![flags.clone(); clerk_count]).await?;
         match &exits[..] {
             [Exit::Refusal(doubt)] => ensure!(
-                !is_novel || (needs_pruned_history(doubt) && self.ledger.has_pruned_lane()),
+                !is_novel || (needs_pruned_history(doubt) && self.ledger.has_pruned_transfers()),
                 "needless refusal: job {job_index}"
             ),
             [Exit::Killed] => _ = self.submit_carelessly(job_index, &[flags]).await?,
-            [Exit::Success] if self.ledger.has_pruned_lane() => {
+            [Exit::Success] if self.ledger.has_pruned_transfers() => {
                 self.count_event("new run after pruning")
             }
             _ => {}
@@ -111,12 +113,13 @@ impl Office {
         Ok(())
     }
 
-    /// Submits a job that may be paid, under its name, a misspelled one or none.
+    /// Submits a job that may be paid, under its name, a misspelled or renumbered one, or none.
     async fn retry_job(&mut self, job_index: usize) -> Check<()> {
         let clerk_count = if self.rng.random_bool(0.3) { 2 } else { 1 };
-        let draw_flags = |_| match (self.rng.random_range(0..4), self.jobs[job_index].run.clone()) {
+        let draw_flags = |_| match (self.rng.random_range(0..5), self.jobs[job_index].run.clone()) {
             (0 | 1, Some(name)) => format!("--key={name}"),
             (2, Some(name)) => format!("--key={}", name.to_uppercase()),
+            (3, Some(name)) => format!("--key={name}999"),
             (2, None) => format!("--key={}", self.draw_name()),
             _ => String::new(),
         };
@@ -160,6 +163,7 @@ impl Office {
         let name = self.jobs[job_index].run.as_ref().filter(|_| self.rng.random());
         let mut flags = name.map(|name| format!("--key={name}")).unwrap_or_default();
         let (file_seed, host_index, mut refusal_count) = (self.rng.random(), self.draw_host(), 0);
+        let mut expiry_count = 0;
         while !self.jobs[job_index].rows.is_empty() {
             let text = self.jobs[job_index].format_file(&mut StdRng::seed_from_u64(file_seed), 0.3);
             let paid_before = sum_credits(&self.jobs[job_index].paid).1;
@@ -180,7 +184,10 @@ impl Office {
                         format!("{} {kept_flag}", self.follow_advice(job_index, &flags, doubt)?);
                     refusal_count += 1;
                 }
-                [Exit::Predicted(_), Exit::Expired(name)] => flags += &format!(" --key={name}"),
+                [Exit::Predicted(_), Exit::Expired(name)] if expiry_count < MAX_EXPIRIES => {
+                    flags += &format!(" --key={name}");
+                    expiry_count += 1;
+                }
                 _ => return Err(format!("no progress: job {job_index}")),
             }
         }
@@ -203,11 +210,13 @@ impl Office {
             Meaning::PaidRows { due_count, due_amount } => {
                 is_own_run && (*due_count, *due_amount) == job.sum_unpaid_rows()
             }
-            Meaning::UnprunedRows => job.paid.is_empty(),
             Meaning::NewRows => is_own_run && !has_outside_payment,
-            Meaning::NewRun => job.paid.is_empty() && !has_outside_payment,
+            Meaning::NewRun | Meaning::UnprunedRows => job.paid.is_empty() && !has_outside_payment,
             Meaning::MixedRows | Meaning::PrunedRemainder => true,
-            Meaning::StaleRejectedRows | Meaning::PaidCall | Meaning::NewCall => false,
+            Meaning::StaleRejectedRows
+            | Meaning::PaidCall
+            | Meaning::NewCall
+            | Meaning::UnprunedCall => false,
         };
         let choice = doubt.choices.iter().find(|choice| is_true(&choice.meaning));
         let choice = choice.ok_or(format!("no advice: job {job_index}"))?;
@@ -272,7 +281,7 @@ impl Office {
         let urgent = Row { from: 0, ..row.clone() };
         (row.is_paid_outside, row.has_typo) = (true, false);
         self.count_event("urgent row");
-        if self.jobs[job_index].may_lose_references {
+        if self.rng.random() {
             return self.pay_transfer(urgent).await;
         }
         self.pay_through_gateway(None, &urgent);
@@ -281,27 +290,34 @@ impl Office {
 
     /// Repeats `transfer`, on any host and under its advice, until the exit code is 0.
     async fn pay_transfer(&mut self, row: Row) -> Check<()> {
-        let (call, job_index, mut skips_paid) = (create_call(&row), self.jobs.len(), false);
+        let (call, job_index, mut intent) = (create_call(&row), self.jobs.len(), Intent::default());
         self.jobs.push(Job { rows: vec![row.clone()], ..Job::default() });
         loop {
             let kill_after = self.draw_kill_delay();
-            let doubt = match self.run_transfer(job_index, &call, skips_paid, kill_after).await? {
-                Exit::Success => return Ok(()),
-                Exit::Refusal(doubt) => doubt,
-                _ => continue,
-            };
+            let doubt =
+                match self.run_transfer(job_index, &call, intent.clone(), kill_after).await? {
+                    Exit::Success => return Ok(()),
+                    Exit::Refusal(doubt) => doubt,
+                    _ => continue,
+                };
             self.drain_mempool().await?;
             let is_paid = !self.jobs[job_index].paid.is_empty();
+            if needs_pruned_history(&doubt) {
+                ensure!(intent.earliest_payment_ms == 0, "no advice: job {job_index}");
+                intent.earliest_payment_ms = u64::MAX;
+                continue;
+            }
             let meaning = if is_paid { Meaning::PaidCall } else { Meaning::NewCall };
             let has_advice = doubt.choices.iter().any(|choice| choice.meaning == meaning);
-            ensure!(has_advice && !skips_paid, "no advice: job {job_index}");
+            ensure!(has_advice && !intent.skips_paid, "no advice: job {job_index}");
             self.count_event(&format!("advice {meaning:?}"));
             if !is_paid {
-                check_keyed_call(&self.ledger, &self.hosts[0], &call, true, false).await.unwrap();
+                intent.is_repeat = true;
+                check_keyed_call(&self.ledger, &self.hosts[0], &call, &intent).await.unwrap();
                 self.pay_through_gateway(Some(job_index), &row);
                 return Ok(());
             }
-            skips_paid = true;
+            intent.skips_paid = true;
         }
     }
 
@@ -309,9 +325,6 @@ impl Office {
         self.drain_mempool().await?;
         self.log.push("a month passes".to_owned());
         tokio::time::sleep(30 * DAY).await;
-        // Only runs outlast pruning, so a month's close takes other payments out of the files.
-        let is_mixed = |job: &&mut Job| job.rows.iter().any(|row| row.is_paid_outside);
-        self.jobs.iter_mut().filter(is_mixed).for_each(Job::remove_rows_paid_outside);
         self.ledger.prune_history(if self.rng.random_bool(0.05) { DAY } else { 35 * DAY });
         Ok(())
     }
@@ -355,7 +368,7 @@ pub fn create_index() -> Index {
     Index::open(Path::new(":memory:"), Duration::ZERO).unwrap()
 }
 
-fn create_call(row: &Row) -> Call {
+pub fn create_call(row: &Row) -> Call {
     let (from, to, amount) = (AccountId(row.from), AccountId(row.credit.0), Amount(row.credit.1));
     let mut call = Call::default();
     let reference = row.reference.parse().unwrap_or_default();

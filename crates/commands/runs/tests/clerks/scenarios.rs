@@ -1,12 +1,14 @@
 //! Which commands need no flag, and what a refusal says.
 
-use silverbrook_runs::{Index, Intent, Payer, PaymentFile, RunOptions, finish_run, pay_run};
+use silverbrook_runs::*;
+use tokio::time::Instant;
 
+use crate::job::Row;
 use crate::ledger::{DAY, MockLedger};
-use crate::office::create_index;
+use crate::office::{create_call, create_index};
 
-/// Submits `rows` of `from,to,amount,reference,id` under the run `name`, if that is not empty.
-/// Returns the number of rows that it paid.
+/// Submits `rows` of `from,to,amount,reference,id` under the run `name`, if that is not empty. It
+/// may end in ` --repeat`. Returns the number of rows that it paid.
 async fn submit_rows(
     ledger: &MockLedger,
     index: &Index,
@@ -14,8 +16,10 @@ async fn submit_rows(
     rows: &str,
 ) -> Result<usize, String> {
     let file = PaymentFile::parse(format!("from,to,amount,reference,id\n{rows}").as_bytes(), None)?;
+    let (name, is_repeat) =
+        name.strip_suffix(" --repeat").map_or((name, false), |name| (name, true));
     let options = RunOptions {
-        intent: Intent { name: name.parse().ok(), ..Intent::default() },
+        intent: Intent { name: name.parse().ok(), is_repeat, ..Intent::default() },
         nonce: rand::random(),
         is_dry_run: false,
         allows_partial: true,
@@ -38,7 +42,16 @@ async fn second_file_is_paid_or_refused_with_the_cause() {
         ("", "0,3,5,543058439932118923,", "", "0,3,5,543058439932119000,", Err("1 of 1 rows")),
         ("", "0,3,5,,", "", "0,3,6,,", Ok(1)),
         ("", "0,3,5,rent,T-1", "", "0,3,5,rent,T-2", Ok(1)),
-        ("rent-2027-02", "0,3,5,rent,", "rent-2027-03", "0,3,5,rent,", Ok(1)),
+        (
+            "rent-2027-02",
+            "0,3,5,rent,",
+            "rent-2027-03",
+            "0,3,5,rent,",
+            Err("--key=rent-2027-03 --repeat"),
+        ),
+        ("rent-2027-02", "0,3,5,rent,", "rent-2027-03 --repeat", "0,3,5,rent,", Ok(1)),
+        ("feb", "0,3,5,rent 2027-02,", "mar", "0,3,5,rent 2027-03,", Ok(1)),
+        ("run-1", "0,3,5,INV-1,", "run-2", "0,3,5,INV-1,", Err("give: --key=run-1")),
         ("feb", "0,3,5,0004711,", "feb", "0,4,1,,\n0,3,5,4711,", Ok(1)),
         (
             "feb",
@@ -53,6 +66,8 @@ async fn second_file_is_paid_or_refused_with_the_cause() {
         ("", "0,3,5,12E3,", "", "0,3,5,12000,", Err("pay the other 0 with a total of 0")),
         ("pay-1", "0,3,5,A,T-1", "pay-2", "0,4,6,B,T-1", Err("by the run pay-1")),
         ("try-1", "0,3,5,A,\n0,99,5,B,", "try-2", "0,3,5,A,\n0,4,5,B,", Err("--key=try-1")),
+        ("feb", "0,3,5,INV-1,", "feb", "0,3,5,INV-2,", Err("line 2 (amount 5) resembles 5")),
+        ("", "0,3,5,Oktober 2027,", "", "0,3,5,Okt 27,", Err("1 of 1 rows")),
         ("feb", "0,3,5,A,", "feb", "0,4,5,B,", Err("1 of them are changed or missing")),
     ] {
         let ledger = MockLedger::new(0, None);
@@ -65,10 +80,48 @@ async fn second_file_is_paid_or_refused_with_the_cause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn row_with_another_id_hides_no_older_payment() {
+    let (ledger, index) = (MockLedger::new(0, None), create_index());
+    assert_eq!(submit_rows(&ledger, &index, "urgent", "0,3,5,PPA-7,").await, Ok(1));
+    assert_eq!(submit_rows(&ledger, &index, "a --repeat", "0,3,5,PPA-7,part-1").await, Ok(1));
+    let refusal = submit_rows(&ledger, &index, "b", "0,3,5,PPA-7,part-2").await.unwrap_err();
+    assert!(refusal.contains("by the run urgent"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_file_and_transfer_pay_an_invoice_once() {
+    let call =
+        create_call(&Row { credit: (3, 5), reference: "INV-9".to_owned(), ..Row::default() });
+    let mut transfer_count = 0;
+    for seed in 0..40 {
+        let ledger = MockLedger::new(seed, None);
+        let (file_host, transfer_host) = (create_index(), create_index());
+        // The invoice is in the only request, in a later one, or in one of several in flight.
+        let other_count = [0, 0, 0, 600, 4_200][seed as usize % 5];
+        let others: String = (0..other_count).map(|index| format!("0,4,1,R-{index},\n")).collect();
+        let (rows, deadline) = (others + "1,3,5,inv 9,", Instant::now() + DAY);
+        let options = CallOptions {
+            intent: Intent::default(),
+            refuses_once: false,
+            expiry: DAY / 2880,
+            deadline,
+        };
+        let transfer = ledger.run_beside(pay_call(&ledger, &transfer_host, &call, options, drop));
+        let (run, transfer) = tokio::join!(submit_rows(&ledger, &file_host, "", &rows), transfer);
+        ledger.drain_mempool().await;
+        assert_eq!(ledger.get_balance(3), 5, "seed {seed}");
+        let paid_count = run.unwrap_or(0) + usize::from(transfer.is_ok());
+        assert_eq!(paid_count as u64, ledger.get_balance(4) + 1, "seed {seed}");
+        transfer_count += usize::from(transfer.is_ok());
+    }
+    assert!((5..=35).contains(&transfer_count), "{transfer_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_host_knows_every_run_of_three_pruned_years() {
     const RUN_COUNT: usize = 3 * 365;
     let (ledger, index) = (MockLedger::new(0, None), create_index());
-    let format_rows = |day| format!("0,3,5,fee,\n0,4,7,INV-{day},");
+    let format_rows = |day| format!("0,3,5,fee,fee-{day}\n0,4,7,INV-{day},");
     for day in 0..RUN_COUNT {
         assert_eq!(
             submit_rows(&ledger, &index, &format!("day-{day}"), &format_rows(day)).await,
@@ -80,7 +133,9 @@ async fn new_host_knows_every_run_of_three_pruned_years() {
     let index = create_index();
     let refusal = submit_rows(&ledger, &index, "", "0,4,7,INV-3,").await.unwrap_err();
     assert!(refusal.contains("the run day-3 paid 2 rows with a total of 12"), "{refusal}");
-    assert_eq!(submit_rows(&ledger, &index, "day-9999", &format_rows(9999)).await, Ok(2));
+    let refusal = submit_rows(&ledger, &index, "day-9999", &format_rows(9999)).await.unwrap_err();
+    assert!(refusal.contains("--key=day-9999 --ignore-pruned-keys"), "{refusal}");
+    assert_eq!(submit_rows(&ledger, &index, "day-9999 --repeat", &format_rows(9999)).await, Ok(2));
     let totals: Vec<_> = index.list_runs().unwrap().iter().map(|run| run.amount).collect();
     assert_eq!(totals, [12; RUN_COUNT + 1]);
 }

@@ -57,8 +57,8 @@ pub struct Arguments {
     /// A journal that release 1 wrote for these rows [default: CSV.journal]
     #[arg(long, value_name = "DIR")]
     journal: Option<PathBuf>,
-    /// Requests of up to 1,024 rows in flight, at most 32. Above 1, rows may execute out of file order
-    /// [default: 32 for a large file whose debits are all covered by the current balances, else 1]
+    /// Requests of up to 1,024 rows in flight, at most 64. Above 1, rows may execute out of file order
+    /// [default: 32 to 64 for a large file whose debits are all covered by the current balances, else 1]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     concurrency: Option<u16>,
     /// With --cluster, the member that signs [default: the owner of the first row's `from`]
@@ -67,10 +67,10 @@ pub struct Arguments {
     /// Stop if one request has no final status after this long
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
-    /// Assert that no row was paid by a run that was pruned before this host read it
+    /// Assert that no row was paid in history that was pruned before this host read it
     #[arg(long)]
     ignore_pruned_keys: bool,
-    /// Assert the same only for the runs that are older than this
+    /// Assert the same only for the history that is older than this
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u16).range(1..))]
     key_retention_days: Option<u16>,
 }

@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 use silverbrook_api::Cursor;
 use silverbrook_client::{DEFAULT_EXPIRY, ProofFile, RequestSigner};
 use silverbrook_runs::{
-    CallEnd, CallOptions, Doubt, Ledger, RunError, SavedCall, check_keyed_call, compute_call_key,
-    explain_rejection, finish_call, pay_call,
+    CallEnd, CallOptions, Doubt, Intent, Ledger, RunError, SavedCall, check_keyed_call,
+    compute_call_key, explain_rejection, finish_call, pay_call,
 };
 use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{
@@ -78,11 +78,14 @@ pub struct SubmissionArguments {
     timeout: Duration,
     #[command(flatten)]
     retention: RetentionArguments,
+    #[arg(skip)]
+    refuses_once: bool,
 }
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { ledger, from, to, amount, reference, link, submission } = self;
+        let Self { ledger, from, to, amount, reference, link, mut submission } = self;
+        submission.refuses_once = ledger.cluster.is_some();
         let session = ledger.open_session()?;
         let signer = session.load_debit_signer(submission.member, from, submission.timeout).await?;
         let mut call = Call::default();
@@ -173,7 +176,7 @@ impl SubmissionArguments {
         if let Err(error) = submitter.synchronize_cache(self.timeout).await {
             return Ok(advise_retry(error));
         }
-        let similar = check_keyed_call(ledger, index, call, self.repeat, self.skip_paid).await;
+        let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
         if let Some(similar) = similar.transpose() {
             // The key's own record decides before any resemblance.
             match submitter.find_call(key, self.timeout).await {
@@ -214,7 +217,12 @@ impl SubmissionArguments {
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
         let (expiry, deadline) = (self.get_expiry(), Instant::now() + self.timeout);
-        let options = CallOptions { skips_paid: self.skip_paid, expiry, deadline };
+        let options = CallOptions {
+            intent: self.create_intent(),
+            refuses_once: self.refuses_once,
+            expiry,
+            deadline,
+        };
         let mut last_request = None;
         let log_request = |signed: SignedRequest| {
             result["request_id"] = json!(signed.request.key.id);
@@ -238,6 +246,15 @@ impl SubmissionArguments {
         let position = Cursor { height: saved.time.height, index: saved.first_index };
         let call = client.get_call_receipt(ledger.member(), position, self.timeout).await?;
         file.commit_bytes(&ProofFile::from_call(client.epochs(), &call).encode())
+    }
+
+    fn create_intent(&self) -> Intent {
+        Intent {
+            name: None,
+            is_repeat: self.repeat,
+            skips_paid: self.skip_paid,
+            earliest_payment_ms: if self.retention.ignore_pruned_keys { u64::MAX } else { 0 },
+        }
     }
 
     fn get_expiry(&self) -> Duration {
