@@ -173,6 +173,7 @@ fn start_pruned_devnet(
     let settings = RETENTION.map(|setting| format!("--set storage.{setting}"));
     let devnet =
         workspace.start_devnet(&(settings.join(" ") + " --set access.trust_loopback=true"));
+    workspace.expect_json(0, "runs --cluster net --member 0 --timeout 300");
     let saved = workspace.expect_json(0, &format!("{TRANSFER}{transfer_options}"));
     wait_until("every validator has pruned", || {
         (0..4).all(|index| {

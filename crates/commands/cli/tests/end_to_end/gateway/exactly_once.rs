@@ -124,6 +124,17 @@ fn concurrent_calls_with_one_key_execute_one_body_once() {
 
 #[test]
 fn expired_submission_executes_once_after_a_retry() {
+    retry_expired_submission(7, 8);
+}
+
+/// The ledger has no record of the key, so another gateway would accept any body for it.
+#[test]
+fn expired_submission_leaves_its_key_unused() {
+    retry_expired_submission(8, 7);
+}
+
+/// The expired submission has the amount 7.
+fn retry_expired_submission(amount: u64, conflicting_amount: u64) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
     let mut devnet = workspace.start_devnet("--accounts-file accounts.csv");
@@ -140,26 +151,18 @@ fn expired_submission_executes_once_after_a_retry() {
     // Only the validators can prove expiry, so a retry is not signed again yet.
     let call = caller.create_post("/v1/transfers?wait_ms=0", "key", &body);
     assert_eq!(send_once(call)["code"], "result_pending");
-    let call = caller.create_post("/v1/transfers?wait_ms=4000", "other", &body);
-    assert_eq!(send_once(call)["code"], "result_pending");
     (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
-    for key in ["key", "other"] {
-        let get_code = || caller.get_json(&format!("/v1/submissions/{key}"))["code"].take();
-        wait_until("the submission resolves", || get_code() != "result_pending");
-        assert_eq!(get_code(), "request_expired");
-    }
+    let get_code = || caller.get_json("/v1/submissions/key")["code"].take();
+    wait_until("the submission resolves", || get_code() != "result_pending");
+    assert_eq!(get_code(), "request_expired");
     assert_eq!(caller.get_balance(1), 0);
 
-    let saved = caller.post_transfers("key", &body);
+    let post_amount = |amount| caller.post_transfers("key", create_body(0, 1, amount));
+    let saved = post_amount(amount);
     assert_eq!(saved["results"][0]["status"], "applied");
-    assert_eq!(caller.post_transfers("key", &body), saved);
-    assert_eq!(caller.get_balance(1), 7);
-
-    // The ledger has no record of the key, so another gateway would accept any body for it.
-    let saved = caller.post_transfers("other", create_body(0, 1, 8));
-    assert_eq!(caller.post_transfers("other", create_body(0, 1, 8)), saved);
-    assert_eq!(caller.post_transfers("other", &body)["code"], "request_conflict");
-    assert_eq!(caller.get_balance(1), 15);
+    assert_eq!(post_amount(amount), saved);
+    assert_eq!(post_amount(conflicting_amount)["code"], "request_conflict");
+    assert_eq!(caller.get_balance(1), amount);
 }
 
 #[test]
