@@ -68,6 +68,12 @@ pub fn check_csv(input: &[u8]) -> bool {
 
 pub fn verify_batch_proof(mut input: &[u8]) -> bool {
     let Ok(claim) = BatchClaim::deserialize(&mut input) else { return false };
+    // The batch digest binds the references, and the proof does not.
+    let mut transfers =
+        claim.operations.iter().filter_map(|(_, operation)| operation.as_transfer());
+    if transfers.any(|transfer| transfer.reference != 0) {
+        return false;
+    }
     let operations = claim.operations.into_iter();
     let operations: Vec<_> =
         operations.map(|(member, operation)| MemberOperation { member, operation }).collect();

@@ -19,6 +19,20 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     check_input(input);
 });
 
+// A statement is under a thousandth of a proof's bytes, and a proof of another length fails at once. So
+// half of the mutations keep the length, at an offset whose logarithm is uniform.
+#[cfg(fuzzing)]
+libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, seed: u32| {
+    const WINDOW_BYTES: usize = 16;
+    if seed.is_multiple_of(2) || size <= WINDOW_BYTES || size > max_size {
+        return libfuzzer_sys::fuzzer_mutate(data, size, max_size);
+    }
+    let exponent = f64::from(seed as u16) / f64::from(u16::MAX);
+    let offset = ((size - WINDOW_BYTES + 1) as f64).powf(exponent) as usize - 1;
+    libfuzzer_sys::fuzzer_mutate(&mut data[offset..][..WINDOW_BYTES], WINDOW_BYTES, WINDOW_BYTES);
+    size
+});
+
 #[cfg(not(fuzzing))]
 fn main() -> std::io::Result<()> {
     for path in std::env::args().skip(1) {
