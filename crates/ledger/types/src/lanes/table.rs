@@ -161,6 +161,10 @@ impl BorshSerialize for LaneTable {
 impl BorshDeserialize for LaneTable {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let heads = read_vector(reader, "chain count", MAX_MEMBERS * CHAINS_PER_MEMBER)?;
+        if heads.contains(&Some(LaneHead::default())) {
+            let message = "a chain without links has a head, expected none";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         Ok(Self::from_heads(heads.into_iter().map(Option::unwrap_or_default).collect()))
     }
 }
@@ -187,4 +191,15 @@ fn get_link(links: &mut Vec<Vec<u8>>, chain: ChainIndex) -> &mut Vec<u8> {
         links.resize_with(chain.0 + 1, Vec::new);
     }
     &mut links[chain.0]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chain_without_links_has_one_encoding() {
+        let is_valid = |head| borsh::from_slice::<LaneTable>(&crate::encode(&vec![head])).is_ok();
+        assert_eq!([None, Some(LaneHead::default())].map(is_valid), [true, false]);
+    }
 }
