@@ -15,7 +15,7 @@ use crate::change_file::{ChangeFile, write_output};
 use crate::description::describe_change;
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::proposal::{JoinArguments, ProposeArguments};
-use crate::restart::{check_restart, install_restart};
+use crate::restart::{install_restart, prepare_restart};
 use crate::submission::{AppliedChange, SubmissionArguments};
 
 #[derive(clap::Subcommand)]
@@ -52,7 +52,7 @@ pub struct ApproveArguments {
     /// For a member that has not registered an admin key
     #[arg(long, num_args = 2, value_names = ["TRANSFER_KEY", "VALIDATOR_KEY"], conflicts_with = "admin_key")]
     online_keys: Vec<PathBuf>,
-    /// For a restart: the node.toml of the member's validator, whose data must not be ahead of it
+    /// For a restart: the node.toml of the member's stopped validator, which then votes no more before the restart
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The approval, to send to the member that applies the change
@@ -81,7 +81,7 @@ impl Arguments {
             Self::Join(arguments) => arguments.run(),
             Self::Propose(arguments) => arguments.run(),
             Self::Show(arguments) => arguments.show_change(),
-            Self::Approve(arguments) => arguments.run(),
+            Self::Approve(arguments) => arguments.run().await,
             Self::Apply(arguments) => arguments.run().await,
         }
     }
@@ -110,7 +110,7 @@ impl FileArguments {
 }
 
 impl ApproveArguments {
-    fn run(self) -> anyhow::Result<()> {
+    async fn run(self) -> anyhow::Result<()> {
         let (change, session) = self.file.open_change()?;
         let latest = session.as_ref().map(Session::fetch_latest_epoch);
         eprintln!(
@@ -119,7 +119,7 @@ impl ApproveArguments {
         );
         if let Some(config_path) = select_restart_config(&change, self.config)? {
             let verified_height = session.map(|session| session.client.get_verified_height());
-            check_restart(&change, &config_path, verified_height.unwrap_or_default())?;
+            prepare_restart(&change, &config_path, verified_height.unwrap_or_default()).await?;
         }
         let approval = match &self.admin_key {
             Some(path) => ApprovalFile::sign_with_admin_key(&change, path)?,

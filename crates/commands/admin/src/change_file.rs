@@ -42,9 +42,9 @@ impl ChangeFile {
         let (descriptor, now_ms) = (&latest.descriptor, get_unix_time_ms());
         let genesis_root = latest.committee.genesis_root();
         let create_proposal = || {
-            actions
-                .iter()
-                .try_for_each(|action| descriptor.verify_possession(action, genesis_root))?;
+            actions.iter().try_for_each(|action| {
+                descriptor.verify_possession(action, authority, genesis_root)
+            })?;
             let sequence = descriptor.get_sequence(authority)?;
             let expiry_ms = now_ms + u64::from(validity.valid_hours) * HOUR_MS;
             let proposal = ChangeProposal { authority, sequence, expiry_ms, actions };

@@ -14,7 +14,7 @@ use silverbrook_cli_support::keys::{
 };
 use silverbrook_cli_support::session::Session;
 use silverbrook_types::{
-    Action, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, NewKey, NewValidatorKey,
+    Action, EpochDescriptor, KeyPurpose, MemberIndex, MemberRecord, NewKey, NewValidatorKey,
     TransferKey, ValidatorKeys,
 };
 
@@ -113,19 +113,13 @@ impl KeyRole {
         Ok(is_in_force)
     }
 
-    pub fn create_action(
-        self,
-        seed: &Seed,
-        genesis_root: GenesisRoot,
-        member: MemberIndex,
-        name: &str,
-    ) -> Action {
-        let key = NewKey::new(&TransferKey::from_seed(seed), genesis_root, name);
+    pub fn create_action(self, seed: &Seed, member: MemberIndex, purpose: KeyPurpose) -> Action {
+        let key = NewKey::new(&TransferKey::from_seed(seed), purpose);
         match self {
             Self::Transfer => Action::SetTransferKey { member, key },
             Self::Admin => Action::SetAdminKey { member, key },
             Self::Validator => {
-                let key = NewValidatorKey::new(&ValidatorKeys::from_seed(seed), genesis_root, name);
+                let key = NewValidatorKey::new(&ValidatorKeys::from_seed(seed), purpose);
                 Action::SetValidatorKey { member, key: Box::new(key) }
             }
         }

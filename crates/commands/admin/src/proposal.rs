@@ -14,7 +14,7 @@ use silverbrook_cli_support::keys::{
 use silverbrook_cli_support::session::LedgerArguments;
 use silverbrook_types::{
     Action, Authority, ChangeError, Digest, EpochDescriptor, FormatVersion, GenesisRoot,
-    MemberIndex, NewKey, NewMember, NewValidatorKey, QuotaChange, Setting, TransferKey,
+    KeyPurpose, MemberIndex, NewKey, NewMember, NewValidatorKey, QuotaChange, Setting, TransferKey,
     ValidatorKeys, is_valid_member_name,
 };
 
@@ -132,12 +132,13 @@ impl JoinArguments {
             FirstStartMarker::new(&dir).add_launch(Some(Digest(genesis_root.0)))?;
         }
         let load_seed = |file, kind| load_or_generate_key(&dir.join(file), kind);
-        let create_key = |seed| NewKey::new(&TransferKey::from_seed(&seed), genesis_root, &name);
+        let purpose = KeyPurpose { genesis_root, member_name: &name, authority: Authority::Quorum };
+        let create_key = |seed| NewKey::new(&TransferKey::from_seed(&seed), purpose);
         let keys = ValidatorKeys::from_seed(&load_seed(VALIDATOR_KEY_FILE, KeyKind::Validator)?);
         let member = NewMember {
             admin_key: create_key(load_seed(ADMIN_KEY_FILE, KeyKind::Admin)?),
             transfer_key: create_key(load_seed(TRANSFER_KEY_FILE, KeyKind::Transfer)?),
-            validator_key: NewValidatorKey::new(&keys, genesis_root, &name),
+            validator_key: NewValidatorKey::new(&keys, purpose),
             name,
         };
         let (path, admin_key) = (dir.join("member.json"), member.admin_key.public_key);

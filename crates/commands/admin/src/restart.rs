@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_client::get_unix_time_ms;
-use silverbrook_node::{NodeConfig, read_genesis};
-use silverbrook_storage as storage;
+use silverbrook_node::{NodeConfig, fetch_peer_epochs, read_genesis};
+use silverbrook_storage::{self as storage, Options, Recovered, Storage};
 use silverbrook_types::{
     Action, ApprovedChange, Authority, CertifiedSeal, EpochDescriptor, EpochHistory, EpochState,
     FinalityCertificate, Height, Seal, encode,
@@ -39,20 +39,26 @@ pub(crate) fn propose_restart(
     ))
 }
 
-/// Refuses a restart that would lose a height which the member knows to be saved.
-pub(crate) fn check_restart(
+/// Precedes the member's approval, and ends its validator's voting in the present epoch. Refuses a
+/// restart that would lose a height which the member knows to be saved, or that has already happened.
+pub(crate) async fn prepare_restart(
     change: &ChangeFile,
     config_path: &Path,
     verified_height: Height,
 ) -> anyhow::Result<()> {
-    let (_, certificate) = StoredLedger::read(config_path)?.verify_restart(change)?;
+    let stored = StoredLedger::read(config_path)?;
+    fetch_peer_epochs(&stored.config, &stored.epochs).await;
+    let (sealed, certificate) = stored.verify_restart(change)?;
     let height = certificate.statement.height;
     ensure_input!(
         verified_height <= height,
         "the restart is after height {height}, but this profile has verified height {verified_height}; \
          find a validator or a backup that has that height"
     );
-    Ok(())
+    let (storage, _) = stored.open_storage()?;
+    // The validator may have run until the lock was taken.
+    StoredLedger::read(config_path)?.verify_restart(change)?;
+    Ok(storage.record_restart_approval(sealed.epoch().next())?)
 }
 
 pub(crate) fn install_restart(
@@ -61,7 +67,7 @@ pub(crate) fn install_restart(
     collect_approvals: impl FnOnce(&EpochDescriptor) -> Result<ApprovedChange, InputError>,
 ) -> anyhow::Result<AppliedChange> {
     let stored = StoredLedger::read(config_path)?;
-    let StoredLedger { config, epochs, .. } = &stored;
+    let epochs = &stored.epochs;
     let applied = match AppliedChange::find(epochs, &change.proposal) {
         Some(applied) => applied,
         None => {
@@ -75,12 +81,14 @@ pub(crate) fn install_restart(
             AppliedChange { epoch: epoch.next(), height }
         }
     };
-    // A validator that loses its disk after voting in the new epoch must recover from its peers.
-    ensure_input!(
-        get_unix_time_ms() <= change.proposal.expiry_ms,
-        "the restart has expired; if the ledger runs, only start the validator"
-    );
-    storage::start_restarted_epoch(&config.data_dir, epochs, applied.epoch)?;
+    let (storage, recovered) = stored.open_storage()?;
+    storage.write_epochs(epochs)?;
+    if !storage.start_restarted_epoch(applied.epoch, recovered.state.safety)? {
+        tracing::warn!(
+            "this data_dir gets no new voting record: only one that approved the restart does, once. \
+             Without an intact record, the validator votes once a quorum of the others runs"
+        );
+    }
     tracing::info!(
         "start the validator with `silverbrook node --config {}`",
         config_path.display()
@@ -95,6 +103,11 @@ impl StoredLedger {
         let epochs = read_genesis(&config).with_input_context(config_path.display())?;
         let last_certificate = storage::read_last_certificate(&config.data_dir, &epochs)?;
         Ok(Self { config, epochs, last_certificate })
+    }
+
+    /// Fails while the validator runs.
+    fn open_storage(&self) -> storage::Result<(Storage, Recovered)> {
+        Storage::open(&self.config.data_dir, self.epochs.genesis_root(), Options::default())
     }
 
     /// Returns the epoch that the restart ends, and the certificate of its last height.
@@ -118,7 +131,15 @@ impl StoredLedger {
             "restart_proof is of another header than the change names"
         );
         self.epochs.append_seals(&seals).with_input_context("restart_proof")?;
+        ensure_input!(
+            AppliedChange::find(&self.epochs, &change.proposal).is_none(),
+            "the ledger has already restarted; start the validator, which recovers from its peers"
+        );
         let latest = self.epochs.get_latest();
+        (latest
+            .descriptor
+            .apply_proposal(&change.proposal, get_unix_time_ms().max(header.timestamp_ms)))
+        .with_input_context("the ledger would refuse this restart")?;
         let certificate =
             certificate.verify(&latest.committee).with_input_context("restart_proof")?;
         Ok((latest, certificate.into_inner()))

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{lock_file, print_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
-use silverbrook_types::{Action, Authority, MemberIndex};
+use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
 
 use crate::approval::select_approvals;
 use crate::change_file::{ChangeFile, ValidityArguments};
@@ -71,9 +71,13 @@ impl RotateArguments {
             tracing::info!("finished an earlier rotation; starting the new one");
         }
         let seed = self.key.prepare_pending_key(path)?;
-        let name = &latest.descriptor.get_member(member)?.name;
-        let action = self.key.create_action(&seed, latest.committee.genesis_root(), member, name);
         let authority = if self.by_quorum { Authority::Quorum } else { Authority::Member(member) };
+        let purpose = KeyPurpose {
+            genesis_root: latest.committee.genesis_root(),
+            member_name: &latest.descriptor.get_member(member)?.name,
+            authority,
+        };
+        let action = self.key.create_action(&seed, member, purpose);
         let Some(applied) = self.own.request_change(&session, &files, authority, action).await?
         else {
             return Ok(());

@@ -1,5 +1,6 @@
 //! Reads balances and transfers from archives instead of from the validators' history.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,6 +19,8 @@ use crate::session::Session;
 pub struct ArchiveReplay<'a> {
     series: ArchiveSeries<'a>,
     state: State,
+    /// False if a quota is too high until a seal in the archives sets it.
+    has_exact_quotas: bool,
 }
 
 struct ArchiveSeries<'a> {
@@ -44,7 +47,7 @@ impl<'a> ArchiveReplay<'a> {
             let state = State::new(accounts, session.client.genesis().get_quotas())?;
             check_state_root(&state, &series.get_genesis_header())
                 .with_input_context(accounts_path.display())?;
-            return Ok(Self { series, state });
+            return Ok(Self { series, state, has_exact_quotas: true });
         }
         let height = if is_from_genesis { Height(0) } else { series.heights.end.previous() };
         let reader = session.open_history(None, timeout)?;
@@ -57,13 +60,18 @@ impl<'a> ArchiveReplay<'a> {
         })?;
         let (accounts, quotas) = (table.accounts().to_vec(), table.state().quotas().to_vec());
         let mut snapshot = Snapshot { height, accounts, quotas };
+        let has_exact_quotas = Cell::new(true);
         if !is_from_genesis {
             snapshot.undo_batches(series.read_batches())?;
-            let first_height = series.heights.start;
-            let count_opened = |height| Err(storage::StorageError::Pruned { height, first_height });
+            // The accounts that were opened before the archives cannot be counted.
+            let count_opened = |_| {
+                has_exact_quotas.set(false);
+                Ok(0)
+            };
             snapshot.undo_seals(session.client.epochs(), height, count_opened)?;
         }
-        Ok(Self { series, state: State::new(snapshot.accounts, snapshot.quotas)? })
+        let state = State::new(snapshot.accounts, snapshot.quotas)?;
+        Ok(Self { series, state, has_exact_quotas: has_exact_quotas.get() })
     }
 
     /// The last height before the archives, unless they start at genesis.
@@ -82,16 +90,16 @@ impl<'a> ArchiveReplay<'a> {
         if is_covered { Ok(()) } else { Err(self.series.create_late_start_error().into()) }
     }
 
-    /// Applies the batches through `last`, and returns the verified state with its header. `visit`
+    /// Applies the batches through `last`, and returns the verified accounts with their header. `visit`
     /// gets each batch, the accounts before it, and the owners after it.
     pub fn apply_batches(
         self,
         last: LedgerPoint,
         mut visit: impl FnMut(&FinalizedBatch, &[Account], &AccountOwners) -> anyhow::Result<()>,
-    ) -> anyhow::Result<(State, FinalityHeader)> {
+    ) -> anyhow::Result<(Vec<Account>, FinalityHeader)> {
         let mut header =
             self.get_omitted_height().is_none().then(|| self.series.get_genesis_header());
-        let Self { series, state } = self;
+        let Self { series, state, has_exact_quotas } = self;
         let mut owners: AccountOwners =
             state.accounts().iter().map(|account| account.owner).collect();
         let (mut state, mut batches) = (LazyState::new(state), series.read_batches());
@@ -118,10 +126,19 @@ impl<'a> ArchiveReplay<'a> {
             visit(&finalized, state.accounts(), &owners)?;
             state.apply_batch(&finalized.batch.collect_input(), &finalized.outcomes)?;
         }
-        let (state, header) =
-            (state.into_state(), header.ok_or_else(|| series.create_late_start_error())?);
-        check_state_root(&state, &header)?;
-        Ok((state, header))
+        let header = header.ok_or_else(|| series.create_late_start_error())?;
+        let (accounts, mut checked_header) = (state.accounts().to_vec(), header);
+        if !has_exact_quotas {
+            for finalized in
+                series.read_batches().filter_ok(|batch| batch.header().height > header.height)
+            {
+                let finalized = finalized?;
+                state.apply_batch(&finalized.batch.collect_input(), &finalized.outcomes)?;
+                checked_header = *finalized.header();
+            }
+        }
+        check_state_root(&state.into_state(), &checked_header)?;
+        Ok((accounts, header))
     }
 }
 

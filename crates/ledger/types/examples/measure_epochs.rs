@@ -11,10 +11,13 @@ fn main() {
     let mut chain = chain::TestChain::new(400, true);
     for epoch in 0..1000 {
         let member = epoch % 400;
-        let actions = vec![chain.create_rotation(member, &format!("key {epoch}"))];
-        chain.seal_change(match epoch % 10 {
-            0 => chain.approve_change(Authority::Quorum, actions, 0..267),
-            _ => chain.approve_change(Authority::Member(MemberIndex(member)), actions, [member]),
+        let role = format!("key {epoch}");
+        chain.seal_change(if epoch % 10 == 0 {
+            let action = chain.create_rotation_by(Authority::Quorum, member, &role);
+            chain.approve_change(Authority::Quorum, vec![action], 0..267)
+        } else {
+            let action = chain.create_rotation(member, &role);
+            chain.approve_change(Authority::Member(MemberIndex(member)), vec![action], [member])
         });
     }
     let bytes = encode(&SealChain(chain.epochs.list_all_seals()));

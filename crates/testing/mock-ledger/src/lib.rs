@@ -193,11 +193,12 @@ impl MockLedger {
         let (mut records, root) = (self.records.lock(), self.committee.genesis_root());
         let changes = validators.map(|index| {
             let member = MemberIndex(index as u16);
-            let key = NewValidatorKey::new(
-                &derive_keys(index + 4),
-                root,
-                &self.genesis.members[index].name,
-            );
+            let purpose = KeyPurpose {
+                genesis_root: root,
+                member_name: &self.genesis.members[index].name,
+                authority: Authority::Member(member),
+            };
+            let key = NewValidatorKey::new(&derive_keys(index + 4), purpose);
             let actions = vec![Action::SetValidatorKey { member, key: Box::new(key) }];
             let proposal = ChangeProposal {
                 authority: Authority::Member(member),

@@ -29,6 +29,11 @@ pub enum NodeError {
         "epoch {epoch} has rules version {actual}, but this release ends at version {max}; install a later release"
     )]
     RulesVersion { epoch: Epoch, actual: u16, max: u16 },
+    #[error(
+        "data_dir has finalized height {height}, but a quorum has restarted the ledger after height \
+         {restart_height}; move data_dir aside, because it alone holds the discarded transfers, and start again"
+    )]
+    DiscardedHeight { height: Height, restart_height: Height },
     #[error("cannot listen on {address}: {reason}")]
     Listen { address: SocketAddr, reason: io::Error },
     #[error(transparent)]

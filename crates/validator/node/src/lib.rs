@@ -44,6 +44,7 @@ mod wiring;
 mod write_monitor;
 
 pub use config::{AccessConfig, AdvertiseConfig, ApiLimits, NodeConfig, ThreadConfig};
+pub use epochs::fetch_peer_epochs;
 pub use error::NodeError;
 pub use http::build_openapi_document;
 pub use identity::read_genesis;

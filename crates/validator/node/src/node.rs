@@ -132,6 +132,7 @@ impl Node {
             config: config.clone(),
             identity: identity.clone(),
             proof_system: Arc::new(proof_system),
+            min_voting_epoch: storage.read_min_voting_epoch()?,
         };
         let replica = factory.recover_replica(get_time(started_at), recovered.state)?;
 

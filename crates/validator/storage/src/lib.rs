@@ -49,7 +49,7 @@ pub use archive_series::{
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};
 pub use blobs::read_evidence_file;
 pub use disk::check_unlocked;
-pub use epochs::{read_last_certificate, start_restarted_epoch};
+pub use epochs::read_last_certificate;
 pub use error::{Result, StorageError};
 pub use history::StagedHistory;
 pub use lanes::LaneQuery;

@@ -44,10 +44,10 @@ impl Arguments {
         );
         if let Some(path) = &self.source.archive {
             let replay = ArchiveReplay::open(&session, path, self.read.timeout).await?;
-            let (state, header) = replay.apply_batches(point, |_, _, _| Ok(()))?;
+            let (accounts, header) = replay.apply_batches(point, |_, _, _| Ok(()))?;
             let height = header.height;
             anyhow::ensure!(height >= self.read.min_height, "--archive ends at height {height}");
-            return write_result(output, member, state.accounts(), &header);
+            return write_result(output, member, &accounts, &header);
         }
         let ReadArguments { min_height, timeout } = self.read;
         let table = match point {

@@ -37,6 +37,7 @@ impl Arguments {
             // A service manager must not restart the validator for these.
             Err(
                 error @ (NodeError::Config(_)
+                | NodeError::DiscardedHeight { .. }
                 | NodeError::File { .. }
                 | NodeError::Genesis(_)
                 | NodeError::NotValidator { .. }

@@ -235,7 +235,7 @@ impl Arguments {
             (self.account, &session.client.epochs().get_latest().descriptor.members);
         let omitted_height = replay.get_omitted_height();
         let mut from_height = omitted_height.map_or(Height(0), Height::next);
-        let (state, header) =
+        let (accounts, header) =
             replay.apply_batches(period.last, |finalized, accounts, owners| {
                 if period.after.includes(finalized.header()) {
                     from_height = finalized.header().height.next();
@@ -248,7 +248,7 @@ impl Arguments {
                     entries.iter().map(|entry| entry.describe_entry(members)),
                 ))
             })?;
-        let content = (state.accounts().get(account.0 as usize)).with_context(|| {
+        let content = accounts.get(account.0 as usize).with_context(|| {
             format!("account {account} does not exist at height {}", header.height)
         })?;
         Ok(Summary {

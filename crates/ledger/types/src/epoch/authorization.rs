@@ -1,9 +1,8 @@
 //! The signatures that a change needs: approvals, and a proof of possession of each new key.
 
-use super::change::compute_possession_digest;
 use crate::{
     Action, Approval, ApprovalSignature, ApprovedChange, Authority, ChangeError, Digest,
-    Ed25519PublicKey, EpochDescriptor, GenesisRoot, compute_quorum,
+    Ed25519PublicKey, EpochDescriptor, GenesisRoot, KeyPurpose, compute_quorum,
 };
 
 impl EpochDescriptor {
@@ -31,7 +30,10 @@ impl EpochDescriptor {
         for approval in approvals {
             self.verify_approval(approval, proposal.authority, digest)?;
         }
-        proposal.actions.iter().try_for_each(|action| self.verify_possession(action, genesis_root))
+        proposal
+            .actions
+            .iter()
+            .try_for_each(|action| self.verify_possession(action, proposal.authority, genesis_root))
     }
 
     /// `digest` is the signing digest of a proposal of `authority`.
@@ -67,6 +69,7 @@ impl EpochDescriptor {
     pub fn verify_possession(
         &self,
         action: &Action,
+        authority: Authority,
         genesis_root: GenesisRoot,
     ) -> Result<(), ChangeError> {
         let name = match (action, action.get_member()) {
@@ -74,7 +77,7 @@ impl EpochDescriptor {
             (_, Some(member)) if action.is_key_change() => &self.get_member(member)?.name,
             _ => return Ok(()),
         };
-        let message = compute_possession_digest(genesis_root, name);
+        let message = KeyPurpose { genesis_root, member_name: name, authority }.compute_digest();
         let is_valid = match action {
             Action::SetTransferKey { key, .. } | Action::SetAdminKey { key, .. } => {
                 key.verify_possession(message)

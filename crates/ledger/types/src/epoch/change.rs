@@ -131,7 +131,17 @@ pub enum Setting {
     LeaderTimeoutMs,
 }
 
-/// A public key with its holder's consent to use it for one member of one ledger.
+/// What the holder of a new key consents to. A pending key is public, and whoever could install it
+/// first would block its change as a duplicate: another member, or the thief of the member's admin key.
+#[derive(Clone, Copy)]
+pub struct KeyPurpose<'a> {
+    pub genesis_root: GenesisRoot,
+    pub member_name: &'a str,
+    /// Of the change that may install the key.
+    pub authority: Authority,
+}
+
+/// A public key with its holder's signature on a [`KeyPurpose`].
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -239,8 +249,8 @@ impl Setting {
 }
 
 impl NewKey {
-    pub fn new(key: &TransferKey, genesis_root: GenesisRoot, member_name: &str) -> Self {
-        let message = compute_possession_digest(genesis_root, member_name);
+    pub fn new(key: &TransferKey, purpose: KeyPurpose) -> Self {
+        let message = purpose.compute_digest();
         Self { public_key: key.get_public_key(), possession_proof: key.sign_digest(message) }
     }
 
@@ -251,8 +261,8 @@ impl NewKey {
 }
 
 impl NewValidatorKey {
-    pub fn new(keys: &ValidatorKeys, genesis_root: GenesisRoot, member_name: &str) -> Self {
-        let message = compute_possession_digest(genesis_root, member_name);
+    pub fn new(keys: &ValidatorKeys, purpose: KeyPurpose) -> Self {
+        let message = purpose.compute_digest();
         let identity_key = NewKey {
             public_key: keys.get_identity_key(),
             possession_proof: keys.sign_identity(message),
@@ -267,9 +277,11 @@ impl NewValidatorKey {
     }
 }
 
-/// It names the member, so that no other can copy a pending key and block it as a duplicate.
-pub(super) fn compute_possession_digest(genesis_root: GenesisRoot, member_name: &str) -> Digest {
-    SigningDomain::from_genesis(genesis_root).compute_digest("key possession", &member_name)
+impl KeyPurpose<'_> {
+    pub(super) fn compute_digest(self) -> Digest {
+        SigningDomain::from_genesis(self.genesis_root)
+            .compute_digest("key possession", &(self.member_name, self.authority))
+    }
 }
 
 fn deserialize_actions(reader: &mut impl io::Read) -> io::Result<Vec<Action>> {

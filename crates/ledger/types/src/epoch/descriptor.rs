@@ -140,10 +140,21 @@ impl EpochDescriptor {
         let mut next = self.clone();
         match authority {
             Authority::Member(member) => next.record_own_change(member, actions, now_ms)?,
-            Authority::Quorum => next.quorum_sequence += 1,
+            Authority::Quorum => next.record_quorum_change(actions)?,
         }
         actions.iter().try_for_each(|action| next.apply_action(action))?;
         self.check_continuity(&next).map(|()| next)
+    }
+
+    fn record_quorum_change(&mut self, actions: &[Action]) -> Result<(), ChangeError> {
+        self.quorum_sequence += 1;
+        for action in actions {
+            // A thief of the old admin key may have used the whole burst to install its own keys.
+            if let Action::SetAdminKey { member, .. } = *action {
+                self.get_member_mut(member)?.rate_limit_reset_ms = 0;
+            }
+        }
+        Ok(())
     }
 
     fn record_own_change(

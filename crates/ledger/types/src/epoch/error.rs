@@ -31,7 +31,9 @@ pub enum ChangeError {
     IneligibleApprover(MemberIndex),
     #[error("the approval of member {0} does not match this change and the member's admin key")]
     Approval(MemberIndex),
-    #[error("a new key of {0:?} lacks a valid proof of possession for that name and this ledger")]
+    #[error(
+        "a new key of {0:?} lacks a valid proof of possession for that name, this ledger and these approvers"
+    )]
     Possession(String),
     #[error("a new key is already a key of member {0}")]
     DuplicateKey(MemberIndex),

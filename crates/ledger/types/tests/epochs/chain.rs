@@ -40,12 +40,18 @@ impl TestChain {
         EpochHistory::new(self.epochs.genesis().clone()).unwrap()
     }
 
+    pub fn create_purpose<'a>(&self, member_name: &'a str, authority: Authority) -> KeyPurpose<'a> {
+        KeyPurpose { genesis_root: self.epochs.genesis_root(), member_name, authority }
+    }
+
+    /// An action for a change of `member` alone.
     pub fn create_rotation(&self, member: u16, role: &str) -> Action {
-        let key = NewKey::new(
-            &derive_key(role, member),
-            self.epochs.genesis_root(),
-            &format!("m{member}"),
-        );
+        self.create_rotation_by(Authority::Member(MemberIndex(member)), member, role)
+    }
+
+    pub fn create_rotation_by(&self, authority: Authority, member: u16, role: &str) -> Action {
+        let name = format!("m{member}");
+        let key = NewKey::new(&derive_key(role, member), self.create_purpose(&name, authority));
         Action::SetTransferKey { member: MemberIndex(member), key }
     }
 

@@ -25,12 +25,13 @@ impl TestChain {
     }
 
     fn create_new_member(&mut self) -> Action {
-        let (index, root) = (self.validator_keys.len() as u16, self.epochs.genesis_root());
+        let index = self.validator_keys.len() as u16;
         let (name, keys) =
             (format!("m{index}"), ValidatorKeys::from_seed(&derive_seed("validator", index)));
+        let purpose = self.create_purpose(&name, Authority::Quorum);
         let [admin_key, transfer_key] =
-            ["admin", "transfer"].map(|role| NewKey::new(&derive_key(role, index), root, &name));
-        let validator_key = NewValidatorKey::new(&keys, root, &name);
+            ["admin", "transfer"].map(|role| NewKey::new(&derive_key(role, index), purpose));
+        let validator_key = NewValidatorKey::new(&keys, purpose);
         self.validator_keys.push(keys);
         Action::AddMember(Box::new(NewMember { name, admin_key, transfer_key, validator_key }))
     }
@@ -118,8 +119,7 @@ fn pending_key_of_another_member_cannot_be_copied() {
     let create_key = |seed, name| {
         NewValidatorKey::new(
             &ValidatorKeys::from_seed(&[seed; 32]),
-            chain.epochs.genesis_root(),
-            name,
+            chain.create_purpose(name, OWN),
         )
     };
     let mixed_key =
@@ -133,6 +133,37 @@ fn pending_key_of_another_member_cannot_be_copied() {
             Err(ChangeError::Possession("m0".into()))
         );
     }
+}
+
+#[test]
+fn stolen_admin_key_neither_blocks_its_replacement_nor_delays_that_of_other_keys() {
+    let mut chain = TestChain::new(64, true);
+    let new_admin_key = derive_key("new admin", 0);
+    let key = NewKey::new(&new_admin_key, chain.create_purpose("m0", Authority::Quorum));
+    let replacement = chain.approve_change(
+        Authority::Quorum,
+        vec![Action::SetAdminKey { member: FIRST, key }],
+        1..44,
+    );
+    // As the member's transfer key, the pending key would be a duplicate for the quorum.
+    let copy = chain.approve_change(OWN, vec![Action::SetTransferKey { member: FIRST, key }], [0]);
+    assert_eq!(chain.check_change(&copy), Err(ChangeError::Possession("m0".into())));
+
+    (0..4).for_each(|count| chain.rotate_key(&format!("thief {count}")));
+    chain.seal_change(replacement);
+    let mut rotation = chain.approve_change(OWN, vec![chain.create_rotation(0, "new")], [0]);
+    assert_eq!(chain.check_change(&rotation), Err(ChangeError::Approval(FIRST)));
+    let digest = rotation.proposal.get_signing_digest(chain.epochs.genesis_root());
+    rotation.approvals[0].signature = ApprovalSignature::Admin(new_admin_key.sign_digest(digest));
+    assert_eq!(chain.check_change(&rotation), Ok(()));
+}
+
+#[test]
+fn approval_does_not_count_on_another_ledger_with_the_same_keys() {
+    let (chain, other) = (TestChain::new(4, true), TestChain::new(5, true));
+    let change = other.approve_change(OWN, vec![Action::RevokeTransferKey { member: FIRST }], [0]);
+    assert_eq!(other.check_change(&change), Ok(()));
+    assert_eq!(chain.check_change(&change), Err(ChangeError::Approval(FIRST)));
 }
 
 #[test]
@@ -150,7 +181,7 @@ fn online_keys_approve_only_together_and_until_an_admin_key_is_registered() {
     };
     let register = Action::SetAdminKey {
         member: FIRST,
-        key: NewKey::new(&derive_key("admin", 0), chain.epochs.genesis_root(), "m0"),
+        key: NewKey::new(&derive_key("admin", 0), chain.create_purpose("m0", OWN)),
     };
     assert_eq!(
         chain.check_change(&approve(&chain, register.clone(), 1)),

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use silverbrook_network::call_public_handler;
 use silverbrook_types::{
-    AddressRecord, Digest, Epoch, EpochPage, SealError, Signed, ValidatorIndex, encode,
+    AddressRecord, Digest, Epoch, EpochHistory, EpochPage, SealError, Signed, ValidatorIndex,
+    encode,
 };
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -138,4 +139,12 @@ pub(crate) async fn fetch_epochs_until(
         let results = std::iter::from_fn(|| queries.try_join_next());
         answer_count += results.filter(|result| matches!(result, Ok(Some(())))).count();
     }
+}
+
+/// For a stopped validator: appends the seals that its configured peers have beyond `epochs`.
+pub async fn fetch_peer_epochs(config: &NodeConfig, epochs: &EpochHistory) {
+    let membership = Arc::new(Membership::new(epochs.clone(), Default::default()));
+    let queries =
+        config.peers.iter().map(|address| membership.clone().query_peer(address.clone(), None));
+    timeout(STARTUP_TIMEOUT, JoinSet::from_iter(queries).join_all()).await.ok();
 }

@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::exchange::fetch_epochs_until;
+pub use self::exchange::fetch_peer_epochs;
 pub(crate) use self::replicas::{ReplicaFactory, list_retired_validators};
 pub(crate) use self::rules::get_max_rules_version;
 use crate::clock::get_unix_ms;
@@ -57,13 +58,17 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn load(epochs: EpochHistory, storage: &Storage) -> Result<Self, NodeError> {
         storage.load_epochs(&epochs)?;
-        Ok(Self {
-            addresses: Mutex::new(storage.read_addresses()?),
+        Ok(Self::new(epochs, storage.read_addresses()?))
+    }
+
+    fn new(epochs: EpochHistory, addresses: AddressBook) -> Self {
+        Self {
+            addresses: Mutex::new(addresses),
             latest_epoch: watch::Sender::new(epochs.get_latest().epoch()),
             changed: Notify::new(),
             suggested_peer: watch::Sender::new(None),
             epochs,
-        })
+        }
     }
 
     pub fn subscribe_epoch(&self) -> watch::Receiver<Epoch> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use silverbrook_replica::{Context, ProofSystem, Replica, Time};
-use silverbrook_types::{EpochState, FinalityHeader, RecoveredState, ValidatorIndex};
+use silverbrook_types::{Epoch, EpochState, FinalityHeader, RecoveredState, ValidatorIndex};
 
 use super::rules::configure_replica;
 use crate::identity::Identity;
@@ -13,15 +13,18 @@ pub(crate) struct ReplicaFactory {
     pub config: Arc<NodeConfig>,
     pub identity: Arc<Identity>,
     pub proof_system: Arc<dyn ProofSystem>,
+    /// The member has approved a restart that ends the earlier epochs.
+    pub min_voting_epoch: Epoch,
 }
 
 impl ReplicaFactory {
     /// The epoch that orders the height after `last`. Returns `None` if the chain does not reach it yet,
-    /// or if this validator's key is not in it.
+    /// or if this validator cannot vote in it.
     pub fn find_epoch(&self, last: &FinalityHeader) -> Option<Arc<EpochState>> {
         let state = self.identity.epochs.get_epoch_at(last.height.next());
         let min_epoch = if last.is_seal { last.epoch.next() } else { last.epoch };
-        (state.epoch() >= min_epoch && self.identity.has_key_in(&state)).then_some(state)
+        (state.epoch() >= min_epoch.max(self.min_voting_epoch) && self.identity.has_key_in(&state))
+            .then_some(state)
     }
 
     pub fn recover_replica(
@@ -32,6 +35,16 @@ impl ReplicaFactory {
         let genesis = FinalityHeader::genesis(self.identity.epochs.ledger());
         let last =
             recovered.finalized.as_ref().map_or(&genesis, |certificate| &certificate.statement);
+        if let Ok(next) = self.identity.epochs.get_epoch(last.epoch.next())
+            && let restart_height = next.committee.start_header().height
+            && restart_height < last.height
+        {
+            return Err(NodeError::DiscardedHeight { height: last.height, restart_height });
+        } else if self.identity.epochs.get_latest().epoch() < self.min_voting_epoch {
+            tracing::warn!(
+                "the member has approved a restart, so this validator votes only after it"
+            );
+        }
         let Some(state) = self.find_epoch(last) else { return Ok(None) };
         let (context, config) = (
             self.create_context(&state),

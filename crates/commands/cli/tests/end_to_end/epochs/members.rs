@@ -1,4 +1,7 @@
 use rustix::process::Signal;
+use silverbrook_api::paths;
+use silverbrook_client::Endpoint;
+use silverbrook_types::{Epoch, EpochPage};
 
 use super::{CLUSTER, Load, apply_change, audit_ledger, submit_transfer, wait_until_voting};
 use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
@@ -82,6 +85,51 @@ fn peers_and_clients_follow_validators_that_move() {
         &format!("balance {CLUSTER} --account 0 --validator 3 --min-height {height}"),
     );
     assert_eq!(workspace.get_status()["epoch"], 0);
+}
+
+#[test]
+fn sighup_publishes_a_new_address_without_a_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let endpoint = Endpoint::new(devnet.get_field(0, "api_url")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // The second record must replace the first.
+    for _ in 0..2 {
+        let url = move_validator(&workspace, 3, 3, find_free_ports(2).unwrap());
+        devnet.send_signal(3, Signal::HUP);
+        wait_until("validator 0 serves the new address of validator 3", || {
+            let path = paths::format_epochs(Epoch(0));
+            let page: EpochPage =
+                runtime.block_on(endpoint.get_borsh(&path, EpochPage::MAX_BYTES)).unwrap();
+            let mut records = page.addresses.iter().filter(|record| record.signer.0 == 3);
+            records.any(|record| record.value.api_url.as_ref() == Some(&url))
+        });
+    }
+    assert!(devnet.is_running(3));
+}
+
+#[test]
+fn past_balances_are_the_same_from_validators_and_archives_across_quota_changes() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let read_balances = |arguments: String| {
+        workspace.expect_json(0, &format!("balances {CLUSTER} {arguments} --output balances.csv"));
+        workspace.read_file("balances.csv")
+    };
+    let samples = [3, 2, 1].map(|quota| {
+        apply_change(&workspace, &format!("--set-quota 0={quota}"));
+        workspace.expect_json(0, &format!("open-account {CLUSTER} --member 0"));
+        let height = submit_transfer(&workspace, 0, "");
+        (height, read_balances(format!("--validator 0 --min-height {height}")))
+    });
+    // It starts after the first change and the account that was opened under it.
+    let export = "history export --config net/validator-0/node.toml --output late.archive";
+    workspace.expect_json(0, &format!("{export} --from-height {}", samples[0].0));
+    for (height, expected) in samples {
+        for source in ["", " --archive late.archive"] {
+            assert_eq!(read_balances(format!("--at-height {height}{source}")), expected);
+        }
+    }
 }
 
 #[test]

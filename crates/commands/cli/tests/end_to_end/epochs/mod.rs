@@ -4,6 +4,7 @@ mod circuit;
 mod faults;
 mod keys;
 mod members;
+mod restart;
 
 use serde_json::Value;
 

@@ -1,0 +1,140 @@
+//! A quorum of admin keys restarts a halted ledger.
+
+use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
+use crate::harness::{Workspace, lock_machine};
+
+const NO_RECORD_WARNING: &str = "gets no new voting record";
+
+fn format_config_path(index: usize) -> String {
+    format!("net/validator-{index}/node.toml")
+}
+
+fn format_proposal(index: usize) -> String {
+    format!("change propose --restart-from {} --output restart.json", format_config_path(index))
+}
+
+fn format_approval(index: usize) -> String {
+    let (key, config) = (format!("net/validator-{index}/admin.key"), format_config_path(index));
+    format!("change approve restart.json --admin-key {key} --config {config} --output {index}.json")
+}
+
+/// Returns whether the validator has an intact voting record afterwards.
+fn install_restart(workspace: &Workspace, index: usize) -> bool {
+    let config = format_config_path(index);
+    let output = workspace.run_command(&format!(
+        "change apply restart.json --config {config} --approvals 0.json 1.json 2.json"
+    ));
+    assert!(output.stdout.contains("\"epoch\""), "{}", output.stderr);
+    !output.stderr.contains(NO_RECORD_WARNING)
+}
+
+#[test]
+fn admin_keys_restart_a_ledger_that_lost_most_disks_at_its_highest_saved_height() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let wait_for_height = |index, height| {
+        workspace.expect_json(
+            0,
+            &format!("balance {CLUSTER} --account 7 --validator {index} --min-height {height}"),
+        )
+    };
+    rotate_key(&workspace, 2, "validator");
+    wait_for_height(1, submit_transfer(&workspace, 0, ""));
+    workspace.expect_json(
+        0,
+        &format!("backup create --config {} --output old-backup", format_config_path(1)),
+    );
+    let height = submit_transfer(&workspace, 0, "--receipt last.receipt");
+    let expected = wait_for_height(0, height);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (1..4).for_each(|index| std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
+    workspace.expect_json(
+        0,
+        &format!("backup restore --config {} --backup old-backup", format_config_path(1)),
+    );
+
+    workspace.expect_json(0, &format_proposal(1));
+    workspace.expect_error(2, &format_approval(0), "propose a restart from this validator instead");
+    workspace.expect_error(
+        2,
+        &format!("{} --cluster net", format_approval(2)),
+        "has verified height",
+    );
+    workspace.expect_json(0, &format_proposal(0));
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    for index in 0..4 {
+        let apply = format!(
+            "change apply restart.json --config {} --approvals 0.json 1.json",
+            format_config_path(index)
+        );
+        workspace.expect_error(2, &apply, "has 2 approvals, but needs 3");
+        assert_eq!(workspace.expect_json(0, &format!("{apply} 2.json"))["epoch"], 2);
+        devnet.restart_validator(&workspace, index);
+    }
+    assert_eq!(wait_for_height(3, height)["balance"], expected["balance"]);
+    workspace.expect_json(
+        0,
+        &format!("verify --genesis-root {} last.receipt", devnet.get_genesis_root()),
+    );
+    wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
+    audit_ledger(&workspace, &devnet, 3);
+}
+
+#[test]
+fn approvers_save_nothing_above_a_restart_and_get_one_empty_voting_record() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[1, 2, 3]);
+    workspace.expect_json(0, &format_proposal(0));
+    workspace.expect_error(1, &format_approval(0), "in use by another process");
+    devnet.kill_validators(&[0]);
+    let read_proposed_height = |&index: &usize| {
+        workspace.expect_json(0, &format_proposal(index));
+        let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
+        change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
+    };
+    workspace.expect_json(0, &format_proposal((0..4).max_by_key(read_proposed_height).unwrap()));
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+
+    // The voting records are intact, but anybody can now end the epoch at the approved height.
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let transfer = "transfer --cluster net --from 1 --to 2 --amount 1 --timeout 5";
+    assert_eq!(workspace.expect_json(1, transfer)["status"], "unknown");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    for index in 0..4 {
+        assert_eq!(install_restart(&workspace, index), index < 3);
+        devnet.restart_validator(&workspace, index);
+    }
+    submit_transfer(&workspace, 0, "");
+    (0..4).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
+
+    // Validator 1 has voted in the new epoch, so no repeated step may give it an empty record.
+    devnet.kill_validators(&[1]);
+    std::fs::remove_dir_all(devnet.get_field(1, "data_dir")).unwrap();
+    workspace.expect_error(2, &format_approval(1), "has already restarted");
+    assert!(!install_restart(&workspace, 1));
+    devnet.restart_validator(&workspace, 1);
+    wait_until_voting(&workspace, devnet.get_field(1, "api_url"));
+}
+
+#[test]
+fn validator_with_a_height_above_the_restart_refuses_to_run() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let config = format!("--config {}", format_config_path(0));
+    submit_transfer(&workspace, 0, "--validator 0");
+    workspace.expect_json(0, &format!("backup create {config} --output backup"));
+    submit_transfer(&workspace, 0, "--validator 3");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (0..3).for_each(|index| std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
+    workspace.expect_json(0, &format!("backup restore {config} --backup backup"));
+    workspace.expect_json(0, &format_proposal(0));
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    for index in 0..3 {
+        assert!(install_restart(&workspace, index));
+        devnet.restart_validator(&workspace, index);
+    }
+    let start = format!("node --config {}", format_config_path(3));
+    workspace.expect_error(2, &start, "a quorum has restarted the ledger after height");
+}
