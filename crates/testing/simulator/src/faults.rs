@@ -13,6 +13,7 @@ use silverbrook_types::{
 
 use crate::aggregation::{AggregationEvent, Aggregator};
 use crate::disk::Disk;
+use crate::epochs::HandoverCrash;
 use crate::machine::{Input, Process};
 use crate::mocks::{Ledger, MockSigner, certify_by_all};
 use crate::simulation::{Event, ProcessEvent, Simulation};
@@ -80,7 +81,12 @@ impl Simulation<'_> {
                 self.close_links(machine, |_, peer| peer == other);
                 self.schedule_reconnect(machine, 0);
             }
-            Fault::SubmitChange => self.submit_change(),
+            Fault::SubmitChange => self.submit_change(&[], &[]),
+            Fault::ChangeCommittee { removed, rekeyed } => self.submit_change(&removed, &rekeyed),
+            Fault::CrashInHandover { machine, write_index, keeps_writes } => {
+                self.machines[machine].handover_crash =
+                    Some(HandoverCrash::new(write_index, keeps_writes));
+            }
             Fault::SetNoise(noise) => self.network.noise = noise,
             Fault::SkewClock { machine, offset_ms } => {
                 self.machines[machine].clock_offset_ms = offset_ms;
@@ -101,7 +107,11 @@ impl Simulation<'_> {
 
     pub fn start_process(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        machine.load_epoch(self.scenario.seed);
+        machine.load_epoch(self.scenario);
+        machine.awaits_admission = !machine.context.committee.contains(machine.context.index);
+        if machine.awaits_admission {
+            return self.close_links(index, |_, _| true);
+        }
         let replica = Replica::new(
             machine.context.clone(),
             self.scenario.config.clone(),
@@ -128,6 +138,7 @@ impl Simulation<'_> {
         count_survivors: fn(&mut StdRng, usize) -> usize,
     ) -> Result<(), Violation> {
         let machine = &mut self.machines[index];
+        machine.awaits_admission = false;
         let Some(process) = machine.process.take() else { return Ok(()) };
         for lane in process.lanes {
             let survivor_count = count_survivors(&mut self.rng, lane.unsynced.len());

@@ -14,6 +14,7 @@ use crate::aggregation::Aggregator;
 use crate::checkers::LagChecker;
 use crate::cpu::{Cpu, Thread};
 use crate::disk::Disk;
+use crate::epochs::HandoverCrash;
 use crate::mocks::CpuMeter;
 use crate::prover::Prover;
 use crate::transport::{FairInbox, LinkQueue};
@@ -35,6 +36,9 @@ pub struct Machine {
     /// In the measured period.
     pub received_bytes: u64,
     pub process: Option<Process>,
+    /// The process has ended because its validator was removed, and starts again once it is admitted.
+    pub awaits_admission: bool,
+    pub handover_crash: Option<HandoverCrash>,
     /// For each machine, the id of the open link to it.
     pub links: Vec<Option<u64>>,
 }

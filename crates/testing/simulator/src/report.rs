@@ -67,6 +67,9 @@ pub struct Report {
     /// Times that a validator stored the flag that it is recovering.
     pub recovery_count: u64,
     pub seal_count: u64,
+    pub handover_crash_count: u64,
+    /// How often a removed validator has started again with a new key.
+    pub readmission_count: u64,
     pub state_sync_count: u64,
     /// The largest heap of an honest replica when its process ended.
     pub max_replica_bytes: u64,

@@ -143,6 +143,19 @@ pub enum Fault {
     Heal,
     /// Submits a change to every running validator, so that the epoch ends.
     SubmitChange,
+    /// The same with a change that removes validators and gives others, also removed ones, new keys.
+    ChangeCommittee {
+        removed: Vec<u16>,
+        rekeyed: Vec<u16>,
+    },
+    /// Kills the process at one write of its next handover, and restarts it soon after.
+    CrashInHandover {
+        machine: usize,
+        /// From 0, the seal's batch, to the first finalized height of the next epoch.
+        write_index: usize,
+        /// Whether all unsynced writes survive, that one included, or none.
+        keeps_writes: bool,
+    },
     /// Closes one link, loses its frames in flight, and opens it again.
     ResetLink(usize, usize),
     SetNoise(Noise),

@@ -6,9 +6,17 @@ use silverbrook_simulator::{Fault, Profile, Report, Scenario, run_scenario};
 /// Slightly longer than the shortest epoch, and prime to the periods of faults and timers.
 const CHANGE_INTERVAL_MS: usize = 1370;
 
-fn run_with_seals(mut scenario: Scenario, interval_ms: usize) -> Report {
+fn run_with_seals(scenario: Scenario, interval_ms: usize) -> Report {
+    run_with_changes(scenario, interval_ms, std::iter::repeat(Fault::SubmitChange))
+}
+
+fn run_with_changes(
+    mut scenario: Scenario,
+    interval_ms: usize,
+    changes: impl Iterator<Item = Fault>,
+) -> Report {
     let times_ms = (1000..scenario.workload.end_ms).step_by(interval_ms);
-    scenario.faults.extend(times_ms.map(|time_ms| (time_ms, Fault::SubmitChange)));
+    scenario.faults.extend(times_ms.zip(changes));
     scenario.faults.sort_by_key(|&(time_ms, _)| time_ms);
     let Scenario { seed, validator_count, .. } = scenario;
     run_scenario(&scenario).unwrap_or_else(|violation| {
@@ -46,6 +54,55 @@ fn promises_hold_through_seals_with_twins() {
 #[test]
 fn promises_hold_through_seals_with_adversaries() {
     run_profile(Profile::Byzantine);
+}
+
+/// Each change replaces one validator's key, and removes validator 1 or admits it again. With 5 or 8
+/// validators, both committees tolerate the profile's faults.
+fn run_with_committee_changes(profile: Profile) {
+    let runs: Vec<_> = (0..8).flat_map(|seed| [(seed, 5), (seed, 8)]).collect();
+    let reports = runs.par_iter().map(|&(seed, count)| {
+        let changes = (0..).map(|index: u16| match (index % 2, 2 + index % (count - 2)) {
+            (0, other) => Fault::ChangeCommittee { removed: vec![1], rekeyed: vec![other] },
+            (_, other) => Fault::ChangeCommittee { removed: Vec::new(), rekeyed: vec![1, other] },
+        });
+        run_with_changes(profile.generate_scenario(seed, count), CHANGE_INTERVAL_MS, changes)
+    });
+    let readmission_count: u64 = reports.map(|report| report.readmission_count).sum();
+    assert!(readmission_count >= runs.len() as u64, "{readmission_count} readmissions");
+}
+
+#[test]
+fn promises_hold_through_committee_changes_with_crashes_partitions_and_lost_disks() {
+    run_with_committee_changes(Profile::Combined);
+}
+
+#[test]
+fn promises_hold_through_committee_changes_with_twins() {
+    run_with_committee_changes(Profile::Twins);
+}
+
+#[test]
+fn promises_hold_through_committee_changes_with_adversaries() {
+    run_with_committee_changes(Profile::Byzantine);
+}
+
+#[test]
+fn promises_hold_with_a_crash_at_each_write_of_a_handover() {
+    let machine_sets = [0..1, 1..2, 2..3, 3..4, 0..4];
+    let runs = machine_sets.map(|machines| [(machines.clone(), false), (machines, true)]).concat();
+    runs.into_par_iter().for_each(|(machines, keeps_writes)| {
+        let has_crashed = |&write_index: &usize| {
+            let mut scenario = Scenario::new(0, 4);
+            scenario.workload.end_ms = 4000;
+            let create_crash =
+                |machine| (0, Fault::CrashInHandover { machine, write_index, keeps_writes });
+            scenario.faults.extend(machines.clone().map(create_crash));
+            run_with_seals(scenario, CHANGE_INTERVAL_MS).handover_crash_count > 0
+        };
+        let write_count = (0..).take_while(has_crashed).count();
+        // The seal and the next height each need a batch, a vote, a header and a certificate.
+        assert!(write_count >= 8, "machines {machines:?} made {write_count} writes");
+    });
 }
 
 #[test]

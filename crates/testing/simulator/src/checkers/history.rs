@@ -10,7 +10,7 @@ use silverbrook_types::{
 use super::votes::VoteLog;
 use crate::clients::Clients;
 use crate::disk::HistoryEntry;
-use crate::mocks::{Ledger, create_successors};
+use crate::mocks::{Ledger, MockEpoch};
 use crate::{Property, Violation};
 
 pub struct SafetyChecker {
@@ -19,7 +19,7 @@ pub struct SafetyChecker {
     committee: Committee,
     members: MemberRegistry,
     /// The verifiers of each epoch so far.
-    epochs: Vec<(MemberRegistry, Committee)>,
+    epochs: Vec<MockEpoch>,
     /// The first entry that an honest validator stored for each height.
     history: Vec<HistoryEntry>,
     ledger: Ledger,
@@ -32,7 +32,7 @@ impl SafetyChecker {
             votes: VoteLog::new(committee.size()),
             finalized_heights: [(BatchId(committee.genesis_root().0), Height(0))].into(),
             history: Vec::new(),
-            epochs: vec![(members.clone(), committee.clone())],
+            epochs: vec![MockEpoch::new(committee.clone(), Default::default())],
             ledger: Ledger::new(committee.size() as u16),
             request_heights: HashMap::new(),
             committee,
@@ -44,9 +44,13 @@ impl SafetyChecker {
         Height(self.history.len() as u64)
     }
 
+    pub fn get_latest_committee(&self) -> &Committee {
+        &self.epochs.last().expect("epoch 0 always exists").committee
+    }
+
     pub fn find_seal_certificate(&self, epoch: Epoch) -> Option<FinalityCertificate> {
-        let (_, next) = self.epochs.get(epoch.next().as_usize())?;
-        Some(FinalityCertificate::genesis(next).into_inner())
+        let next = self.epochs.get(epoch.next().as_usize())?;
+        Some(FinalityCertificate::genesis(&next.committee).into_inner())
     }
 
     pub fn get_request_height(&self, key: RequestKey) -> Option<Height> {
@@ -85,10 +89,10 @@ impl SafetyChecker {
         let finalized = &*entry.0;
         let header = finalized.header();
         let signer_count = finalized.certificate.signers.count_signers();
-        let is_certified = 3 * signer_count > 2 * self.committee.size()
-            && self.epochs.get(header.epoch.as_usize()).is_some_and(|(_, committee)| {
-                finalized.certificate.clone().verify(committee).is_ok()
-            });
+        let is_certified = self.epochs.get(header.epoch.as_usize()).is_some_and(|epoch| {
+            3 * signer_count > 2 * epoch.committee.size()
+                && finalized.certificate.clone().verify(&epoch.committee).is_ok()
+        });
         Property::Durability
             .require(is_certified, || format!("invalid certificate of {header:?}"))?;
         if let Some((known, _)) = self.find_entry(header.height) {
@@ -102,11 +106,7 @@ impl SafetyChecker {
         self.check_requests(finalized, clients)?;
         self.finalized_heights.insert(header.batch_id, header.height);
         if header.is_seal {
-            self.epochs.push(create_successors(
-                &self.epochs[header.epoch.as_usize()],
-                &finalized.certificate,
-                Default::default(),
-            ));
+            self.epochs.push(self.epochs[header.epoch.as_usize()].create_successor(finalized));
         }
         self.history.push(entry);
         Ok(true)

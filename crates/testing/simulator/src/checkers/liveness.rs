@@ -70,10 +70,11 @@ impl Simulation<'_> {
             let machine = &self.machines[validator.as_usize()];
             if machine.is_honest { machine.disk.get_height() } else { Height(0) }
         };
-        let others = self.committee.validators().filter(|validator| validator.as_usize() != index);
+        let committee = self.safety.get_latest_committee();
+        let others = committee.validators().filter(|validator| validator.as_usize() != index);
         let mut heights: Vec<_> = others.map(get_height).collect();
         heights.sort_unstable();
-        let rank = self.committee.quorum().checked_sub(2);
+        let rank = committee.quorum().checked_sub(2);
         let height = rank.map_or(Height(0), |rank| heights[rank]);
         let floor = &mut self.liveness.machines[index].read_floor;
         *floor = if is_starting { height } else { height.min(*floor) };
@@ -90,8 +91,10 @@ impl Simulation<'_> {
     }
 
     pub fn update_availability(&mut self) {
+        let committee = self.safety.get_latest_committee();
         for (machine, log) in self.machines.iter().zip(&mut self.liveness.machines) {
             let is_available = machine.is_honest
+                && committee.contains(machine.context.index)
                 && machine.is_responsive(self.now_ms)
                 && machine.clock_offset_ms.unsigned_abs() <= MAX_CLOCK_ERROR_MS
                 && machine.disk.safety.as_ref().is_some_and(|record| !record.is_recovering);
@@ -109,8 +112,8 @@ impl Simulation<'_> {
                     is_on_side && self.machines[index].process.is_some()
                 })
             };
-            3 * self.committee.validators().filter(|&validator| is_running(validator)).count()
-                > 2 * self.committee.size()
+            3 * committee.validators().filter(|&validator| is_running(validator)).count()
+                > 2 * committee.size()
         });
         let lost_ms = &mut self.liveness.quorum_lost_ms;
         *lost_ms = lost_ms.or(Some(self.now_ms)).filter(|_| !has_quorum);
@@ -154,7 +157,9 @@ impl Simulation<'_> {
             |log: &MachineLog| log.available_since_ms.filter(|_| log.is_isolated == is_isolated);
         let mut times_ms: Vec<_> = logs.iter().filter_map(get_since_ms).collect();
         times_ms.sort_unstable();
-        let Some(&quorum_since_ms) = times_ms.get(2 * self.committee.size() / 3) else {
+        let Some(&quorum_since_ms) =
+            times_ms.get(2 * self.safety.get_latest_committee().size() / 3)
+        else {
             return Ok(());
         };
         for (index, status) in statuses {

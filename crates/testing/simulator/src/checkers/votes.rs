@@ -128,13 +128,14 @@ impl VoteLog {
         &mut self,
         voter: ValidatorIndex,
         header: FinalityHeader,
+        validator_count: usize,
     ) -> Result<(), Violation> {
         let (first, signers) =
             self.headers.entry(header.batch_id).or_insert((header, SignerSet::default()));
         Property::ProvedState
             .require(*first == header, || format!("votes for {first:?} and {header:?}"))?;
         signers.insert(voter);
-        let (validator_count, quorum) = (self.signers.len(), compute_quorum(self.signers.len()));
+        let quorum = compute_quorum(validator_count);
         if signers.count_signers() + (validator_count - quorum) < quorum {
             return Ok(());
         }

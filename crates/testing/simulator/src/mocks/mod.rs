@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use ledger::{ACCOUNTS_PER_MEMBER, Ledger};
 pub use proofs::{MockProofSystem, ProofOracle};
 pub use signatures::{
-    MockSignatureScheme, MockSigner, certify_by_all, create_committee, create_members,
-    create_successors, sign_request,
+    MockEpoch, MockSignatureScheme, MockSigner, certify_by_all, create_committee, create_members,
+    sign_request,
 };
 
 /// The modelled CPU time of one machine.

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    ApprovedChange, BlsSignature, Certificate, ChangeError, Committee, Digest, Ed25519PublicKey,
-    Ed25519Signature, FinalityCertificate, GenesisRoot, LedgerId, MemberIndex, MemberRegistry,
-    Request, RequestScheme, Signable, SignatureScheme, SignedRequest, ValidatorIndex,
-    ValidatorSigner,
+    Action, ApprovedChange, BlsSignature, Certificate, ChangeError, Committee, Digest,
+    Ed25519PublicKey, Ed25519Signature, FinalizedBatch, GenesisRoot, LedgerId, MemberIndex,
+    MemberRegistry, Request, RequestScheme, Signable, SignatureScheme, SignedRequest,
+    ValidatorIndex, ValidatorSigner,
 };
 
 use super::{CpuMeter, Ledger};
@@ -25,11 +25,20 @@ enum KeyRole {
 }
 
 pub struct MockSignatureScheme {
-    pub validator_count: u16,
-    pub meter: Arc<CpuMeter>,
+    /// By member: the index of its validator's [`MockSigner`], or `None` once it was removed.
+    key_indexes: Vec<Option<u16>>,
+    meter: Arc<CpuMeter>,
+}
+
+/// The verifiers of one epoch.
+pub struct MockEpoch {
+    pub members: MemberRegistry,
+    pub committee: Committee,
+    scheme: Arc<MockSignatureScheme>,
 }
 
 pub struct MockSigner {
+    /// Selects the key. It is the validator's index until a seal replaces the key.
     pub index: ValidatorIndex,
     pub meter: Arc<CpuMeter>,
 }
@@ -43,28 +52,60 @@ pub fn create_committee(seed: u64, validator_count: u16, meter: Arc<CpuMeter>) -
     Committee::with_scheme(
         ledger,
         validator_count,
-        Arc::new(MockSignatureScheme { validator_count, meter }),
+        Arc::new(MockSignatureScheme::new(validator_count, meter)),
     )
 }
 
 /// Each validator of `committee` belongs to the member of the same index.
 pub fn create_members(committee: &Committee, meter: Arc<CpuMeter>) -> MemberRegistry {
-    let scheme = MockSignatureScheme { validator_count: committee.size() as u16, meter };
-    MemberRegistry::with_scheme(committee.ledger(), committee.size(), Arc::new(scheme))
+    MockEpoch::new(committee.clone(), meter).members
 }
 
-/// The members and the committee of the epoch after the seal that `certificate` certifies.
-pub fn create_successors(
-    (members, committee): &(MemberRegistry, Committee),
-    certificate: &FinalityCertificate,
-    meter: Arc<CpuMeter>,
-) -> (MemberRegistry, Committee) {
-    let scheme = Arc::new(MockSignatureScheme { validator_count: committee.size() as u16, meter });
-    let verified = certificate.clone().verify(committee).expect("a finalized seal is certified");
-    (
-        members.create_successor(&certificate.statement, committee.size(), scheme.clone()),
-        committee.create_successor(verified, committee.validators(), scheme),
-    )
+impl MockEpoch {
+    /// Epoch 0.
+    pub fn new(committee: Committee, meter: Arc<CpuMeter>) -> Self {
+        let scheme = Arc::new(MockSignatureScheme::new(committee.size() as u16, meter));
+        let members =
+            MemberRegistry::with_scheme(committee.ledger(), committee.size(), scheme.clone());
+        Self { members, committee, scheme }
+    }
+
+    /// The epoch after the seal in `finalized`.
+    pub fn create_successor(&self, finalized: &FinalizedBatch) -> Self {
+        let (mut key_indexes, member_count) =
+            (self.scheme.key_indexes.clone(), self.members.member_count());
+        let first_key_index = self.committee.epoch().next().0 as u16 * member_count as u16;
+        let changes = finalized.batch.seal.iter().flat_map(|seal| &seal.changes);
+        for action in changes.flat_map(|change| &change.proposal.actions) {
+            match *action {
+                Action::RemoveMember { member } => key_indexes[member.as_usize()] = None,
+                Action::SetValidatorKey { member, .. } => {
+                    key_indexes[member.as_usize()] = Some(first_key_index + member.0);
+                }
+                _ => {}
+            }
+        }
+        let scheme =
+            Arc::new(MockSignatureScheme { key_indexes, meter: self.scheme.meter.clone() });
+        let validators = (0..member_count as u16)
+            .map(ValidatorIndex)
+            .filter(|&validator| scheme.get_key_index(validator).is_some());
+        let certificate = finalized.certificate.clone().verify(&self.committee);
+        let certificate = certificate.expect("a finalized seal is certified");
+        Self {
+            members: self.members.create_successor(
+                finalized.header(),
+                member_count,
+                scheme.clone(),
+            ),
+            committee: self.committee.create_successor(certificate, validators, scheme.clone()),
+            scheme: scheme.clone(),
+        }
+    }
+
+    pub fn get_key_index(&self, validator: ValidatorIndex) -> Option<u16> {
+        self.scheme.get_key_index(validator)
+    }
 }
 
 /// A certificate with the votes of all validators.
@@ -94,9 +135,21 @@ impl ValidatorSigner for MockSigner {
 }
 
 impl MockSignatureScheme {
-    fn is_valid(&self, role: KeyRole, index: u16, message: Digest, signature: &[u8; 64]) -> bool {
-        index < self.validator_count
-            && *signature == pad_product(compute_product(role, index, message))
+    pub fn new(validator_count: u16, meter: Arc<CpuMeter>) -> Self {
+        Self { key_indexes: (0..validator_count).map(Some).collect(), meter }
+    }
+
+    fn get_key_index(&self, validator: ValidatorIndex) -> Option<u16> {
+        *self.key_indexes.get(validator.as_usize())?
+    }
+
+    fn compute_expected(
+        &self,
+        role: KeyRole,
+        signer: ValidatorIndex,
+        message: Digest,
+    ) -> Option<u128> {
+        Some(compute_product(role, self.get_key_index(signer)?, message))
     }
 }
 
@@ -118,13 +171,15 @@ impl SignatureScheme for MockSignatureScheme {
         self.meter.charge(PAIRING_US * (groups.len() as u64 + 1));
         let mut sum = 0u128;
         for (message, validators) in groups {
-            if validators.is_empty()
-                || validators.iter().any(|validator| validator.0 >= self.validator_count)
-            {
+            if validators.is_empty() {
                 return false;
             }
-            for validator in validators {
-                sum = sum.wrapping_add(compute_product(KeyRole::Voting, validator.0, *message));
+            for &validator in validators {
+                let Some(product) = self.compute_expected(KeyRole::Voting, validator, *message)
+                else {
+                    return false;
+                };
+                sum = sum.wrapping_add(product);
             }
         }
         !groups.is_empty() && aggregate.0 == pad_product(sum)
@@ -137,7 +192,8 @@ impl SignatureScheme for MockSignatureScheme {
         votes: &[(ValidatorIndex, BlsSignature)],
     ) -> Vec<ValidatorIndex> {
         let is_invalid = |(voter, signature): &&(ValidatorIndex, BlsSignature)| {
-            signature.0 != pad_product(compute_product(KeyRole::Voting, voter.0, message))
+            Some(signature.0)
+                != self.compute_expected(KeyRole::Voting, *voter, message).map(pad_product)
         };
         let sizes = std::iter::successors(Some(votes.len()), |size| Some(size.div_ceil(2)));
         let parts = sizes.take_while(|&size| size > 1).flat_map(|size| votes.chunks(size));
@@ -154,7 +210,8 @@ impl SignatureScheme for MockSignatureScheme {
         signature: &Ed25519Signature,
     ) -> bool {
         self.meter.charge(IDENTITY_CHECK_US);
-        self.is_valid(KeyRole::Identity, validator.0, message, &signature.0)
+        Some(signature.0)
+            == self.compute_expected(KeyRole::Identity, validator, message).map(pad_product)
     }
 }
 
@@ -170,7 +227,9 @@ impl RequestScheme for MockSignatureScheme {
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
         self.meter.charge(REQUEST_CHECK_US * items.len() as u64);
         items.iter().all(|(member, message, signature)| {
-            self.is_valid(KeyRole::Transfer, member.0, *message, &signature.0)
+            member.as_usize() < self.key_indexes.len()
+                && signature.0
+                    == pad_product(compute_product(KeyRole::Transfer, member.0, *message))
         })
     }
 }

@@ -146,7 +146,7 @@ impl Ordering {
             ((round, high_round), certificate.verify(&committee).unwrap())
         };
         let rounds = (1..=round_count).flat_map(|round| (0..round).map(move |high| (round, high)));
-        let scheme = Arc::new(MockSignatureScheme { validator_count, meter: Arc::default() });
+        let scheme = Arc::new(MockSignatureScheme::new(validator_count, Arc::default()));
         let start = FinalityCertificate::genesis(&committee);
         Self {
             variant,
