@@ -112,8 +112,11 @@ impl Arguments {
             convert_path(std::env::current_exe()?).with_input_context("path is not UTF-8")?;
         let config_path = convert_path(directory.get_member_path(index, CONFIG_FILE))
             .with_input_context("path is not UTF-8")?;
-        let own_address =
-            config.peers.get(usize::from(index)).and_then(|peer| peer.rsplit_once(':'));
+        let own_address = config
+            .peers
+            .get(usize::from(index))
+            .or(config.advertise.peer_address.as_ref())
+            .and_then(|peer| peer.rsplit_once(':'));
         let (host, _) =
             own_address.with_context(|| format!("{config_path} has no peer {index}"))?;
         Ok(ValidatorEntry {
@@ -184,6 +187,7 @@ impl Devnet {
 fn is_removed(config: &NodeConfig, index: u16) -> bool {
     read_genesis(config).is_ok_and(|epochs| {
         silverbrook_storage::read_last_certificate(&config.data_dir, &epochs).is_ok()
-            && !epochs.get_latest().committee.contains(ValidatorIndex(index))
+            && (epochs.get_latest().descriptor.get_member(ValidatorIndex(index).into()))
+                .is_ok_and(|record| record.validator_key.is_none())
     })
 }

@@ -116,13 +116,16 @@ impl ClusterSettings {
                  install it again with RUSTFLAGS=\"-C target-cpu=native\""
             );
         }
-        let configs = (0..count).into_par_iter().map(|index| {
+        // Members that joined after genesis keep the addresses that they publish.
+        let joined =
+            (count..).take_while(|&index| directory.get_member_path(index, CONFIG_FILE).exists());
+        let configs = (0..count + joined.count() as u16).into_par_iter().map(|index| {
             let path = directory.get_member_path(index, CONFIG_FILE);
             let mut config: NodeConfig =
                 toml::from_slice(&read_file(&path)?).with_input_context(path.display())?;
             let stored_text = config.to_toml()?;
             config.threads.allow_scalar_prover |= is_scalar_build;
-            if self.base_port.is_some() || !self.hosts.is_empty() {
+            if index < count && (self.base_port.is_some() || !self.hosts.is_empty()) {
                 self.assign_addresses(&mut config, index, count)?;
             }
             self.sizing.override_config(&mut config).with_input_context("sizing flags")?;

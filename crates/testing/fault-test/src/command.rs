@@ -202,7 +202,9 @@ impl LoadArguments {
         tracing::info!("recording from {} ms", recorder.get_time_ms());
         let traffic = Traffic::new(recorder.clone(), keys, self.test_seed)?;
         traffic.run_traffic(self.rate.into(), run_faults(&recorder)).await;
-        let record = recorder.record.lock().clone();
+        recorder.client.refresh_epochs().await;
+        let seals = recorder.client.epochs().list_all_seals();
+        let record = Record { seals, ..recorder.record.lock().clone() };
         output.commit_bytes(&encode(&record))?;
         Ok(record)
     }

@@ -45,6 +45,8 @@ pub enum Fault {
     DiskFull,
     /// The same on more than a third
     DiskFullQuorum,
+    /// New validator keys, within the fault budget. Under `payments`, new transfer keys too
+    RotateKeys,
 }
 
 pub struct Injector<'a> {
@@ -157,6 +159,8 @@ impl Injector<'_> {
             self.send_signal(targets, Signal::STOP)?;
             let result = self.hold_fault(targets).await;
             return self.send_signal(targets, Signal::CONT).and(result);
+        } else if fault == Fault::RotateKeys {
+            return self.rotate_keys(targets).await;
         }
         let data_directories = targets.iter().map(|v| self.entries[v.as_usize()].data_dir.clone());
         let data_directories = data_directories.collect_vec();
@@ -195,6 +199,27 @@ impl Injector<'_> {
         }
         let result = self.hold_fault(targets).await;
         self.start_validators(targets).and(result)
+    }
+
+    async fn rotate_keys(&self, targets: &[ValidatorIndex]) -> anyhow::Result<()> {
+        // A recorder sends the same signed bytes to the end, so its transfer keys must stay valid.
+        let keys =
+            if self.recorder.is_some() { &["validator"][..] } else { &["validator", "transfer"] };
+        for (member, key) in targets.iter().cartesian_product(keys) {
+            let output = tokio::process::Command::new(&self.entries[member.as_usize()].command[0])
+                .args(["rotate-key", "--key", key, "--member", &member.to_string()])
+                .args(["--timeout", &self.timeout.as_secs_f64().to_string(), "--cluster"])
+                .arg(&self.directory.0)
+                .kill_on_drop(true)
+                .output()
+                .await?;
+            ensure!(
+                output.status.success(),
+                "rotate-key: {}",
+                String::from_utf8_lossy(&output.stderr)
+            );
+        }
+        Ok(())
     }
 
     /// Without a quorum, also waits until each running validator has reported the delay.

@@ -3,13 +3,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{AccountTable, Certified};
 use silverbrook_types::{
-    AbsenceStatement, Account, AccountId, Amount, Digest, FinalityCertificate, FinalityHeader,
-    GenesisDescriptor, Height, Receipt, SignedRequest, ValidatorIndex,
+    AbsenceStatement, Account, AccountId, Amount, CertifiedSeal, Digest, FinalityCertificate,
+    FinalityHeader, GenesisDescriptor, Height, Receipt, SignedRequest, ValidatorIndex,
 };
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub genesis: GenesisDescriptor,
+    /// The epoch chain at the end of the run.
+    pub seals: Vec<CertifiedSeal>,
     /// The state before the first request.
     pub initial_state: Certified<AccountTable>,
     /// Validators that were started to misbehave. Their direct responses are not recorded.
@@ -108,6 +110,7 @@ impl Record {
     pub fn new(genesis: GenesisDescriptor, initial_state: Certified<AccountTable>) -> Self {
         Self {
             genesis,
+            seals: Vec::new(),
             initial_state,
             byzantine: Vec::new(),
             requests: Vec::new(),

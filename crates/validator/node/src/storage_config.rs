@@ -93,4 +93,9 @@ mod tests {
         assert!(get_message("archive_dir = 'a'\nmax_history_days = 7").contains("is 7, below"));
         validate("archive_dir = 'a'\nmax_history_days = 35").unwrap();
     }
+
+    #[test]
+    fn default_minimum_age_covers_two_months() {
+        assert_eq!(StorageConfig::default().get_min_history_days(), 65);
+    }
 }

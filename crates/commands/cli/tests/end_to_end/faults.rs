@@ -120,6 +120,21 @@ fn each_payment_is_made_once_through_faults_of_gateways_and_history() {
     );
 }
 
+#[test]
+fn each_payment_is_made_once_through_key_rotations() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let result = run_payments_test(
+        &workspace,
+        0,
+        "--faults rotate-keys --rounds 2 --gateway-faults --history-faults --network-faults",
+    );
+    assert_eq!(
+        (&result["violation_count"], &result["faults"]["RotateKeys"]),
+        (&0.into(), &2.into())
+    );
+    assert!(result["calls"]["gateway"]["saved"].as_u64().unwrap() > 0);
+}
+
 fn list_broken_promises(script: &str, faults: &str) -> Vec<String> {
     use std::os::unix::fs::PermissionsExt;
     let (_machine, workspace) = (lock_machine(), Workspace::new());

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use silverbrook_types::{Committee, FinalityHeader, Height, encode};
+use silverbrook_types::{EpochHistory, FinalityHeader, Height, encode};
 
 use super::{Violations, require};
 use crate::record::Record;
@@ -21,15 +21,16 @@ pub fn check_completeness(record: &Record, violations: &mut Violations) {
 }
 
 /// Each certificate has valid signatures of more than two thirds, and each height has one header.
-pub fn check_certificates(record: &Record, committee: &Committee, violations: &mut Violations) {
+pub fn check_certificates(record: &Record, epochs: &EpochHistory, violations: &mut Violations) {
     let states = record.final_views.iter().map(|view| &view.state).chain([&record.initial_state]);
     let certificates = record.iterate_certificates().map(|(_, certificate)| certificate);
     let certificates = certificates.chain(states.map(|state| &state.certificate));
     let certificates = certificates.unique_by(encode).collect_vec();
     for &certificate in &certificates {
         let (height, count) = (certificate.statement.height, certificate.signers.count_signers());
-        let is_valid = (height == Height(0) || 3 * count > 2 * committee.size())
-            && certificate.clone().verify(committee).is_ok();
+        let is_valid = (height == Height(0)
+            || 3 * count > 2 * epochs.get_epoch_at(height).committee.size())
+            && epochs.verify_certificate(certificate.clone()).is_ok();
         require!(
             violations,
             P1,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Committee, Receipt};
+use silverbrook_types::{GenesisRoot, Receipt};
 
 use super::{Violations, require};
 use crate::record::{Record, Response, SentRequest, Submission};
@@ -11,7 +11,7 @@ use crate::record::{Record, Response, SentRequest, Submission};
 /// Returns the first receipt of each saved request, by request index.
 pub fn check_responses<'a>(
     record: &'a Record,
-    committee: &Committee,
+    genesis_root: GenesisRoot,
     violations: &mut Violations,
 ) -> BTreeMap<usize, &'a Receipt> {
     let mut receipts = BTreeMap::new();
@@ -20,7 +20,7 @@ pub fn check_responses<'a>(
         let request = &record.requests[index].signed.request;
         let (receipt, header) = (&certified.value, &certified.certificate.statement);
         let is_proved = receipt.is_included_in(header)
-            && receipt.leaf.request_digest == request.get_signing_digest(committee.genesis_root());
+            && receipt.leaf.request_digest == request.get_signing_digest(genesis_root);
         require!(violations, P1, is_proved, "{call}: invalid receipt of request {index}");
         let lifetime_ms = request.expiry_ms.checked_sub(header.timestamp_ms);
         require!(

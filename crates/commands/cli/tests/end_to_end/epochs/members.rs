@@ -133,13 +133,23 @@ fn past_balances_are_the_same_from_validators_and_archives_across_quota_changes(
 }
 
 #[test]
-fn devnet_resumes_without_a_removed_validator() {
+fn devnet_resumes_with_an_added_validator_and_without_a_removed_one() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     apply_change(&workspace, "--remove-member 1");
     wait_until("the removed validator exits", || !devnet.is_running(1));
+    let root = devnet.get_genesis_root();
+    workspace.expect_json(
+        0,
+        &format!("change join --dir net/validator-4 --name Newcomer --genesis-root {root}"),
+    );
+    apply_change(&workspace, "--add-member net/validator-4/member.json");
+    let url = move_validator(&workspace, 0, 4, find_free_ports(2).unwrap());
     drop(devnet);
-    let _devnet = workspace.start_devnet("--accounts 8");
+    let devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 1, "");
+    wait_until_voting(&workspace, &url);
+    devnet.kill_validators(&[3]);
     submit_transfer(&workspace, 1, "");
 }
 
