@@ -34,7 +34,33 @@ A stolen transfer key could spend for ever, and nobody could join or leave. Abou
 - The guess that no request would wait a second was wrong: with a seal every 1.4 s, the longest simulated wait is 1.14 to 1.35 s. A request that just misses the
   last batch waits for the seal, which is finalized only after its parent, and then for its own batch.
 
+## Second review
+
+Model-made, by reading the code. Each test was written with its fix.
+
+| Finding | Options | Choice |
+| --- | --- | --- |
+| `change apply` of a restart wrote an empty safety record into any empty directory for a week. A validator that lost its disk again could vote twice | A marker beside the key; a new validator key for all; a record of the approval in `data_dir` | The record, and `approve` asks the peers first. A marker is lost with the machine. New keys would close the gap fully, but need 400 proofs of possession before anybody can approve |
+| A restart's expiry is compared with the header that it names, so its approvals never expire. Approvers could run on, and anybody could later discard their new heights | Let running validators refuse it; stop the approvers | The same record stops them. A refusal would only split validators from clients |
+| Nothing checked that a validator's history ends at or below a restart | Truncate; exit | Exit. That history is the only evidence of the discarded transfers |
+| A proof of possession named only the member. The thief of an admin key could install the quorum's pending key as a transfer key, so that each replacement failed as a duplicate | Name the role; name the authority | The authority. With the role, the thief could still install one key of a change that has several |
+| That thief could also use the member's whole budget, and so keep its own validator key for 67 minutes | | The quorum's replacement restores the budget |
+| A removed validator exited 5 s after its seal. A first simulation in which it stopped at once stalled in at least 6 of 32 runs, with the seal unfinalized elsewhere | A longer delay; wait for peers | It waits until `f + 1` of the new committee show the epoch. If it crashes before that, it still does not start again; the simulator is more lenient there |
+
+The node test of a complaint about a stopped leader watched one chosen validator. After a start, each waits its own delay before it complains, and any two
+complaints end the term. The test now needs two complaints from any of the three.
+
 ## Not built
 
-A restart does not repair a ledger time that ran ahead. The history's search by time, the key window and the record of request ids all rely on increasing
-timestamps, and requests that executed under the false time would become valid again once it is reached. That needs its own design.
+A restart does not repair a ledger time that ran ahead. Three designs were compared, and none is small:
+
+| Design | Obstacle |
+| --- | --- |
+| Timestamps step back at the restart | The search by time, pruning, the key window, lane cursors and every client's proof of expiry need increasing timestamps. Requests that executed, or were reported expired, under the false time become valid again when it is reached. Replacing all transfer keys would void them, unless a client signs them again |
+| Time advances 1 ms per batch until the clocks catch up | No request expires meanwhile, so `expired` is unprovable and the record of request ids grows without bound |
+| The restart fixes an offset that validators and clients add to their clocks | Safe for requests, since time never steps back. But every clock read in clients needs it, and statements and month ends need it subtracted per epoch. This is the most promising one |
+
+Receipts still carry the whole chain. Leaving out the seals that keep the committee needs each header to commit to the chain, and gives up the check of
+admin signatures that stops retired voting keys from inventing a committee.
+
+The handover is no faster. The seal's finality vote waits for its parent to be durable, which is what makes it safe to disband the committee.

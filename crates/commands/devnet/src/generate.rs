@@ -116,7 +116,6 @@ impl ClusterSettings {
                  install it again with RUSTFLAGS=\"-C target-cpu=native\""
             );
         }
-        // Members that joined after genesis keep the addresses that they publish.
         let joined =
             (count..).take_while(|&index| directory.get_member_path(index, CONFIG_FILE).exists());
         let configs = (0..count + joined.count() as u16).into_par_iter().map(|index| {
@@ -125,7 +124,7 @@ impl ClusterSettings {
                 toml::from_slice(&read_file(&path)?).with_input_context(path.display())?;
             let stored_text = config.to_toml()?;
             config.threads.allow_scalar_prover |= is_scalar_build;
-            if index < count && (self.base_port.is_some() || !self.hosts.is_empty()) {
+            if self.base_port.is_some() || !self.hosts.is_empty() {
                 self.assign_addresses(&mut config, index, count)?;
             }
             self.sizing.override_config(&mut config).with_input_context("sizing flags")?;
@@ -296,8 +295,11 @@ impl ClusterSettings {
         let interface =
             if self.hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         config.access.trust_loopback &= interface.is_loopback();
-        config.api_listen = (interface, base_port + 2 * index).into();
-        config.peer_listen = (interface, base_port + 2 * index + 1).into();
+        // A member that joined after genesis keeps the addresses that it publishes.
+        if index < count {
+            config.api_listen = (interface, base_port + 2 * index).into();
+            config.peer_listen = (interface, base_port + 2 * index + 1).into();
+        }
         config.peers =
             (0..count).map(|i| format!("{}:{}", get_host(i), base_port + 2 * i + 1)).collect();
         Ok(())

@@ -91,6 +91,7 @@ impl Simulation<'_> {
     pub fn poll_membership(&mut self) -> Result<(), Violation> {
         let latest = self.safety.get_latest_committee().clone();
         for index in 0..self.machines.len() {
+            self.fetch_removal_seal(index);
             let own = &self.machines[index];
             let is_admitted = latest.contains(own.context.index);
             let is_source = |&(peer, machine): &(usize, &Machine)| {
@@ -110,6 +111,19 @@ impl Simulation<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A removed validator serves the epoch chain on, because it may alone have its seal's certificate.
+    fn fetch_removal_seal(&mut self, index: usize) {
+        let servers = self.machines.iter().enumerate().filter(|&(peer, machine)| {
+            machine.awaits_admission && self.network.can_reach(peer, index)
+        });
+        let epoch = servers.map(|(_, machine)| machine.context.committee.epoch()).max();
+        if let Some(process) = &mut self.machines[index].process
+            && Some(process.replica.epoch()) < epoch
+        {
+            process.later_epoch_seen_ms.get_or_insert(self.now_ms);
+        }
     }
 
     /// Submits a change to every running validator.

@@ -129,7 +129,7 @@ fn each_payment_is_made_once_through_key_rotations() {
         "--faults rotate-keys --rounds 2 --gateway-faults --history-faults --network-faults",
     );
     assert_eq!(
-        (&result["violation_count"], &result["faults"]["RotateKeys"]),
+        (&result["violation_count"], &result["faults"]["ValidatorRotateKeys"]),
         (&0.into(), &2.into())
     );
     assert!(result["calls"]["gateway"]["saved"].as_u64().unwrap() > 0);

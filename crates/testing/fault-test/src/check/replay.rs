@@ -30,7 +30,8 @@ pub fn check_by_replay(
 
     for (header_index, header) in headers.iter().enumerate() {
         let height = header.height;
-        let mut batch = Batch::default();
+        let link = record.seals.iter().find(|link| header.is_seal && link.header() == header);
+        let mut batch = Batch { requests: Vec::new(), seal: link.map(|link| link.seal.clone()) };
         for (&index, receipt) in batches.remove(&height).unwrap_or_default() {
             let signed = &record.requests[index].signed;
             let (actual, expected) =

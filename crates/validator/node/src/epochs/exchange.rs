@@ -19,6 +19,7 @@ use crate::{NodeConfig, NodeError};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies without links to a quorum, and to the polls that peers suggest.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Peers that start at the same time get this long to listen.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// With a third of the peers faulty or behind, all of these are once in 43 million starts.
@@ -50,12 +51,12 @@ impl Membership {
         encode(&EpochPage::new(&self.epochs, query.known_epoch, records))
     }
 
-    /// Returns `Some` if the peer at `address` answered.
+    /// Returns the latest epoch that the peer at `address` claims, if it answered.
     async fn query_peer(
         self: Arc<Self>,
         address: String,
         own_index: Option<ValidatorIndex>,
-    ) -> Option<()> {
+    ) -> Option<Epoch> {
         loop {
             let (known_epoch, addresses) =
                 (self.epochs.get_latest().epoch(), self.addresses.lock().clone());
@@ -79,9 +80,32 @@ impl Membership {
             }
             let epoch = self.epochs.get_latest().epoch();
             if epoch >= page.latest_epoch || epoch == known_epoch {
-                return Some(());
+                return Some(page.latest_epoch);
             }
         }
+    }
+
+    /// Returns once an honest validator has the latest epoch. Until then this one may alone hold
+    /// the certificate of the seal, which the others may be unable to form again without it.
+    pub(super) async fn wait_until_epoch_is_shared(self: &Arc<Self>, config: &NodeConfig) {
+        let committee = self.epochs.get_latest().committee.clone();
+        loop {
+            let addresses = self.list_peers(config).into_iter().filter_map(|peer| peer?.address);
+            let mut epochs = self.query_peers(addresses).await;
+            epochs.retain(|&epoch| epoch >= committee.epoch());
+            if epochs.len() > self.epochs.get_latest().committee.max_faulty() {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the latest epoch of each peer that answers in time.
+    async fn query_peers(self: &Arc<Self>, addresses: impl Iterator<Item = String>) -> Vec<Epoch> {
+        let queries: JoinSet<_> = addresses
+            .map(|address| timeout(QUERY_TIMEOUT, self.clone().query_peer(address, None)))
+            .collect();
+        queries.join_all().await.into_iter().flatten().flatten().collect()
     }
 
     /// The address of `preferred`, or else of a random validator other than `own_index`.
@@ -137,14 +161,12 @@ pub(crate) async fn fetch_epochs_until(
         }
         sleep(MIN_POLL_INTERVAL / 4).await;
         let results = std::iter::from_fn(|| queries.try_join_next());
-        answer_count += results.filter(|result| matches!(result, Ok(Some(())))).count();
+        answer_count += results.filter(|result| matches!(result, Ok(Some(_)))).count();
     }
 }
 
 /// For a stopped validator: appends the seals that its configured peers have beyond `epochs`.
 pub async fn fetch_peer_epochs(config: &NodeConfig, epochs: &EpochHistory) {
     let membership = Arc::new(Membership::new(epochs.clone(), Default::default()));
-    let queries =
-        config.peers.iter().map(|address| membership.clone().query_peer(address.clone(), None));
-    timeout(STARTUP_TIMEOUT, JoinSet::from_iter(queries).join_all()).await.ok();
+    membership.query_peers(config.peers.iter().cloned()).await;
 }

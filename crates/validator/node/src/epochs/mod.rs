@@ -146,6 +146,9 @@ async fn apply_changes(handles: Arc<Handles>) -> Result<(), NodeError> {
         if !has_key {
             let is_removed = !latest.committee.contains(identity.index);
             tracing::info!(%epoch, is_removed, "this validator's key is retired");
+            if is_removed {
+                membership.wait_until_epoch_is_shared(config).await;
+            }
             tokio::time::sleep(if is_removed { REMOVAL_LINGER } else { REKEY_LINGER }).await;
             supervisor.request_stop();
             return Ok(());

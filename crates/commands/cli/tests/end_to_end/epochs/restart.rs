@@ -18,6 +18,14 @@ fn format_approval(index: usize) -> String {
     format!("change approve restart.json --admin-key {key} --config {config} --output {index}.json")
 }
 
+/// Returns the balance that validator `index` then serves.
+fn wait_for_height(workspace: &Workspace, index: usize, height: u64) -> serde_json::Value {
+    workspace.expect_json(
+        0,
+        &format!("balance {CLUSTER} --account 7 --validator {index} --min-height {height}"),
+    )
+}
+
 /// Returns whether the validator has an intact voting record afterwards.
 fn install_restart(workspace: &Workspace, index: usize) -> bool {
     let config = format_config_path(index);
@@ -32,20 +40,14 @@ fn install_restart(workspace: &Workspace, index: usize) -> bool {
 fn admin_keys_restart_a_ledger_that_lost_most_disks_at_its_highest_saved_height() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
-    let wait_for_height = |index, height| {
-        workspace.expect_json(
-            0,
-            &format!("balance {CLUSTER} --account 7 --validator {index} --min-height {height}"),
-        )
-    };
     rotate_key(&workspace, 2, "validator");
-    wait_for_height(1, submit_transfer(&workspace, 0, ""));
+    wait_for_height(&workspace, 1, submit_transfer(&workspace, 0, ""));
     workspace.expect_json(
         0,
         &format!("backup create --config {} --output old-backup", format_config_path(1)),
     );
     let height = submit_transfer(&workspace, 0, "--receipt last.receipt");
-    let expected = wait_for_height(0, height);
+    let expected = wait_for_height(&workspace, 0, height);
     devnet.kill_validators(&[0, 1, 2, 3]);
     (1..4).for_each(|index| std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
     workspace.expect_json(
@@ -71,7 +73,7 @@ fn admin_keys_restart_a_ledger_that_lost_most_disks_at_its_highest_saved_height(
         assert_eq!(workspace.expect_json(0, &format!("{apply} 2.json"))["epoch"], 2);
         devnet.restart_validator(&workspace, index);
     }
-    assert_eq!(wait_for_height(3, height)["balance"], expected["balance"]);
+    assert_eq!(wait_for_height(&workspace, 3, height)["balance"], expected["balance"]);
     workspace.expect_json(
         0,
         &format!("verify --genesis-root {} last.receipt", devnet.get_genesis_root()),
@@ -98,19 +100,20 @@ fn approvers_save_nothing_above_a_restart_and_get_one_empty_voting_record() {
     (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
 
     // The voting records are intact, but anybody can now end the epoch at the approved height.
-    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let start_validator = |index| devnet.start_validator(&workspace, index, &[]);
+    let validators = [0, 1, 2, 3].map(start_validator);
     let transfer = "transfer --cluster net --from 1 --to 2 --amount 1 --timeout 5";
-    assert_eq!(workspace.expect_json(1, transfer)["status"], "unknown");
-    devnet.kill_validators(&[0, 1, 2, 3]);
-    for index in 0..4 {
+    assert_eq!(workspace.run_command(transfer).code, 1);
+    drop(validators);
+    let [_first, second, _third, _fourth] = [0, 1, 2, 3].map(|index| {
         assert_eq!(install_restart(&workspace, index), index < 3);
-        devnet.restart_validator(&workspace, index);
-    }
+        start_validator(index)
+    });
     submit_transfer(&workspace, 0, "");
     (0..4).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
 
     // Validator 1 has voted in the new epoch, so no repeated step may give it an empty record.
-    devnet.kill_validators(&[1]);
+    drop(second);
     std::fs::remove_dir_all(devnet.get_field(1, "data_dir")).unwrap();
     workspace.expect_error(2, &format_approval(1), "has already restarted");
     assert!(!install_restart(&workspace, 1));
@@ -123,9 +126,9 @@ fn validator_with_a_height_above_the_restart_refuses_to_run() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
     let config = format!("--config {}", format_config_path(0));
-    submit_transfer(&workspace, 0, "--validator 0");
+    wait_for_height(&workspace, 0, submit_transfer(&workspace, 0, ""));
     workspace.expect_json(0, &format!("backup create {config} --output backup"));
-    submit_transfer(&workspace, 0, "--validator 3");
+    wait_for_height(&workspace, 3, submit_transfer(&workspace, 0, ""));
     devnet.kill_validators(&[0, 1, 2, 3]);
     (0..3).for_each(|index| std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
     workspace.expect_json(0, &format!("backup restore {config} --backup backup"));
