@@ -71,7 +71,7 @@ fn b2_repeated_or_sporadic_reports_do_not_raise_the_redundancy() {
 #[test]
 fn b1_validator_whose_index_exceeds_the_size_of_its_committee_reaches_all_peers() {
     let (committee, index) = (create_committee(6), ValidatorIndex(5));
-    let scheme = Arc::new(MockSignatureScheme { validator_count: 6, meter: Arc::default() });
+    let scheme = Arc::new(MockSignatureScheme::new(6, Arc::default()));
     let signer = Arc::new(MockSigner { index, meter: Arc::default() });
     let (kind, redundancy) = (PayloadKind::Batch, Redundancy::Low);
     let topic = Topic { term: Term(0), height: Height(1), kind, redundancy };
