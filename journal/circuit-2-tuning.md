@@ -41,7 +41,7 @@ niceness 0 ran 0.10 to 0.15 ms late at p99. A slice of 0.5 ms changed nothing, s
 
 ## Changes to the prover and the verifier
 
-Proofs and keys are unchanged. Only the first row is outside the noise.
+Proofs and keys are unchanged. Each difference is within the noise of these machines.
 
 | Change | Measure | Before | After |
 | --- | --- | --- | --- |
@@ -77,3 +77,17 @@ weakened, it reported a race. It did not include the sleeping, which was added l
 
 A warm prover maps 900 MiB for proofs and 1,400 for one aggregation step, instead of 3,500 in all. A batch costs about 0.3 core-seconds to
 aggregate, and its padding 40% of circuit 1's, so a devnet budgets 1 core-second per batch instead of 2.5. That figure is scaled, not tuned.
+
+## Four validators on 32 cores
+
+Cold, at 30,000 transfers a second for 25 s, which includes the genesis proof. Every transfer was saved. The first two rows ran alternately, and so did the last two.
+
+| Build | p99, ms | Cores | Heights not yet aggregated at the end |
+| --- | --- | --- | --- |
+| 3df3f67, circuit 1 | 807, 1,040, 965 | 25, 26, 26 | 23, 14, 29 of about 106 |
+| Circuit 2, 16 prover threads | 533, 481, 466 | 25, 25, 25 | 70, 31, 62 of about 251 |
+| 8 threads, chosen | 401, 376, 390 | 22, 21, 21 | 62, 51, 102 of about 252 |
+| 5 threads | 517, 498, 486 | 17, 19, 17 | 131, 91, 131 of 201 |
+
+The p99 is less than half, but the target of half the CPU is missed: the cheaper circuit is spent on 2.4 times as many batches.
+A longer interval with 8 threads was not tried.

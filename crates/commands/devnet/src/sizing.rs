@@ -17,8 +17,8 @@ const MIN_POOL_SIZE: usize = 3;
 /// A host that needs a long batch interval also takes longer for each batch.
 const INTERVALS_PER_TIMEOUT: u64 = 11;
 const CORES_PER_PROVER: usize = 8;
-/// With 32 threads each, the provers of a 32-core host were slower than with 16.
-const MAX_PROVER_THREADS: usize = 16;
+/// With 16 threads each, the provers of a 32-core host were slower than with 8, and used more CPU.
+const MAX_PROVER_THREADS: usize = 8;
 
 /// Machines of equal size, with the validators spread evenly over them.
 #[derive(Clone, Copy, Debug)]
