@@ -47,6 +47,10 @@ Model-made, by reading the code. Each test was written with its fix.
 | That thief could also use the member's whole budget, and so keep its own validator key for 67 minutes | | The quorum's replacement restores the budget |
 | A removed validator exited 5 s after its seal. A first simulation in which it stopped at once stalled in at least 6 of 32 runs, with the seal unfinalized elsewhere | A longer delay; wait for peers | It waits until `f + 1` of the new committee show the epoch. If it crashes before that, it still does not start again; the simulator is more lenient there |
 
+600 simulated runs whose seals replace keys and remove and admit a validator (100 seeds, 5 and 8 validators, three profiles) found no violation of safety
+and no stall. Two muted an honest peer: 7 or 8 history responses of 301 kB reached a replica within 1.5 s of its start, probably requested by its predecessor.
+The first guess, messages of a later epoch, was wrong. Those two seeds are kept as a known failure.
+
 The node test of a complaint about a stopped leader watched one chosen validator. After a start, each waits its own delay before it complains, and any two
 complaints end the term. The test now needs two complaints from any of the three.
 

@@ -58,8 +58,8 @@ fn promises_hold_through_seals_with_adversaries() {
 
 /// Each change replaces one validator's key, and removes validator 1 or admits it again. With 5 or 8
 /// validators, both committees tolerate the profile's faults.
-fn run_with_committee_changes(profile: Profile) {
-    let runs: Vec<_> = (0..8).flat_map(|seed| [(seed, 5), (seed, 8)]).collect();
+fn run_with_committee_changes(profile: Profile, seeds: impl IntoIterator<Item = u64>) {
+    let runs: Vec<_> = seeds.into_iter().flat_map(|seed| [(seed, 5), (seed, 8)]).collect();
     let reports = runs.par_iter().map(|&(seed, count)| {
         let changes = (0..).map(|index: u16| match (index % 2, 2 + index % (count - 2)) {
             (0, other) => Fault::ChangeCommittee { removed: vec![1], rekeyed: vec![other] },
@@ -73,17 +73,23 @@ fn run_with_committee_changes(profile: Profile) {
 
 #[test]
 fn promises_hold_through_committee_changes_with_crashes_partitions_and_lost_disks() {
-    run_with_committee_changes(Profile::Combined);
+    run_with_committee_changes(Profile::Combined, 0..8);
+}
+
+#[test]
+#[ignore = "known failure: an honest peer is muted for 135 and 1,983 ms"]
+fn rebuilt_replica_mutes_no_peer_for_late_history_responses() {
+    run_with_committee_changes(Profile::Combined, [18, 46]);
 }
 
 #[test]
 fn promises_hold_through_committee_changes_with_twins() {
-    run_with_committee_changes(Profile::Twins);
+    run_with_committee_changes(Profile::Twins, 0..8);
 }
 
 #[test]
 fn promises_hold_through_committee_changes_with_adversaries() {
-    run_with_committee_changes(Profile::Byzantine);
+    run_with_committee_changes(Profile::Byzantine, 0..8);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn complaint_about_a_stopped_leader_is_counted_with_its_reason() {
     let mut cluster = Cluster::start(4);
     let leader = cluster.get_status(0).leader.as_usize();
     cluster.stop_node(leader);
-    // Any `f + 1` complaints end the term, so the third validator may never complain by itself.
+    // Any two complaints end the term, so the third validator may never complain by itself.
     let has_complained = |offset: &usize| {
         cluster.get_status((leader + offset) % 4).complaints.contains_key("unusable")
     };
