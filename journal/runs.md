@@ -49,6 +49,9 @@ will. It is now refused only if this host has not reported the bare one.
 Wrong guess: that a number which looks rounded to 15 digits may stand for any reference. `fault-test payments`, whose references are random
 64-bit numbers, then had new files refused. Such a number now resembles only those with its first six digits.
 
+Wrong guess: that missed history puts every `transfer` with a reference in doubt. `fault-test payments` with 7 validators then had three
+UUIDv7 keys refused that were created after the prune. A key's time now bounds that check.
+
 ## Not detected
 
 - A gateway call for an invoice that a file pays before it or at the same time, and `transfer --key` at the same time. An idempotency key

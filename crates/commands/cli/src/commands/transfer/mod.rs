@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{anyhow, bail};
 use serde_json::{Value, json};
 use silverbrook_api::Cursor;
-use silverbrook_client::{DEFAULT_EXPIRY, ProofFile, RequestSigner};
+use silverbrook_client::{DEFAULT_EXPIRY, ProofFile, RequestSigner, get_unix_time_ms};
 use silverbrook_runs::{
     CallEnd, CallOptions, Doubt, Intent, Ledger, RunError, SavedCall, check_keyed_call,
     compute_call_key, explain_rejection, finish_call, pay_call,
@@ -248,12 +248,19 @@ impl SubmissionArguments {
         file.commit_bytes(&ProofFile::from_call(client.epochs(), &call).encode())
     }
 
+    /// A UUIDv7 dates its payment, so older pruned history cannot hold it.
     fn create_intent(&self) -> Intent {
+        let key_time_ms = self.key.as_ref().and_then(IdempotencyKey::get_time_ms);
+        let created_ms = key_time_ms.filter(|&time_ms| time_ms <= get_unix_time_ms()).unwrap_or(0);
         Intent {
             name: None,
             is_repeat: self.repeat,
             skips_paid: self.skip_paid,
-            earliest_payment_ms: if self.retention.ignore_pruned_keys { u64::MAX } else { 0 },
+            earliest_payment_ms: if self.retention.ignore_pruned_keys {
+                u64::MAX
+            } else {
+                created_ms
+            },
         }
     }
 
