@@ -1,4 +1,4 @@
-//! Each validator's link state, ban and capacity hint.
+//! Each validator's link state, ban, pause and capacity hint.
 
 use silverbrook_types::{AvailablePeers, ValidatorIndex};
 
@@ -7,7 +7,7 @@ pub const FIRST_BAN_MS: u64 = 600_000;
 pub const MAX_BAN_MS: u64 = FIRST_BAN_MS << 7;
 
 /// The replica owns the table, and other services read a copy. Queries take no time, so a copy needs
-/// no clock: the owner calls [`Self::remove_expired_bans`].
+/// no clock: the owner calls [`Self::remove_expired_penalties`].
 ///
 /// This validator itself is always connected and never banned. An index outside the validator set
 /// is never connected, and updates of it are ignored.
@@ -16,7 +16,7 @@ pub struct PeerTable {
     own_index: ValidatorIndex,
     records: Vec<PeerRecord>,
     usable: AvailablePeers,
-    next_ban_expiry_ms: Option<u64>,
+    next_expiry_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +24,7 @@ struct PeerRecord {
     is_connected: bool,
     banned_until_ms: Option<u64>,
     last_ban_duration_ms: u64,
+    paused_until_ms: Option<u64>,
     capacity_hint: u16,
 }
 
@@ -34,7 +35,7 @@ impl PeerTable {
             own_index,
             records: vec![PeerRecord::default(); validator_count],
             usable: AvailablePeers::new(own_index),
-            next_ban_expiry_ms: None,
+            next_expiry_ms: None,
         }
     }
 
@@ -46,9 +47,11 @@ impl PeerTable {
         self.records.len()
     }
 
-    /// Whether `validator` is connected and not banned.
+    /// Whether `validator` is connected, and neither banned nor paused.
     pub fn is_usable(&self, validator: ValidatorIndex) -> bool {
-        self.is_connected(validator) && !self.is_banned(validator)
+        self.is_connected(validator)
+            && !self.is_banned(validator)
+            && self.get_record(validator).paused_until_ms.is_none()
     }
 
     /// The usable validators, for listing and sampling.
@@ -89,8 +92,16 @@ impl PeerTable {
             record.last_ban_duration_ms = duration_ms;
             record.banned_until_ms = Some(now_ms.saturating_add(duration_ms));
         });
-        self.update_next_ban_expiry();
+        self.update_next_expiry();
         Some(duration_ms)
+    }
+
+    /// The link of `peer` is not read before `until_ms`, so no answer of it can arrive.
+    pub fn set_paused(&mut self, peer: ValidatorIndex, until_ms: u64) {
+        if peer != self.own_index {
+            self.update_record(peer, |record| record.paused_until_ms = Some(until_ms));
+            self.next_expiry_ms = Some(self.next_expiry_ms.unwrap_or(until_ms).min(until_ms));
+        }
     }
 
     /// Takes over from the previous epoch's table the bans of the validators that continue.
@@ -103,20 +114,21 @@ impl PeerTable {
                 };
             });
         }
-        self.update_next_ban_expiry();
+        self.update_next_expiry();
     }
 
-    /// Takes constant time unless a ban has expired.
-    pub fn remove_expired_bans(&mut self, now_ms: u64) {
-        if self.next_ban_expiry_ms.is_none_or(|expiry_ms| now_ms < expiry_ms) {
+    /// Takes constant time unless a ban or a pause has expired.
+    pub fn remove_expired_penalties(&mut self, now_ms: u64) {
+        if self.next_expiry_ms.is_none_or(|expiry_ms| now_ms < expiry_ms) {
             return;
         }
         for index in 0..self.records.len() {
             self.update_record(ValidatorIndex(index as u16), |record| {
                 record.banned_until_ms.take_if(|expiry_ms| *expiry_ms <= now_ms);
+                record.paused_until_ms.take_if(|expiry_ms| *expiry_ms <= now_ms);
             });
         }
-        self.update_next_ban_expiry();
+        self.update_next_expiry();
     }
 
     fn get_record(&self, validator: ValidatorIndex) -> PeerRecord {
@@ -130,9 +142,13 @@ impl PeerTable {
         }
     }
 
-    fn update_next_ban_expiry(&mut self) {
-        self.next_ban_expiry_ms =
-            self.records.iter().filter_map(|record| record.banned_until_ms).min();
+    fn update_next_expiry(&mut self) {
+        self.next_expiry_ms = self
+            .records
+            .iter()
+            .flat_map(|record| [record.banned_until_ms, record.paused_until_ms])
+            .flatten()
+            .min();
     }
 }
 
@@ -154,8 +170,19 @@ mod tests {
         table.set_connected(PEER, false);
         table.set_connected(PEER, true);
         assert!(!table.is_usable(PEER) && !table.usable().contains(PEER));
-        table.remove_expired_bans(FIRST_BAN_MS);
+        table.remove_expired_penalties(FIRST_BAN_MS);
         assert!(table.is_usable(PEER) && table.usable().contains(PEER));
+    }
+
+    #[test]
+    fn paused_peer_is_unusable_but_not_banned_until_the_pause_ends() {
+        let mut table = PeerTable::new(OWN, 4);
+        table.set_connected(PEER, true);
+        table.set_paused(PEER, 3000);
+        for (now_ms, expected) in [(2999, false), (3000, true)] {
+            table.remove_expired_penalties(now_ms);
+            assert_eq!((table.usable().contains(PEER), table.is_banned(PEER)), (expected, false));
+        }
     }
 
     #[test]
@@ -165,7 +192,7 @@ mod tests {
         table.ban(5, OTHER_PEER);
         assert_eq!(table.ban(7, PEER), None);
         for (offset_ms, expected) in [(-1, [true, true]), (0, [false, true]), (5, [false, false])] {
-            table.remove_expired_bans(FIRST_BAN_MS.saturating_add_signed(offset_ms));
+            table.remove_expired_penalties(FIRST_BAN_MS.saturating_add_signed(offset_ms));
             assert_eq!([PEER, OTHER_PEER].map(|peer| table.is_banned(peer)), expected);
         }
     }
@@ -176,7 +203,7 @@ mod tests {
         for expected_minutes in [10, 20, 40, 80, 160, 320, 640, 1280, 1280] {
             assert_eq!(table.ban(now_ms, PEER), Some(expected_minutes * 60_000));
             now_ms += expected_minutes * 60_000;
-            table.remove_expired_bans(now_ms);
+            table.remove_expired_penalties(now_ms);
         }
     }
 

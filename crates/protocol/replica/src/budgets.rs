@@ -31,7 +31,7 @@ const VOTES_PER_FRAME: u64 = 16;
 const MIN_SHARING_SIZE: u64 = 100;
 const MAX_SHARING_SIZE: u64 = 400;
 
-/// An overdraft this soon after a pause multiplies that pause, up to the limit.
+/// An overdraft this soon after a pause, or within as long as that pause lasted, multiplies it, up to the limit.
 const REPEAT_WINDOW_MS: u64 = 1000;
 const REPEAT_FACTOR: u64 = 8;
 const MAX_REPEATED_PAUSE_MS: u64 = 60_000;
@@ -142,8 +142,9 @@ impl PeerBudgets {
             overdrafts_ms.into_iter().max().filter(|&overdraft_ms| overdraft_ms > 0)?;
         // Frames that were already read still arrive during a pause.
         if now.monotonic_ms >= pause_ms.end {
-            if !is_frequent && now.since(pause_ms.end) < REPEAT_WINDOW_MS {
-                let repeated_ms = REPEAT_FACTOR * (pause_ms.end - pause_ms.start);
+            let last_duration_ms = pause_ms.end - pause_ms.start;
+            if !is_frequent && now.since(pause_ms.end) < REPEAT_WINDOW_MS.max(last_duration_ms) {
+                let repeated_ms = REPEAT_FACTOR * last_duration_ms;
                 duration_ms = duration_ms.max(repeated_ms.min(MAX_REPEATED_PAUSE_MS));
             }
             pause_ms.start = now.monotonic_ms;

@@ -42,7 +42,6 @@ pub struct Dissemination {
     /// The oldest unfinished topic with its number of shards, and since when that has been unchanged.
     unfinished: Option<(Topic, usize)>,
     unchanged_since_ms: Option<u64>,
-    redundancy: Redundancy,
     events: VecDeque<DisseminationEvent>,
     rng: StdRng,
 }
@@ -90,15 +89,9 @@ impl Dissemination {
             claimed_proved_height: Height(0),
             unfinished: None,
             unchanged_since_ms: None,
-            redundancy: Redundancy::Low,
             events: VecDeque::new(),
             rng,
         }
-    }
-
-    /// The redundancy that the last payload needed.
-    pub fn redundancy(&self) -> Redundancy {
-        self.redundancy
     }
 
     /// The least number of further shards that can complete a batch or a proof.
@@ -130,7 +123,6 @@ impl Dissemination {
                     continue;
                 }
                 BroadcastOutput::Deliver { origin, topic, payload } => {
-                    self.redundancy = topic.redundancy;
                     (origin, decode_delivery(view, origin, topic, &payload))
                 }
                 BroadcastOutput::Misbehaved { validator, error } => (validator, Err(error.into())),
@@ -238,10 +230,11 @@ impl Dissemination {
     fn relay_shard(
         &mut self,
         view: &View,
-        to: Vec<ValidatorIndex>,
+        mut to: Vec<ValidatorIndex>,
         message: BroadcastMessage,
         outbox: &mut Outbox,
     ) {
+        to.retain(|&peer| view.peers.is_usable(peer));
         // The leader may have shown its term to this relay alone, and a shard of an unknown term is charged.
         let term = view.consensus.get_term();
         if std::mem::replace(&mut self.relayed_term, term) != term

@@ -132,6 +132,20 @@ fn r3_only_finality_ends_the_reports_and_a_large_request_gets_more_time() {
 }
 
 #[test]
+fn l4_backlog_of_a_guest_only_confirms_a_delay_of_the_own_member() {
+    let (mut fixture, own, guest) =
+        (Fixture::new(1 << 20), create_request(0, 0, 10), create_request(1, 0, 10));
+    fixture.insert_request(0, own.clone()).unwrap();
+    fixture.insert_request(0, guest.clone()).unwrap();
+    let batches =
+        [(vec![], None), (vec![own], Some(1000)), (vec![], Some(1000)), (vec![guest], None)];
+    for ((requests, expected), height) in batches.into_iter().zip(1..) {
+        let event = create_finalized_event(&create_batch(height, height, &requests));
+        assert_eq!(fixture.handle_event(5000, event), expected, "height {height}");
+    }
+}
+
+#[test]
 fn l4_backlog_counts_against_the_leader_unless_the_ledger_is_busy() {
     for (other_count, expected_ms) in [(0, 1000), (30, 0)] {
         let (mut fixture, timely) = (Fixture::new(1 << 20), create_request(0, 1, 10));

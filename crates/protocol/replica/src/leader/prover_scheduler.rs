@@ -30,12 +30,16 @@ const MAX_ATTEMPT_WIDTH: usize = 16;
 const SLOWDOWN_DECAY_MS: f64 = 60_000.0;
 /// Each assignment in a row without an answer keeps its prover unused this many times longer.
 const TIMEOUT_BACKOFF_FACTOR: u64 = 16;
+/// Rule V3: this many timely proofs in a row always earn trust.
+const MAX_REQUIRED_PROOFS: u32 = 4;
 
 pub struct ProverScheduler {
     provers: BTreeMap<ValidatorIndex, Prover>,
     /// The provers of each unproved batch, and the time at which each is late.
     attempts: BTreeMap<BatchId, Vec<(ValidatorIndex, u64)>>,
     sizing_rank: usize,
+    /// The `proof_count` from which a prover is trusted.
+    required_proof_count: u32,
     /// The least time after which an assignment without an answer is given up.
     min_timeout_ms: u64,
 }
@@ -44,7 +48,7 @@ pub struct ProverScheduler {
 pub struct SchedulerLimits<'a> {
     pub peers: &'a AvailablePeers,
     pub leader_timeout_ms: u64,
-    /// Rule V4: the least time between two assignments of one prover.
+    /// Rule V4: the least mean time between two assignments of one prover.
     pub assignment_interval_ms: u64,
 }
 
@@ -54,23 +58,17 @@ struct Prover {
     is_warm: bool,
     /// The ratio of its measured time to its nominal one, and when that was updated.
     slowdown: Option<(f64, u64)>,
-    trust: Trust,
+    /// Its verified proofs since it was last late. `Some(0)` if it has only signed a proof of an earlier
+    /// term, which that leader may have arranged.
+    proof_count: Option<u32>,
     /// Consecutive assignments without an answer.
     timeout_count: u32,
     /// Orders provers with equal predictions. It is private and random.
     tie_break: u32,
-    assigned_ms: Option<u64>,
+    assigned_ms: u64,
+    /// Rule V4: the time until which its assignments have used up its rate.
+    paced_until_ms: u64,
     assignment: Option<Assignment>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Trust {
-    #[default]
-    None,
-    /// It signed a proof of an earlier term, which that leader may have arranged.
-    Inherited,
-    /// This leader has verified a proof of it, and it has not been late since.
-    Verified,
 }
 
 #[derive(Clone, Copy)]
@@ -90,6 +88,7 @@ impl ProverScheduler {
             provers: committee.validators().map(|index| (index, create_prover())).collect(),
             attempts: BTreeMap::new(),
             sizing_rank: SIZING_RANK.min(committee.quorum() - committee.max_faulty()),
+            required_proof_count: 0,
             min_timeout_ms,
         }
     }
@@ -117,16 +116,18 @@ impl ProverScheduler {
     }
 
     pub fn record_verified_proof(&mut self, sender: ValidatorIndex) {
-        self.provers.entry(sender).and_modify(|prover| prover.trust = Trust::Verified);
+        self.provers.entry(sender).and_modify(|prover| {
+            prover.proof_count = Some(prover.proof_count.unwrap_or(0).saturating_add(1))
+        });
     }
 
     pub fn inherit_trust(&mut self, signer: ValidatorIndex) {
-        self.provers.entry(signer).and_modify(|prover| prover.trust = Trust::Inherited);
+        self.provers.entry(signer).and_modify(|prover| prover.proof_count = Some(0));
     }
 
     /// The trusted provers, each with the threads that it claims.
     pub fn iterate_trusted(&self) -> impl Iterator<Item = (ValidatorIndex, u16)> + Clone {
-        let trusted = self.provers.iter().filter(|(_, prover)| prover.trust == Trust::Verified);
+        let trusted = self.provers.iter().filter(|(_, prover)| prover.is_verified());
         trusted.map(|(&index, prover)| (index, prover.thread_count))
     }
 
@@ -146,11 +147,8 @@ impl ProverScheduler {
         let mut provers: Vec<_> = usable.map(|(_, prover)| prover).collect();
         provers.sort_by(|left, right| right.get_speed(now).total_cmp(&left.get_speed(now)));
         // Fewer provers set the size if they are trusted, and do more than the full number can.
-        let trusted = provers
-            .iter()
-            .filter(|prover| prover.trust == Trust::Verified)
-            .zip(1..self.sizing_rank)
-            .skip(1);
+        let trusted =
+            provers.iter().filter(|prover| prover.is_verified()).zip(1..self.sizing_rank).skip(1);
         let last = provers.iter().take(self.sizing_rank).next_back().zip(Some(self.sizing_rank));
         let get_capacity = |&(prover, count): &(&&Prover, usize)| {
             (1000.0 * count as f64 * prover.get_speed(now)) as u64
@@ -183,10 +181,10 @@ impl ProverScheduler {
                 continue;
             }
             let is_retry = !earlier.is_empty();
-            if earlier.iter().any(|(index, _)| self.provers[index].trust == Trust::Inherited) {
-                let provers =
-                    self.provers.values_mut().filter(|prover| prover.trust == Trust::Inherited);
-                provers.for_each(|prover| prover.trust = Trust::None);
+            let late = earlier.iter().filter(|(index, _)| limits.peers.contains(*index));
+            let late_counts = late.filter_map(|(index, _)| self.provers[index].proof_count);
+            if let Some(count) = late_counts.filter(|&count| count < MAX_REQUIRED_PROOFS).max() {
+                self.require_proofs(count + 1);
             }
             let ranked = self.rank_idle_provers(now, limits, work_ms, is_retry);
             if ranked.is_empty() {
@@ -194,7 +192,10 @@ impl ProverScheduler {
             }
             let chosen = self.choose_provers(&ranked, is_retry);
             for &index in &chosen {
-                let late_ms = self.provers.entry(index).or_default().assign(now, id, work_ms);
+                let prover = self.provers.entry(index).or_default();
+                prover.paced_until_ms =
+                    prover.paced_until_ms.max(now.monotonic_ms) + limits.assignment_interval_ms;
+                let late_ms = prover.assign(now, id, work_ms);
                 // A slow or cold prover must leave time for another attempt.
                 let max_ms = now.monotonic_ms + limits.leader_timeout_ms * 2 / 5 + 4 * work_ms;
                 self.attempts.entry(id).or_default().push((index, late_ms.min(max_ms)));
@@ -224,19 +225,34 @@ impl ProverScheduler {
         withdrawals
     }
 
+    /// A prover with fewer than `count` proofs was late, and its accomplices may behave alike.
+    fn require_proofs(&mut self, count: u32) {
+        self.required_proof_count = self.required_proof_count.max(count);
+        for prover in self.provers.values_mut() {
+            prover.proof_count.take_if(|count| *count == 0);
+        }
+    }
+
     /// `ranked` must not be empty.
     fn choose_provers(&self, ranked: &[ValidatorIndex], is_retry: bool) -> Vec<ValidatorIndex> {
-        let width = ranked.len().div_ceil(IDLE_PROVERS_PER_ASSIGNMENT).min(MAX_ATTEMPT_WIDTH);
-        let trusted = ranked.iter().find(|index| self.provers[index].trust != Trust::None);
+        let is_trusted = |prover: &Prover| prover.proof_count >= Some(self.required_proof_count);
+        let has_failed = is_retry || self.required_proof_count > 0;
+        let has_spare = ranked.len() > 2;
+        let min_width = if has_failed && has_spare { 2 } else { 1 };
+        let width =
+            ranked.len().div_ceil(IDLE_PROVERS_PER_ASSIGNMENT).clamp(min_width, MAX_ATTEMPT_WIDTH);
+        let trusted = ranked.iter().find(|index| is_trusted(&self.provers[index]));
         let mut chosen = if is_retry
-            || self.provers.values().all(|prover| prover.trust == Trust::None)
+            || self.provers.values().all(|prover| prover.proof_count.is_none())
         {
             // False claims may fill the top of the ranking.
             (0..width).map(|step| ranked[step * (ranked.len() - 1) / (width - 1).max(1)]).collect()
         } else {
             ranked[..if trusted.is_some() { 1 } else { width }].to_vec()
         };
-        chosen.extend(trusted.filter(|index| width > 1 && !chosen.contains(index)));
+        let backup =
+            trusted.or_else(|| ranked.iter().find(|index| self.provers[index].is_verified()));
+        chosen.extend(backup.filter(|index| has_spare && !chosen.contains(index)));
         chosen
     }
 
@@ -250,7 +266,7 @@ impl ProverScheduler {
         let Some(prover) = self.provers.get_mut(&sender) else { return false };
         let Some(assignment) = prover.assignment.take_if(is_answered) else { return false };
         if now.monotonic_ms >= assignment.late_ms {
-            prover.trust = Trust::None;
+            prover.proof_count = None;
         }
         prover.timeout_count = 0;
         if !assignment.is_cold {
@@ -270,13 +286,16 @@ impl ProverScheduler {
         let mut ranked = Vec::new();
         for (&index, prover) in &mut self.provers {
             prover.expire_assignment(now, self.min_timeout_ms);
+            // One that was cut off may be behind when it returns.
+            prover.proof_count.take_if(|count| *count > 0 && !limits.peers.contains(index));
             // A late prover must not keep the others from qualifying.
             let is_late =
                 prover.assignment.is_some_and(|running| now.monotonic_ms >= running.late_ms);
-            let is_idle = prover.assignment.is_none()
-                && prover
-                    .assigned_ms
-                    .is_none_or(|ms| now.since(ms) >= limits.assignment_interval_ms);
+            // Rule V4 allows a burst of two proofs, which is reserved for retries.
+            let burst_ms =
+                if is_retry && prover.is_verified() { limits.assignment_interval_ms } else { 0 };
+            let is_idle =
+                prover.assignment.is_none() && prover.paced_until_ms <= now.monotonic_ms + burst_ms;
             if !is_late && limits.peers.contains(index) {
                 ranked.push((
                     prover.predict_ms(now, work_ms) as u64,
@@ -288,7 +307,7 @@ impl ProverScheduler {
         }
         ranked.sort_unstable();
         let mut best = ranked.iter().take(self.sizing_rank);
-        let is_trusted = |(_, _, index, _): &&_| self.provers[index].trust != Trust::None;
+        let is_trusted = |(_, _, index, _): &&_| self.provers[index].proof_count.is_some();
         // Much smaller machines are a reserve, while enough larger ones exist and one of them delivers.
         let min_thread_count = match (best.clone().next_back(), ranked.iter().find(is_trusted)) {
             (Some(last), Some(trusted)) if !is_retry => {
@@ -309,6 +328,10 @@ impl ProverScheduler {
 }
 
 impl Prover {
+    fn is_verified(&self) -> bool {
+        self.proof_count > Some(0)
+    }
+
     fn get_slowdown(&self, now: Time) -> f64 {
         self.slowdown.map_or(1.0, |(slowdown, updated_ms)| {
             (slowdown - now.since(updated_ms) as f64 / SLOWDOWN_DECAY_MS).max(slowdown.min(1.0))
@@ -344,7 +367,7 @@ impl Prover {
     fn assign(&mut self, now: Time, id: BatchId, work_ms: u64) -> u64 {
         let allowed_ms = LATE_FACTOR * self.predict_ms(now, work_ms) + LATE_MARGIN_MS;
         let late_ms = now.monotonic_ms + allowed_ms as u64;
-        self.assigned_ms = Some(now.monotonic_ms);
+        self.assigned_ms = now.monotonic_ms;
         self.assignment =
             Some(Assignment { id, work_ms, late_ms, is_cold: !self.is_warm, is_withdrawn: false });
         late_ms
@@ -362,13 +385,13 @@ impl Prover {
                 self.add_sample(now, expired.work_ms);
             }
             self.timeout_count += 1;
-            self.trust = Trust::None;
+            self.proof_count = None;
         }
     }
 
     /// One sample at most doubles the slowdown, so a stall does not cost the ledger its fast provers.
     fn add_sample(&mut self, now: Time, work_ms: u64) {
-        let elapsed_ms = now.since(self.assigned_ms.unwrap_or(0)).max(1) as f64;
+        let elapsed_ms = now.since(self.assigned_ms).max(1) as f64;
         let previous = self.get_slowdown(now);
         let sample = (elapsed_ms / self.get_nominal_ms(work_ms)).min(LATE_FACTOR * previous);
         let weight = if self.slowdown.is_some() { 0.3 } else { 1.0 };

@@ -1,12 +1,12 @@
 //! The redundancy of the leader's broadcasts follows the loss that followers report (rule B2).
 
 use silverbrook_broadcast::Redundancy;
-use silverbrook_types::{SignerSet, Time, ValidatorIndex};
+use silverbrook_types::{SignerSet, Term, Time, ValidatorIndex};
 
 /// Full redundancy lasts this long after a loss.
 const FULL_PERIOD_MS: u64 = 60_000;
-/// A new leader keeps it for this long. A whole period would let each leader renew it.
-const INHERITED_PERIOD_MS: u64 = 5000;
+/// A successor starts with it for this long, because what removed a leader has often removed relays.
+const INITIAL_PERIOD_MS: u64 = 5000;
 /// A loss is reports from more than one validator in this many within `REPORT_WINDOW_MS`. Fewer get
 /// what they miss by pulls.
 const REPORTER_DIVISOR: usize = 10;
@@ -20,9 +20,8 @@ pub struct RedundancyController {
 }
 
 impl RedundancyController {
-    pub fn new(now: Time, redundancy: Redundancy) -> Self {
-        let is_full = redundancy == Redundancy::Full;
-        let full_until_ms = if is_full { now.monotonic_ms + INHERITED_PERIOD_MS } else { 0 };
+    pub fn new(now: Time, term: Term) -> Self {
+        let full_until_ms = if term > Term(0) { now.monotonic_ms + INITIAL_PERIOD_MS } else { 0 };
         Self { full_until_ms, ..Self::default() }
     }
 

@@ -7,7 +7,7 @@ use silverbrook_mempool::RequestHistory;
 use silverbrook_types::{ApprovedChange, ChangeError, Epoch, RecoveredState, Time, ValidatorIndex};
 
 use super::Replica;
-use crate::{Config, Context, Message, Output, RecoveryError};
+use crate::{Config, Context, Message, RecoveryError};
 
 impl Replica {
     pub fn epoch(&self) -> Epoch {
@@ -75,11 +75,8 @@ impl Replica {
         // Around a seal, a leader's batches and proofs arrive in the wrong epoch through no fault of its own.
         let is_near_seal =
             self.shared.batches.is_sealed() || self.changes.is_epoch_new(now.monotonic_ms);
-        if !is_kept
-            && !is_near_seal
-            && let Some(duration_ms) = self.budgets.charge_unsolicited(now, from, charge)
-        {
-            self.outbox.push(Output::Mute { peer: from, duration_ms });
+        if !is_kept && !is_near_seal {
+            self.charge_peer(now, from, charge);
         }
         None
     }

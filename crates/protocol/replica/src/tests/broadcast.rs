@@ -56,6 +56,16 @@ fn b2_widespread_loss_raises_the_redundancy_once_and_temporarily() {
 }
 
 #[test]
+fn b2_only_a_successor_starts_with_full_redundancy() {
+    for (term, time_ms, expected) in
+        [(0, 0, Redundancy::Low), (1, 4999, Redundancy::Full), (1, 5000, Redundancy::Low)]
+    {
+        let controller = RedundancyController::new(create_time(0), silverbrook_types::Term(term));
+        assert_eq!(controller.get_redundancy(create_time(time_ms)), expected);
+    }
+}
+
+#[test]
 fn b2_repeated_or_sporadic_reports_do_not_raise_the_redundancy() {
     let mut controller = RedundancyController::default();
     let reports = (0..400).map(|_| 0).chain(0..400);

@@ -98,7 +98,7 @@ fn b4_index_outside_the_validator_set_has_no_budget() {
 fn b4_pause_grows_eightfold_while_the_flood_lasts() {
     let (mut budgets, mut time_ms) = (create_budgets(), 0);
     for (gap_ms, expected_ms) in
-        [(0, 50), (0, 400), (0, 3200), (0, 25_600), (0, 60_000), (5000, 50)]
+        [(0, 50), (0, 400), (0, 3200), (3000, 25_600), (0, 60_000), (60_000, 50)]
     {
         time_ms += gap_ms;
         let pause_ms = (0..100)

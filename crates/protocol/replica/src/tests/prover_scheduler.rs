@@ -133,10 +133,12 @@ fn v3_first_attempt_spans_the_ranking_and_later_ones_include_a_trusted_prover() 
 fn v3_batch_is_assigned_again_once_its_provers_are_late_or_unusable() {
     let mut fixture = Fixture::new(&[8, 7, 6, 5], 0);
     assert_eq!(
-        [0, 299, 300].map(|time_ms| fixture.assign_provers(time_ms, 1).pop()),
-        [Some(0), None, Some(1)]
+        [0, 299, 300].map(|time_ms| fixture.assign_provers(time_ms, 1)),
+        [vec![0], vec![], vec![1, 3]]
     );
-    fixture.peers.set_available(ValidatorIndex(1), false);
+    for index in [1, 3] {
+        fixture.peers.set_available(ValidatorIndex(index), false);
+    }
     assert_eq!(fixture.assign_provers(301, 1), [2]);
 }
 
@@ -162,6 +164,19 @@ fn v3_one_late_prover_ends_all_inherited_trust() {
             .map(|(time_ms, height)| fixture.assign_provers(time_ms, height).len()),
         [1, 6, 6]
     );
+}
+
+#[test]
+fn v3_late_prover_with_one_proof_ends_the_trust_in_others_with_one() {
+    let mut fixture = Fixture::new(&[8; 48], 0);
+    (0..48).for_each(|index| fixture.scheduler.record_verified_proof(ValidatorIndex(index)));
+    let attempts = [(0, 1), (300, 1), (300, 2)];
+    assert_eq!(
+        attempts.map(|(time_ms, height)| fixture.assign_provers(time_ms, height).len()),
+        [1, 6, 6]
+    );
+    (0..48).for_each(|index| fixture.scheduler.record_verified_proof(ValidatorIndex(index)));
+    assert_eq!(fixture.assign_provers(300, 3).len(), 1);
 }
 
 #[test]
