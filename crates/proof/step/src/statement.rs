@@ -87,7 +87,7 @@ pub struct CheckpointFields<T> {
     pub kind: T,
     /// Two limbs, least significant first. Zero during genesis.
     pub height: [T; 2],
-    /// The state root, or the hash of the [`ProgressFields`] or of the [`HistoryFields`].
+    /// The state root, or the hash of the genesis progress or of the [`HistoryFields`].
     pub digest: [T; DIGEST_LENGTH],
 }
 impl_columns!(CheckpointFields);
