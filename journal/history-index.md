@@ -62,3 +62,19 @@ from before that change.
 The last version is 0.01 core at 30,000 transfers a second. Merge cost grows with the logarithm of the history until
 runs reach their cap of 4 GiB. Past that, a look-up by id with no time bound visits one more run for each
 4 GiB of index. Retries and absence statements are bounded by their expiry, and do not.
+
+## Comparison with fjall
+
+The key cache uses fjall 3.1, so it could have replaced this code at no new dependency. A throwaway program wrote the account entries of
+20 million transfers into one keyspace with default options: batches of 3,000, 2 million accounts, log-uniform ids as an approximation of
+Zipf 1. That gave 24.5 million entries, each with an 8-byte key and a 2-byte value. CPU time includes compaction until idle. Three runs
+each, alternately, on four cores of a machine with a load average near 100:
+
+| Store | CPU per transfer | Bytes per transfer |
+| --- | --- | --- |
+| fjall, one write batch per height, no fsync | 5,060 to 5,260 ns | 13.1 |
+| fjall, sorted ingestion of 128 heights at a time | 950 to 1,070 ns | 12.6 to 12.8 |
+| Sorted runs, from the tables above and not run again | 331 ns | 5.7 |
+
+The load inflates fjall's times by an unknown factor, but not its sizes. Its entries also lack the running sums, so a past balance would
+need a scan of all of the account's later entries. Ingestion would keep our buffer and its sort. The sorted runs stay. Reads were not compared.
