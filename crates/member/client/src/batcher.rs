@@ -27,7 +27,7 @@ pub struct BatcherConfig {
 /// Submits one member's operations, to that member's validator first. Cheap to clone.
 ///
 /// Operations of separate calls may execute in any order. The queue is in memory: a caller that
-/// must survive its own crash uses a [`Submitter`](crate::Submitter) instead.
+/// must survive its own crash uses `silverbrook_submitter` instead.
 #[derive(Clone)]
 pub struct Batcher {
     signer: Arc<RequestSigner>,
