@@ -77,7 +77,6 @@ fn promises_hold_through_committee_changes_with_crashes_partitions_and_lost_disk
 }
 
 #[test]
-#[ignore = "known failure: an honest peer is muted for 135 and 1,983 ms"]
 fn rebuilt_replica_mutes_no_peer_for_late_history_responses() {
     run_with_committee_changes(Profile::Combined, [18, 46]);
 }

@@ -21,6 +21,8 @@ const LATE_MARGIN_MS: f64 = 100.0;
 const MAX_RETRIED_COUNT: usize = 2;
 /// Batches are sized for the prover of this rank, so that enough provers can share the load.
 const SIZING_RANK: usize = 8;
+/// A batch's predicted time may be this multiple of its work, plus a third of the leader timeout.
+const MEASURED_WORK_FACTOR: f64 = 3.0;
 /// Smaller batches would spend most of a slow prover's time on the fixed cost.
 const MIN_WORK_LIMIT_MS: u64 = 60;
 /// An attempt takes one prover in this many of the idle ones, and at most `MAX_ATTEMPT_WIDTH`.
@@ -356,11 +358,17 @@ impl Prover {
         start_ms + self.get_slowdown(now) * self.get_nominal_ms(work_ms)
     }
 
-    /// The most work that it proves within that work plus a third of `leader_timeout_ms`.
+    /// Rule V2. Under load, much of the measured time is a wait for earlier batches, which a smaller
+    /// batch would not shorten. So that time has a wider limit than the nominal one.
     fn compute_work_limit_ms(&self, now: Time, leader_timeout_ms: u64) -> u64 {
+        let compute_limit_ms = |slowdown: f64, fixed_ms: u64, work_factor: f64| {
+            let spare_ms = fixed_ms as f64 - slowdown * OVERHEAD_MS;
+            (spare_ms / (slowdown * self.get_slope() - work_factor).max(0.0)) as u64
+        };
         let slowdown = self.get_slowdown(now);
-        let spare_ms = leader_timeout_ms as f64 / 3.0 - slowdown * OVERHEAD_MS;
-        (spare_ms / (slowdown * self.get_slope() - 1.0).max(0.0)) as u64
+        compute_limit_ms(slowdown.min(1.0), leader_timeout_ms / 3, 1.0)
+            .min(compute_limit_ms(slowdown, leader_timeout_ms / 3, MEASURED_WORK_FACTOR))
+            .min(compute_limit_ms(slowdown, leader_timeout_ms, 0.0))
     }
 
     /// Returns the time at which the assignment is late.

@@ -80,7 +80,7 @@ fn v2_work_limit_follows_the_measured_speed() {
     assert_eq!(fixture.find_work_limit(0), Some(283));
     fixture.assign_provers(0, 1);
     fixture.deliver_proof(300, 0, 1);
-    assert_eq!(fixture.find_work_limit(300), Some(77));
+    assert_eq!(fixture.find_work_limit(300), Some(225));
 }
 
 #[test]
