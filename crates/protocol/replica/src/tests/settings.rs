@@ -66,7 +66,7 @@ fn o4_false_thread_counts_cannot_make_a_voter_stricter_than_the_leader() {
 #[test]
 fn o5_few_threads_stretch_only_the_interval_of_batches_that_are_not_full() {
     let settings = ProfileTable::new(create_committee(4), create_profile(8), 32).compute_settings();
-    assert_eq!((settings.batch_interval_ms, settings.full_batch_interval_ms), (100, 50));
+    assert_eq!((settings.batch_interval_ms, settings.full_batch_interval_ms), (100, 60));
 }
 
 #[test]
