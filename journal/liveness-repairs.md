@@ -14,7 +14,7 @@ leaders in a row. Figures below are simulated, from single runs unless they say 
 | 7 validators with 2 large ones saved 12,000 to 15,000/s under overload | Batches were sized for the third fastest prover, which was small | Two trusted provers may set the size | 30,000/s for 5 minutes |
 | Small ledgers without faults passed 30 s of aggregation lag | 20 batches a second need about 48 threads | The interval stretches with few threads | Under 30 s with 16 validators for 3 minutes |
 | Two faulty collectors took the median to 440 ms | They sent certificates to the leader alone | Voters report them, and the leader backs off | Within a quarter of the fault-free median |
-| The real collapse | All reports fell due one deadline after each change of leader | The allowance counts cost, and R6's grace period | Not yet measured on real machines |
+| The real collapse | All reports fell due one deadline after each change of leader | The allowance counts cost, and R6's grace period | None replaced on [real machines](faulty-leaders.md) |
 | A halt after a power loss | A certificate ended a batch's deadline, although its only proof was withheld | Only finality ends it | 10 of 10 seeds pass |
 | A halt after a restart, in 3 of 400 fuzz seeds | The validator could not repeat its vote, and saw nothing owed | A proposal has a deadline | 3,200 seeds pass |
 

@@ -34,7 +34,7 @@ fn promises_hold_with_adversaries_crashes_and_partitions_at_once() {
 }
 
 #[test]
-#[ignore = "known failure: p99 is 1.5 s; silence takes 0.5 s to detect"]
+#[ignore = "known failure: p99 is 1.6 s; silence takes 0.5 s to detect"]
 fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {
     let mut scenario = Scenario::new(0, 16).with_scaled_load();
     scenario.prover.proof_bytes = 64;
@@ -66,7 +66,7 @@ fn each_fault_of_a_leader_draws_the_complaint_of_its_rule() {
 }
 
 #[test]
-#[ignore = "known failure: p50 is 1.5 s, expected under 0.6 s"]
+#[ignore = "known failure: p50 is 1.7 s, expected under 0.6 s"]
 fn backlog_of_a_stopped_leader_is_spread_over_the_idle_provers() {
     let mut scenario = Scenario::new(0, 16).with_peak_load().with_large_machines(16);
     // A batch of 2,700 transfers is padded to 4,096, and so takes 75 µs for each.

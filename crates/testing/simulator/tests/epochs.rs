@@ -116,7 +116,7 @@ fn handover_replaces_no_leader_and_delays_no_request_by_two_seconds() {
 }
 
 #[test]
-#[ignore = "known failure: the longest wait is 1,140 to 1,351 ms"]
+#[ignore = "known failure: the longest wait is 1,186 to 1,425 ms"]
 fn handover_replaces_no_leader_and_delays_no_request_by_a_second() {
     check_handovers(1000);
 }

@@ -97,13 +97,13 @@ fn sixteen_validators_pass_the_gates_with_junk_proofs_a_flood_and_collusion() {
 }
 
 #[test]
-#[ignore = "known failure: 4 kinds exceed P8 with 3.7 to 11.9 s, and starve drains in 12 s"]
+#[ignore = "known failure: selective and starve exceed P8's 3.5 s with 4.1 and 6.3 s"]
 fn sixteen_validators_pass_the_gates_with_every_adversary() {
     check_gates(&list_attacks(), &create_small_ledger(), scale_count(1));
 }
 
 #[test]
-#[ignore = "known failure: 2 kinds exceed P8 with up to 4.3 s, and flood drains in 16 s"]
+#[ignore = "known failure: colluding exceeds P8's 3.5 s with 4.1 s"]
 fn sixteen_validators_pass_the_gates_on_circuit_1() {
     let options =
         CaseOptions { circuit: Circuit::V1, large_machines: Some(16), ..create_small_ledger() };
@@ -119,7 +119,7 @@ fn four_hundred_validators_with_small_leaders_pass_the_gates() {
 }
 
 #[test]
-#[ignore = "known failure: 2 of 4 seeds take 2.1 and 2.8 s"]
+#[ignore = "known failure: 3 of 4 seeds take 2,004 to 2,424 ms"]
 fn backlog_of_a_stall_of_three_seconds_drains_in_two() {
     let options = CaseOptions { duration: 15, ..create_small_ledger() };
     check_runs(&[Case::Stall], scale_count(4), |case, seed| {
@@ -157,7 +157,7 @@ fn small_leader_keeps_its_term_while_it_drains_a_backlog_of_small_requests() {
 }
 
 #[test]
-#[ignore = "known failure: 27,000 of 30,000 transfers/s are saved; clients' retries fill the CPUs"]
+#[ignore = "known failure: the backlog stays, and 1 of 2 seeds replaces 2 honest leaders"]
 fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
     check_gates(&[Case::Stall], &create_small_requests(), scale_count(2));
 }
@@ -239,7 +239,7 @@ fn load_that_is_stable_before_a_trigger_of_two_seconds_is_stable_five_seconds_af
 }
 
 #[test]
-#[ignore = "known failure: p99 is 1.0 s before the burst, and 7.1 s after it"]
+#[ignore = "known failure: p99 is 1.5 s before the burst, expected at most 1 s"]
 fn load_on_circuit_1_is_stable_five_seconds_after_a_burst_of_two_seconds() {
     check_stability(Circuit::V1, &[Trigger::Burst]);
 }
