@@ -1,0 +1,97 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
+time. The current rules and figures are in [docs/](../docs).
+
+## Protocol
+
+- [One rule for the leader: finalize in time](replica-redesign.md)
+- [Repairs of the rewritten liveness rules](liveness-repairs.md)
+- [Faulty leaders' terms, and their successors' speed](faulty-leaders.md)
+- [Defences that feed an overload](overload-feedback.md)
+- [Finality after one quorum certificate](early-finality.md)
+- [Six halts from the protocol review](halts.md)
+- [Proposing ahead of the round](pipelining.md)
+- [Leader terms beside Jolteon rounds](leader-terms.md)
+- [The leader names the provers](prover-assignment.md)
+- [Broadcast of batches and proofs](broadcast.md)
+- [Staying fast with a third of the validators cheating](adversary-defences.md), replaced by [replica-redesign.md](replica-redesign.md)
+- [Epochs](epochs.md)
+- [Idempotency keys on the ledger](lanes.md)
+- [One genesis root for each launch](launch-nonce.md)
+
+## Proofs
+
+- [The proof system of circuit 2](circuit-2.md)
+- [Tuning circuit 2 in the validator](circuit-2-tuning.md)
+- [Circuit 2 in the validator](circuit-selection.md)
+- [Recursion for circuit 2](recursion-2.md)
+- [Poseidon2's rounds, before the keys of circuit 2 were frozen](poseidon2-rounds.md)
+- [Proof parameters](proof-parameters.md)
+- [The state tree and the batch circuit](batch-circuit.md)
+- [Prover and verifier speed](prover-speed.md)
+- [The tables of the recursive verifier](recursion-circuit.md)
+- [Step width and mixed size classes](aggregation-width.md)
+- [Scheduling aggregation](aggregation-scheduling.md)
+- [Checking every height, and the start-up check of the circuits](history-replay.md)
+
+## Validator
+
+- [Threads of a validator](node-threads.md)
+- [Transport between validators](transport.md)
+- [Submitting and reading over HTTP](http-api.md)
+- [Bounding what an HTTP caller holds](http-limits.md)
+- [TLS and access control without certificate work](api-access.md)
+- [Health that counts voters](health-reports.md)
+- [Memory and CPU of a validator that is not proving](validator-cost.md)
+- [The cost of a vote](vote-cost.md)
+- [The cost of a request and of a call](request-cost.md)
+- [Restarting a validator](restart.md)
+- [Closing the gaps in recovery](recovery.md)
+- [State sync](state-sync.md)
+- [Backfill from pruned peers](backfill.md)
+
+## Storage and formats
+
+- [Storage: two logs, and segments that may overlap](storage.md)
+- [The history index](history-index.md)
+- [Backups, retention and output files](backups-and-retention.md)
+- [Freezing format version 1](format-freeze.md)
+- [Upgrading a ledger that release 1 left unfinalized](release-1-upgrade.md)
+
+## Clients and commands
+
+- [One submitter, with the ledger as its record](submitter.md)
+- [The gateway](gateway.md)
+- [When a gateway may refuse a key](final-refusals.md)
+- [Named runs instead of guessed identity](runs.md)
+- [When two rows are the same payment](row-keys.md), replaced by [runs.md](runs.md)
+- [Rerunning a CSV of transfers without paying twice](submit-journal.md), replaced by [runs.md](runs.md)
+- [Reading a payments file](csv-reader.md)
+- [How long a client lingers before it signs](client-batching.md)
+- [Failover from a validator that is silent, slow or lying](client-failover.md)
+- [History without the member's own validator](history-reads.md)
+- [Answers that cannot look whole when they are not](whole-answers.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [From one machine to 400 validators](400-validators.md)
+- [Sizing a devnet on one machine](single-machine-measurements.md)
+- [Overload, and traffic that nothing was tuned for](overload.md)
+- [The node at 500,000 transfers a second](high-rates.md)
+- [Comparison with HotStuff](hotstuff-comparison.md)
+
+## Tests and model-made reviews
+
+- [Simulating the replica, and what that found](simulation.md)
+- [A simulator that shows the collapses](simulator-model.md)
+- [Checking the rules after blocks stopped holding batches](model-check-of-tips.md)
+- [Attacking the rebuilt replica](collusion.md)
+- [Review of the rewritten replica](protocol-review-2.md)
+- [The promise check](promise-check.md)
+- [The payments check](payments-check.md)
+- [Coverage-guided fuzzing](fuzzing.md)
+- [Review of the constraints](constraint-review.md)
+- [Review of the recursion of circuit 2](recursion-2-review.md)
+- [Review of library assumptions and style](library-review.md)
