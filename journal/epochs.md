@@ -56,14 +56,6 @@ complaints end the term. The test now needs two complaints from any of the three
 
 ## Not built
 
-A restart does not repair a ledger time that ran ahead. Three designs were compared, and none is small:
-
-| Design | Obstacle |
-| --- | --- |
-| Timestamps step back at the restart | The search by time, pruning, the key window, lane cursors and every client's proof of expiry need increasing timestamps. Requests that executed, or were reported expired, under the false time become valid again when it is reached. Replacing all transfer keys would void them, unless a client signs them again |
-| Time advances 1 ms per batch until the clocks catch up | No request expires meanwhile, so `expired` is unprovable and the record of request ids grows without bound |
-| The restart fixes an offset that validators and clients add to their clocks | Safe for requests, since time never steps back. But every clock read in clients needs it, and statements and month ends need it subtracted per epoch. This is the most promising one |
-
 Receipts still carry the whole chain. Leaving out the seals that keep the committee needs each header to commit to the chain, and gives up the check of
 admin signatures that stops retired voting keys from inventing a committee.
 

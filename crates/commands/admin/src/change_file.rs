@@ -39,7 +39,19 @@ impl ChangeFile {
         actions: Vec<Action>,
         validity: ValidityArguments,
     ) -> Result<Self, InputError> {
-        let (descriptor, now_ms) = (&latest.descriptor, get_unix_time_ms());
+        let now_ms = latest.descriptor.clock.to_timestamp_ms(get_unix_time_ms());
+        Self::with_start_time(latest, authority, actions, validity, now_ms)
+    }
+
+    /// Like [`Self::new`], and counts `validity` from the timestamp `now_ms`.
+    pub fn with_start_time(
+        latest: &EpochState,
+        authority: Authority,
+        actions: Vec<Action>,
+        validity: ValidityArguments,
+        now_ms: u64,
+    ) -> Result<Self, InputError> {
+        let descriptor = &latest.descriptor;
         let genesis_root = latest.committee.genesis_root();
         let create_proposal = || {
             actions.iter().try_for_each(|action| {

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use silverbrook_types::{Action, Authority, EpochDescriptor, MemberIndex, QuotaChange};
+use silverbrook_types::{Action, Authority, EpochDescriptor, MemberIndex, QuotaChange, TimeRepair};
 
 use crate::change_file::ChangeFile;
 
@@ -28,11 +28,9 @@ pub(crate) fn describe_change(change: &ChangeFile, descriptor: Option<&EpochDesc
             descriptor.iterate_validators().count()
         ),
     };
-    let expiry = jiff::Timestamp::from_second((proposal.expiry_ms / 1000) as i64);
-    text + &format!(
-        "It needs the approval of {approvers}, and expires at {}.",
-        expiry.unwrap_or(jiff::Timestamp::MAX)
-    )
+    let clock = descriptor.map(|descriptor| descriptor.clock.clone()).unwrap_or_default();
+    let expiry = convert_time(clock.to_unix_ms(proposal.expiry_ms));
+    text + &format!("It needs the approval of {approvers}, and expires at {expiry}.")
 }
 
 fn describe_action(action: &Action, name_member: impl Fn(MemberIndex) -> String) -> String {
@@ -83,9 +81,23 @@ fn describe_action(action: &Action, name_member: impl Fn(MemberIndex) -> String)
         Action::SwitchCircuit => {
             "Prove all later heights with circuit 2. This cannot be undone.".into()
         }
-        Action::Restart { height, header_digest } => format!(
+        Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
-             transfer that was saved at a greater height is lost."
+             transfer that was saved at a greater height is lost.{}",
+            time_repair.map(describe_time_repair).unwrap_or_default()
         ),
     }
+}
+
+fn describe_time_repair(repair: TimeRepair) -> String {
+    let [ledger_time, correct_time, end] =
+        [repair.timestamp_ms, repair.unix_ms, repair.compute_end_ms()].map(convert_time);
+    format!(
+        " Repair the ledger's time, which was {ledger_time} when this was proposed at {correct_time}. \
+         It advances at half speed until {end}."
+    )
+}
+
+fn convert_time(unix_ms: u64) -> jiff::Timestamp {
+    jiff::Timestamp::from_second((unix_ms / 1000) as i64).unwrap_or(jiff::Timestamp::MAX)
 }

@@ -7,13 +7,17 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::{NodeConfig, fetch_peer_epochs, read_genesis};
 use silverbrook_storage::{self as storage, Options, Recovered, Storage};
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{
     Action, ApprovedChange, Authority, CertifiedSeal, EpochDescriptor, EpochHistory, EpochState,
-    FinalityCertificate, Height, Seal, encode,
+    FinalityCertificate, FinalityHeader, Height, Seal, TimeRepair, encode,
 };
 
 use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::submission::AppliedChange;
+
+/// Bounds how far a proposer with a slow clock can move the ledger's time ahead: by half of this.
+const MAX_REPAIR_AGE_MS: u64 = 7 * 24 * 3_600_000;
 
 /// What one validator's disk shows.
 struct StoredLedger {
@@ -28,8 +32,14 @@ pub(crate) fn propose_restart(
 ) -> anyhow::Result<(ChangeFile, Arc<EpochState>)> {
     let StoredLedger { epochs, last_certificate, .. } = StoredLedger::read(config_path)?;
     let (header, latest) = (last_certificate.statement, epochs.get_latest());
-    let action = Action::Restart { height: header.height, header_digest: header.compute_digest() };
-    let change = ChangeFile::new(&latest, Authority::Quorum, vec![action], validity)?;
+    let actions = vec![Action::Restart {
+        height: header.height,
+        header_digest: header.compute_digest(),
+        time_repair: plan_time_repair(&latest, &header),
+    }];
+    let now_ms = compute_restart_timestamp_ms(&latest, &header);
+    let change =
+        ChangeFile::with_start_time(&latest, Authority::Quorum, actions, validity, now_ms)?;
     Ok((
         ChangeFile {
             restart_proof: encode(&(epochs.list_all_seals(), last_certificate)),
@@ -55,6 +65,7 @@ pub(crate) async fn prepare_restart(
         "the restart is after height {height}, but this profile has verified height {verified_height}; \
          find a validator or a backup that has that height"
     );
+    check_time_repair(change, plan_time_repair(&sealed, &certificate.statement))?;
     let (storage, _) = stored.open_storage()?;
     // The validator may have run until the lock was taken.
     StoredLedger::read(config_path)?.verify_restart(change)?;
@@ -94,6 +105,36 @@ pub(crate) fn install_restart(
         config_path.display()
     );
     Ok(applied)
+}
+
+/// The timestamp from which a ledger that halted at `header` would continue now.
+fn compute_restart_timestamp_ms(latest: &EpochState, header: &FinalityHeader) -> u64 {
+    latest.descriptor.clock.to_timestamp_ms(get_unix_time_ms()).max(header.timestamp_ms)
+}
+
+/// Returns `None` unless `header` is ahead of this host's clock.
+fn plan_time_repair(latest: &EpochState, header: &FinalityHeader) -> Option<TimeRepair> {
+    let (unix_ms, timestamp_ms) = (get_unix_time_ms(), header.timestamp_ms);
+    (timestamp_ms > latest.descriptor.clock.to_timestamp_ms(unix_ms) + MAX_CLOCK_DRIFT_MS)
+        .then_some(TimeRepair { unix_ms, timestamp_ms })
+}
+
+/// Compares the repair in `change`, if it has one, with the one that this host would propose.
+fn check_time_repair(change: &ChangeFile, own: Option<TimeRepair>) -> Result<(), InputError> {
+    for action in &change.proposal.actions {
+        let Action::Restart { time_repair: Some(proposed), .. } = action else { continue };
+        ensure_input!(
+            own.is_some_and(|own| {
+                own.timestamp_ms == proposed.timestamp_ms
+                    && proposed.unix_ms <= own.unix_ms + MAX_CLOCK_DRIFT_MS
+                    && own.unix_ms.saturating_sub(proposed.unix_ms) <= MAX_REPAIR_AGE_MS
+            }),
+            "time_repair does not match this host's clock: expected the last header's timestamp_ms, \
+             still in the future, and a unix_ms within the past 7 days; check the clocks, and \
+             propose the restart again"
+        );
+    }
+    Ok(())
 }
 
 impl StoredLedger {
@@ -136,10 +177,9 @@ impl StoredLedger {
             "the ledger has already restarted; start the validator, which recovers from its peers"
         );
         let latest = self.epochs.get_latest();
-        (latest
-            .descriptor
-            .apply_proposal(&change.proposal, get_unix_time_ms().max(header.timestamp_ms)))
-        .with_input_context("the ledger would refuse this restart")?;
+        let now_ms = compute_restart_timestamp_ms(&latest, &header);
+        (latest.descriptor.apply_proposal(&change.proposal, now_ms))
+            .with_input_context("the ledger would refuse this restart")?;
         let certificate =
             certificate.verify(&latest.committee).with_input_context("restart_proof")?;
         Ok((latest, certificate.into_inner()))

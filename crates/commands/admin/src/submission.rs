@@ -10,7 +10,7 @@ use serde::Serialize;
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_cli_support::arguments::parse_seconds;
 use silverbrook_cli_support::error::InputContext;
-use silverbrook_client::{CallError, Client, Endpoint, get_unix_time_ms};
+use silverbrook_client::{CallError, Client, Endpoint};
 use silverbrook_types::{
     Action, ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, Height,
     ValidatorIndex, compute_quorum, encode,
@@ -50,8 +50,11 @@ impl SubmissionArguments {
         client: &Client,
         change: &ApprovedChange,
     ) -> anyhow::Result<AppliedChange> {
-        let (latest, now_ms, deadline) =
-            (client.epochs().get_latest(), get_unix_time_ms(), Instant::now() + self.timeout);
+        let (latest, now_ms, deadline) = (
+            client.epochs().get_latest(),
+            client.get_timestamp_ms(),
+            Instant::now() + self.timeout,
+        );
         latest
             .members
             .check_change(change, now_ms)
@@ -114,7 +117,10 @@ async fn send_until_sealed(
         if let Some(applied) = AppliedChange::find(epochs, &change.proposal) {
             return Ok(applied);
         }
-        epochs.get_latest().descriptor.apply_proposal(&change.proposal, get_unix_time_ms())?;
+        epochs
+            .get_latest()
+            .descriptor
+            .apply_proposal(&change.proposal, client.get_timestamp_ms())?;
         *last_error = result.err().or(last_error.take());
         calls.push(send_change(endpoint, RETRY_DELAY));
     }

@@ -81,11 +81,12 @@ impl<'a> ArchiveReplay<'a> {
 
     /// Fails unless the archives start early enough to hold every height after `point`.
     pub fn check_start(&self, point: LedgerPoint) -> anyhow::Result<()> {
+        let clock = self.series.session.client.epochs().get_clock();
         let is_covered = match (self.get_omitted_height(), point) {
             (None, _) => true,
             (Some(omitted), LedgerPoint::Height(height)) => omitted <= height,
             _ => (self.series.read_batches().next().transpose()?)
-                .is_some_and(|first| point.includes(first.header())),
+                .is_some_and(|first| point.includes(first.header(), &clock)),
         };
         if is_covered { Ok(()) } else { Err(self.series.create_late_start_error().into()) }
     }
@@ -100,6 +101,7 @@ impl<'a> ArchiveReplay<'a> {
         let mut header =
             self.get_omitted_height().is_none().then(|| self.series.get_genesis_header());
         let Self { series, state, has_exact_quotas } = self;
+        let clock = series.session.client.epochs().get_clock();
         let mut owners: AccountOwners =
             state.accounts().iter().map(|account| account.owner).collect();
         let (mut state, mut batches) = (LazyState::new(state), series.read_batches());
@@ -114,7 +116,7 @@ impl<'a> ArchiveReplay<'a> {
                 break;
             };
             let next = *finalized.header();
-            if !last.includes(&next) {
+            if !last.includes(&next, &clock) {
                 break;
             }
             ensure!(

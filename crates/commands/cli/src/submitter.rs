@@ -80,7 +80,8 @@ pub fn print_payment_result(result: &Value, summary: &str) {
 /// What to do about an expired request.
 pub async fn advise_on_expiry(client: &Client) -> String {
     let certificate = client.get_certificate(Height(0), Duration::from_secs(2)).await;
-    let clock_error =
-        certificate.ok().and_then(|it| describe_clock_error(it.statement.timestamp_ms));
+    let clock_error = certificate
+        .ok()
+        .and_then(|latest| describe_clock_error(client.compute_ordered_ms(&latest.statement)));
     clock_error.unwrap_or_else(|| "it is safe to repeat the command".to_owned())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
 use silverbrook_client::{
-    Client, ClientError, HistoryReader, LaneReader, RequestSigner, VerifiedPage, get_unix_time_ms,
+    Client, ClientError, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
@@ -86,8 +86,8 @@ impl Ledger for ClientLedger {
         self.signer.member()
     }
 
-    fn get_time_ms(&self) -> u64 {
-        get_unix_time_ms()
+    fn compute_expiry_ms(&self, lifetime: Duration) -> u64 {
+        self.client.compute_expiry_ms(lifetime)
     }
 
     async fn read_lane(

@@ -31,8 +31,13 @@ pub struct Page<T> {
 pub trait Ledger {
     fn member(&self) -> MemberIndex;
 
-    /// This host's clock.
-    fn get_time_ms(&self) -> u64;
+    /// This host's clock, on the scale of header timestamps.
+    fn get_time_ms(&self) -> u64 {
+        self.compute_expiry_ms(Duration::ZERO)
+    }
+
+    /// The value of [`Self::get_time_ms`] after `lifetime`.
+    fn compute_expiry_ms(&self, lifetime: Duration) -> u64;
 
     /// Reads the lane `rows` above `after`, and waits up to `wait` for a link.
     async fn read_lane(

@@ -74,7 +74,7 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             calls,
             ids: Vec::new(),
             checked_ms: 0,
-            expiry_ms: self.ledger.get_time_ms() + expiry.as_millis() as u64,
+            expiry_ms: self.ledger.compute_expiry_ms(expiry),
             start: Instant::now(),
             deadline,
             sending: MaybeDone::Gone,

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use silverbrook_types::{AccountId, format_cell};
+use silverbrook_types::{AccountId, LedgerClock, format_cell};
 use strum::{EnumString, IntoStaticStr};
 use utoipa::ToSchema;
 
@@ -71,14 +71,14 @@ impl StatementCsv {
         format!("{prefix}{}\n", names.join(&char::from(self.delimiter as u8).to_string())).into()
     }
 
-    pub fn format_rows(&self, entries: &[StatementEntry]) -> Vec<u8> {
+    pub fn format_rows(&self, entries: &[StatementEntry], clock: &LedgerClock) -> Vec<u8> {
         let (columns, mut builder) = (self.list_columns(), create_csv_writer());
         if self.delimiter == Delimiter::Semicolon {
             builder.delimiter(b';').comment(Some(b','));
         }
         let mut writer = builder.from_writer(Vec::new());
         for entry in entries {
-            let cells = columns.iter().map(|&column| self.format_value(column, entry));
+            let cells = columns.iter().map(|&column| self.format_value(column, entry, clock));
             writer.write_record(cells).expect("all rows have the same length");
         }
         writer.into_inner().expect("a write to memory succeeds")
@@ -101,10 +101,10 @@ impl StatementCsv {
         columns
     }
 
-    fn format_value(&self, column: Column, entry: &StatementEntry) -> String {
+    fn format_value(&self, column: Column, entry: &StatementEntry, clock: &LedgerClock) -> String {
         let (record, transfer) = (&entry.record, &entry.record.transfer);
-        let format_local_time =
-            || format_time(record.timestamp_ms, self.time_zone.as_ref().unwrap_or(&TimeZone::UTC));
+        let time_zone = self.time_zone.as_ref().unwrap_or(const { &TimeZone::UTC });
+        let format_local_time = || format_time(clock.to_unix_ms(record.timestamp_ms), time_zone);
         match column {
             Column::Height => record.height.to_string(),
             Column::Index => record.index.to_string(),
@@ -162,7 +162,8 @@ mod tests {
             let (account, format) = (AccountId(2), StatementFormat::Spreadsheet);
             let csv =
                 StatementCsv { account, format, delimiter, time_zone: None, has_status: false };
-            let row = String::from_utf8(csv.format_rows(&entries)).unwrap();
+            let row =
+                String::from_utf8(csv.format_rows(&entries, &LedgerClock::default())).unwrap();
             assert!(row.starts_with("1970-01-02") && row.contains(expected), "{row}");
             assert!(StatementCsv::is_statement(&csv.format_header()));
         }

@@ -4,7 +4,8 @@
 pub struct Time {
     /// Never decreases. All timers use it.
     pub monotonic_ms: u64,
-    /// May step. Only block timestamps and request expiry use it.
+    /// May step. Only block timestamps and request expiry use it. A replica gets it converted
+    /// by [`LedgerClock::to_timestamp_ms`](crate::LedgerClock::to_timestamp_ms).
     pub unix_ms: u64,
 }
 

@@ -25,7 +25,8 @@ impl Client {
     /// The client's verified height then includes it.
     pub(crate) async fn find_newer_height(&self, header: &FinalityHeader) -> bool {
         // The difference is absolute, so that a wrong local clock costs calls instead of freshness.
-        let age = Duration::from_millis(get_unix_time_ms().abs_diff(header.timestamp_ms));
+        let age =
+            Duration::from_millis(get_unix_time_ms().abs_diff(self.compute_ordered_ms(header)));
         if age <= MAX_READ_AGE || self.route.validators().len() == 1 {
             return false;
         }

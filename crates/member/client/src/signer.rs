@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    Call, Height, Lane, MemberIndex, Operation, Request, RequestId, RequestKey, Salt,
-    SignedRequest, TransferKey,
+    Call, FinalityHeader, Height, Lane, MemberIndex, Operation, Request, RequestId, RequestKey,
+    Salt, SignedRequest, TransferKey,
 };
 
 use crate::{Client, ClientError, KeySource};
@@ -68,8 +68,7 @@ impl RequestSigner {
         mut calls: Vec<Call>,
         expiry: Duration,
     ) -> Result<SignedRequest, ClientError> {
-        let now_ms = get_unix_time_ms();
-        let expiry_ms = now_ms.saturating_add(expiry.as_millis().try_into().unwrap_or(u64::MAX));
+        let expiry_ms = self.client.compute_expiry_ms(expiry);
         let signed = match &mut calls[..] {
             [call] if call.references.is_empty() => {
                 let operations = std::mem::take(&mut call.operations);
@@ -77,7 +76,7 @@ impl RequestSigner {
             }
             _ => self.sign_calls(calls, Lane::Keys, Height(0), expiry_ms)?,
         };
-        signed.request.check_expiry(now_ms)?;
+        signed.request.check_expiry(expiry_ms.saturating_sub(convert_to_ms(expiry)))?;
         Ok(signed)
     }
 
@@ -113,6 +112,29 @@ impl RequestSigner {
         request.check_form(&self.client.epochs().get_latest().members)?;
         Ok(request.operations)
     }
+}
+
+impl Client {
+    /// This host's time, for comparison with header timestamps and expiries. It is the Unix time,
+    /// except after a restart that repaired the ledger's time, once this client knows that epoch.
+    pub fn get_timestamp_ms(&self) -> u64 {
+        self.compute_expiry_ms(Duration::ZERO)
+    }
+
+    /// The value of [`Self::get_timestamp_ms`] after `lifetime`.
+    pub fn compute_expiry_ms(&self, lifetime: Duration) -> u64 {
+        let unix_ms = get_unix_time_ms().saturating_add(convert_to_ms(lifetime));
+        self.epochs().get_clock().to_timestamp_ms(unix_ms)
+    }
+
+    /// The Unix time at which the batch of `header` was ordered.
+    pub fn compute_ordered_ms(&self, header: &FinalityHeader) -> u64 {
+        self.epochs().get_clock().to_unix_ms(header.timestamp_ms)
+    }
+}
+
+fn convert_to_ms(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 pub fn get_unix_time_ms() -> u64 {

@@ -129,7 +129,7 @@ impl Client {
         last_error: &LastError,
     ) -> Option<VerifiedReceipt> {
         let start = Instant::now();
-        let expiry_ms = submission.signed.request.expiry_ms;
+        let expiry_ms = self.epochs().get_clock().to_unix_ms(submission.signed.request.expiry_ms);
         let remaining = Duration::from_millis(expiry_ms.saturating_sub(get_unix_time_ms()));
         let submission = submission.clone();
         let call = move |client: Client, validator| {
@@ -293,7 +293,7 @@ impl Client {
     /// Measures from the batch's timestamp, so that a validator cannot raise the estimate by
     /// forwarding late. `latency` bounds the effect of clock error and of an old receipt.
     fn record_finality_delay(&self, receipt: &VerifiedReceipt, latency: Duration) {
-        let age_ms = get_unix_time_ms().saturating_sub(receipt.header().timestamp_ms);
+        let age_ms = get_unix_time_ms().saturating_sub(self.compute_ordered_ms(receipt.header()));
         let sample = Duration::from_millis(age_ms).min(latency);
         let mut average = self.shared.finality_delay.lock();
         *average = (*average * 7 + sample) / 8;

@@ -203,6 +203,7 @@ pub async fn get_statement(
         is_final = (period.last != LedgerPoint::Latest)
             .then_some(heights.is_final && last_height == heights.last);
     }
+    let epochs = gateway.client.epochs().clone();
     let read_page = move |range| {
         let history = gateway.history.clone();
         async move {
@@ -210,7 +211,8 @@ pub async fn get_statement(
             Ok(StatementPage { is_final, ..page.map_err(describe_client_error)? })
         }
     };
-    respond_with_statement(version, range, query.time_zone.map(|zone| zone.0), read_page).await
+    respond_with_statement(version, range, query.time_zone.map(|zone| zone.0), epochs, read_page)
+        .await
 }
 
 /// Read the member's incoming and outgoing transfers, or search them by reference

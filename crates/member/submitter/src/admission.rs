@@ -45,11 +45,10 @@ impl State {
         }
         let accepted_ms =
             self.cache.read_accepted_call(submission.key)?.map(|call| call.accepted_ms);
-        let now_ms = get_unix_time_ms();
         let accepted = AcceptedCall {
             submission,
-            accepted_ms: accepted_ms.unwrap_or(now_ms),
-            expiry_ms: now_ms + self.config.expiry.as_millis() as u64,
+            accepted_ms: accepted_ms.unwrap_or_else(get_unix_time_ms),
+            expiry_ms: self.client.compute_expiry_ms(self.config.expiry),
         };
         let view = *self.view.borrow();
         let spent = self.read_spent_amount(accepted.submission.limit.map(|(budget, _)| budget))?;
@@ -89,8 +88,9 @@ impl State {
         )? {
             Some(Resolution::Pruned)
         } else if checked.timestamp_ms > expiry_ms
-            // The clock was wrong when the call was accepted.
-            || expiry_ms > get_unix_time_ms() + MAX_EXPIRY_MS
+            // The clock was wrong when the call was accepted. If the ledger's was too, the call may
+            // have been sent, and can execute once the ledger continues.
+            || expiry_ms > self.client.get_timestamp_ms().max(checked.timestamp_ms) + MAX_EXPIRY_MS
             || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
         {
             Some(Resolution::Expired)

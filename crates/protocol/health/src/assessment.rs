@@ -6,7 +6,7 @@ use itertools::Itertools;
 use silverbrook_api::{
     ClockStatus, ImpairedValidator, NodeStatus, ValidatorFault, ValidatorHealth,
 };
-use silverbrook_types::{Height, Time, ValidatorIndex};
+use silverbrook_types::{Height, LedgerClock, Time, ValidatorIndex};
 
 use crate::clock::{compute_median_offset_ms, describe_offset, exceeds_drift_limit};
 use crate::diagnosis::diagnose_status;
@@ -19,6 +19,7 @@ const MAX_VOTER_LAG: u64 = silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 /// What this validator knows without its peers' reports, beyond its status.
 pub struct Observations {
     pub now: Time,
+    pub ledger_clock: LedgerClock,
     /// The names of the members that run a validator.
     pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,
@@ -96,10 +97,11 @@ impl Assessment<'_> {
         let median_offset_ms =
             compute_median_offset_ms(offsets_ms.collect(), self.get_max_faulty());
         let median_unix_ms = now.unix_ms.saturating_add_signed(median_offset_ms);
+        let finalized_unix_ms = self.observations.ledger_clock.to_unix_ms(finalized_timestamp_ms);
         ClockStatus {
             unix_ms: now.unix_ms,
             offset_ms: median_offset_ms.saturating_neg(),
-            ledger_ahead_ms: finalized_timestamp_ms.saturating_sub(median_unix_ms),
+            ledger_ahead_ms: finalized_unix_ms.saturating_sub(median_unix_ms),
         }
     }
 

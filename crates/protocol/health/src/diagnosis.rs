@@ -80,7 +80,8 @@ impl<'a> Diagnoser<'a> {
             let message = format!(
                 "Wrong clocks: the timestamp of height {} is {} ahead of the validators' clocks, so \
                  no transfer is saved until they reach it. Either the clocks are behind now, or \
-                 they were ahead when that height was finalized.",
+                 they were ahead when that height was finalized, which `change propose --restart-from` \
+                 repairs.",
                 self.status.heights.finalized,
                 format_duration(clock.ledger_ahead_ms)
             );

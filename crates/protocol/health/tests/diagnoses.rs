@@ -100,6 +100,7 @@ impl Cluster {
             |is_suspected: bool| Vec::from_iter(is_suspected.then_some(ValidatorIndex(0)));
         let observations = Observations {
             now: self.get_time(index),
+            ledger_clock: Default::default(),
             names: (0..).map(ValidatorIndex).zip(NAMES.map(String::from)).collect(),
             quorum: 5,
             state: *state,

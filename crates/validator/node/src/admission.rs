@@ -12,7 +12,7 @@ use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedRequest};
 use tokio::sync::watch;
 
-use crate::clock::get_unix_ms;
+use crate::clock::get_timestamp_ms;
 use crate::driver_handle::{DriverHandle, Input};
 use crate::finalized::FinalizedHead;
 use crate::identity::Identity;
@@ -107,7 +107,9 @@ pub(crate) fn look_up_request(handles: &Handles, summary: RequestSummary) -> Adm
 /// A retired key orders nothing, but its requests must not stay unknown for ever.
 fn look_up_retired_request(handles: &Handles, summary: RequestSummary) -> Admission {
     match look_up_request(handles, summary) {
-        Admission::Undecided | Admission::Unsearched if summary.expiry_ms >= get_unix_ms() => {
+        Admission::Undecided | Admission::Unsearched
+            if summary.expiry_ms >= get_timestamp_ms(&handles.identity.epochs) =>
+        {
             Admission::Refused(SubmitError::Invalid(RequestError::Signature(summary.key.member)))
         }
         admission => admission,
@@ -117,7 +119,7 @@ fn look_up_retired_request(handles: &Handles, summary: RequestSummary) -> Admiss
 /// Also detects a reused id. A conflict ends at the expiry, so that the client can learn for
 /// certain whether its own contents executed.
 fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission {
-    let now_ms = get_unix_ms();
+    let now_ms = get_timestamp_ms(&handles.identity.epochs);
     if summary.expiry_ms < now_ms {
         return look_up_request(handles, summary);
     }

@@ -2,10 +2,20 @@
 
 use std::time::{Instant, SystemTime};
 
-use silverbrook_types::Time;
+use silverbrook_types::{EpochHistory, Time};
 
 pub(crate) fn get_time(started_at: Instant) -> Time {
     Time { monotonic_ms: started_at.elapsed().as_millis() as u64, unix_ms: get_unix_ms() }
+}
+
+pub(crate) fn get_replica_time(started_at: Instant, epochs: &EpochHistory) -> Time {
+    let now = get_time(started_at);
+    Time { unix_ms: epochs.get_clock().to_timestamp_ms(now.unix_ms), ..now }
+}
+
+/// The present time, for comparison with header timestamps and the expiries of requests and changes.
+pub(crate) fn get_timestamp_ms(epochs: &EpochHistory) -> u64 {
+    epochs.get_clock().to_timestamp_ms(get_unix_ms())
 }
 
 pub(crate) fn get_unix_ms() -> u64 {

@@ -23,7 +23,7 @@ use crate::NodeError;
 #[cfg(feature = "adversary")]
 use crate::adversary::{self, Kind, Participant, wrap_replica};
 use crate::aggregation::AggregationHandle;
-use crate::clock::get_time;
+use crate::clock::get_replica_time;
 use crate::driver_handle::{DriverChannels, DriverHandle, Input, Watermark};
 use crate::epochs::{Membership, ReplicaFactory};
 use crate::finalized::{FinalizedEvent, FinalizedHead};
@@ -98,7 +98,11 @@ impl<'a> Driver<'a> {
         let mut replica = wrap_replica(replica, &context);
         for peer in handles.network.list_connected_peers() {
             if !replica.peers().is_connected(peer) {
-                replica.handle_link(get_time(handles.started_at), peer, true);
+                replica.handle_link(
+                    get_replica_time(handles.started_at, &handles.factory.identity.epochs),
+                    peer,
+                    true,
+                );
             }
         }
         let (stage_timer, seal_known_since, needs_rebuild) = Default::default();
@@ -197,7 +201,7 @@ impl<'a> Driver<'a> {
     }
 
     fn get_time(&self) -> Time {
-        get_time(self.handles.started_at)
+        get_replica_time(self.handles.started_at, &self.handles.factory.identity.epochs)
     }
 
     fn handle_input(&mut self, input: Input) {

@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::clock::get_time;
+use crate::clock::get_replica_time;
 use crate::epochs::{Membership, ReplicaFactory, fetch_epochs_until};
 use crate::finalized::get_finalized_head;
 use crate::http::AccessControl;
@@ -134,7 +134,8 @@ impl Node {
             proof_system: Arc::new(proof_system),
             min_voting_epoch: storage.read_min_voting_epoch()?,
         };
-        let replica = factory.recover_replica(get_time(started_at), recovered.state)?;
+        let now = get_replica_time(started_at, &identity.epochs);
+        let replica = factory.recover_replica(now, recovered.state)?;
 
         let peer_runtime = build_runtime("peer", Priority::Voting, threads.get_io_count())?;
         let (api_listener, api_address) = bind_listener(config.api_listen, &api_runtime)?;

@@ -150,6 +150,7 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     let muted = handles.network.list_muted_peers();
     Observations {
         now: get_time(handles.started_at),
+        ledger_clock: latest.descriptor.clock.clone(),
         names: latest.committee.validators().map(get_name).collect(),
         quorum,
         state,

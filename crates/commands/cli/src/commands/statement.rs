@@ -12,7 +12,7 @@ use silverbrook_api::{
 use silverbrook_client::{Day, HistoryReader, LedgerPoint, Period, Zone};
 use silverbrook_storage::list_statement_entries;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{AccountId, Amount, Height};
+use silverbrook_types::{AccountId, Amount, EpochHistory, Height};
 
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::{ArchiveArguments, resolve_time_zone};
@@ -96,6 +96,7 @@ struct Line<'a> {
 struct EntryWriter<'a> {
     output: BufWriter<&'a mut dyn Write>,
     layout: StatementCsv,
+    epochs: &'a EpochHistory,
     time_zone: TimeZone,
     entry_count: u64,
     /// The entries' net change of the balance.
@@ -155,6 +156,7 @@ impl Arguments {
         let mut writer = EntryWriter {
             output: BufWriter::new(output),
             layout,
+            epochs: session.client.epochs(),
             time_zone,
             entry_count: 0,
             change: 0,
@@ -237,7 +239,7 @@ impl Arguments {
         let mut from_height = omitted_height.map_or(Height(0), Height::next);
         let (accounts, header) =
             replay.apply_batches(period.last, |finalized, accounts, owners| {
-                if period.after.includes(finalized.header()) {
+                if period.after.includes(finalized.header(), &writer.epochs.get_clock()) {
                     from_height = finalized.header().height.next();
                     return Ok(());
                 }
@@ -277,11 +279,12 @@ impl EntryWriter<'_> {
         let changes =
             entries.iter().map(|entry| entry.record.transfer.compute_change(self.layout.account));
         self.change += changes.sum::<i128>();
+        let clock = self.epochs.get_clock();
         if self.layout.format != StatementFormat::Json {
-            return Ok(self.output.write_all(&self.layout.format_rows(entries))?);
+            return Ok(self.output.write_all(&self.layout.format_rows(entries, &clock))?);
         }
         for entry in entries {
-            let time = format_time(entry.record.timestamp_ms, &self.time_zone);
+            let time = format_time(clock.to_unix_ms(entry.record.timestamp_ms), &self.time_zone);
             writeln!(self.output, "{}", serde_json::to_string(&Line { entry, time })?)?;
         }
         Ok(())

@@ -6,16 +6,24 @@ use serde_json::json;
 
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 
-/// Restarts all four validators of a new devnet, each under the command that `get_wrapper` returns.
+/// Restarts all four validators, each under the command that `get_wrapper` returns.
+pub fn start_wrapped_validators(
+    workspace: &Workspace,
+    devnet: &Devnet,
+    get_wrapper: impl Fn(usize) -> String,
+) -> [Process; 4] {
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    [0, 1, 2, 3].map(|index| {
+        devnet.start_validator(workspace, index, &Vec::from_iter(get_wrapper(index).split(' ')))
+    })
+}
+
 fn start_wrapped_devnet(
     workspace: &Workspace,
     get_wrapper: impl Fn(usize) -> String,
 ) -> (Devnet, [Process; 4]) {
     let devnet = workspace.start_devnet("--accounts 100");
-    devnet.kill_validators(&[0, 1, 2, 3]);
-    let validators = [0, 1, 2, 3].map(|index| {
-        devnet.start_validator(workspace, index, &Vec::from_iter(get_wrapper(index).split(' ')))
-    });
+    let validators = start_wrapped_validators(workspace, &devnet, get_wrapper);
     for index in 0..4 {
         let status = format!("status --cluster net --validator {index}");
         wait_until("the validator is ready", || workspace.run_command(&status).code == 0);

@@ -143,8 +143,8 @@ impl Ledger for MockLedger {
         MEMBER
     }
 
-    fn get_time_ms(&self) -> u64 {
-        self.state.borrow().get_time_ms()
+    fn compute_expiry_ms(&self, lifetime: Duration) -> u64 {
+        self.state.borrow().get_time_ms() + lifetime.as_millis() as u64
     }
 
     async fn read_lane(

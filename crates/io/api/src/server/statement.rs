@@ -6,6 +6,7 @@ use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use jiff::tz::TimeZone;
+use silverbrook_types::EpochHistory;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 
 use crate::{ErrorCode, Problem, StatementCsv, StatementFormat, StatementPage, StatementQuery};
@@ -19,6 +20,7 @@ pub async fn respond_with_statement<F>(
     version: Version,
     mut query: StatementQuery,
     time_zone: Option<TimeZone>,
+    epochs: EpochHistory,
     read_page: impl Fn(StatementQuery) -> F + Send + 'static,
 ) -> Result<Response, Problem>
 where
@@ -60,7 +62,8 @@ where
         ("opening-balance", page.opening_balance.to_string()),
         ("closing-balance", page.closing_balance.to_string()),
     ];
-    let first_rows = [csv.format_header(), csv.format_rows(&page.entries)].concat();
+    let first_rows =
+        [csv.format_header(), csv.format_rows(&page.entries, &epochs.get_clock())].concat();
     if page_limit.is_some() || page.next_cursor.is_none() {
         let next_cursor = page.next_cursor.map(|cursor| [("next-cursor", cursor.to_string())]);
         return Ok((headers, next_cursor, first_rows).into_response());
@@ -72,8 +75,8 @@ where
             read.await.map(|page| Some((page.entries, page.next_cursor)))
         }
     });
-    let later_rows =
-        later_pages.map(move |entries| entries.map(|entries| csv.format_rows(&entries)));
+    let later_rows = later_pages
+        .map(move |entries| entries.map(|entries| csv.format_rows(&entries, &epochs.get_clock())));
     let body = Body::from_stream(stream::iter([Ok(first_rows)]).chain(later_rows));
     if version > Version::HTTP_10 {
         return Ok((headers, body).into_response());

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_CHANGE_ACTIONS, MAX_MEMBERS};
 use crate::{
     BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, Height,
-    MemberIndex, SigningDomain, TransferKey, ValidatorKeys, ValidatorSigner, read_vector,
+    MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorKeys, ValidatorSigner,
+    read_vector,
 };
 
 /// Actions that take effect together or not at all.
@@ -95,6 +96,7 @@ pub enum Action {
     Restart {
         height: Height,
         header_digest: Digest,
+        time_repair: Option<TimeRepair>,
     },
 }
 

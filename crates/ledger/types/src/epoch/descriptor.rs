@@ -8,8 +8,8 @@ use crate::limits::{
 };
 use crate::{
     Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
-    GenesisDescriptor, MemberIndex, NewKey, NewMember, NewValidatorKey, Setting, ValidatorIndex,
-    compute_quorum,
+    GenesisDescriptor, LedgerClock, MemberIndex, NewKey, NewMember, NewValidatorKey, Setting,
+    ValidatorIndex, compute_quorum,
 };
 
 /// Each seal pauses ordering, so all members together regain one change of their own keys per
@@ -28,6 +28,7 @@ pub struct EpochDescriptor {
     pub proof_parameters: Digest,
     /// Values that override each validator's own.
     pub settings: BTreeMap<Setting, u64>,
+    pub clock: LedgerClock,
     /// The number of changes that a quorum has approved.
     pub quorum_sequence: u32,
     /// By index. An index is never reused, because accounts name their owners by it.
@@ -84,6 +85,7 @@ impl EpochDescriptor {
             rules_version: genesis.rules_version,
             proof_parameters: genesis.proof_parameters,
             settings: BTreeMap::new(),
+            clock: LedgerClock::default(),
             quorum_sequence: 0,
             members: members.collect(),
         }
@@ -237,7 +239,7 @@ impl EpochDescriptor {
                     return Err(ChangeError::AlreadyOnCircuit2);
                 }
             }
-            Action::Restart { .. } => {}
+            Action::Restart { time_repair, .. } => self.clock.repairs.extend(time_repair),
         }
         Ok(())
     }

@@ -9,8 +9,8 @@ use crate::keys::EpochKeys;
 use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
     CertifiedSeal, Committee, Epoch, EpochDescriptor, FinalityCertificate, GenesisDescriptor,
-    GenesisError, GenesisRoot, Height, LedgerId, MemberRegistry, RequestError, SealChain,
-    SealError, SignedRequest, VerificationError, Verified,
+    GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry, RequestError,
+    SealChain, SealError, SignedRequest, VerificationError, Verified,
 };
 
 const SEALS_PER_CHUNK: usize = 64;
@@ -57,6 +57,11 @@ impl EpochHistory {
 
     pub fn get_latest(&self) -> Arc<EpochState> {
         self.0.epochs.read().last().expect("epoch 0 always exists").clone()
+    }
+
+    /// The clock of the latest epoch, which also converts the times of all earlier ones.
+    pub fn get_clock(&self) -> LedgerClock {
+        self.get_latest().descriptor.clock.clone()
     }
 
     pub fn get_epoch(&self, epoch: Epoch) -> Result<Arc<EpochState>, VerificationError> {

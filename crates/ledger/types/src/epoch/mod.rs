@@ -7,6 +7,7 @@
 mod addresses;
 mod authorization;
 mod change;
+mod clock;
 mod descriptor;
 mod error;
 mod history;
@@ -14,6 +15,7 @@ mod seal;
 
 pub use addresses::*;
 pub use change::*;
+pub use clock::*;
 pub use descriptor::*;
 pub use error::*;
 pub use history::*;

@@ -105,7 +105,7 @@ impl Seal {
 impl ChangeProposal {
     pub fn find_restart(&self) -> Option<(Height, Digest)> {
         self.actions.iter().find_map(|action| match *action {
-            Action::Restart { height, header_digest } => Some((height, header_digest)),
+            Action::Restart { height, header_digest, .. } => Some((height, header_digest)),
             _ => None,
         })
     }

@@ -321,6 +321,7 @@ fn restart_ends_an_epoch_at_exactly_the_approved_header() {
     let action = Action::Restart {
         height: Height(7),
         header_digest: certificate.statement.compute_digest(),
+        time_repair: None,
     };
     let create_link = |authority, approvers, certificate: &FinalityCertificate| {
         let changes = vec![chain.approve_change(authority, vec![action.clone()], approvers)];

@@ -33,18 +33,23 @@ impl HistoryReader {
             LedgerPoint::Latest => return self.read_height().await,
         };
         let latest = self.client.get_certificate(Height(0), self.timeout).await?.statement;
-        if latest.timestamp_ms <= time_ms {
+        if self.client.compute_ordered_ms(&latest) <= time_ms {
             TimeQuery { time_ms }
                 .check_elapsed(get_unix_time_ms())
                 .map_err(ClientError::Refused)?;
         }
         let call = move |client: Client, validator| async move {
+            let time_ms = client.epochs().get_clock().to_timestamp_ms(time_ms);
             let path = append_query(paths::HEIGHTS, &TimeQuery { time_ms });
             let read = client.get_endpoint(validator).get_borsh(&path, MAX_SMALL_BODY_BYTES);
             let [last, next]: [FinalityCertificate; 2] = read.await?;
             let last = client.verify_certificate(last).await?.statement;
             let next = client.verify_certificate(next).await?.statement;
-            if next.height != last.height.next() || !point.includes(&last) || point.includes(&next)
+            // The certificates may have shown a later epoch.
+            let clock = client.epochs().get_clock();
+            if next.height != last.height.next()
+                || !point.includes(&last, &clock)
+                || point.includes(&next, &clock)
             {
                 return Err(ProofError::OtherHeight(last.height).into());
             }

@@ -6,7 +6,7 @@ use jiff::civil::Date;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
-use silverbrook_types::{FinalityHeader, Height};
+use silverbrook_types::{FinalityHeader, Height, LedgerClock};
 
 /// A calendar day. Unlike a `Date`, it does not parse from text whose time it would have to drop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -45,7 +45,7 @@ pub enum PeriodError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LedgerPoint {
     Height(Height),
-    /// The last height whose timestamp is at most this Unix time in milliseconds.
+    /// The last height that was ordered by this Unix time in milliseconds.
     Time(u64),
     Latest,
 }
@@ -84,10 +84,10 @@ impl LedgerPoint {
     }
 
     /// Whether `header` is at or before this point.
-    pub fn includes(self, header: &FinalityHeader) -> bool {
+    pub fn includes(self, header: &FinalityHeader, clock: &LedgerClock) -> bool {
         match self {
             Self::Height(height) => header.height <= height,
-            Self::Time(time_ms) => header.timestamp_ms <= time_ms,
+            Self::Time(time_ms) => clock.to_unix_ms(header.timestamp_ms) <= time_ms,
             Self::Latest => true,
         }
     }

@@ -14,7 +14,7 @@ use silverbrook_types::{
 
 use super::{Driver, Handles, Workers};
 use crate::NodeError;
-use crate::clock::get_time;
+use crate::clock::get_replica_time;
 use crate::driver_handle::{DriverChannels, Input};
 use crate::epochs::list_retired_validators;
 use crate::finalized::{FinalizedEvent, get_finalized_head};
@@ -68,7 +68,8 @@ pub(super) fn rebuild_replica(
     }
     let recovered = handles.storage.recover()?.state;
     let head = get_finalized_head(&recovered);
-    let next = handles.factory.recover_replica(get_time(handles.started_at), recovered)?;
+    let now = get_replica_time(handles.started_at, &handles.factory.identity.epochs);
+    let next = handles.factory.recover_replica(now, recovered)?;
     handles.finalized_head.send_replace(head);
     handles.finalized_events.send(FinalizedEvent::Synced).ok();
     tracing::info!(height = %head.height, "rebuilt the replica from storage");

@@ -86,7 +86,9 @@ fn take_sample(handles: &Handles, status: &NodeStatus) {
 
 fn count_operations(handles: &Handles, batch: &FinalizedBatch, clock_offset_ms: i64) {
     let median_unix_ms = get_unix_ms().saturating_sub_signed(clock_offset_ms);
-    let age_ms = median_unix_ms.saturating_sub(batch.header().timestamp_ms);
+    let ordered_ms =
+        handles.status.identity.epochs.get_clock().to_unix_ms(batch.header().timestamp_ms);
+    let age_ms = median_unix_ms.saturating_sub(ordered_ms);
     let uptime_ms = handles.started_at.elapsed().as_millis() as u64;
     handles.health.activity.lock().add_batch(
         uptime_ms.checked_sub(age_ms),

@@ -21,7 +21,7 @@ use super::history::read_certificate;
 use super::limits::{compute_deadline, read_state};
 use super::response::{ApiError, Binary, Borsh};
 use super::{Api, ApiState, Handles};
-use crate::clock::get_unix_ms;
+use crate::clock::get_timestamp_ms;
 
 /// Read a balance, without a proof
 #[utoipa::path(get, path = paths::ACCOUNT, tag = "accounts",
@@ -122,7 +122,8 @@ impl Api {
         if self.handles.finalized_head.borrow().timestamp_ms > time_ms {
             return Ok(());
         }
-        TimeQuery { time_ms }.check_elapsed(get_unix_ms()).map_err(ApiError)?;
+        let now_ms = get_timestamp_ms(&self.handles.identity.epochs);
+        TimeQuery { time_ms }.check_elapsed(now_ms).map_err(ApiError)?;
         let _permit = self.limits.waiting_reads.try_acquire()?;
         let wait = timeout_at(compute_deadline(None), self.wait_for_timestamp(time_ms));
         let outcome = self.handles.supervisor.run_until_stop(wait).await;

@@ -14,7 +14,7 @@ use tokio::time::timeout_at;
 use super::ApiState;
 use super::limits::compute_deadline;
 use super::response::{ApiError, Binary, Borsh};
-use crate::clock::get_unix_ms;
+use crate::clock::get_timestamp_ms;
 use crate::driver_handle::Input;
 
 #[derive(serde::Serialize, utoipa::ToSchema)]
@@ -78,7 +78,7 @@ pub(super) async fn submit_change(
     })?;
     let latest = api.handles.identity.epochs.get_latest();
     // The leader answers for the change, so it must be valid by every tolerable clock.
-    let (now_ms, descriptor) = (get_unix_ms(), &latest.descriptor);
+    let (now_ms, descriptor) = (get_timestamp_ms(&api.handles.identity.epochs), &latest.descriptor);
     let result = (descriptor.apply_proposal(&change.proposal, now_ms + 2 * MAX_CLOCK_DRIFT_MS))
         .and_then(|_| {
             latest.members.check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))

@@ -68,11 +68,12 @@ pub(super) async fn get_statement(
     Query(query): Query<StatementQuery>,
     version: Version,
 ) -> Result<Response, Problem> {
+    let epochs = api.handles.identity.epochs.clone();
     let read_page = move |query| {
         let read = read_statement_page(api.clone(), account, query);
         async { read.await.map_err(|ApiError(problem)| problem) }
     };
-    respond_with_statement(version, query, None, read_page).await
+    respond_with_statement(version, query, None, epochs, read_page).await
 }
 
 async fn read_statement_page(

@@ -188,7 +188,8 @@ impl Api {
 
     /// Returns once a finalized timestamp is past `time_ms`. An idle ledger finalizes an empty batch.
     pub(super) async fn wait_for_timestamp(&self, time_ms: u64) {
-        sleep(Duration::from_millis(time_ms.saturating_sub(get_unix_ms()))).await;
+        let unix_ms = self.handles.identity.epochs.get_clock().to_unix_ms(time_ms);
+        sleep(Duration::from_millis(unix_ms.saturating_sub(get_unix_ms()))).await;
         let mut head = self.handles.finalized_head.subscribe();
         while head.borrow_and_update().timestamp_ms <= time_ms {
             self.handles.driver.request_heartbeat();

@@ -5,6 +5,7 @@ mod faults;
 mod keys;
 mod members;
 mod restart;
+mod system_faults;
 
 use serde_json::Value;
 

@@ -26,8 +26,19 @@ fn wait_for_height(workspace: &Workspace, index: usize, height: u64) -> serde_js
     )
 }
 
+/// Proposes a restart from the greatest height, which validators 0 to 2 approve.
+pub(super) fn approve_highest_restart(workspace: &Workspace) {
+    let read_proposed_height = |&index: &usize| {
+        workspace.expect_json(0, &format_proposal(index));
+        let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
+        change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
+    };
+    workspace.expect_json(0, &format_proposal((0..4).max_by_key(read_proposed_height).unwrap()));
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+}
+
 /// Returns whether the validator has an intact voting record afterwards.
-fn install_restart(workspace: &Workspace, index: usize) -> bool {
+pub(super) fn install_restart(workspace: &Workspace, index: usize) -> bool {
     let config = format_config_path(index);
     let output = workspace.run_command(&format!(
         "change apply restart.json --config {config} --approvals 0.json 1.json 2.json"
@@ -63,6 +74,13 @@ fn admin_keys_restart_a_ledger_that_lost_most_disks_at_its_highest_saved_height(
         "has verified height",
     );
     workspace.expect_json(0, &format_proposal(0));
+    let mut change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
+    let repair = &mut change["proposal"]["actions"][0]["restart"]["time_repair"];
+    assert!(repair.is_null());
+    *repair = serde_json::json!({ "unix_ms": 0, "timestamp_ms": u64::MAX });
+    workspace.write_file("restart.json", change.to_string());
+    workspace.expect_error(2, &format_approval(0), "time_repair does not match");
+    workspace.expect_json(0, &format_proposal(0));
     (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
     for index in 0..4 {
         let apply = format!(
@@ -91,13 +109,7 @@ fn approvers_save_nothing_above_a_restart_and_get_one_empty_voting_record() {
     workspace.expect_json(0, &format_proposal(0));
     workspace.expect_error(1, &format_approval(0), "in use by another process");
     devnet.kill_validators(&[0]);
-    let read_proposed_height = |&index: &usize| {
-        workspace.expect_json(0, &format_proposal(index));
-        let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
-        change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
-    };
-    workspace.expect_json(0, &format_proposal((0..4).max_by_key(read_proposed_height).unwrap()));
-    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    approve_highest_restart(&workspace);
 
     // The voting records are intact, but anybody can now end the epoch at the approved height.
     let start_validator = |index| devnet.start_validator(&workspace, index, &[]);

@@ -1,0 +1,141 @@
+//! A restart repairs a ledger time that ran ahead with all clocks.
+
+use jiff::{SignedDuration, Timestamp};
+use serde_json::{Value, json};
+
+use super::restart::{approve_highest_restart, install_restart};
+use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
+use crate::gateway::{CREATE, start_gateway};
+use crate::harness::{Devnet, Process, Workspace, lock_machine};
+use crate::system_faults::start_wrapped_validators;
+
+const KEYED_TRANSFER: &str = "--from 0 --to 1 --amount 10 --key skewed";
+
+struct RepairedLedger {
+    validators: [Process; 4],
+    devnet: Devnet,
+    /// A `request --resubmit` command, and the height of that request.
+    resubmission: (String, Value),
+}
+
+/// Pays 110 credits to account 1 with all clocks `lead` ahead, and restarts with correct clocks.
+fn start_repaired_ledger(workspace: &Workspace, devnet: Devnet, lead: &str) -> RepairedLedger {
+    let wrapper = format!(
+        "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME={lead} \
+         FAKETIME_DONT_FAKE_MONOTONIC=1"
+    );
+    let validators = start_wrapped_validators(workspace, &devnet, |_| wrapper.clone());
+    let [_, (result, log)] = [KEYED_TRANSFER, "--from 0 --to 1 --amount 100"].map(|transfer| {
+        let binary = env!("CARGO_BIN_EXE_silverbrook");
+        let command = format!("{wrapper} {binary} transfer {CLUSTER} {transfer}");
+        let mut process = workspace.start_process(command.split(' '));
+        (process.expect_json(0), process.read_log())
+    });
+    let (_, request) = log.split_once("signed_request=").expect(&log);
+    let command = format!("request {CLUSTER} --resubmit {}", request.lines().next().unwrap());
+    drop(validators);
+
+    approve_highest_restart(workspace);
+    let validators = [0, 1, 2, 3].map(|index| {
+        install_restart(workspace, index);
+        devnet.start_validator(workspace, index, &[])
+    });
+    (0..4).for_each(|index| wait_until_voting(workspace, devnet.get_field(index, "api_url")));
+    RepairedLedger { validators, devnet, resubmission: (command, result["height"].clone()) }
+}
+
+impl RepairedLedger {
+    fn repeat_skewed_payments(&self, workspace: &Workspace) {
+        let (command, height) = &self.resubmission;
+        assert_eq!(&workspace.expect_json(0, command)["height"], height);
+        let result = workspace.expect_json(0, &format!("transfer {CLUSTER} {KEYED_TRANSFER}"));
+        assert_eq!(result["saved_earlier"], true);
+    }
+}
+
+/// The credits that member 1 has received.
+fn read_received_amount(workspace: &Workspace, time: Timestamp, source: &str) -> u64 {
+    let command =
+        format!("balances {CLUSTER} --member 1 --output balances.csv --at-time {time}{source}");
+    let result = workspace.expect_json(0, &command);
+    result["total"].as_str().unwrap().parse::<u64>().unwrap() - 2_000_000_000
+}
+
+fn read_lead_ms(workspace: &Workspace) -> i64 {
+    workspace.get_status()["finalized_timestamp_ms"].as_i64().unwrap()
+        - Timestamp::now().as_millisecond()
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn members_pay_and_read_with_correct_clocks_after_the_ledger_ran_ahead() {
+    // The second lead exceeds the validity of a change.
+    for lead in ["+1d", "+30d"] {
+        let (_machine, workspace) = (lock_machine(), Workspace::new());
+        let devnet = workspace.start_devnet("--accounts 8");
+        let token = workspace
+            .expect_json(0, "token add --tokens tokens.toml --name desk --max-daily-amount 3");
+        let (_gateway, mut caller) =
+            start_gateway(&workspace, &format!("{CREATE} --tokens tokens.toml"));
+        caller.token = token["token"].as_str().unwrap().to_owned();
+        let start_time = Timestamp::now();
+        let ledger = start_repaired_ledger(&workspace, devnet, lead);
+        let repair_time = Timestamp::now();
+        workspace.expect_json(0, &format!("transfer {CLUSTER} --from 2 --to 1 --amount 1"));
+        caller.wait_until_ready();
+        let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "2" }] });
+        let result = caller.post_json("/v1/transfers", "repaired", &body);
+        assert_eq!(result["results"][0]["status"], "applied", "{result}");
+        assert_eq!(caller.post_json("/v1/transfers", "second", &body)["code"], "limit_exceeded");
+        workspace.write_file("rows.csv", "from,to,amount\n0,1,4\n");
+        workspace.expect_json(0, "submit --cluster net --transfers rows.csv");
+        ledger.repeat_skewed_payments(&workspace);
+        let end_time = Timestamp::now();
+        assert!(read_lead_ms(&workspace) > 80_000_000);
+        assert_eq!(workspace.get_status()["clock"]["ledger_ahead_ms"], 0);
+
+        // The repair crosses a seal, and reaches a validator with an empty disk.
+        rotate_key(&workspace, 2, "transfer");
+        let RepairedLedger { validators: [_first, _second, third, fourth], mut devnet, .. } =
+            ledger;
+        drop(fourth);
+        std::fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+        devnet.restart_validator(&workspace, 3);
+        wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
+        drop(third);
+        audit_ledger(&workspace, &devnet, 0);
+
+        for source in ["", " --archive archive"] {
+            let amounts = [start_time, repair_time, end_time]
+                .map(|time| read_received_amount(&workspace, time, source));
+            assert_eq!(amounts, [0, 110, 117], "{source}");
+            let output = workspace.run_command(&format!("statement {CLUSTER} --account 1{source}"));
+            let times = output.stdout.lines().filter_map(|line| {
+                line.parse::<Value>().unwrap()["time"].as_str()?.parse::<Timestamp>().ok()
+            });
+            let row_count = times.filter(|time| (start_time..end_time).contains(time)).count();
+            assert_eq!(row_count, 5, "{}{}", output.stdout, output.stderr);
+        }
+        let future_time = end_time.checked_add(SignedDuration::from_hours(1)).unwrap();
+        let command = format!("balance {CLUSTER} --account 1 --at-time {future_time}");
+        assert_eq!(workspace.run_command(&command).code, 2);
+    }
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn nothing_is_paid_twice_while_the_clocks_pass_the_skewed_period() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let ledger = start_repaired_ledger(&workspace, workspace.start_devnet("--accounts 8"), "+30");
+    let change: Value = workspace.read_file("restart.json").parse().unwrap();
+    let repair = &change["proposal"]["actions"][0]["restart"]["time_repair"];
+    let end_ms = 2 * repair["timestamp_ms"].as_i64().unwrap() - repair["unix_ms"].as_i64().unwrap();
+    while Timestamp::now().as_millisecond() < end_ms + 8000 {
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        ledger.repeat_skewed_payments(&workspace);
+        submit_transfer(&workspace, 0, "");
+    }
+    assert!(read_lead_ms(&workspace) <= 0);
+    assert_eq!(read_received_amount(&workspace, Timestamp::now(), ""), 110);
+    audit_ledger(&workspace, &ledger.devnet, 0);
+}

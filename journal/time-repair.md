@@ -1,0 +1,32 @@
+# Repairing a ledger time that ran ahead
+
+## Problem
+
+All clocks jump a day ahead, a batch is finalized, and the clocks return. A batch's timestamp must exceed its parent's and be within 2 s of a voter's clock,
+so nothing is saved for a day. A devnet under libfaketime showed that.
+
+## Options
+
+| Design | Obstacle |
+| --- | --- |
+| Timestamps step back at the restart | The search by time, pruning, the key window, lane cursors and every client's proof of expiry need increasing timestamps. Requests that executed, or were reported expired, under the false time become valid again when it is reached. Replacing all transfer keys would void them, unless a client signs them again |
+| Time advances 1 ms per batch until the clocks catch up | No request expires meanwhile, so `expired` is unprovable and the record of request ids grows without bound |
+| The restart fixes an offset that validators and clients add to their clocks | Safe for requests, since time never steps back. But every clock read in clients needs it, and statements and month ends need it subtracted per epoch. The offset would stay for ever |
+| That offset, decaying to zero (chosen) | The same clock reads need it, but it ends. It is one pair of monotonic conversions, `LedgerClock`, derived from the epoch chain |
+
+No rule of validity, no protocol state machine and nothing in storage changed: the node converts the time that it gives the replica. So the arguments for
+at-most-once execution and for `expired` hold as they were, since neither depends on a clock.
+
+The rate is one half. At 15/16, windows that are measured in timestamps would stay near their real length, but a lead of a day would last 16 days. At one half they
+double meanwhile: the tolerated drift, the shortest epoch, a complaint's time slot and the longest lifetime that validators accept.
+
+## What the first sketch got wrong
+
+- Adding a request's lifetime to the converted time doubles it, and a daily limit waits only 120 s for the previous day's calls. The sum is converted instead.
+- Leaving queries on the scale of timestamps is consistent, but the balance "a minute ago" would silently lack every payment since the repair. Queries convert too,
+  and a unit test checks that both conversions put each timestamp in the same periods.
+- A restart's expiry is compared with its header, so a lead above the validity of 7 days made every proposal expired. The validity now counts from that header.
+- A proposer that states an early time moves the ledger further ahead, by half its error. Approvers compare it with their own clocks, within 7 days.
+- The submitter reported a call as expired, without proof, when its expiry was over 120 s ahead of the host's clock. A call that was in flight when all clocks
+  returned could still execute after the repair. It now compares with the ledger's timestamp too. This was found by reading, and has no test. The report remains
+  unproved if the ledger had finalized nothing for a minute before that call, and a validator keeps the request.
