@@ -36,7 +36,7 @@ Release 1 handled the crash better on those machines: p99 1.7 s and one change. 
 what lets a third raise them.
 
 Halving the clients' request rate, through a linger of up to 100 ms, went with a fall in a voter's CPU from 0.66 to 0.43 core, and p99 from 787 to
-748 ms. Other changes landed between those two runs.
+748 ms. Other changes were made between those two runs.
 
 ## A cost of forgetting quickly
 

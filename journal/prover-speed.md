@@ -56,7 +56,7 @@ Scaling on an idle machine was not measured.
 ## Column-major prover
 
 The library stores rows and bit-reverses them, so hashing and constraint evaluation gather each vector lane by lane, and LogUp
-runs on scalars. Our prover stores each coset of each column contiguously, in natural order. These parts landed together, and
+runs on scalars. Our prover stores each coset of each column contiguously, in natural order. These parts were added together, and
 were not measured apart:
 
 - A column of 2^16 rows fits in the L2 cache, so its five transforms touch memory once. The coset shift is in the twiddle
