@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_cli_support::error::{InputError, ensure_input};
 use silverbrook_cli_support::files::{lock_file, print_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
@@ -104,7 +104,7 @@ impl RevokeArguments {
 impl OwnChangeArguments {
     fn open_session(&self) -> Result<(Session, MemberIndex, MemberKeyFiles), InputError> {
         let session = self.ledger.open_session()?;
-        let member = session.resolve_member(self.member).with_input_context("--member")?;
+        let member = session.resolve_member(self.member)?;
         let mut files = MemberKeyFiles::locate(&session, member);
         files.admin = self.admin_key.clone().unwrap_or(files.admin);
         let has_admin_key =
