@@ -169,6 +169,7 @@ impl Ledger for MockLedger {
         if limit.is_none() && state.bug == Some(PlantedBug::IgnoresTransfers) {
             page.links.clear();
         }
+        page.gap.take_if(|_| state.bug == Some(PlantedBug::IgnoresFeedPruning));
         Ok(page)
     }
 

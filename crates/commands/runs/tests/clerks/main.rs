@@ -38,6 +38,8 @@ enum PlantedBug {
     DropsRowIdentities,
     IgnoresTransfers,
     IgnoresPruning,
+    /// In the model a gap in the lane masks it, so a scenario covers it.
+    IgnoresFeedPruning,
     OmitsGuardKeys,
     OverstatesCheckedHeight,
 }

@@ -3,6 +3,7 @@
 use silverbrook_runs::*;
 use tokio::time::Instant;
 
+use crate::PlantedBug;
 use crate::job::Row;
 use crate::ledger::{DAY, MockLedger};
 use crate::office::{create_call, create_index};
@@ -138,4 +139,20 @@ async fn new_host_knows_every_run_of_three_pruned_years() {
     assert_eq!(submit_rows(&ledger, &index, "day-9999 --repeat", &format_rows(9999)).await, Ok(2));
     let totals: Vec<_> = index.list_runs().unwrap().iter().map(|run| run.amount).collect();
     assert_eq!(totals, [12; RUN_COUNT + 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruned_gateway_payment_stops_the_first_run_of_a_member() {
+    let row = Row { credit: (3, 5), reference: "INV-9".to_owned(), ..Row::default() };
+    for (bug, expected, expected_balance) in
+        [(None, Err(true), 5), (Some(PlantedBug::IgnoresFeedPruning), Ok(1), 10)]
+    {
+        let ledger = MockLedger::new(0, bug);
+        ledger.execute_call(create_call(&row));
+        tokio::time::sleep(2 * DAY).await;
+        ledger.prune_history(DAY);
+        let result = submit_rows(&ledger, &create_index(), "feb", "0,3,5,INV-9,").await;
+        assert_eq!(result.map_err(|refusal| refusal.contains("--ignore-pruned-keys")), expected);
+        assert_eq!(ledger.get_balance(3), expected_balance);
+    }
 }

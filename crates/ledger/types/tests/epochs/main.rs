@@ -351,3 +351,15 @@ fn restart_ends_an_epoch_at_exactly_the_approved_header() {
         Err(VerificationError::OutsideEpoch(Epoch(0)))
     );
 }
+
+/// Circuit 1 has no rule for a full account tree, so an open past it could mint.
+#[test]
+fn genesis_whose_accounts_and_quotas_exceed_the_tree_is_refused() {
+    let mut genesis = TestChain::new(4, true).epochs.genesis().clone();
+    genesis.account_count = 2;
+    genesis.members[0].account_quota = limits::MAX_ACCOUNTS - 2;
+    assert_eq!(EpochHistory::new(genesis.clone()).err(), None);
+    genesis.members[3].account_quota = 1;
+    let expected = GenesisError::AccountCapacity(u64::from(limits::MAX_ACCOUNTS) + 1);
+    assert_eq!(EpochHistory::new(genesis).err(), Some(expected));
+}

@@ -160,6 +160,9 @@ fn file_of_a_pruned_run_is_finished_by_a_host_that_read_it_and_refused_by_anothe
         fs::remove_dir_all(&index).unwrap();
         output.stderr.contains("pruned")
     });
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 6 --reference UNCHECKED";
+    workspace.expect_error(2, transfer, "pruned");
+    fs::remove_dir_all(&index).unwrap();
     fs::rename(&copy, &index).unwrap();
     let flags = workspace.expect_advice(HALF_PAID_SUBMIT, "retry");
     assert_eq!(workspace.expect_json(0, &format!("{HALF_PAID_SUBMIT} {flags}"))["paid_now"], 6);
