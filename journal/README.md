@@ -17,6 +17,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [Broadcast of batches and proofs](broadcast.md)
 - [Staying fast with a third of the validators cheating](adversary-defences.md), replaced by [replica-redesign.md](replica-redesign.md)
 - [Epochs](epochs.md)
+- [Repairing a ledger time that ran ahead](time-repair.md)
 - [Idempotency keys on the ledger](lanes.md)
 - [One genesis root for each launch](launch-nonce.md)
 
