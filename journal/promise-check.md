@@ -320,3 +320,35 @@ From reading the change: a sync only adds verified history, and installs nothing
 refuses the heights that it skipped, so a validator that is stuck for 2 s may now sync where catching up would have worked.
 
 Not covered: the deadlock itself, in which only one validator holds the last heights. Only the simulator covers that. The doctored records were not repeated.
+
+## Model-made check of 45386d2 to 32c78a6, with epochs and 100 validators
+
+The promises were P1 to P8 of `docs/guarantees.md`, its recovery table, and those of `fault-test payments`. No record showed a lost,
+repeated or forked transfer. One run failed on recovery, and three targets for latency or throughput were missed.
+
+The runs on separate machines had 10 validators, 2 of them `mixed`, and 5,000 operations a second. The local ones shared 6 cores.
+
+| Commit | Run | Requests | Violations |
+| --- | --- | --- | --- |
+| 45386d2 | Separate machines: full, one-way and cheater-bridged partitions, a pause, power loss on one and on all, a wiped and a rolled-back disk | 55,127 | 0 |
+| 45386d2 | Separate machines: four validator key rotations (one each during a partition, a pause and a power loss on all), then a wiped disk | 43,311 | 1,574, and no verdict: that checker did not follow epochs, so it rejected the first seal and each later certificate |
+| 678b253 | The same faults and seed, with the checker that follows epochs. The rotation that the power loss interrupted did not apply | 43,311 | 0 |
+| 45386d2, 32c78a6 | Local `inject`, 7 validators with 1 `mixed`, all faults, seeds 4501 and 4503 | 4,466 and 5,217 | 0 |
+| 45386d2 | Local `payments`, seed 4502 | 304,888 transfers | 0 |
+| 32c78a6 | Local `payments`, seed 4504 | 372,434 transfers | **3, of `Recovery`** |
+
+**The violation.** A member rotated its transfer key, and one of its gateways was later restarted while every validator was down.
+The gateway exited with "no member has this transfer key in epoch 0", although the key was current. It was not fixed when this was written.
+
+These runs had 100 validators on 56 machines, with round trips of up to 60 ms:
+
+| Case | Result | Miss |
+| --- | --- | --- |
+| Eight seals at 30,000/s, on 45386d2 and 678b253 | Every transfer replayed. A revoked key's last receipt came after 0.38 and 0.51 s | The longest wait was 1.48 and **2.83 s**, against 2 s. A seal made a new validator that was still syncing the first leader |
+| Power loss on every validator at 30,000/s, on the same commits | Every transfer replayed | p99 from 5 s after the restart was 0.79 and **1.34 s**, against 1 s |
+| Twice the capacity of 235,000/s for 5 minutes, on 45386d2 and 32c78a6 | Means of 212,000 and 206,000/s. Not replayed, because the backlog was not drained | 8 and 10 of 15 windows of 20 s were under 90% of the capacity. On 45386d2 the lightest member's p99 rose from 2.5 to 43 s, and one trailing validator's aggregate lagged by 125 s |
+
+The first guess for the overload was that batches shrank to half their size. 32c78a6 keeps them full, and the rate stayed the same. Full batches
+also went to small machines, which took up to 6.8 s for one. That run's validators started 25 s after the load, which lowers its first window.
+
+P8's bound was not checked, and P6 only by its results.
