@@ -44,6 +44,8 @@ pub struct Scheduler {
     /// The oldest open request. The first is for the backlog at the start, whose age is unknown.
     requested_position: Position,
     leaf_length: u64,
+    /// By genesis unit.
+    unit_step_counts: Vec<u64>,
     is_catching_up: bool,
     rng: StdRng,
     outbox: Outbox,
@@ -93,6 +95,7 @@ impl Scheduler {
             verified_tasks: TaskTimers::default(),
             requested_position: head,
             leaf_length: LEAF_LENGTH,
+            unit_step_counts: Vec::new(),
             is_catching_up: false,
             rng,
             outbox: Outbox::default(),
@@ -104,6 +107,12 @@ impl Scheduler {
     #[must_use]
     pub fn with_leaf_length(self, leaf_length: u64) -> Self {
         Self { leaf_length, ..self }
+    }
+
+    /// Sets the work of the first leaves in steps, which lengthens the timeouts of their claims.
+    #[must_use]
+    pub fn with_genesis_units(self, unit_step_counts: Vec<u64>) -> Self {
+        Self { unit_step_counts, ..self }
     }
 
     /// Every batch up to `head` is finalized and readable, and peers have certified `certified_head`.
@@ -198,7 +207,7 @@ impl Scheduler {
         let Some(proof) = proof.filter(|proof| verifier.verify_range(proof) == Verdict::Valid)
         else {
             // Outlasts the claim, so that a peer takes the task.
-            let until_ms = now_ms + 4 * self.timing.get_claim_timeout_ms(now_ms);
+            let until_ms = now_ms + 4 * self.get_claim_timeout_ms(now_ms, task.span);
             self.state = WorkerState::Suspended { until_ms };
             return;
         };
@@ -214,12 +223,13 @@ impl Scheduler {
     /// Runs all timers, starts new work, and returns the outputs since the last call. Call it at
     /// least every 100 ms.
     pub fn run_tick(&mut self, now_ms: u64) -> Vec<Output> {
-        let (backlog, timeout_ms) = (self.get_backlog(), self.timing.get_claim_timeout_ms(now_ms));
-        self.claims.retain(|span, claim| {
+        let (backlog, mut claims) = (self.get_backlog(), std::mem::take(&mut self.claims));
+        claims.retain(|span, claim| {
             backlog.is_relevant(span)
                 && self.peers.is_usable(claim.claimant)
-                && now_ms < claim.time_ms + timeout_ms
+                && now_ms < claim.time_ms + self.get_claim_timeout_ms(now_ms, span)
         });
+        self.claims = claims;
         self.gossip.handle_tick(now_ms, backlog, &self.peers, &mut self.rng, &mut self.outbox);
         self.server.send_responses(now_ms, &mut self.outbox);
         if self.is_catching_up {
@@ -366,8 +376,8 @@ impl Scheduler {
         for node in self.get_backlog().list_nodes() {
             self.ranges.request_proof(now_ms, node, &mut self.outbox);
         }
-        let delay_ms = self.timing.get_hedging_delay_ms(now_ms);
         tasks.retain(|task| {
+            let delay_ms = self.timing.get_hedging_delay_ms(now_ms, self.estimate_steps(task.span));
             self.verified_tasks.get_age_ms(now_ms, task) >= delay_ms
                 && self
                     .claims
@@ -408,6 +418,16 @@ impl Scheduler {
         let choice = indexed
             .choose_weighted(&mut self.rng, |&(index, _)| ((index + 1) as f64).powi(-exponent));
         choice.ok().map(|&(_, task)| task.clone())
+    }
+
+    /// The timeouts for one step allow for every task but a genesis unit.
+    fn estimate_steps(&self, span: Span) -> u64 {
+        let step_count = self.unit_step_counts.get((span.start / self.leaf_length) as usize);
+        step_count.copied().filter(|_| span.end == span.start + self.leaf_length).unwrap_or(1)
+    }
+
+    fn get_claim_timeout_ms(&self, now_ms: u64, span: Span) -> u64 {
+        self.timing.get_claim_timeout_ms(now_ms, self.estimate_steps(span))
     }
 
     fn can_start_job(&self) -> bool {

@@ -83,8 +83,8 @@ impl Timing {
         if is_urgent { backoff_ms / URGENT_BACKOFF_DIVISOR } else { backoff_ms }
     }
 
-    pub fn get_claim_timeout_ms(&self, now_ms: u64) -> u64 {
-        NETWORK_ALLOWANCE_MS + 3 * self.get_step_ms(now_ms)
+    pub fn get_claim_timeout_ms(&self, now_ms: u64, step_count: u64) -> u64 {
+        NETWORK_ALLOWANCE_MS + 3 * step_count * self.get_step_ms(now_ms)
     }
 
     /// The lag from which this validator hedges. Validators as fast as this one stay below it.
@@ -94,8 +94,8 @@ impl Timing {
     }
 
     /// How long a task must be ready and claimed before this validator hedges it.
-    pub fn get_hedging_delay_ms(&self, now_ms: u64) -> u64 {
-        self.get_step_ms(now_ms) * 3 / 2
+    pub fn get_hedging_delay_ms(&self, now_ms: u64, step_count: u64) -> u64 {
+        step_count * self.get_step_ms(now_ms) * 3 / 2
     }
 
     fn get_step_ms(&self, now_ms: u64) -> u64 {

@@ -75,6 +75,18 @@ impl<'a> GenesisPlan<'a> {
             .max(1)
     }
 
+    /// Returns the work of each unit in steps: its own, and about one for each large chunk.
+    pub fn estimate_unit_steps(descriptor: &GenesisDescriptor) -> Vec<u64> {
+        let account_count = descriptor.account_count as usize;
+        let slot_count = choose_class(account_count).get_slot_count();
+        let estimate_steps = |unit_index: usize| {
+            let remaining_count = account_count.div_ceil(slot_count) - unit_index * MAX_STEP_CHUNKS;
+            let unit_slot_count = remaining_count.min(MAX_STEP_CHUNKS) * slot_count;
+            1 + (unit_slot_count / ChunkClass::Large.get_slot_count()) as u64
+        };
+        (0..Self::count_units(descriptor)).map(estimate_steps).collect()
+    }
+
     pub fn get_unit_count(&self) -> usize {
         self.chunks.len().div_ceil(MAX_STEP_CHUNKS)
     }

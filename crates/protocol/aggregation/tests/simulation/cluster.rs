@@ -366,8 +366,10 @@ impl Cluster {
     fn create_node(&mut self, index: usize, machine: Machine, stored: Option<RangeProof>) -> Node {
         let peers = PeerTable::new(to_validator(index), self.scenario.validator_count);
         let (head, seed) = (self.get_head(), self.rng.random());
+        let Scenario { leaf_length, genesis_unit_count, unit_step_count, .. } = self.scenario;
         let mut scheduler = Scheduler::new(self.now_ms, peers, machine.thread_count, head, seed)
-            .with_leaf_length(self.scenario.leaf_length);
+            .with_leaf_length(leaf_length)
+            .with_genesis_units(vec![unit_step_count; genesis_unit_count as usize]);
         if let Some(aggregate) = stored.clone() {
             scheduler.handle_stored_aggregate(self.now_ms, aggregate);
         }
@@ -423,5 +425,7 @@ fn check_job(job: &Job, scenario: &Scenario) -> u64 {
     let step_count = leaf_count + join_count.div_ceil(7);
     assert_eq!(job.count_steps(), step_count);
     assert!((1..=3).contains(&step_count));
-    step_count + leaf_count * (scenario.leaf_step_count - 1)
+    let is_genesis = job.span.end <= scenario.genesis_unit_count * scenario.leaf_length;
+    let chunk_step_count = if is_genesis { scenario.unit_step_count - 1 } else { 0 };
+    step_count + leaf_count * (scenario.leaf_step_count - 1 + chunk_step_count)
 }

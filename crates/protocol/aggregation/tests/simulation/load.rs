@@ -40,6 +40,31 @@ fn genesis_proof_is_shared_out_and_an_idle_ledger_then_costs_nothing() {
 }
 
 #[test]
+fn genesis_unit_of_nine_steps_is_proved_once() {
+    for validator_count in [4, 40] {
+        for seed in 0..scale_count(SEED_COUNT) {
+            let scenario = Scenario::create_uniform(validator_count, 800, None);
+            let mut cluster = Cluster::new(Scenario { unit_step_count: 9, ..scenario }, seed);
+            cluster.run_until_aggregated(15_000);
+            assert_eq!(cluster.step_count, 9, "{validator_count} validators, seed {seed}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "known failure: a lag of 30.1 s on 1 seed of 10, and 27.6 to 29.0 s on the others"]
+fn false_claims_of_a_genesis_unit_do_not_delay_the_aggregate_by_30_s() {
+    let lying = Strategy { honest_ms: 0, claims_extensions: true, ..Strategy::WORST };
+    for seed in 0..scale_count(SEED_COUNT) {
+        let mut cluster = Cluster::new(Scenario { unit_step_count: 9, ..Scenario::SMALL }, seed);
+        cluster.inject_fault(Fault::Collusion(Strategy { stops_proving: true, ..lying }));
+        let report = cluster.run_for(60_000);
+        println!("{report:?}");
+        assert!(report.max_lag_ms <= 30_000, "seed {seed}: {report:?}");
+    }
+}
+
+#[test]
 fn steady_load_is_aggregated_with_full_steps_and_bounded_lag() {
     for (validator_count, step_ms, seed_count) in
         [(4, 500, SEED_COUNT), (4, 1_500, SEED_COUNT), (16, 3_000, SEED_COUNT), (400, 1_000, 2)]

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub fast_machine: Machine,
     pub slow_machine: Machine,
     pub genesis_unit_count: u64,
+    /// The steps that a genesis unit takes, which the scheduler knows.
+    pub unit_step_count: u64,
     pub leaf_length: u64,
     /// The steps that `leaf_length` batches take. The scheduler assumes one.
     pub leaf_step_count: u64,
@@ -46,6 +48,7 @@ impl Scenario {
         fast_machine: Machine { thread_count: 8, step_ms: 800 },
         slow_machine: Machine { thread_count: 1, step_ms: 8_000 },
         genesis_unit_count: 1,
+        unit_step_count: 1,
         leaf_length: LEAF_LENGTH,
         leaf_step_count: 1,
         batch_interval_ms: Some(40),

@@ -28,6 +28,8 @@ pub(super) struct History {
     circuits: CircuitSelector,
     /// That of the genesis circuit, so that positions do not change at a switch.
     pub leaf_length: u64,
+    /// By genesis unit.
+    pub unit_step_counts: Vec<u64>,
     /// The position of height 0.
     genesis_end: Position,
     /// The start of each genesis unit. Only a position inside the genesis proof needs them.
@@ -56,6 +58,7 @@ impl History {
             circuits: identity.circuits.clone(),
             genesis_end: GenesisPlan::count_units(&descriptor) as u64 * leaf_length,
             leaf_length,
+            unit_step_counts: GenesisPlan::estimate_unit_steps(&descriptor),
             descriptor,
             unit_starts: OnceLock::new(),
         }
@@ -76,7 +79,7 @@ impl History {
             let plan = GenesisPlan::new(&self.descriptor, &accounts)?;
             let unit_index = (job.span.start / self.leaf_length) as usize;
             let bytes = encode(&self.circuits.prove_genesis_unit(&plan, unit_index)?);
-            return Ok(JobOutput { bytes, step_count: 1 });
+            return Ok(JobOutput { bytes, step_count: self.unit_step_counts[unit_index] });
         }
         let (mut inputs, mut position) = (Vec::new(), job.span.start);
         while position < job.span.end {

@@ -133,7 +133,8 @@ fn run_scheduler(handles: Arc<Handles>, inbox: &mut Inbox) -> Result<(), NodeErr
         history.get_position(handles.finalized_head.borrow().height),
         rand::random(),
     )
-    .with_leaf_length(history.leaf_length);
+    .with_leaf_length(history.leaf_length)
+    .with_genesis_units(history.unit_step_counts.clone());
     let (job_sender, job_results) = crossbeam_channel::unbounded();
     let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
     let mut service = Service {
