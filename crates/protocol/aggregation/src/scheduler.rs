@@ -22,6 +22,8 @@ use crate::{
 
 /// A job starts this long after its claim at the earliest, so that a concurrent claim can arrive.
 const CLAIM_DELAY_MS: u64 = 100;
+/// A new scheduler claims nothing for this long, so that its links connect and deliver earlier claims.
+const START_DELAY_MS: u64 = 500;
 /// A validator further behind than this neither proves nor slows ordering: it is catching up, and
 /// its peers have aggregated its backlog.
 const MAX_POSITIONS_BEHIND: u64 = 64;
@@ -38,6 +40,7 @@ pub struct Scheduler {
     server: RangeServer,
     gossip: Gossip,
     state: WorkerState,
+    start_time_ms: u64,
     /// The tasks that are ready and unclaimed, and those whose inputs were verified here.
     unclaimed_tasks: TaskTimers,
     verified_tasks: TaskTimers,
@@ -91,6 +94,7 @@ impl Scheduler {
             server: RangeServer::new(peers.validator_count()),
             gossip: Gossip::new(peers.validator_count()),
             state: WorkerState::Idle,
+            start_time_ms: now_ms,
             unclaimed_tasks: TaskTimers::default(),
             verified_tasks: TaskTimers::default(),
             requested_position: head,
@@ -329,6 +333,9 @@ impl Scheduler {
 
     /// Rule A2: claims a task that has been ready and unclaimed for this validator's backoff.
     fn claim_task(&mut self, now_ms: u64, is_late: bool) {
+        if now_ms < self.start_time_ms + START_DELAY_MS {
+            return;
+        }
         let mut tasks = self.list_tasks(now_ms, |node| self.ranges.is_available(now_ms, node));
         tasks.retain(|task| self.claims.find_claimant(task.span).is_none());
         self.unclaimed_tasks.replace_tasks(now_ms, &tasks);

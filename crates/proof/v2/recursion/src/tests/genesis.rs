@@ -243,6 +243,7 @@ fn units_are_adjacent() {
     let ledger = TestLedger::new(2_100_000, 1);
     let plan = create_plan(&ledger);
     assert_eq!([plan.get_unit_count(), GenesisPlan::count_units(&ledger.descriptor)], [2; 2]);
+    assert_eq!(GenesisPlan::estimate_unit_steps(&ledger.descriptor), [9, 2]);
     let [first, second] = [0, 1].map(|index| plan.get_statement(index).unwrap());
     assert_eq!(first.end, second.start);
     assert_eq!(
