@@ -47,9 +47,13 @@ Results are simulated, with 16 validators and one seed unless they say otherwise
 - Loss reports after a stall seemed false. Ignoring them for 1 s raised the median drain of 9 seeds from 2.0 to 2.5 s: the stall closes links, so shards are really lost.
 - A retry first ignored the prover's pacing altogether. The prover then delayed its next proof and lost its trust, and 2 of 12 seeds replaced an honest leader.
   The leader now keeps the same account as the prover.
+- A member's last delay was first dropped as soon as no guest confirmed it. That sufficed with 16 validators. With 400, a `starve` leader drew 184 of the
+  200 complaints, and saved 1,300 transfers a second for good. Keeping the delay gave 200 within 10 s on 3 of 3 seeds, in runs that were stopped then.
 
 ## What still fails
 
+- [The runs with 400 simulated validators](../docs/simulator.md#measured-bounds) miss P8 or G3 for several kinds of adversary.
+- On 100 real validators, full batches under overload still saved only 87% of the capacity. Retries on small machines took 1.3 to 6.8 s.
 - A stall limit under 2 `T` or a smaller allowance would remove `selective`, colluding and filling leaders sooner, but an honest one needs up to 1.8 s.
 - L4 takes 3 `T` to judge, so it cannot remove a `starve` leader within a wait of 3.5 s.
 - With 7,500 requests a second on 16 validators, retries delay some provers' execution by over 2 s. The simulated client retries every 0.7 s, and may
