@@ -202,3 +202,10 @@ The lag under sustained overload, with steps of 14 s, is close to its limit of 1
 and with 5 ms and steeper weights for claims the 46th. With 8 ms the median is 111 s, and the 83rd seed still reaches 126 s. Capping the extension's
 lag at 30 s made it worse. The waiting costs about 1 s of lag under collusion: 23.7 s against 22.7 s.
 `recursion-2-review.md` removed the cause of the 126 s.
+
+## Hedging a long task
+
+With false claims on a genesis unit of nine steps, the simulated lag at 16 validators was 27.6 to 30.1 s on 10 seeds. The guess was that hedging began
+too late. A trace showed instead that all 11 honest validators took the unit within 1.7 s, and proved no leaf for the next 7 s. They now join
+a task at intervals that grow with its work. On 200 seeds, the lag is 22.1 to 29.2 s, with a median of 25.0 s. The first validator may start later,
+most of all in a small ledger, which was not measured.

@@ -93,9 +93,11 @@ impl Timing {
         HEDGING_LAG_MS + proving_ms + self.get_rank_delay_ms()
     }
 
-    /// How long a task must be ready and claimed before this validator hedges it.
+    /// How long a task must be ready and claimed before this validator hedges it. Validators join
+    /// a longer task at longer intervals, or it would occupy all of them until it ends.
     pub fn get_hedging_delay_ms(&self, now_ms: u64, step_count: u64) -> u64 {
-        step_count * self.get_step_ms(now_ms) * 3 / 2
+        let stagger_ms = step_count / 2 * self.get_rank_delay_ms();
+        step_count * self.get_step_ms(now_ms) * 3 / 2 + stagger_ms
     }
 
     fn get_step_ms(&self, now_ms: u64) -> u64 {

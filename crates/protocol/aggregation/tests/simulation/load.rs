@@ -64,7 +64,6 @@ fn genesis_unit_is_proved_once_if_links_connect_300_ms_after_the_start() {
 }
 
 #[test]
-#[ignore = "known failure: a lag of 30.1 s on 1 seed of 10, and 27.6 to 29.0 s on the others"]
 fn false_claims_of_a_genesis_unit_do_not_delay_the_aggregate_by_30_s() {
     let lying = Strategy { honest_ms: 0, claims_extensions: true, ..Strategy::WORST };
     for seed in 0..scale_count(SEED_COUNT) {
