@@ -28,5 +28,19 @@ double meanwhile: the tolerated drift, the shortest epoch, a complaint's time sl
 - A restart's expiry is compared with its header, so a lead above the validity of 7 days made every proposal expired. The validity now counts from that header.
 - A proposer that states an early time moves the ledger further ahead, by half its error. Approvers compare it with their own clocks, within 7 days.
 - The submitter reported a call as expired, without proof, when its expiry was over 120 s ahead of the host's clock. A call that was in flight when all clocks
-  returned could still execute after the repair. It now compares with the ledger's timestamp too. This was found by reading, and has no test. The report remains
-  unproved if the ledger had finalized nothing for a minute before that call, and a validator keeps the request.
+  returned could still execute after the repair. This was found by reading. Comparing with the ledger's timestamp too was not enough: the report stayed
+  unproved if the ledger had finalized nothing for a minute before that call.
+
+## A call with an expiry from a wrong clock
+
+The cache does not record whether a stored call was sent, so the submitter must assume that it was.
+
+| Option | Obstacle |
+| --- | --- |
+| Keep the call pending until the ledger passes its expiry | Its key is blocked for as long as the clock was ahead, and the submitter then pays it |
+| Delete the call, and report an unknown result | A retry that expires is reported as expired, while the first request can still execute |
+| Report an unknown result, and keep only the expiry (chosen) | It needs a stored field. An unused one holds it, so the layout is unchanged |
+
+Each attempt inherits the latest expiry of the earlier ones, and a call expires once a certified timestamp is above that. Submitting a key removes its old entry
+before the new one is written, so a crash in between loses that expiry, as does a lost cache. `request_expired` is also still the answer when a daily limit cannot be
+checked because of pruned history. A key pays at most once in all these cases.

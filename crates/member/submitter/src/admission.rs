@@ -19,7 +19,7 @@ impl State {
     /// Passes a call that needs a request to `send_call`.
     pub(crate) fn admit_call(
         &self,
-        submission: Submission,
+        mut submission: Submission,
         has_capacity: bool,
         send_call: impl FnOnce(PendingCall),
     ) -> Result<CallHandle> {
@@ -43,8 +43,10 @@ impl State {
         if submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget)) {
             return Err(SubmitterError::PrunedBudget);
         }
-        let accepted_ms =
-            self.cache.read_accepted_call(submission.key)?.map(|call| call.accepted_ms);
+        let earlier = self.cache.read_accepted_call(submission.key)?;
+        submission.earlier_expiry_ms =
+            earlier.as_ref().map_or(0, AcceptedCall::get_latest_expiry_ms);
+        let accepted_ms = earlier.map(|call| call.accepted_ms);
         let accepted = AcceptedCall {
             submission,
             accepted_ms: accepted_ms.unwrap_or_else(get_unix_time_ms),
@@ -78,7 +80,7 @@ impl State {
         checked: LaneCursor,
         spent: Amount,
     ) -> Result<Option<Resolution>> {
-        let AcceptedCall { ref submission, accepted_ms, expiry_ms } = *accepted;
+        let AcceptedCall { ref submission, accepted_ms, .. } = *accepted;
         Ok(if let Some(record) = self.find_owned_record(submission)? {
             Some(Resolution::Saved(record.into()))
         } else if self.is_key_pruned(
@@ -87,10 +89,7 @@ impl State {
             Some(accepted_ms),
         )? {
             Some(Resolution::Pruned)
-        } else if checked.timestamp_ms > expiry_ms
-            // The clock was wrong when the call was accepted. If the ledger's was too, the call may
-            // have been sent, and can execute once the ledger continues.
-            || expiry_ms > self.client.get_timestamp_ms().max(checked.timestamp_ms) + MAX_EXPIRY_MS
+        } else if checked.timestamp_ms > accepted.get_latest_expiry_ms()
             || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
         {
             Some(Resolution::Expired)
@@ -138,8 +137,8 @@ impl State {
         while let CallState::Pending(call) = &state {
             let Submission { key, limit, .. } = *call.submission();
             let period_ms = match (call.wait_for_resolution().await, limit) {
-                (Resolution::Saved(_), _) => break,
-                (Resolution::LimitExceeded { .. }, Some((budget, limit)))
+                (Some(Resolution::Saved(_)), _) => break,
+                (Some(Resolution::LimitExceeded { .. }), Some((budget, limit)))
                     if sum_amounts(call.as_ref()) <= limit =>
                 {
                     budget.get_period_ms()
@@ -167,7 +166,9 @@ impl State {
         for accepted in self.cache.iterate_accepted_calls() {
             let accepted = accepted?;
             let key = accepted.submission.key;
-            if accepted.expiry_ms < self.get_cutoff_ms() || self.cache.read_record(key)?.is_some() {
+            if accepted.get_latest_expiry_ms() < self.get_cutoff_ms()
+                || self.cache.read_record(key)?.is_some()
+            {
                 obsolete_keys.push(key);
             } else if accepted.expiry_ms >= self.view.borrow().cursor.timestamp_ms {
                 let call = self.create_pending_call(accepted);
@@ -182,5 +183,53 @@ impl State {
     fn create_pending_call(&self, accepted: AcceptedCall) -> PendingCall {
         self.window.record_sent(accepted.submission.call.operations.len());
         PendingCall::new(accepted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_mock_ledger::{Behaviour, create_transfer, start_ledger};
+    use silverbrook_types::Call;
+
+    use super::*;
+    use crate::{KeyCache, Submitter, SubmitterConfig};
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    #[tokio::test]
+    async fn call_is_not_reported_as_expired_before_the_ledger_passes_its_latest_expiry() {
+        let (ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
+        let (directory, key) = (tempfile::tempdir().unwrap(), "key".parse().unwrap());
+        let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
+        let submission = Submission::new(&key, call);
+        // An earlier process stored the call, and may have sent it, under a clock a day ahead.
+        let accepted_ms = get_unix_time_ms() + 86_400_000;
+        let accepted = AcceptedCall {
+            submission: submission.clone(),
+            accepted_ms,
+            expiry_ms: accepted_ms + 60_000,
+        };
+        let cache = KeyCache::open(directory.path()).unwrap();
+        cache.write_accepted_calls(std::iter::once(&accepted)).unwrap();
+        let submitter =
+            Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+
+        let handle = submitter.find_call(&key, TIMEOUT).await.unwrap().unwrap();
+        assert_eq!(submitter.wait_for_resolution(&handle, TIMEOUT).await, None);
+        assert!(submitter.find_call(&key, TIMEOUT).await.unwrap().is_none());
+        assert!(ledger.records.lock().submissions.is_empty());
+
+        let handle = submitter.submit_call(submission).unwrap();
+        let CallState::Pending(retry) = &handle.state else { panic!("the retry is resolved") };
+        let resolve_at = |timestamp_ms| {
+            let mut checked = submitter.state.view.borrow().cursor;
+            checked.timestamp_ms = timestamp_ms;
+            submitter.state.find_unsent_resolution(retry.accepted(), checked, Amount(0)).unwrap()
+        };
+        assert_eq!(resolve_at(accepted.expiry_ms), None);
+        assert_eq!(resolve_at(accepted.expiry_ms + 1), Some(Resolution::Expired));
+        let resolution = submitter.wait_for_resolution(&handle, TIMEOUT).await;
+        assert!(matches!(resolution, Some(Resolution::Saved(_))), "{resolution:?}");
+        assert_eq!(ledger.records.lock().executed.len(), 1);
     }
 }

@@ -246,17 +246,22 @@ impl Submitter {
         }
         if found.is_none() {
             state.quorum.check_clock(state.config.expiry)?;
-            let accepted_ms = state.cache.read_accepted_call(digest)?.map(|call| call.accepted_ms);
+            let timestamp_ms = state.view.borrow().cursor.timestamp_ms;
+            let accepted = state.cache.read_accepted_call(digest)?;
+            let accepted_ms = accepted.as_ref().map(|call| call.accepted_ms);
             found = match state.is_key_pruned(key.get_time_ms(), None, accepted_ms)? {
                 true => Some(CallState::Resolved(Resolution::Pruned)),
-                false => accepted_ms.map(|_| CallState::Resolved(Resolution::Expired)),
+                false => accepted
+                    .filter(|call| timestamp_ms > call.get_latest_expiry_ms())
+                    .map(|_| CallState::Resolved(Resolution::Expired)),
             };
         }
         Ok(found.map(|found| CallHandle::new(found, None)))
     }
 
     /// `None` if the answer is unknown after `timeout`. A pending call is then stored, and a later
-    /// process on the same cache resumes it.
+    /// process on the same cache resumes it. Also `None` for a call with an expiry from a wrong clock,
+    /// which is not sent again.
     pub async fn wait_for_resolution(
         &self,
         handle: &CallHandle,

@@ -25,9 +25,10 @@ pub(crate) enum CallState {
     Pending(PendingCall),
 }
 
-/// Resolves to the ledger's record of its key, whatever contents that has.
+/// Resolves to the ledger's record of its key, whatever contents that has. A call that is abandoned
+/// while one of its requests may still execute resolves to `None`.
 #[derive(Clone)]
-pub(crate) struct PendingCall(Arc<(AcceptedCall, SetOnce<Resolution>)>);
+pub(crate) struct PendingCall(Arc<(AcceptedCall, SetOnce<Option<Resolution>>)>);
 
 impl CallHandle {
     pub(crate) fn new(state: CallState, submission: Option<&Submission>) -> Self {
@@ -72,8 +73,8 @@ impl PendingCall {
         Self(Arc::new((accepted, SetOnce::new())))
     }
 
-    pub async fn wait_for_resolution(&self) -> &Resolution {
-        self.0.1.wait().await
+    pub async fn wait_for_resolution(&self) -> Option<&Resolution> {
+        self.0.1.wait().await.as_ref()
     }
 
     pub fn accepted(&self) -> &AcceptedCall {
@@ -85,16 +86,16 @@ impl PendingCall {
     }
 
     pub fn get_resolution(&self) -> Option<&Resolution> {
-        self.0.1.get()
+        self.0.1.get()?.as_ref()
     }
 
     pub fn is_resolved(&self) -> bool {
-        self.get_resolution().is_some()
+        self.0.1.initialized()
     }
 
     /// The follower and a receipt may both resolve a call, and agree.
-    pub fn set_resolution(&self, resolution: Resolution) {
-        _ = self.0.1.set(resolution);
+    pub fn set_resolution(&self, resolution: impl Into<Option<Resolution>>) {
+        _ = self.0.1.set(resolution.into());
     }
 }
 

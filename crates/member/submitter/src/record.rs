@@ -21,8 +21,9 @@ pub struct Submission {
     pub(crate) content_digest: ContentDigest,
     /// The creation time that the key itself shows.
     pub(crate) key_time_ms: Option<u64>,
-    /// Zero. Stored calls have this field.
-    reserved: u64,
+    /// The latest expiry of the key's earlier attempts, or zero. Format version 2 stored a height
+    /// here, which reads as a time in the past.
+    pub(crate) earlier_expiry_ms: u64,
     pub(crate) limit: Option<(Budget, Amount)>,
 }
 
@@ -82,7 +83,7 @@ impl Submission {
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
         let (content_digest, call) =
             (call.compute_content_digest(), Call { key: Some(key), ..call });
-        Self { key, call, content_digest, key_time_ms, reserved: 0, limit: None }
+        Self { key, call, content_digest, key_time_ms, earlier_expiry_ms: 0, limit: None }
     }
 
     /// Records `owner` with the key. With `daily_limit`, the call executes only if the owner's

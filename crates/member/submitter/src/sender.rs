@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use silverbrook_client::{Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations};
-use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_REQUEST_CALLS};
+use silverbrook_client::{
+    Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
+};
+use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
 use silverbrook_types::{Call, Lane, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -33,9 +35,9 @@ impl Drop for GroupRelease<'_> {
         let (mut operation_count, mut is_saved) = (0, false);
         for call in self.calls {
             operation_count += call.as_ref().len();
-            match call.get_resolution() {
-                Some(resolution) => is_saved |= matches!(resolution, Resolution::Saved(_)),
-                None => _ = self.state.pending.lock().remove(&call.submission().key),
+            is_saved |= matches!(call.get_resolution(), Some(Resolution::Saved(_)));
+            if !call.is_resolved() {
+                self.state.pending.lock().remove(&call.submission().key);
             }
         }
         self.state.window.record_completed(operation_count, is_saved);
@@ -161,10 +163,15 @@ async fn select_calls(
 ) -> Result<Vec<PendingCall>> {
     let spent = state.read_spent_amount(calls.first().and_then(get_budget))?;
     let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent.0);
+    let max_expiry_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms) + MAX_EXPIRY_MS;
     for call in calls.iter().filter(|call| !call.is_resolved()) {
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
         if let Some(resolution) = state.find_unsent_resolution(call.accepted(), checked, spent)? {
-            resolutions.push((call, resolution));
+            resolutions.push((call, Some(resolution)));
+        } else if !(checked.timestamp_ms..=max_expiry_ms).contains(&call.accepted().expiry_ms) {
+            // This or an earlier attempt has a later expiry than can be signed now, usually from a
+            // wrong clock. A validator may still hold its request, so the result is unknown.
+            resolutions.push((call, None));
         } else if call.submission().limit.is_none_or(|(_, limit)| total <= limit.0) {
             planned = total;
             selected.push(call.clone());
@@ -177,10 +184,11 @@ async fn select_calls(
 }
 
 /// A restart resumes a stored call that may still execute, so only the others stay stored: an expired
-/// one, for look-ups, and one that was in flight in pruned history, so that it stays refused.
+/// one, for look-ups, and one that was in flight in pruned history, so that it stays refused. An
+/// abandoned call, whose resolution is `None`, leaves an entry with its expiry.
 async fn resolve_unsent_calls(
     state: &State,
-    resolutions: Vec<(&PendingCall, Resolution)>,
+    resolutions: Vec<(&PendingCall, Option<Resolution>)>,
     checked: LaneCursor,
 ) -> Result<()> {
     let (stored, deleted): (Vec<_>, Vec<_>) =
@@ -193,6 +201,10 @@ async fn resolve_unsent_calls(
     let _exclusion = state.store_lock.write();
     state.cache.remove_accepted_calls(&deleted_keys)?;
     for (call, resolution) in resolutions {
+        if resolution.is_none() {
+            let abandoned = call.accepted().to_abandoned(get_unix_time_ms());
+            state.cache.write_accepted_calls(std::iter::once(&abandoned))?;
+        }
         state.pending.lock().remove(&call.submission().key);
         call.set_resolution(resolution);
     }

@@ -94,6 +94,22 @@ pub(super) struct AcceptedCall {
     pub expiry_ms: u64,
 }
 
+impl AcceptedCall {
+    /// No request of this or an earlier attempt is ordered at a later timestamp.
+    pub fn get_latest_expiry_ms(&self) -> u64 {
+        self.expiry_ms.max(self.submission.earlier_expiry_ms)
+    }
+
+    /// The entry that keeps the latest expiry, but under which no request can execute.
+    pub fn to_abandoned(&self, now_ms: u64) -> Self {
+        let submission = Submission {
+            earlier_expiry_ms: self.get_latest_expiry_ms(),
+            ..self.submission.clone()
+        };
+        Self { submission, accepted_ms: self.accepted_ms.min(now_ms), expiry_ms: 0 }
+    }
+}
+
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Total {
     sum: u64,
