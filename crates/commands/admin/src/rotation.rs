@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use silverbrook_cli_support::error::{InputError, ensure_input};
+use silverbrook_cli_support::error::ensure_input;
 use silverbrook_cli_support::files::{lock_file, print_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
@@ -102,7 +102,7 @@ impl RevokeArguments {
 }
 
 impl OwnChangeArguments {
-    fn open_session(&self) -> Result<(Session, MemberIndex, MemberKeyFiles), InputError> {
+    fn open_session(&self) -> anyhow::Result<(Session, MemberIndex, MemberKeyFiles)> {
         let session = self.ledger.open_session()?;
         let member = session.resolve_member(self.member)?;
         let mut files = MemberKeyFiles::locate(&session, member);

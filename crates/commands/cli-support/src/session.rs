@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use silverbrook_client::{Client, Endpoint, HistoryReader, RequestSigner};
+use silverbrook_client::{Client, ClientError, Endpoint, HistoryReader, RequestSigner};
 use silverbrook_types::{
     AccountId, Epoch, EpochHistory, EpochState, FormatVersion, GenesisDescriptor, Height,
     MemberIndex, TransferKey, ValidatorIndex,
@@ -108,11 +108,11 @@ impl Session {
             Client::with_epochs(epochs, &urls).with_input_context(directory.display())?;
         client.restore_addresses(addresses);
         if let Some(validator) = preferred_validator {
-            if validator.as_usize() >= client.endpoints().len() {
-                refresh_epochs_blocking(&client);
+            match find_in_current_epoch(&client, || client.prefer_validator(validator)) {
+                // The validator may have joined in a later epoch. Any other can serve the calls.
+                Err(ClientError::UnconfirmedEpoch { .. }) => {}
+                result => client = result.with_input_context("preferred_validator")?,
             }
-            client =
-                client.prefer_validator(validator).with_input_context("preferred_validator")?;
         }
         let access_key_file = (profile.reader_key_file.map(|path| (path, KeyKind::Reader)))
             .or(profile.transfer_key_file.map(|path| (path, KeyKind::Transfer)));
@@ -132,7 +132,8 @@ impl Session {
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
         };
         if let Some((path, KeyKind::Transfer)) = &session.access_key_file
-            && session.open_signer(path).is_ok()
+            && let Ok(source) = open_key_source(path)
+            && RequestSigner::from_source(&session.client, source).is_ok()
         {
             return Ok(session);
         }
@@ -149,7 +150,7 @@ impl Session {
 
     /// The latest epoch. The first call asks the validators for it.
     pub fn fetch_latest_epoch(&self) -> Arc<EpochState> {
-        self.epoch_refresh.call_once(|| refresh_epochs_blocking(&self.client));
+        self.epoch_refresh.call_once(|| run_blocking(self.client.refresh_epochs()));
         self.client.epochs().get_latest()
     }
 
@@ -193,20 +194,27 @@ impl Session {
     }
 
     /// `member`, by default the one whose transfer key the profile names.
-    pub fn resolve_member(&self, member: Option<MemberIndex>) -> Result<MemberIndex, InputError> {
+    pub fn resolve_member(&self, member: Option<MemberIndex>) -> anyhow::Result<MemberIndex> {
         let Some(member) = member else {
             return self
                 .load_signer(None)
                 .map(|signer| signer.member())
                 .or_else(|error| self.find_former_member().ok_or(error));
         };
-        let count = self.fetch_latest_epoch().members.member_count();
-        ensure_input!(
-            member.as_usize() < count,
-            "--member is {member}, expected 0 to {}",
-            count - 1
-        );
-        Ok(member)
+        let check_member = || {
+            let count = self.fetch_latest_epoch().members.member_count();
+            ensure_input!(
+                member.as_usize() < count,
+                "--member is {member}, expected 0 to {}",
+                count - 1
+            );
+            Ok(member)
+        };
+        match self.keys {
+            // The command that adds a member to a devnet stores that epoch in its directory.
+            KeySource::Cluster(_) => check_member(),
+            KeySource::Profile(_) => find_in_current_epoch(&self.client, check_member),
+        }
     }
 
     /// The directory with the keys of `member`, if they are on this machine.
@@ -236,7 +244,7 @@ impl Session {
     }
 
     /// Loads the key of `member`. A profile has only its own, which is also its default.
-    pub fn load_signer(&self, member: Option<MemberIndex>) -> Result<RequestSigner, InputError> {
+    pub fn load_signer(&self, member: Option<MemberIndex>) -> anyhow::Result<RequestSigner> {
         let path = match (&self.keys, member) {
             (KeySource::Cluster(directory), Some(member)) => {
                 self.resolve_member(Some(member))?;
@@ -248,8 +256,13 @@ impl Session {
             }
         };
         let path = path.map_err(|message| InputError(message.to_owned()))?;
-        let latest = self.fetch_latest_epoch();
-        let signer = self.open_signer(&path)?;
+        let source = open_key_source(&path)?;
+        self.fetch_latest_epoch();
+        let signer = find_in_current_epoch(&self.client, || {
+            let signer = RequestSigner::from_source(&self.client, source.clone());
+            anyhow::Ok(signer.with_input_context(path.display())?)
+        })?;
+        let latest = self.client.epochs().get_latest();
         if latest.descriptor.get_member(signer.member()).is_ok_and(|record| record.is_frozen) {
             tracing::warn!(
                 "member {} is frozen, so validators refuse its requests",
@@ -265,18 +278,6 @@ impl Session {
         Ok(signer)
     }
 
-    /// The signer reads `path` again when the key in it has been rotated.
-    fn open_signer(&self, path: &Path) -> Result<RequestSigner, InputError> {
-        KeyKind::Transfer.read_with_pending(path).map_err(|error| InputError(error.to_string()))?;
-        let source_path = path.to_owned();
-        let read_keys = move || {
-            let seeds = KeyKind::Transfer.read_with_pending(&source_path).unwrap_or_default();
-            seeds.iter().map(TransferKey::from_seed).collect()
-        };
-        RequestSigner::from_source(&self.client, Arc::new(read_keys))
-            .with_input_context(path.display())
-    }
-
     /// Like [`Self::load_signer`], but in a devnet the default is the owner of `from`.
     pub async fn load_debit_signer(
         &self,
@@ -285,7 +286,7 @@ impl Session {
         timeout: Duration,
     ) -> anyhow::Result<RequestSigner> {
         let (KeySource::Cluster(directory), None) = (&self.keys, member) else {
-            return Ok(self.load_signer(member)?);
+            return self.load_signer(member);
         };
         let account_count = self.client.genesis().account_count;
         let account = match directory.get_genesis_directory().read_account(from, account_count)? {
@@ -294,7 +295,7 @@ impl Session {
         };
         // Any member can sign a debit of an account that does not exist.
         let member = account.map_or(MemberIndex(0), |account| account.owner);
-        Ok(self.load_signer(Some(member))?)
+        self.load_signer(Some(member))
     }
 
     /// A client that calls the signing member's own validator first.
@@ -314,18 +315,47 @@ impl Drop for Session {
     }
 }
 
-/// Runs on a thread of its own, because the caller may be inside a runtime. A refresh leaves no
-/// connection behind.
-fn refresh_epochs_blocking(client: &Client) {
-    std::thread::scope(|scope| {
-        scope.spawn(|| match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => {
-                runtime.block_on(client.refresh_epochs());
-                runtime.shutdown_background();
-            }
-            Err(error) => tracing::warn!("cannot ask for newer epochs: {error}"),
-        });
-    });
+/// A signer reads `path` again when the key in it has been rotated.
+fn open_key_source(path: &Path) -> Result<silverbrook_client::KeySource, InputError> {
+    KeyKind::Transfer.read_with_pending(path).map_err(|error| InputError(error.to_string()))?;
+    let path = path.to_owned();
+    Ok(Arc::new(move || {
+        let seeds = KeyKind::Transfer.read_with_pending(&path).unwrap_or_default();
+        seeds.iter().map(TransferKey::from_seed).collect()
+    }))
+}
+
+/// `find_value` searches the latest epoch that `client` knows. Its error is returned only if a quorum
+/// has confirmed that epoch, and [`ClientError::UnconfirmedEpoch`] otherwise.
+fn find_in_current_epoch<T, E: From<ClientError>>(
+    client: &Client,
+    find_value: impl Fn() -> Result<T, E>,
+) -> Result<T, E> {
+    let get_epoch = || client.epochs().get_latest().epoch();
+    let mut result = find_value();
+    while result.is_err() {
+        let (epoch, confirmation) = (get_epoch(), run_blocking(client.confirm_latest_epoch()));
+        result = find_value();
+        // A newer epoch may have other validators, which the next iteration asks.
+        if get_epoch() == epoch {
+            return result.map_err(|error| confirmation.err().map_or(error, E::from));
+        }
+    }
+    result
+}
+
+/// Runs `refresh` on a thread of its own, because the caller may be inside a runtime. A refresh of the
+/// epochs leaves no connection behind.
+fn run_blocking<T: Send>(refresh: impl Future<Output = T> + Send) -> T {
+    let run_refresh = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("cannot create a Tokio runtime");
+        let output = runtime.block_on(refresh);
+        runtime.shutdown_background();
+        output
+    };
+    std::thread::scope(|scope| scope.spawn(run_refresh).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Raises the stored height to `height`, and returns it. A command still works without the file.

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::certificates::{CertificateCache, SharedCertificate};
+use crate::epochs::Refresh;
 use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
@@ -36,9 +37,9 @@ pub(crate) struct Shared {
     pub(crate) addresses: Mutex<AddressBook>,
     /// Whether no URL was left empty, so that a new validator is called too.
     pub(crate) calls_all_validators: bool,
-    /// When the last refresh of `epochs` from a sample, and from all, started. Held during one.
-    pub(crate) epochs_refreshed_at: tokio::sync::Mutex<Option<Instant>>,
-    pub(crate) epochs_confirmed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// The last refresh of `epochs` from a sample, and from all. Held during one.
+    pub(crate) last_epoch_refresh: tokio::sync::Mutex<Option<Refresh>>,
+    pub(crate) last_epoch_confirmation: tokio::sync::Mutex<Option<Refresh>>,
     pub(crate) background_refresh_due_at: Mutex<Instant>,
     /// One for each index that a validator can ever have.
     endpoints: Vec<Endpoint>,
@@ -84,8 +85,8 @@ impl Client {
             keyring: RwLock::default(),
             addresses: Mutex::default(),
             calls_all_validators: urls.iter().all(|url| !url.is_empty()),
-            epochs_refreshed_at: tokio::sync::Mutex::default(),
-            epochs_confirmed_at: tokio::sync::Mutex::default(),
+            last_epoch_refresh: tokio::sync::Mutex::default(),
+            last_epoch_confirmation: tokio::sync::Mutex::default(),
             background_refresh_due_at: Mutex::new(Instant::now()),
             epochs,
         };

@@ -3,6 +3,7 @@
 //! Both authenticate themselves, so they are fetched without checking the server's identity key,
 //! which may be one of the things that have changed.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -15,7 +16,7 @@ use silverbrook_types::{
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::{CallError, Client, Endpoint, ProofError};
+use crate::{CallError, Client, ClientError, Endpoint, ProofError};
 
 /// The validators that one refresh asks.
 const SAMPLE_SIZE: usize = 16;
@@ -24,6 +25,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// While some validator is unreachable.
 const BACKGROUND_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Refresh {
+    started_at: Instant,
+    answer_count: usize,
+    required_count: usize,
+}
 
 impl Endpoint {
     /// Verifies and appends the seals that this validator has beyond `epochs`. Returns its unverified
@@ -49,27 +57,32 @@ impl Client {
     /// Asks several validators for newer epochs and addresses, until more than half of them have answered
     /// or 2 s bring no new epoch. A client does so by itself when a response or an error calls for it.
     pub async fn refresh_epochs(&self) {
-        self.run_refresh(&self.shared.epochs_refreshed_at, SAMPLE_SIZE, |count| count / 2 + 1)
-            .await;
+        self.run_refresh(&self.shared.last_epoch_refresh, SAMPLE_SIZE, |count| count / 2 + 1).await;
     }
 
-    /// Like [`Self::refresh_epochs`], but asks all validators and waits for a quorum.
-    pub(crate) async fn confirm_latest_epoch(&self) {
-        self.run_refresh(&self.shared.epochs_confirmed_at, MAX_MEMBERS, compute_quorum).await;
+    /// Like [`Self::refresh_epochs`], but asks all validators and waits for a quorum of those with a
+    /// URL. After an error, a key or member that the known epochs lack may still exist.
+    pub async fn confirm_latest_epoch(&self) -> Result<(), ClientError> {
+        let last_refresh = &self.shared.last_epoch_confirmation;
+        let Refresh { answer_count, required_count, .. } =
+            self.run_refresh(last_refresh, MAX_MEMBERS, compute_quorum).await;
+        let epoch = self.epochs().get_latest().epoch();
+        let error = ClientError::UnconfirmedEpoch { epoch, answer_count, required_count };
+        (answer_count >= required_count).then_some(()).ok_or(error)
     }
 
     /// One refresh serves all callers that were waiting when it started.
     async fn run_refresh(
         &self,
-        last_start: &Mutex<Option<Instant>>,
+        last_refresh: &Mutex<Option<Refresh>>,
         sample_size: usize,
         count_required: fn(usize) -> usize,
-    ) {
+    ) -> Refresh {
         let called_at = Instant::now();
-        let mut refreshed_at = last_start.lock().await;
-        match *refreshed_at {
-            Some(time) if time > called_at => return,
-            Some(time) => tokio::time::sleep_until(time + MIN_REFRESH_INTERVAL).await,
+        let mut last_refresh = last_refresh.lock().await;
+        match *last_refresh {
+            Some(last) if last.started_at > called_at => return last,
+            Some(last) => tokio::time::sleep_until(last.started_at + MIN_REFRESH_INTERVAL).await,
             None => {}
         }
         let started_at = Instant::now();
@@ -77,14 +90,16 @@ impl Client {
         let responses: FuturesUnordered<_> =
             sample.map(|validator| self.fetch_epochs(validator)).collect();
         let required_count = count_required(responses.len());
-        let answers = responses.filter(|result| std::future::ready(result.is_ok()));
-        let mut completion = std::pin::pin!(answers.take(required_count).count());
+        let mut answers = responses.filter(|result| ready(result.is_ok())).take(required_count);
+        let mut answer_count = 0;
         let get_epoch = || self.epochs().get_latest().epoch();
         let mut epoch = get_epoch();
-        while timeout(REFRESH_TIMEOUT, &mut completion).await.is_err()
+        while timeout(REFRESH_TIMEOUT, answers.by_ref().map(|_| answer_count += 1).count())
+            .await
+            .is_err()
             && std::mem::replace(&mut epoch, get_epoch()) != epoch
         {}
-        *refreshed_at = Some(started_at);
+        *last_refresh.insert(Refresh { started_at, answer_count, required_count })
     }
 
     /// Returns as soon as any validator has supplied the seals that lead to `epoch`.

@@ -23,6 +23,11 @@ pub enum ClientError {
          another ledger"
     )]
     UnknownKey(Epoch),
+    #[error(
+        "validators are unreachable: {answer_count} answered, and {required_count} must confirm \
+         that epoch {epoch} is the latest"
+    )]
+    UnconfirmedEpoch { epoch: Epoch, answer_count: usize, required_count: usize },
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]

@@ -23,7 +23,8 @@ pub struct RequestSigner {
 
 impl RequestSigner {
     /// Finds the member whose transfer key is `key`, and authenticates `client` with it. For a key
-    /// that is not in genesis, call [`Client::refresh_epochs`] first.
+    /// that is not in genesis, call [`Client::refresh_epochs`] first. [`ClientError::UnknownKey`] is
+    /// final only after [`Client::confirm_latest_epoch`] has succeeded.
     pub fn new(client: &Client, key: TransferKey) -> Result<Self, ClientError> {
         Self::from_source(client, Arc::new(move || vec![key.clone()]))
     }

@@ -205,7 +205,7 @@ impl Client {
         if statements.len() <= self.committee().max_faulty() {
             return false;
         }
-        self.confirm_latest_epoch().await;
+        _ = self.confirm_latest_epoch().await;
         let committee = self.committee();
         let valid =
             statements.values().filter(|statement| statement.verify_signature(&committee).is_ok());

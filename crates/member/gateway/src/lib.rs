@@ -13,6 +13,7 @@ mod monitoring;
 mod reads;
 mod release1;
 mod server;
+mod startup;
 mod state;
 mod tls;
 mod tokens;
@@ -48,6 +49,8 @@ pub enum GatewayError {
         "the file of named tokens is invalid, so no named token is accepted; the gateway's log has the cause"
     )]
     InvalidTokens,
+    #[error("{0}")]
+    TransferKey(String),
     #[error("cannot use the gateway data: {0}")]
     StoreFormat(silverbrook_types::FormatError),
     #[error("{} names another ledger or member", .0.display())]

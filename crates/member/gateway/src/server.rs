@@ -1,8 +1,11 @@
 //! The listener, authentication and the OpenAPI document.
 
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use axum::http::request::Parts;
 use axum::routing::get;
@@ -21,6 +24,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
 use crate::{GatewayError, monitoring, reads, tokens, writes};
@@ -54,10 +58,11 @@ pub struct GatewayConfig {
 struct GatewayDocument;
 
 /// Serves until `shutdown` completes, on a multi-threaded Tokio runtime. Calls `on_listening` once.
+/// While `signer` is pending, calls are refused with `not_ready`.
 pub async fn run_gateway(
     config: GatewayConfig,
     client: &Client,
-    signer: RequestSigner,
+    signer: impl Future<Output = Result<RequestSigner, GatewayError>>,
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> Result<(), GatewayError> {
@@ -65,28 +70,47 @@ pub async fn run_gateway(
         return Err(GatewayError::ShortToken(token.len(), MIN_TOKEN_LENGTH));
     }
     let certificate = config.tls.clone().map(CertificateLoader::new).transpose()?;
-    let encryption = match &certificate {
+    if certificate.is_none() && !config.listen.ip().is_loopback() {
+        return Err(GatewayError::Unencrypted(config.listen));
+    }
+    let get_encryption = || match &certificate {
         Some(certificate) => Encryption::Required(certificate.identity.clone()),
-        None if config.listen.ip().is_loopback() => Encryption::None,
-        None => return Err(GatewayError::Unencrypted(config.listen)),
+        None => Encryption::None,
     };
     let describe_error =
         |error| GatewayError::Io(format!("cannot serve on {}", config.listen), error);
     let listener = silverbrook_tcp::bind_listener(config.listen).map_err(describe_error)?;
 
-    let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
     let committee = client.committee();
     let defaults = ServerLimits::default();
     let max_connections =
         fit_connection_limit(defaults.max_connections, RESERVED_DESCRIPTORS + committee.size())
             .map_err(describe_error)?;
     let server = Server::new(ServerLimits { max_connections, ..defaults });
+
+    let address = listener.local_addr().map_err(describe_error)?;
+    let mut on_listening = Some(on_listening);
+    let mut announce_address = || on_listening.take().map(|callback| callback(address));
+    let (mut signer, mut shutdown) = (pin!(signer), pin!(shutdown));
+    let signer = match poll_fn(|context| Poll::Ready(signer.as_mut().poll(context))).await {
+        Poll::Ready(signer) => signer?,
+        Poll::Pending => {
+            let _server = StartupServer::start(server.clone(), &listener, get_encryption())
+                .map_err(describe_error)?;
+            announce_address();
+            tokio::select! {
+                signer = signer => signer?,
+                () = &mut shutdown => return Ok(()),
+            }
+        }
+    };
+    let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
     let gateway = GatewayState::open(&config, client, signer)?;
     let router = build_router(gateway.clone());
 
-    on_listening(listener.local_addr().map_err(describe_error)?);
+    announce_address();
     tokio::select! {
-        () = server.serve_connections(listener, encryption, gateway.clone(), router, shutdown) => Ok(()),
+        () = server.serve_connections(listener, get_encryption(), gateway.clone(), router, shutdown) => Ok(()),
         Err(error) = gateway.run_background_tasks(certificate.as_ref()) => Err(error),
     }
 }

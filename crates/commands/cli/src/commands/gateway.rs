@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use silverbrook_cli_support::output_guard::check_call_log;
-use silverbrook_client::DEFAULT_EXPIRY;
+use silverbrook_client::{ClientError, DEFAULT_EXPIRY};
 use silverbrook_gateway::{GatewayConfig, GatewayError, TlsFiles, run_gateway};
 use silverbrook_types::MemberIndex;
 
@@ -19,6 +19,7 @@ use crate::submitter::RetentionArguments;
 
 /// 20 s below the ledger's limit, for clock error.
 const MAX_EXPIRY_SECONDS: u64 = 100;
+const SIGNER_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,7 +67,25 @@ impl Arguments {
         crate::process::log_hangups()?;
         self.call_log.as_deref().map(check_call_log).transpose()?;
         let session = self.ledger.open_session()?;
-        let signer = session.load_signer(self.member)?;
+        let load_signer = || match session.load_signer(self.member) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(ClientError::UnconfirmedEpoch { .. })) =>
+            {
+                Ok(None)
+            }
+            result => result.map(Some),
+        };
+        let mut loaded_signer = load_signer()?;
+        let signer = async {
+            loop {
+                if let Some(signer) = loaded_signer {
+                    return Ok(signer);
+                }
+                tokio::time::sleep(SIGNER_RETRY_DELAY).await;
+                loaded_signer = tokio::task::block_in_place(load_signer)
+                    .map_err(|error| GatewayError::TransferKey(error.to_string()))?;
+            }
+        };
         if let Some(path) = self.token_file.as_ref().filter(|path| self.create && !path.exists()) {
             write_key_file(path, KeyKind::GatewayToken, &rand::random())?;
         }
@@ -95,6 +114,7 @@ impl Arguments {
                 error @ (GatewayError::Unencrypted(_)
                 | GatewayError::MissingStore(_)
                 | GatewayError::ExposedStore { .. }
+                | GatewayError::TransferKey(_)
                 | GatewayError::TokenFile(..)
                 | GatewayError::DamagedStore { .. }
                 | GatewayError::StoreFormat(_)

@@ -3,8 +3,8 @@ use serde_json::json;
 use super::{
     CLUSTER, Load, audit_ledger, create_profile, rotate_key, submit_transfer, wait_until_voting,
 };
-use crate::gateway::{CREATE, start_gateway};
-use crate::harness::{Workspace, lock_machine};
+use crate::gateway::{CREATE, connect_caller, start_gateway};
+use crate::harness::{Workspace, lock_machine, wait_until};
 
 #[test]
 fn every_key_rotates_under_load_and_readers_follow_from_the_genesis_root() {
@@ -120,4 +120,38 @@ fn revoked_key_neither_pays_nor_reads_and_its_member_continues_with_a_new_one() 
     );
     workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
     assert_eq!(rotate_key(&workspace, 0, "transfer")["epoch"], 4);
+}
+
+#[test]
+fn key_is_reported_as_unknown_only_after_a_quorum_confirmed_the_epoch() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let [retired_profile, current_profile] = ["retired", "current"].map(|name| {
+        rotate_key(&workspace, 0, "transfer");
+        create_profile(&workspace, &devnet, name, 0)
+    });
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+
+    let start_unready_gateway = |profile: &str, data_directory: &str| {
+        let process = workspace.start_command(&format!(
+            "gateway {profile} --data-dir {data_directory} --token-file token {CREATE}"
+        ));
+        let caller = connect_caller(&workspace, &process);
+        caller.wait_until_unready("quorum");
+        (process, caller)
+    };
+    let (gateway, caller) = start_unready_gateway(&current_profile, "current/data");
+    let (mut retired_gateway, _) = start_unready_gateway(&retired_profile, "retired/data");
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
+    assert_eq!(caller.post_json("/v1/transfers", "key", &body)["code"], "not_ready");
+    let transfer = format!("transfer {current_profile} --from 0 --to 1 --amount 1");
+    workspace.expect_error(1, &transfer, "validators are unreachable");
+
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    wait_until("the gateway is ready", || gateway.read_log().contains("the gateway is ready"));
+    caller.wait_until_ready();
+    assert_eq!(caller.post_json("/v1/transfers", "key", &body)["results"][0]["status"], "applied");
+    assert_eq!(retired_gateway.wait_for_exit(), Some(2));
+    assert!(retired_gateway.read_log().contains("no member has this transfer key in epoch 2"));
 }

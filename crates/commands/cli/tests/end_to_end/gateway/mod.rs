@@ -44,7 +44,7 @@ fn start_gateway_in(
     (process, caller)
 }
 
-fn connect_caller(workspace: &Workspace, process: &Process) -> Caller {
+pub fn connect_caller(workspace: &Workspace, process: &Process) -> Caller {
     let mut announcement = None;
     wait_until("the gateway listens", || {
         let log = process.read_log();
@@ -111,7 +111,7 @@ impl Caller {
         wait_until("the gateway is ready", || self.read_readiness().0 == 200);
     }
 
-    fn wait_until_unready(&self, cause: &str) {
+    pub fn wait_until_unready(&self, cause: &str) {
         wait_until(
             &format!("/ready names {cause}"),
             || matches!(self.read_readiness(), (503, text) if text.contains(cause)),
