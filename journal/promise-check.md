@@ -338,7 +338,13 @@ The runs on separate machines had 10 validators, 2 of them `mixed`, and 5,000 op
 | 32c78a6 | Local `payments`, seed 4504 | 372,434 transfers | **3, of `Recovery`** |
 
 **The violation.** A member rotated its transfer key, and one of its gateways was later restarted while every validator was down.
-The gateway exited with "no member has this transfer key in epoch 0", although the key was current. It was not fixed when this was written.
+The gateway exited with "no member has this transfer key in epoch 0", although the key was current.
+A failed refresh of the epochs was silent, so the key was looked up in genesis. A failed look-up is now final only after a quorum has confirmed the epoch,
+and until then a gateway listens and is not ready. Storing the epoch cache earlier would not have helped a new or wiped host.
+
+With that fix, seed 4504 had no violation in 329,774 transfers. But that run rotated the keys of member 0 instead of member 1, and no gateway started with an
+unconfirmed key. A run of the same seed with four rounds of `rotate-keys` and `kill-all`, and with killed and wiped gateways, had two such starts, and no violation in
+136,298 transfers. Each was made once. `key_is_reported_as_unknown_only_after_a_quorum_confirmed_the_epoch` failed with the same message before the fix.
 
 These runs had 100 validators on 56 machines, with round trips of up to 60 ms:
 
