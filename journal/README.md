@@ -25,6 +25,7 @@ time. The current rules and figures are in [docs/](../docs).
 
 - [The proof system of circuit 2](circuit-2.md)
 - [Tuning circuit 2 in the validator](circuit-2-tuning.md)
+- [CPU time and overload on one machine](one-machine-cpu.md)
 - [Circuit 2 in the validator](circuit-selection.md)
 - [Recursion for circuit 2](recursion-2.md)
 - [Poseidon2's rounds, before the keys of circuit 2 were frozen](poseidon2-rounds.md)

@@ -90,4 +90,4 @@ Cold, at 30,000 transfers a second for 25 s, which includes the genesis proof. E
 | 5 threads | 517, 498, 486 | 17, 19, 17 | 131, 91, 131 of 201 |
 
 The p99 is less than half, but the target of half the CPU is missed: the cheaper circuit is spent on 2.4 times as many batches.
-A longer interval with 8 threads was not tried.
+[one-machine-cpu.md](one-machine-cpu.md) continues from here.
