@@ -246,9 +246,9 @@ class StatusPageTest(unittest.TestCase):
         self.assertRegex(self.page.evaluate("String(getSelection())"), "^[0-9a-f]{64}$")
 
     def test_400_members_with_long_names_fit_a_phone(self):
-        def answer_genesis(route):
-            members = [{"name": f"{LONG_NAME} {index}"} for index in range(400)]
-            route.fulfill(json={"members": members})
+        def answer_members(route):
+            names = [f"{LONG_NAME} {index}" for index in range(400)]
+            route.fulfill(json=[{"name": name, "is_validator": True} for name in names])
 
         def answer_status(route):
             status = route.fetch().json()
@@ -275,7 +275,7 @@ class StatusPageTest(unittest.TestCase):
             status["diagnoses"] = [f"Contact {LONG_NAME} 4 (validator 4): banned."]
             route.fulfill(json=status)
 
-        self.page.route("**/v1/genesis", answer_genesis)
+        self.page.route("**/v1/members", answer_members)
         self.page.route("**/v1/status", answer_status)
         self.page.reload()
         self.expect_text("#member-name", LONG_NAME)
