@@ -41,6 +41,24 @@ Results are simulated, with 16 validators and one seed unless they say otherwise
 | A successor needed 1.8 s to learn that relays were silent | It starts with full redundancy | Not measured alone |
 | Voters let a leader of 7 validators cut 21 batches a second | Under 128 threads, full batches keep the whole interval | The aggregation lag passes 30 s in 1 of 16 seeds, against 5. A8 then delays requests by 7 to 10 s |
 
+## A third series on 400 real validators
+
+Commit 55cad92 has every change above except the one to L4's last delay. [The manual](../docs/performance.md#400-validators) has its figures.
+The changes were measured only together, one run each, and the leaders differed:
+
+| Case | Second series | Third |
+| --- | --- | --- |
+| Collusion | 2 faulty leaders, longest wait 10.7 s | 3, for about 2 s each; 8.6 s |
+| Junk proofs | A faulty leader, 3.6 s, and a second wave | An honest leader, 2.9 s, and p99 under 1 s in every second from the seventh after the onset |
+| Flood | 4 faulty leaders, 14 s | An honest leader, 1.8 s. This says nothing about flooding leaders |
+| Uniform burst | p99 1.0 to 1.5 s | 0.84 to 1.18 s |
+
+- Under the flood, honest validators still sent 96 Mbit/s, of which 39 were history for the flooders.
+- Under collusion, p99 returned to 1.3 s about 39 s after the onset. The crash, junk and flood runs also rose in their last 6 s. The cause is not established.
+- The test bed can choose faulty first leaders only for collusion. It should do so for every kind.
+- The first attempt at this series produced nothing: the queue named a binary through a directory that the hosts lacked, and ran unchecked
+  for about 100 core-hours. Check the first run's log within a minute.
+
 ## Wrong guesses
 
 - The grace period seemed to keep the faulty leaders, and was to be earned by finalized cost. The traces showed the stall limit instead, so R6 is unchanged.
