@@ -1,6 +1,7 @@
 //! Decides whether a call is sent, and confirms each answer that is not the ledger's record.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 use std::time::Duration;
 
 use silverbrook_client::get_unix_time_ms;
@@ -141,12 +142,11 @@ impl State {
                 (Some(Resolution::LimitExceeded { .. }), Some((budget, limit)))
                     if sum_amounts(call.as_ref()) <= limit =>
                 {
-                    budget.get_period_ms()
+                    get_refusal_period_ms(budget)
                 }
                 _ => 0..u64::MAX,
             };
-            // Another writer may hold the call under the budget of the day before, until it expires.
-            let delay_ms = (period_ms.start + MAX_EXPIRY_MS).saturating_sub(get_unix_time_ms());
+            let delay_ms = period_ms.start.saturating_sub(get_unix_time_ms());
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             self.quorum.wait_for_confirmation().await;
             state = match self.find_known_call(key)? {
@@ -184,6 +184,13 @@ impl State {
         self.window.record_sent(accepted.submission.call.operations.len());
         PendingCall::new(accepted)
     }
+}
+
+/// When an exhausted `budget` makes a refusal final. Earlier, another writer may hold the call under
+/// the previous day's budget. Later, one whose clock is ahead may hold it under the next day's.
+fn get_refusal_period_ms(budget: Budget) -> Range<u64> {
+    let day_ms = budget.get_period_ms();
+    day_ms.start + MAX_EXPIRY_MS..day_ms.end - MAX_EXPIRY_MS
 }
 
 #[cfg(test)]

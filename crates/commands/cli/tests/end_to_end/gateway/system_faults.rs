@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use super::{COMMAND, CREATE, RESTART, connect_caller, create_body, send_once, start_gateway};
 use crate::harness::{Workspace, lock_machine, wait_until};
+use crate::system_faults::start_wrapped_validators;
 
 #[test]
 fn gateway_is_not_ready_without_its_call_log_or_a_quorum() {
@@ -77,4 +78,30 @@ fn wrong_clock_is_named_and_leaves_no_call_that_is_paid_later() {
             "applied"
         );
     }
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn daily_limit_is_not_final_while_another_gateway_may_be_in_the_next_day() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let token =
+        workspace.expect_json(0, "token add --tokens tokens.toml --name desk --max-daily-amount 3");
+    // Sets all clocks to 23:58:01 UTC tomorrow.
+    let offset_s = 2 * 86_400 - 119 - jiff::Timestamp::now().as_second() % 86_400;
+    let wrapper = format!(
+        "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+{offset_s} \
+         FAKETIME_DONT_FAKE_MONOTONIC=1"
+    );
+    let _validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
+    let binary = env!("CARGO_BIN_EXE_silverbrook");
+    let command = format!("{wrapper} {binary} {COMMAND} {CREATE} --tokens tokens.toml");
+    let process = workspace.start_process(command.split(' '));
+    let mut caller = connect_caller(&workspace, &process);
+    caller.token = token["token"].as_str().unwrap().to_owned();
+    caller.wait_until_ready();
+    let result = caller.post_transfers("first", create_body(0, 1, 2));
+    assert_eq!(result["results"][0]["status"], "applied", "{result}");
+    let refusal = send_once(caller.create_post("/v1/transfers", "second", create_body(0, 1, 2)));
+    assert_eq!(refusal["code"], "request_expired");
 }
