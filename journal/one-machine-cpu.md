@@ -46,3 +46,19 @@ at which batches overflow class 4: 4 threads then had a p99 of 546 ms. The rows 
 On one thread, a class 4 proof takes 0.5 core-seconds. Ten a second are 5 cores, their aggregation 5, the genesis proof 1.8 over such a run, and the rest 2.
 So at 100 ms even perfect scaling would need 14 cores. An interval of 250 ms fills class 5, and takes 11.2 to 13.0 cores at a p99 of 519 to 545 ms.
 That narrowly misses both targets at the median, so the default stays at 100 ms, which meets the one for latency.
+
+## Overload on 8 cores
+
+The command is in docs/performance.md. Thousands of transfers saved a second, in each 20 s:
+
+| Offered | Saved | Highest lag |
+| --- | --- | --- |
+| 62,700 | 28, 20, 12, 17, 39, 18, 23, 44, 45, 40, 43, 42, 40, 45, 46 | 35 s |
+| 21,000 | 16, 9, 15, 32, 32, 22, 22, 21, 14, 11, 29, 30, 21, 20, 11 | 34 s |
+
+The second run was meant to offer twice the capacity, but its 40 s probe fell into the first dip. That probe, at 157,000 a second, cost
+one leader (`OverdueReport`). A run on a contended host also lost one at the onset (`FinalityTimeout`).
+
+Each dip coincides with a lag of over 20 s. Likely cause, not isolated: without a backlog, small batches every 90 ms outpace aggregation, because each
+validator counts the same 8 cores as its own. From a lag of 20 s, aggregation has the priority of batch proofs, and repays that debt at their expense.
+Nothing was changed. The interval that `devnet` itself chooses for 8 cores was not run.
