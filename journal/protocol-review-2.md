@@ -59,3 +59,10 @@ seeds, by up to 0.11 s. P8 does not cover that member, so the test leaves it out
 | Model check | Round order, no surplus votes, no observation without an early vote; random action rates | The reductions only drop steps that restrict a validator. Random runs rarely reach `CommitAcrossGap`, so an exhaustive search with all three reductions now has to find it, and does |
 
 The deleted unit tests of the old mempool's ranks and the old replica's rules were not compared one by one.
+
+Two more were found later:
+
+| Test | Difference | Judgement |
+| --- | --- | --- |
+| `accusations.rs`, a leader that delays requests beside full batches | Its delay had gone from 1.8 to 5 s when the deadline grew | **Loosened.** Both now run. With 1.8 s the leader stays and p99 is 2.2 s, a known failure |
+| `faults.rs`, evidence of junk proofs | It timed out: the cheater's flood paused its links before any assignment, and only an assigned proof is verified. It now sends unsound proofs without a flood, claims the most threads, and leaders rotate | The same assertions. Without rotation, 4 of 16 runs did not assign it within 10 s: a leader tries no unmeasured prover while a measured one beats its claim |

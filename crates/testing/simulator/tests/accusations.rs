@@ -50,15 +50,25 @@ fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> Signe
 }
 
 /// Two members keep every batch full, while the first leader follows `kind`.
-fn run_with_full_batches(kind: Kind) -> silverbrook_simulator::Report {
+fn create_full_batch_scenario(kind: Kind) -> Scenario {
     let mut scenario = Scenario::new(0, 7).with_adversaries(kind, 1000);
     scenario.adversaries.truncate(1);
-    scenario.collusion = "request_delay_ms=5000".parse().unwrap();
     scenario.config.max_batch_operations = 2048;
     scenario.workload.greedy_member_count = 2;
     scenario.workload.requests_per_second = 70;
     (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (8000, 11_000);
-    run_scenario(&scenario).unwrap()
+    scenario
+}
+
+fn run_with_full_batches(kind: Kind) -> silverbrook_simulator::Report {
+    run_scenario(&create_full_batch_scenario(kind)).unwrap()
+}
+
+fn check_delaying_leader_is_replaced(request_delay_ms: u64) {
+    let mut scenario = create_full_batch_scenario(Kind::Colluding);
+    scenario.collusion = format!("request_delay_ms={request_delay_ms}").parse().unwrap();
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
 }
 
 #[test]
@@ -161,9 +171,14 @@ fn leader_that_orders_only_overdue_requests_beside_full_batches_keeps_the_delay_
 }
 
 #[test]
+#[ignore = "known failure: the leader keeps its term, and p99 is 2.2 s"]
 fn full_batches_do_not_excuse_ordering_overdue_requests_late() {
-    let report = run_with_full_batches(Kind::Colluding);
-    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
+    check_delaying_leader_is_replaced(1800);
+}
+
+#[test]
+fn full_batches_do_not_excuse_delaying_requests_by_five_seconds() {
+    check_delaying_leader_is_replaced(5000);
 }
 
 #[test]

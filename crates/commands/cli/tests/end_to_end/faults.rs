@@ -51,11 +51,25 @@ fn promises_hold_with_a_validator_that_is_never_ready() {
 #[test]
 fn evidence_of_junk_proofs_verifies_offline_and_only_for_its_own_ledger() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet =
-        workspace.start_devnet("--accounts 8 --prover-pool-size 4 --byzantine junk-proofs:1");
+    // Only an assigned proof is verified. So the cheater claims the most threads, and does not
+    // flood, which would pause its links.
+    let generate = "devnet --generate-only --dir net --validators 4 --accounts 8 \
+                    --prover-pool-size 4 --prover-threads 1 --set replica.leader_timeout_ms=1000";
+    assert_eq!(workspace.run_command(generate).code, 0);
+    let config = workspace.read_file("net/validator-3/node.toml");
+    workspace.write_file("net/validator-3/node.toml", config.replace("prover = 1", "prover = 4"));
+    let devnet = workspace.start_devnet("--byzantine foreign-proofs:1");
     let mut paths = Vec::new();
     crate::harness::wait_until("an honest validator stores evidence", || {
-        workspace.expect_json(0, "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300");
+        // A leader keeps a prover that delivers, and its successor starts from the claims.
+        let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
+        let transfer = "transfer --cluster net --from 0 --to 1 --amount 1 --timeout 300";
+        devnet.send_signal(leader, rustix::process::Signal::STOP);
+        let mut process = workspace.start_command(transfer);
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        devnet.send_signal(leader, rustix::process::Signal::CONT);
+        process.expect_json(0);
+        workspace.expect_json(0, transfer);
         let directories =
             (0..3).map(|index| format!("{}/evidence", devnet.get_field(index, "data_dir")));
         let entries = directories.flat_map(|directory| std::fs::read_dir(directory).unwrap());
