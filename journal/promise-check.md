@@ -358,3 +358,38 @@ The first guess for the overload was that batches shrank to half their size. 32c
 also went to small machines, which took up to 6.8 s for one. That run's validators started 25 s after the load, which lowers its first window.
 
 P8's bound was not checked, and P6 only by its results.
+
+## Model-made check of 783607c and 913fe5d, after the last fixes
+
+The promises were P1 to P7 of `docs/guarantees.md`, recovery, and the seven of `fault-test payments`. The checking model wrote none of the four commits
+named below. Each run had every kind of fault, including `rotate-keys`, and was made once. Two runs at a time shared 6 cores, on a machine with load
+averages of up to 135, and the application crates were built at opt-level 1.
+
+| Commit | Test | Validators | Seed | Load | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 783607c | `inject` | 7, one `mixed` | 8601 | 6,739 requests | 0 |
+| 783607c | `inject` | 7, one `mixed` | 8602 | 6,873 requests | 0 |
+| 783607c | `payments` | 7, one `mixed` | 8603 | 591,656 transfers | 0 |
+| 913fe5d | `payments` | 4 | 8604 | 644,768 transfers | 0 |
+| 913fe5d | `payments` | 4 | 8605 | 607,308 transfers | 0 |
+
+Recovery in `inject` took 1.3 to 8.1 s. `max_failover_ms` in `payments` was 35 to 51 s.
+
+**One violation of `FinalRefusal`** was found by reading, and reproduced on 783607c under libfaketime. `payments` changes no clock, so it cannot find it.
+
+1. A token had used its daily limit of 100.
+2. At 23:59:31 UTC, with the validators down, a gateway whose clock was 30 s ahead accepted a call under the next day's budget. It was then paused.
+3. At 23:59:38, with the validators restarted, another gateway answered that key with 403 `limit_exceeded`.
+4. The first gateway resumed, and the call executed, because each day has its own guard key. A control call on a gateway with a correct clock stayed unpaid.
+
+17751d8 gives no final refusal in a day's last 2 minutes. On 913fe5d, step 3 returned 503 `request_expired`, and the key was paid once.
+The gateway's clock still selects the day, so that token paid 200 before the ledger's midnight.
+
+Reading 332235c, c6762bc, 55cad92 and 69c86e3 found no double payment, and no false final refusal that they introduce. Of 55cad92, the statement commands
+and the end-to-end tests were not read in full. Two limits were read, not reproduced:
+
+- A call that a gateway accepted while all clocks were a day ahead has another day's budget at any hour. Just after a time repair, it may still execute
+  after another gateway's 403.
+- A proof of absence ignores a failed confirmation of the epoch, as it did before 332235c. A false `expired` would need retired voting keys.
+
+Not covered: P8's bound, P6 beyond its results, a time repair under load, and separate machines.
