@@ -85,7 +85,7 @@ fn each_command_does_what_was_meant_or_says_how_to() {
         "advice PaidCall",
         "advice NewCall",
     ] {
-        assert!(counts.get(name) >= Some(&10), "{name}");
+        assert!(counts.get(name) >= Some(&20), "{name}");
     }
 }
 
