@@ -20,19 +20,16 @@ pub struct DevnetAdversaries {
     /// The strategy of `colluding`. Omitted parameters are 0, which is honest
     #[arg(long, value_name = "NAME=NUMBER,...", default_value_t = Parameters::get_worst())]
     collusion: Parameters,
-    /// With `colluding`, a new ledger gets a genesis in which this many first leaders collude
-    #[arg(long, value_name = "COUNT", default_value_t = 1)]
-    colluding_leaders: usize,
+    /// A new ledger gets a genesis in which exactly this many first leaders misbehave, of any KIND [default: 1 with `colluding`, otherwise random]
+    #[arg(long, value_name = "COUNT")]
+    colluding_leaders: Option<usize>,
 }
 
 impl DevnetAdversaries {
-    pub fn get_first_leaders(&self) -> FirstLeaders {
-        match self.byzantine {
-            Some((Kind::Colluding, candidate_count)) => {
-                FirstLeaders { count: self.colluding_leaders.min(candidate_count), candidate_count }
-            }
-            _ => FirstLeaders::default(),
-        }
+    pub fn get_first_leaders(&self) -> Option<FirstLeaders> {
+        let (kind, candidate_count) = self.byzantine?;
+        let count = self.colluding_leaders.or((kind == Kind::Colluding).then_some(1))?;
+        Some(FirstLeaders { count: count.min(candidate_count), candidate_count })
     }
 
     /// Adds the flags to the commands of the validators that misbehave.

@@ -86,7 +86,7 @@ impl Arguments {
         #[cfg(feature = "adversary")]
         let first_leaders = self.adversaries.get_first_leaders();
         #[cfg(not(feature = "adversary"))]
-        let first_leaders = Default::default();
+        let first_leaders = None;
         let (genesis, configs) = self.settings.prepare_directory(&directory, first_leaders)?;
         let last_index = configs.len() as u16 - 1;
         let local = self.only.clone().unwrap_or(0..=last_index);

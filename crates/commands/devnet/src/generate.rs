@@ -61,8 +61,9 @@ pub struct ClusterSettings {
     pub sizing: SizingOverrides,
 }
 
-/// The first `count` leaders are to be among the `candidate_count` highest-numbered validators.
-#[derive(Clone, Copy, Default)]
+/// Exactly the first `count` leaders are to be among the `candidate_count` highest-numbered
+/// validators.
+#[derive(Clone, Copy)]
 pub struct FirstLeaders {
     pub count: usize,
     pub candidate_count: usize,
@@ -79,7 +80,8 @@ impl FirstLeaders {
             genesis.launch_nonce = Some(nonce);
             let leaders = Committee::new(genesis)?.compute_leader_order();
             let first_index = leaders.len().saturating_sub(self.candidate_count);
-            if leaders.iter().take(self.count).all(|leader| leader.as_usize() >= first_index) {
+            let candidates = leaders.iter().take_while(|leader| leader.as_usize() >= first_index);
+            if candidates.count() == self.count {
                 return Ok(());
             }
         }
@@ -97,7 +99,7 @@ impl ClusterSettings {
     pub fn prepare_directory(
         &self,
         directory: &ClusterDirectory,
-        first_leaders: FirstLeaders,
+        first_leaders: Option<FirstLeaders>,
     ) -> anyhow::Result<(GenesisDescriptor, Vec<NodeConfig>)> {
         let is_resumed = directory.get_genesis_directory().get_descriptor_path().exists();
         if !is_resumed {
@@ -139,7 +141,7 @@ impl ClusterSettings {
     fn generate_directory(
         &self,
         directory: &ClusterDirectory,
-        first_leaders: FirstLeaders,
+        first_leaders: Option<FirstLeaders>,
     ) -> anyhow::Result<()> {
         let path = directory.0.display();
         let missing = |flags| InputError(format!("{path} holds no ledger yet, so give {flags}"));
@@ -163,8 +165,11 @@ impl ClusterSettings {
         let derive_admin_key =
             |index| AdminKey::from_seed(&derive_seed(ADMIN_KEY_FILE, index)).get_public_key();
         genesis.admin_keys = (0..count).map(derive_admin_key).map(Some).collect();
-        let nonces = (0..MAX_NONCE_COUNT).map(|index| Digest(derive_seed("launch nonce", index)));
-        first_leaders.select_nonce(&mut genesis, nonces)?;
+        let derive_nonce = |index| Digest(derive_seed("launch nonce", index));
+        genesis.launch_nonce = Some(derive_nonce(0));
+        if let Some(first_leaders) = first_leaders {
+            first_leaders.select_nonce(&mut genesis, (0..MAX_NONCE_COUNT).map(derive_nonce))?;
+        }
 
         let configs = (0..count).map(|index| self.create_config(index, count));
         let configs = configs.collect::<anyhow::Result<Vec<_>>>()?;
