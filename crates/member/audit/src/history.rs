@@ -85,7 +85,7 @@ impl HistoryVerifier {
             epochs,
             parent: None,
             first_header: None,
-            ordered_requests: OrderedRequests::default(),
+            ordered_requests: OrderedRequests::new(rand::random()),
             key_window: KeyWindow::default(),
             replay: None,
         }

@@ -17,7 +17,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let request_count = std::env::args().nth(1).map_or(Ok(400), |text| text.parse())?;
     let key_count = std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?;
     let mut window = KeyWindow::default();
-    let (mut ordered, mut durations) = (OrderedRequests::default(), Vec::new());
+    let (mut ordered, mut durations) = (OrderedRequests::new(rand::random()), Vec::new());
     let create_key = || RequestKey {
         member: MemberIndex(rand::random_range(0..400)),
         id: RequestId(rand::random()),

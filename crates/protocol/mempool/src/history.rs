@@ -21,8 +21,9 @@ pub struct RequestHistory {
 }
 
 impl RequestHistory {
-    pub fn new(recovered: RecoveredState) -> Self {
-        let mut ordered = OrderedRequests::default();
+    /// `seed` must be secret.
+    pub fn new(recovered: RecoveredState, seed: u64) -> Self {
+        let mut ordered = OrderedRequests::new(seed);
         for (key, expiry_ms) in recovered.recent_requests {
             ordered.insert_finalized(key, expiry_ms);
         }

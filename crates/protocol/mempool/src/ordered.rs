@@ -4,10 +4,11 @@
 //! batch's timestamp. That depends only on the chain, so all validators agree.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, Hasher, RandomState};
+use std::hash::Hasher;
 
 use hashbrown::HashTable;
-use silverbrook_types::{Batch, RequestKey};
+use silverbrook_types::{Batch, Digest, RequestKey};
+use siphasher::sip::SipHasher13;
 
 /// So many that one rehash or eviction neither doubles the memory of all keys nor delays a vote.
 const SHARD_COUNT: usize = 1024;
@@ -18,7 +19,7 @@ pub struct OrderedRequests {
     /// By the hash of the key, so that one busy member fills them evenly.
     finalized: Vec<HashTable<FinalizedRequest>>,
     /// Has a secret key, because members choose the ids.
-    hash_state: RandomState,
+    hash_state: SipHasher13,
     /// The finalized timestamp of the last eviction.
     evicted_at_ms: u64,
     /// Requests in the unfinalized chain.
@@ -32,19 +33,19 @@ struct FinalizedRequest {
     expiry_ms: u64,
 }
 
-impl Default for OrderedRequests {
-    fn default() -> Self {
+impl OrderedRequests {
+    /// `seed` yields the hash key, and must be secret.
+    pub fn new(seed: u64) -> Self {
+        let secret = Digest::compute("request table key", &seed).0;
         let finalized = std::iter::repeat_with(HashTable::new).take(SHARD_COUNT).collect();
         Self {
             finalized,
-            hash_state: RandomState::new(),
+            hash_state: SipHasher13::new_with_key(&std::array::from_fn(|index| secret[index])),
             evicted_at_ms: 0,
             unfinalized: HashMap::new(),
         }
     }
-}
 
-impl OrderedRequests {
     pub fn contains(&self, key: RequestKey, timestamp_ms: u64) -> bool {
         let get_finalized = || {
             let hash = hash_key(&self.hash_state, key);
@@ -96,8 +97,8 @@ impl OrderedRequests {
     }
 }
 
-fn hash_key(hash_state: &RandomState, key: RequestKey) -> u64 {
-    let mut hasher = hash_state.build_hasher();
+fn hash_key(hash_state: &SipHasher13, key: RequestKey) -> u64 {
+    let mut hasher = *hash_state;
     hasher.write(&key.id.0);
     hasher.write_u16(key.member.0);
     hasher.finish()

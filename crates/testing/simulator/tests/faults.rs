@@ -22,12 +22,7 @@ fn run_profile(profile: Profile, seed_count: u64) -> Vec<Report> {
 
 #[test]
 fn run_depends_only_on_its_scenario() {
-    let run = |seed| {
-        let mut report = run_scenario(&Profile::Combined.generate_scenario(seed, 7)).unwrap();
-        // A replica's secret hash key decides how many of its request tables allocate.
-        report.max_replica_bytes = 0;
-        report
-    };
+    let run = |seed| run_scenario(&Profile::Combined.generate_scenario(seed, 7)).unwrap();
     assert_eq!(run(1), run(1));
     assert_ne!(run(1), run(2));
 }

@@ -32,7 +32,7 @@ fn create_committee(size: u16) -> Committee {
 }
 
 fn create_history() -> RequestHistory {
-    RequestHistory::new(RecoveredState::default())
+    RequestHistory::new(RecoveredState::default(), 0)
 }
 
 fn create_request(member: u16, id: u128, cost: usize) -> SignedRequest {

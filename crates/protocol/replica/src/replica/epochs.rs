@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use silverbrook_mempool::RequestHistory;
 use silverbrook_types::{ApprovedChange, ChangeError, Epoch, RecoveredState, Time, ValidatorIndex};
 
 use super::Replica;
@@ -99,10 +98,7 @@ impl Replica {
         };
         let mut next =
             Self::with_finality(context, config, finality, voting_state, self.rng.random(), now)?;
-        next.shared.history = std::mem::replace(
-            &mut self.shared.history,
-            RequestHistory::new(RecoveredState::default()),
-        );
+        std::mem::swap(&mut next.shared.history, &mut self.shared.history);
         std::mem::swap(&mut next.forwarder, &mut self.forwarder);
         let previous_members = &self.shared.context.members;
         next.forwarder
