@@ -23,6 +23,8 @@ pub enum Output {
 pub struct Job {
     pub span: Span,
     pub ranges: Vec<RangeProof>,
+    /// Other work may pause the job for this long after its start, and its claim still holds.
+    pub max_pause_ms: u64,
     pub(crate) leaf_length: u64,
 }
 

@@ -295,7 +295,13 @@ impl Scheduler {
         if let Some(ranges) = ranges.collect()
             && self.can_start_job()
         {
-            let job = Job { span: task.span, ranges, leaf_length: self.leaf_length };
+            let claim_age_ms = match self.state {
+                WorkerState::Claimed { claim_time_ms, .. } => now_ms - claim_time_ms,
+                _ => 0,
+            };
+            let slack_ms = self.timing.get_claim_slack_ms(now_ms, self.estimate_steps(task.span));
+            let max_pause_ms = slack_ms.saturating_sub(claim_age_ms);
+            let job = Job { span: task.span, ranges, max_pause_ms, leaf_length: self.leaf_length };
             self.state = WorkerState::Proving { task, start_time_ms: now_ms };
             self.outbox.push(Output::Prove(job));
         }

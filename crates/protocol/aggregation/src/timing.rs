@@ -87,6 +87,11 @@ impl Timing {
         NETWORK_ALLOWANCE_MS + 3 * step_count * self.get_step_ms(now_ms)
     }
 
+    /// The part of a claim's timeout that proving does not need.
+    pub fn get_claim_slack_ms(&self, now_ms: u64, step_count: u64) -> u64 {
+        self.get_claim_timeout_ms(now_ms, step_count) - step_count * self.get_step_ms(now_ms)
+    }
+
     /// The lag from which this validator hedges. Validators as fast as this one stay below it.
     pub fn get_hedging_lag_ms(&self, now_ms: u64) -> u64 {
         let proving_ms = 5 * self.get_step_ms(now_ms);

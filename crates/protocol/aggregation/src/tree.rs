@@ -106,8 +106,13 @@ mod tests {
         let ranges = task.inputs.iter().map(|&span| RangeProof { span, bytes: Default::default() });
         Some((
             task.span.end,
-            Job { span: task.span, ranges: ranges.collect(), leaf_length: LEAF_LENGTH }
-                .count_steps(),
+            Job {
+                span: task.span,
+                ranges: ranges.collect(),
+                max_pause_ms: 0,
+                leaf_length: LEAF_LENGTH,
+            }
+            .count_steps(),
         ))
     }
 

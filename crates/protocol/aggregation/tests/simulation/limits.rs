@@ -91,3 +91,24 @@ fn validator_that_is_catching_up_neither_proves_nor_slows_ordering() {
         assert_eq!(scheduler.get_min_batch_interval_ms() == 0, is_catching_up);
     }
 }
+
+#[test]
+fn job_that_pauses_for_its_limit_ends_within_its_claim() {
+    // With 8 threads and no measurement, a step is assumed to take 750 ms.
+    const STEP_MS: u64 = 750;
+    const CLAIM_TIMEOUT_MS: u64 = 2_000 + 3 * STEP_MS;
+    let (mut scheduler, mut claim_time_ms) = (create_scheduler(), None);
+    for now_ms in (0..HEDGING_TIME_MS).step_by(100) {
+        for output in scheduler.run_tick(now_ms) {
+            match output {
+                Output::Send { message: Message::Claim(LEAF), .. } => claim_time_ms = Some(now_ms),
+                Output::Prove(job) => {
+                    let end_ms = now_ms + job.max_pause_ms + STEP_MS;
+                    return assert_eq!(end_ms, claim_time_ms.unwrap() + CLAIM_TIMEOUT_MS);
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("no job started");
+}

@@ -41,8 +41,6 @@ const MAX_BURST_EVENTS: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// From this lag, new jobs compete with batch proofs, which could otherwise starve them for ever.
 const URGENT_LAG_MS: u64 = 20_000;
-/// Otherwise batch proofs pause a job, but only for this long after its start, so that its claim holds.
-const PREEMPTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A job takes over 1 GB and outlives its node. A process that starts several nodes runs one job at
 /// a time, and the waiting job of a stopped node fails at its first read.
@@ -286,7 +284,7 @@ impl Service {
         let pool =
             supervisor.build_pool("aggregator", priority, config.threads.get_prover_count())?;
         if !is_urgent {
-            let deadline = Instant::now() + PREEMPTION_TIMEOUT;
+            let deadline = Instant::now() + Duration::from_millis(job.max_pause_ms);
             pool.spawn_broadcast(move |_| set_preemptible_until(deadline));
         }
         let (history, job_sender) = (self.history.clone(), self.job_sender.clone());
