@@ -1,6 +1,7 @@
 //! The identity of a report, and the limit on the rate of reports.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_peers::TokenBucket;
 use silverbrook_types::{Digest, SignedRequest, Time, ValidatorIndex};
 
 use crate::{Deadlines, sum_costs};
@@ -20,10 +21,8 @@ pub struct ReportId {
 }
 
 /// Admits the reports of an honest validator, also if the network delivers several at once.
-#[derive(Clone, Copy, Default)]
-pub struct ReportRateLimiter {
-    next_ms: u64,
-}
+/// A token is a millisecond. The burst changes with the deadlines, so it is an allowed overdraft.
+pub struct ReportRateLimiter(TokenBucket);
 
 impl ReportId {
     pub fn new(reporter: ValidatorIndex, requests: &[SignedRequest]) -> Self {
@@ -34,6 +33,12 @@ impl ReportId {
     /// Rule R5: the time from the arrival of this report to its finality.
     pub(crate) fn get_deadline_ms(&self, deadlines: &Deadlines) -> u64 {
         deadlines.get_deadline_ms() + deadlines.get_queue_delay_ms(self.cost as usize)
+    }
+}
+
+impl Default for ReportRateLimiter {
+    fn default() -> Self {
+        Self(TokenBucket::new(1000, 0))
     }
 }
 
@@ -50,9 +55,9 @@ impl ReportRateLimiter {
         let deadlines = Deadlines { allowance_ms: 0, ..*deadlines };
         let get_charge_ms = |cost| deadlines.get_report_interval_ms(cost) * percent / 100;
         let burst_ms = (MAX_WATCHES_PER_REPORTER as u64 - 1) * get_charge_ms(0);
-        let is_admitted = self.next_ms <= now.monotonic_ms + burst_ms;
+        let is_admitted = self.0.get_overdraft_ms(now.monotonic_ms) <= burst_ms;
         if is_admitted {
-            self.next_ms = self.next_ms.max(now.monotonic_ms) + get_charge_ms(id.cost as usize);
+            self.0.charge(now.monotonic_ms, get_charge_ms(id.cost as usize));
         }
         is_admitted
     }

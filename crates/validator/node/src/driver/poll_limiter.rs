@@ -5,29 +5,37 @@
 
 use std::time::{Duration, Instant};
 
-/// The sustained interval between polls, and so the longest delay of a frame.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+use silverbrook_peers::TokenBucket;
+
+/// The sustained rate. A frame waits for at most one interval.
+const POLLS_PER_SECOND: u64 = 1000;
 /// This many polls in a row have no delay, which covers a follower's traffic.
-const BURST_POLL_COUNT: u32 = 8;
+const BURST_POLL_COUNT: u64 = 8;
 
 pub(super) struct PollLimiter {
-    next_poll: Instant,
+    bucket: TokenBucket,
+    started_at: Instant,
 }
 
 impl PollLimiter {
     pub fn new(now: Instant) -> Self {
-        Self { next_poll: now }
+        Self { bucket: TokenBucket::new(POLLS_PER_SECOND, BURST_POLL_COUNT), started_at: now }
     }
 
     /// The time until the next poll is allowed.
     pub fn get_delay(&self, now: Instant) -> Duration {
-        self.next_poll.saturating_duration_since(now)
+        let now_ms = self.get_elapsed_ms(now);
+        let next_poll = Duration::from_millis(now_ms + self.bucket.get_overdraft_ms(now_ms));
+        (self.started_at + next_poll).saturating_duration_since(now)
     }
 
     /// Records a poll that returned frames.
     pub fn record_poll(&mut self, now: Instant) {
-        let earliest = now.checked_sub(BURST_POLL_COUNT * POLL_INTERVAL).unwrap_or(now);
-        self.next_poll = self.next_poll.max(earliest) + POLL_INTERVAL;
+        self.bucket.charge(self.get_elapsed_ms(now), 1);
+    }
+
+    fn get_elapsed_ms(&self, now: Instant) -> u64 {
+        now.duration_since(self.started_at).as_millis() as u64
     }
 }
 
@@ -42,7 +50,7 @@ mod tests {
         now += Duration::from_secs(1);
         for poll_index in 0..100 {
             limiter.record_poll(now);
-            let expected = u32::from(poll_index >= BURST_POLL_COUNT) * POLL_INTERVAL;
+            let expected = Duration::from_millis((poll_index >= BURST_POLL_COUNT).into());
             assert_eq!(limiter.get_delay(now), expected, "poll {poll_index}");
             now += expected;
         }
