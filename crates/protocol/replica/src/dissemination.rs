@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_broadcast::{
-    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Redundancy, Topic,
+    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Topic,
 };
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_memo::memoize;
@@ -18,8 +18,9 @@ use silverbrook_types::{
     BatchError, BatchId, ChainBatch, Height, Recipients, SignedProof, Term, ValidatorIndex,
 };
 
+use crate::loss_detector::LossDetector;
 use crate::outbox::Outbox;
-use crate::puller::{PULL_DELAY_MS, Puller};
+use crate::puller::Puller;
 use crate::view::View;
 use crate::{Context, Item, Message};
 
@@ -39,9 +40,7 @@ pub struct Dissemination {
     pulled_parent: Option<BatchId>,
     /// The highest proved height that a peer has claimed in this term.
     claimed_proved_height: Height,
-    /// The oldest unfinished topic with its number of shards, and since when that has been unchanged.
-    unfinished: Option<(Topic, usize)>,
-    unchanged_since_ms: Option<u64>,
+    loss_detector: LossDetector,
     events: VecDeque<DisseminationEvent>,
     rng: StdRng,
 }
@@ -87,8 +86,7 @@ impl Dissemination {
             proof_puller: Puller::default(),
             pulled_parent: None,
             claimed_proved_height: Height(0),
-            unfinished: None,
-            unchanged_since_ms: None,
+            loss_detector: LossDetector::default(),
             events: VecDeque::new(),
             rng,
         }
@@ -174,7 +172,9 @@ impl Dissemination {
         missing_batch: Option<BatchId>,
         outbox: &mut Outbox,
     ) {
-        self.report_loss(view, outbox);
+        if self.loss_detector.detect_loss(view.now, self.broadcaster.get_oldest_unfinished()) {
+            outbox.send(view.get_leader(), Message::LossReport);
+        }
         let mut pulls = Vec::new();
         for (tip, target_count) in self.batch_puller.take_due(view.now, missing_batch.as_slice()) {
             // A branch that did not reach the chain's tip has left the chain below it.
@@ -210,21 +210,6 @@ impl Dissemination {
         let event =
             result.unwrap_or_else(|error| DisseminationEvent::Misbehaved { validator, error });
         self.events.push_back(event);
-    }
-
-    /// Reports once that a topic of low redundancy has stopped gaining shards. Shards that only arrive
-    /// slowly mean congestion, which more redundancy would increase.
-    fn report_loss(&mut self, view: &View, outbox: &mut Outbox) {
-        let unfinished = self.broadcaster.get_oldest_unfinished();
-        let unfinished = unfinished.filter(|(topic, _)| topic.redundancy == Redundancy::Low);
-        if std::mem::replace(&mut self.unfinished, unfinished) != unfinished {
-            self.unchanged_since_ms = Some(view.now.monotonic_ms);
-        }
-        if unfinished.is_some()
-            && self.unchanged_since_ms.take_if(|ms| view.now.since(*ms) >= PULL_DELAY_MS).is_some()
-        {
-            outbox.send(view.get_leader(), Message::LossReport);
-        }
     }
 
     fn relay_shard(

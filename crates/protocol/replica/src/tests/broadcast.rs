@@ -8,7 +8,8 @@ use silverbrook_types::{FinalityCertificate, Term};
 
 use super::*;
 use crate::leader::redundancy::RedundancyController;
-use crate::puller::Puller;
+use crate::loss_detector::LossDetector;
+use crate::puller::{PULL_DELAY_MS, Puller};
 
 /// The time and the number of peers of each pull of one item in `period_ms`.
 fn list_pulls(puller: &mut Puller, period_ms: std::ops::Range<u64>) -> Vec<(u64, usize)> {
@@ -34,6 +35,7 @@ fn b3_item_that_has_arrived_is_forgotten() {
     list_pulls(&mut puller, 0..700);
     puller.take_due(create_time(700), &[]);
     assert!(!puller.is_pulling(create_batch_ref(1).id));
+    assert_eq!(list_pulls(&mut puller, 700..850), [(800, 1)]);
 }
 
 #[test]
@@ -43,6 +45,29 @@ fn b3_expedited_item_skips_its_delay_but_no_retry_interval() {
     assert_eq!(list_pulls(&mut puller, 0..50), [(0, 1)]);
     puller.expedite(create_batch_ref(1).id);
     assert_eq!(list_pulls(&mut puller, 50..150), [(100, 2)]);
+}
+
+/// The times of the reports about one topic. `count_shards` returns `None` once it is complete.
+fn list_reports(redundancy: Redundancy, count_shards: fn(u64) -> Option<u64>) -> Vec<u64> {
+    let topic = Topic { term: Term(0), height: Height(1), kind: PayloadKind::Batch, redundancy };
+    let mut detector = LossDetector::default();
+    let is_reported = |&now_ms: &u64| {
+        let unfinished = count_shards(now_ms).map(|count| (topic, count as usize));
+        detector.detect_loss(create_time(now_ms), unfinished)
+    };
+    (0..20 * PULL_DELAY_MS).filter(is_reported).collect()
+}
+
+#[test]
+fn b2_follower_reports_a_stalled_payload_of_low_redundancy_once() {
+    assert_eq!(list_reports(Redundancy::Low, |_| Some(3)), [PULL_DELAY_MS]);
+    assert!(list_reports(Redundancy::Full, |_| Some(3)).is_empty());
+}
+
+#[test]
+fn b2_follower_reports_neither_slow_shards_nor_a_complete_payload() {
+    assert!(list_reports(Redundancy::Low, |now_ms| Some(2 * now_ms / PULL_DELAY_MS)).is_empty());
+    assert!(list_reports(Redundancy::Low, |now_ms| (now_ms == 0).then_some(3)).is_empty());
 }
 
 #[test]

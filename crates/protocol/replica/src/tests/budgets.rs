@@ -5,6 +5,7 @@ use crate::outbox::Outbox;
 
 const LINK_BYTES_PER_SECOND: usize = 125_000_000;
 const REPLY_BYTES: usize = 500_000;
+const COMMITTEE_SIZES: [u16; 4] = [4, 16, 400, 1024];
 const HONEST: ValidatorIndex = ValidatorIndex(399);
 
 fn create_budgets() -> PeerBudgets {
@@ -40,15 +41,38 @@ fn b4_requests_of_a_faulty_third_exclude_an_honest_peer_only_at_first() {
 
 #[test]
 fn b4_pauses_hold_a_flooding_third_to_a_tenth_of_the_link_and_affect_no_other_peer() {
-    let (mut budgets, mut time_ms, mut byte_count) = (create_budgets(), 0, 0);
-    while time_ms < 60_000 {
-        byte_count += 10_000;
-        assert_eq!(budgets.charge_unsolicited(create_time(time_ms), HONEST, (128, true)), None);
-        time_ms += budgets
-            .charge_unsolicited(create_time(time_ms), ValidatorIndex(0), (10_000, false))
-            .unwrap_or(0);
+    for size in COMMITTEE_SIZES {
+        let (mut budgets, mut time_ms, mut byte_count) =
+            (PeerBudgets::new(&create_committee(size)), 0, 0);
+        while time_ms < 60_000 {
+            let mut charge = |peer, frame| {
+                budgets.charge_unsolicited(create_time(time_ms), ValidatorIndex(peer), frame)
+            };
+            byte_count += 10_000;
+            assert_eq!(charge(1, (128, true)), None, "{size} validators");
+            time_ms += charge(0, (10_000, false)).unwrap_or(0);
+        }
+        let rate = usize::from(size / 3) * byte_count / 60;
+        assert!(rate < LINK_BYTES_PER_SECOND / 10, "{size} validators: {rate} bytes a second");
     }
-    assert!(133 * byte_count / 60 < LINK_BYTES_PER_SECOND / 10);
+}
+
+#[test]
+fn b4_answers_to_a_faulty_third_take_under_a_quarter_of_the_link_in_a_committee_of_any_size() {
+    for size in COMMITTEE_SIZES {
+        let (mut budgets, mut byte_count) = (PeerBudgets::new(&create_committee(size)), 0);
+        for now in (0..600_000).step_by(10).map(create_time) {
+            for peer in (0..size / 3).map(ValidatorIndex) {
+                while budgets.may_serve(now, peer) {
+                    budgets.charge_reply(now, peer, 50_000, false);
+                    byte_count += 50_000;
+                }
+            }
+        }
+        let rate = byte_count / 600;
+        assert!(rate < LINK_BYTES_PER_SECOND / 4, "{size} validators: {rate} bytes a second");
+        assert!(budgets.may_serve(create_time(HOUR_MS), ValidatorIndex(0)));
+    }
 }
 
 #[test]
