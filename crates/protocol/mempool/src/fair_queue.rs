@@ -58,8 +58,4 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     pub fn iter(&self) -> impl Iterator<Item = (Position, &Item)> {
         self.items.iter().map(|(&position, (_, item))| (position, item))
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
-    }
 }

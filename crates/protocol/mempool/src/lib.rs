@@ -22,6 +22,7 @@ mod leader_queue;
 mod ordered;
 mod report;
 mod report_fetcher;
+mod send_queue;
 mod send_window;
 #[cfg(test)]
 mod tests;

@@ -18,22 +18,26 @@ pub fn get_guest_rate(validator_count: usize) -> u64 {
     (TOTAL_GUEST_COST_PER_SECOND / validator_count) as u64
 }
 
+/// A validator's share of the initial windows.
+pub fn get_initial_cost(validator_count: usize) -> usize {
+    TOTAL_INITIAL_COST / validator_count
+}
+
+/// One member's requests between this validator and a batch.
+#[derive(Default)]
 pub struct SendWindow {
-    initial_cost: usize,
     in_flight_cost: usize,
     growth: DecayingSum<GROWTH_PERIOD_MS>,
 }
 
 impl SendWindow {
-    pub fn new(validator_count: usize) -> Self {
-        let initial_cost = TOTAL_INITIAL_COST / validator_count;
-        Self { initial_cost, in_flight_cost: 0, growth: DecayingSum::default() }
+    /// The last request may exceed the window.
+    pub fn is_open(&self, now: Time, initial_cost: usize) -> bool {
+        self.in_flight_cost < MAX_WINDOW_COST.min(initial_cost + self.growth.get_sum(now) as usize)
     }
 
-    /// The last request may exceed the window.
-    pub fn is_open(&self, now: Time) -> bool {
+    pub fn in_flight_cost(&self) -> usize {
         self.in_flight_cost
-            < MAX_WINDOW_COST.min(self.initial_cost + self.growth.get_sum(now) as usize)
     }
 
     pub fn record_sent(&mut self, cost: usize) {

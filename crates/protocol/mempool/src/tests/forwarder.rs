@@ -1,5 +1,5 @@
 use super::*;
-use crate::send_window::{MAX_WINDOW_COST, SendWindow};
+use crate::send_window::{MAX_WINDOW_COST, SendWindow, get_initial_cost};
 use crate::{Forwarder, Overloaded};
 
 /// The validator of member 0 among 400. Each of its windows starts at a cost of 327.
@@ -38,16 +38,19 @@ impl Fixture {
 
 #[test]
 fn r1_window_grows_by_what_was_recently_ordered_up_to_a_bound() {
-    let mut window = SendWindow::new(400);
+    let (mut window, initial_cost) = (SendWindow::default(), get_initial_cost(400));
     window.record_sent(1000);
-    assert!(!window.is_open(create_time(0)));
+    assert!(!window.is_open(create_time(0), initial_cost));
     window.record_ordered(create_time(0), 1000);
-    assert!(window.is_open(create_time(0)) && !window.is_open(create_time(500)));
+    assert!(
+        window.is_open(create_time(0), initial_cost)
+            && !window.is_open(create_time(500), initial_cost)
+    );
     window.record_ordered(create_time(0), 10 * MAX_WINDOW_COST);
     window.record_sent(MAX_WINDOW_COST - 1000);
-    assert!(!window.is_open(create_time(0)));
+    assert!(!window.is_open(create_time(0), initial_cost));
     window.release(1);
-    assert!(window.is_open(create_time(0)));
+    assert!(window.is_open(create_time(0), initial_cost));
 }
 
 #[test]
@@ -74,6 +77,32 @@ fn r1_backlog_of_a_guest_neither_delays_nor_refuses_another_member() {
     assert_eq!(fixture.poll_forward(0), Some(vec![200, 0, 1]));
     fixture.insert_request(0, create_request(0, 100, 10)).unwrap();
     assert_eq!(fixture.poll_forward(100), Some(vec![100]));
+}
+
+#[test]
+fn r1_unordered_requests_of_heavy_guests_do_not_block_a_light_guest() {
+    let mut fixture = Fixture::new(1 << 20);
+    (0..30).for_each(|id| {
+        fixture.insert_request(0, create_request(1 + id as u16 % 3, id, 1000)).unwrap()
+    });
+    assert_eq!(fixture.poll_forward(0), Some(vec![0, 1, 2]));
+    (100..110).for_each(|id| fixture.insert_request(100, create_request(4, id, 30)).unwrap());
+    // A quarter of the initial window of 327.
+    assert_eq!(fixture.poll_forward(100), Some(vec![100, 101, 102]));
+}
+
+#[test]
+fn r1_guests_together_have_at_most_one_full_window_in_flight() {
+    let mut fixture = Fixture::new(1 << 20);
+    (1..4).flat_map(|member| (0..40).map(move |id| (member, id))).for_each(|(member, id)| {
+        fixture.insert_request(0, create_request(member, id, 1024)).unwrap();
+    });
+    // These acknowledgements open each guest's window to 20 requests.
+    let ordered: Vec<_> =
+        (1..4).flat_map(|member| (0..20).map(move |id| create_request(member, id, 1024))).collect();
+    fixture.handle_event(60_000, ChainEvent::Validated(create_batch(1, 1, &ordered)));
+    let forwards = (60_000..61_000).step_by(10).filter_map(|time_ms| fixture.poll_forward(time_ms));
+    assert_eq!(forwards.flatten().count() * 1024, MAX_WINDOW_COST);
 }
 
 #[test]
