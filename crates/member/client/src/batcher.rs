@@ -1,6 +1,7 @@
 //! Packs one member's operations into requests.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
@@ -22,6 +23,10 @@ pub struct BatcherConfig {
     pub timeout: Duration,
     /// Bound on operations that are queued or in flight. Each takes about 200 bytes.
     pub max_pending_operations: u32,
+    /// Whether [`Batcher::enqueue_operations`] also fails while half a [`SendWindow`] is unsent. Under
+    /// overload, an operation is then either refused at once or saved within a few seconds. It is
+    /// off because it also refuses during an outage, which a long queue outlasts (journal/overload.md).
+    pub sheds_load: bool,
 }
 
 /// Submits one member's operations, to that member's validator first. Cheap to clone.
@@ -34,7 +39,10 @@ pub struct Batcher {
     queue: mpsc::UnboundedSender<Entry>,
     /// One permit per pending operation, which bounds `queue`.
     capacity: Arc<Semaphore>,
-    max_pending_operations: u32,
+    config: BatcherConfig,
+    window: SendWindow,
+    /// The operations that are in no request yet.
+    unsent_count: Arc<AtomicUsize>,
 }
 
 /// The pending result of queued operations. Dropping it does not cancel them.
@@ -53,6 +61,7 @@ impl Default for BatcherConfig {
             expiry: DEFAULT_EXPIRY,
             timeout: DEFAULT_EXPIRY * 2,
             max_pending_operations: 1 << 19,
+            sheds_load: false,
         }
     }
 }
@@ -68,18 +77,20 @@ impl Batcher {
     pub fn new(
         client: &Client,
         signer: RequestSigner,
-        config: BatcherConfig,
+        mut config: BatcherConfig,
     ) -> Result<Self, ClientError> {
         // Reports an invalid `config.expiry` here, so that signing in the task cannot fail.
         signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
         let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
         let signer = Arc::new(signer);
-        let max_pending_operations =
+        config.max_pending_operations =
             config.max_pending_operations.max(MAX_REQUEST_OPERATIONS as u32);
         let (queue, entries) = mpsc::unbounded_channel();
-        tokio::spawn(send_requests(client, signer.clone(), config, entries));
-        let capacity = Arc::new(Semaphore::new(max_pending_operations as usize));
-        Ok(Self { signer, queue, capacity, max_pending_operations })
+        let (window, unsent_count) = (SendWindow::new(&client), Arc::<AtomicUsize>::default());
+        let flow = (window.clone(), unsent_count.clone());
+        tokio::spawn(send_requests(client, signer.clone(), config, flow, entries));
+        let capacity = Arc::new(Semaphore::new(config.max_pending_operations as usize));
+        Ok(Self { signer, queue, capacity, config, window, unsent_count })
     }
 
     pub fn member(&self) -> MemberIndex {
@@ -101,13 +112,20 @@ impl Batcher {
     /// Like [`Self::submit_operations`], but returns at once, and fails if the queue is full.
     pub fn enqueue_operations(&self, operations: Vec<Operation>) -> Result<Ticket, ClientError> {
         let operations = self.signer.check_operations(operations)?;
+        if self.config.sheds_load {
+            let limit = self.window.get_size() / 2;
+            if self.unsent_count.load(Ordering::Relaxed) >= limit {
+                return Err(ClientError::QueueFull(limit));
+            }
+        }
         let capacity = self.capacity.clone().try_acquire_many_owned(operations.len() as u32);
-        let limit = self.max_pending_operations as usize;
+        let limit = self.config.max_pending_operations as usize;
         Ok(self.push_entry(operations, capacity.map_err(|_| ClientError::QueueFull(limit))?))
     }
 
     fn push_entry(&self, operations: Vec<Operation>, capacity: OwnedSemaphorePermit) -> Ticket {
         let (result, ticket) = oneshot::channel();
+        self.unsent_count.fetch_add(operations.len(), Ordering::Relaxed);
         // Sending fails only while the runtime shuts down.
         _ = self.queue.send(Entry { operations, result, _capacity: capacity });
         Ticket(ticket)
@@ -128,11 +146,11 @@ async fn send_requests(
     client: Client,
     signer: Arc<RequestSigner>,
     config: BatcherConfig,
+    (window, unsent_count): (SendWindow, Arc<AtomicUsize>),
     queue: mpsc::UnboundedReceiver<Entry>,
 ) {
     let mut groups = GroupReceiver::new(queue, &client, config.linger);
     let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT));
-    let window = SendWindow::default();
     loop {
         window.wait_for_capacity().await;
         let permit = request_permits.clone().acquire_owned().await;
@@ -144,6 +162,7 @@ async fn send_requests(
         let request = request.expect("each entry and the expiry were checked before");
         let operation_count = request.request.operations.len();
         window.record_sent(operation_count);
+        unsent_count.fetch_sub(operation_count, Ordering::Relaxed);
         let (client, window) = (client.clone(), window.clone());
         tokio::spawn(async move {
             let completion = client.submit_request(request, config.timeout).await;

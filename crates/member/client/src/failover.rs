@@ -12,6 +12,7 @@ use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_types::ValidatorIndex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::backlog::BacklogEntry;
 use crate::routing::Fault;
 use crate::{CallError, Client, ClientError};
 
@@ -22,6 +23,8 @@ const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// A validator that has not responded this long after another did is suspended.
 const SILENCE_GRACE_PERIOD: Duration = Duration::from_millis(750);
+/// How often a request that waits behind its member's backlog checks whether it still does.
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Bound on the delay before calling a suspended validator when no other is left.
@@ -30,7 +33,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) type LastError = Arc<Mutex<Option<(ValidatorIndex, CallError)>>>;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Schedule {
+pub(crate) struct Schedule<'a> {
     pub(crate) timeout: Duration,
     pub(crate) first_hedge_delay: Duration,
     /// A call that is outstanding for this long makes the route prefer the next validator.
@@ -39,6 +42,10 @@ pub(crate) struct Schedule {
     /// submissions then hedge at once. An earlier receipt cannot be due to the hedge, so the whole
     /// ledger was late, and moving on would send a third of all members to a faulty validator.
     pub(crate) skip_delay: Option<Duration>,
+    /// For a submission: `slow_threshold` does not elapse while this entry is queued.
+    pub(crate) backlog_entry: Option<&'a BacklogEntry>,
+    /// The first hedge does not wait for `backlog_entry` either.
+    pub(crate) is_probe: bool,
 }
 
 /// The attempts of one call that are in progress, oldest first.
@@ -75,13 +82,15 @@ impl Failures {
     }
 }
 
-impl Schedule {
+impl Schedule<'_> {
     pub(crate) fn new(timeout: Duration, hedge_delay: Duration) -> Self {
         Self {
             timeout,
             first_hedge_delay: hedge_delay,
             slow_threshold: hedge_delay,
             skip_delay: None,
+            backlog_entry: None,
+            is_probe: false,
         }
     }
 }
@@ -90,7 +99,7 @@ impl Client {
     /// `call` returns `Ok(None)` if the validator has no result yet, and is then repeated.
     pub(crate) async fn call_with_failover<T, C, F>(
         &self,
-        schedule: Schedule,
+        schedule: Schedule<'_>,
         last_error: &LastError,
         call: C,
     ) -> Result<T, ClientError>
@@ -114,6 +123,7 @@ impl Client {
         let mut watched = None;
         let mut substitute = None;
         let mut failures = Failures::default();
+        let mut queued_entry = schedule.backlog_entry.filter(|entry| entry.is_queued());
         loop {
             if Instant::now() >= launch_at {
                 hedge_count += u32::from(!attempts.0.is_empty() && substitute.is_none());
@@ -178,6 +188,14 @@ impl Client {
                     return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                 }
                 () = sleep_until(launch_at) => {}
+                () = sleep(BACKLOG_POLL_INTERVAL), if queued_entry.is_some() => {
+                    queued_entry = queued_entry.filter(|entry| entry.is_queued());
+                    let pause = queued_entry.map_or(Duration::ZERO, |_| BACKLOG_POLL_INTERVAL);
+                    skip_at = skip_at.map(|instant| instant + pause);
+                    if !(schedule.is_probe && hedge_count == 0) && !attempts.0.is_empty() {
+                        launch_at += pause;
+                    }
+                }
                 Some(responsive) = async move {
                     let (validator, started_at) = watched?;
                     Some(self.find_substitute(validator, started_at).await)

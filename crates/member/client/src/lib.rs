@@ -39,6 +39,7 @@
 //! reported as final; a read returns a height of at least every height verified before it started;
 //! queues, caches and response bodies are bounded.
 
+mod backlog;
 mod batcher;
 mod certificates;
 mod client;

@@ -85,7 +85,7 @@ impl Client {
         path: &str,
         min_height: Height,
         max_bytes: usize,
-        schedule: Schedule,
+        schedule: Schedule<'_>,
         verify: impl Fn(V, SharedCertificate) -> F + Copy + Send + 'static,
     ) -> Result<T, ClientError>
     where

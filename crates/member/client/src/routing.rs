@@ -4,6 +4,7 @@
 //! [`Route`] holds one client's order of preference. A slow response is not evidence, because the
 //! whole ledger may be slow, so it only advances the route.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -13,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Endpoint;
+use crate::backlog::Backlog;
 use crate::certificates::SharedCertificate;
 
 /// A route returns to its first validator this long after it last advanced.
@@ -48,6 +50,7 @@ pub(crate) struct Route {
     last_probe: Mutex<Instant>,
     /// Wakes the outstanding calls when the cursor moves past a slow validator.
     pub(crate) skips: Notify,
+    pub(crate) backlog: Arc<Backlog>,
 }
 
 impl Fault {
@@ -107,6 +110,7 @@ impl Route {
             cursor: Mutex::new((0, now)),
             last_probe: Mutex::new(now),
             skips: Notify::new(),
+            backlog: Arc::default(),
         }
     }
 

@@ -15,6 +15,7 @@ use silverbrook_types::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::backlog::BacklogEntry;
 use crate::failover::{Failures, LastError, MIN_HEDGE_DELAY, Schedule, add_jitter};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{
@@ -131,6 +132,10 @@ impl Client {
         let start = Instant::now();
         let expiry_ms = self.epochs().get_clock().to_unix_ms(submission.signed.request.expiry_ms);
         let remaining = Duration::from_millis(expiry_ms.saturating_sub(get_unix_time_ms()));
+        let entry =
+            BacklogEntry::new(&self.route.backlog, submission.signed.request.operations.len());
+        let initial_count = entry.count_operations_ahead();
+        let first_validator = self.route.select_validator(&self.shared.suspensions, |_| false);
         let submission = submission.clone();
         let call = move |client: Client, validator| {
             let submission = submission.clone();
@@ -144,10 +149,20 @@ impl Client {
                 }
             }
         };
-        let schedule = self.plan_hedges(remaining + MIN_HEDGE_DELAY);
+        let schedule = self.plan_hedges(remaining + MIN_HEDGE_DELAY, &entry);
         match self.call_with_failover(schedule, last_error, call).await {
             Ok(Response::Saved(receipt)) => {
-                self.record_finality_delay(&receipt, start.elapsed());
+                let latency = start.elapsed();
+                let ordering_delay = latency - self.record_finality_delay(&receipt, latency);
+                // A probe was ordered at once and has overtaken most of the backlog, so the first
+                // validator holds that back, and not the leader.
+                if (MIN_HEDGE_DELAY..MIN_HEDGE_DELAY + ORDERING_DELAY).contains(&ordering_delay)
+                    && entry.is_queued()
+                    && 2 * entry.count_operations_ahead() > initial_count
+                    && let Some(validator) = first_validator
+                {
+                    self.route.skip_validator(validator, &self.shared.suspensions);
+                }
                 let FinalityHeader { height, timestamp_ms, .. } = *receipt.header();
                 // A request with calls has one more level of its own.
                 let path_length = (receipt.receipt().path.siblings.len())
@@ -279,23 +294,29 @@ impl Client {
     /// Hedges later on a ledger whose finality is slow, so that it does not get each request twice.
     /// An occasional probe hedges early regardless, which exposes a validator that inflates the
     /// estimate by withholding receipts.
-    fn plan_hedges(&self, timeout: Duration) -> Schedule {
-        let finality_delay = *self.shared.finality_delay.lock();
-        let expected = finality_delay.mul_f64(1.5) + ORDERING_DELAY;
-        let mut schedule = Schedule::new(timeout, expected.clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY));
-        schedule.skip_delay = Some(finality_delay / 2);
+    fn plan_hedges<'a>(&self, timeout: Duration, entry: &'a BacklogEntry) -> Schedule<'a> {
+        let hedge_delay = self.get_expected_latency().clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+        let mut schedule = Schedule::new(timeout, hedge_delay);
+        schedule.skip_delay = Some(*self.shared.finality_delay.lock() / 2);
+        schedule.backlog_entry = Some(entry);
         if self.route.claim_probe() {
-            schedule.first_hedge_delay = MIN_HEDGE_DELAY;
+            (schedule.first_hedge_delay, schedule.is_probe) = (MIN_HEDGE_DELAY, true);
         }
         schedule
     }
 
+    /// The time within which a request that is in the next batch gets its receipt, with a margin.
+    pub(crate) fn get_expected_latency(&self) -> Duration {
+        self.shared.finality_delay.lock().mul_f64(1.5) + ORDERING_DELAY
+    }
+
     /// Measures from the batch's timestamp, so that a validator cannot raise the estimate by
-    /// forwarding late. `latency` bounds the effect of clock error and of an old receipt.
-    fn record_finality_delay(&self, receipt: &VerifiedReceipt, latency: Duration) {
+    /// forwarding late. `latency` bounds the effect of clock error and of an old receipt. Returns the sample.
+    fn record_finality_delay(&self, receipt: &VerifiedReceipt, latency: Duration) -> Duration {
         let age_ms = get_unix_time_ms().saturating_sub(self.compute_ordered_ms(receipt.header()));
         let sample = Duration::from_millis(age_ms).min(latency);
         let mut average = self.shared.finality_delay.lock();
         *average = (*average * 7 + sample) / 8;
+        sample
     }
 }

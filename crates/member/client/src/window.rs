@@ -2,86 +2,152 @@
 //!
 //! A signed request that has to wait is refused, retried and hedged, and may expire. An operation
 //! that waits unsigned in the client costs the validators nothing (journal/overload.md).
+//!
+//! The window is what was saved in the last *period*, plus an allowance. The allowance is large for a
+//! burst or a stall, and small for a standing backlog, whose requests then take about one period.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use silverbrook_types::limits::MAX_BATCH_OPERATIONS;
+use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::Client;
+
 /// The window of a member that was idle: a second's worth at 65,000 operations a second.
 const BASE_OPERATIONS: usize = 4 * MAX_BATCH_OPERATIONS;
-/// The window grows by the operations that were saved in this period.
-const SAVED_PERIOD: Duration = Duration::from_secs(2);
+/// The allowance during a standing backlog.
+const BACKLOG_OPERATIONS: usize = 2 * MAX_REQUEST_OPERATIONS;
+/// The period is this, or the ledger's expected latency if that is longer.
+const MIN_PERIOD: Duration = Duration::from_secs(2);
+/// A standing backlog ends once no completion has shown it for this many periods.
+const BACKLOG_PERIOD_COUNT: u32 = 3;
 
-#[derive(Clone, Default)]
-pub struct SendWindow(watch::Sender<Usage>);
+#[derive(Clone)]
+pub struct SendWindow {
+    client: Client,
+    usage: watch::Sender<Usage>,
+}
 
 #[derive(Default)]
 struct Usage {
     in_flight_count: usize,
-    /// The time and the operation count of each recently saved request, oldest first.
+    /// The time and the operation count of each recently saved request, oldest first, and their sum.
     saved: VecDeque<(Instant, usize)>,
+    saved_count: usize,
+    period: Duration,
+    /// Since when every completion has found more in flight than one period saves.
+    excess_since: Option<Instant>,
+    backlog_until: Option<Instant>,
 }
 
 impl SendWindow {
+    pub fn new(client: &Client) -> Self {
+        Self { client: client.clone(), usage: watch::Sender::default() }
+    }
+
     pub async fn wait_for_capacity(&self) {
-        _ = self.0.subscribe().wait_for(|usage| usage.has_capacity(Instant::now())).await;
+        _ = self.usage.subscribe().wait_for(|usage| usage.has_capacity(Instant::now())).await;
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.0.borrow().has_capacity(Instant::now())
+        self.usage.borrow().has_capacity(Instant::now())
+    }
+
+    /// The operations that may be in flight.
+    pub fn get_size(&self) -> usize {
+        self.usage.borrow().get_size(Instant::now())
     }
 
     pub fn record_sent(&self, operation_count: usize) {
-        self.0.send_modify(|usage| usage.in_flight_count += operation_count);
+        self.usage.send_modify(|usage| usage.in_flight_count += operation_count);
     }
 
     pub fn record_completed(&self, operation_count: usize, is_saved: bool) {
-        self.0.send_modify(|usage| {
-            let now = Instant::now();
-            usage.in_flight_count -= operation_count;
-            while usage.saved.pop_front_if(|(time, _)| now - *time >= SAVED_PERIOD).is_some() {}
-            usage.saved.extend(is_saved.then_some((now, operation_count)));
+        let period = self.client.get_expected_latency().max(MIN_PERIOD);
+        self.usage.send_modify(|usage| {
+            usage.record_completed(Instant::now(), period, operation_count, is_saved);
         });
     }
 }
 
 impl Usage {
     fn has_capacity(&self, now: Instant) -> bool {
-        let recent = self.saved.iter().filter(|(time, _)| now - *time < SAVED_PERIOD);
-        self.in_flight_count < BASE_OPERATIONS
-            || self.in_flight_count
-                < BASE_OPERATIONS + recent.map(|(_, count)| count).sum::<usize>()
+        self.in_flight_count < self.get_size(now)
+    }
+
+    fn get_size(&self, now: Instant) -> usize {
+        let allowance = if self.has_backlog(now) { BACKLOG_OPERATIONS } else { BASE_OPERATIONS };
+        let expired = self.saved.iter().take_while(|(time, _)| now - *time >= self.period);
+        allowance + self.saved_count - expired.map(|(_, count)| count).sum::<usize>()
+    }
+
+    fn has_backlog(&self, now: Instant) -> bool {
+        self.backlog_until.is_some_and(|until| now < until)
+    }
+
+    fn record_completed(&mut self, now: Instant, period: Duration, count: usize, is_saved: bool) {
+        self.period = period;
+        while let Some((_, count)) = self.saved.pop_front_if(|(time, _)| now - *time >= period) {
+            self.saved_count -= count;
+        }
+        // A stall has no completions, so only a backlog that outlasts one by a period counts.
+        let has_excess = self.in_flight_count > self.saved_count + BACKLOG_OPERATIONS / 2;
+        self.excess_since = has_excess.then(|| self.excess_since.unwrap_or(now));
+        if self.excess_since.is_some_and(|since| now - since >= period || self.has_backlog(now)) {
+            self.backlog_until = Some(now + period * BACKLOG_PERIOD_COUNT);
+        }
+        self.in_flight_count -= count;
+        if is_saved {
+            self.saved.push_back((now, count));
+            self.saved_count += count;
+        }
+        self.excess_since.take_if(|_| self.in_flight_count == 0);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
-
     use super::*;
 
-    #[test]
-    fn full_window_opens_when_a_request_completes() {
-        let window = SendWindow::default();
-        window.record_sent(BASE_OPERATIONS);
-        let mut wait = Box::pin(window.wait_for_capacity());
-        assert!(wait.as_mut().now_or_never().is_none());
-        window.record_completed(1, false);
-        assert!(wait.now_or_never().is_some());
-    }
+    const REQUEST: usize = MAX_REQUEST_OPERATIONS;
 
     #[test]
     fn only_recently_saved_operations_enlarge_the_window() {
-        let (window, start) = (SendWindow::default(), Instant::now());
-        window.record_sent(BASE_OPERATIONS + 2099);
-        window.record_completed(1000, false);
-        window.record_completed(1000, true);
-        assert!(window.0.borrow().has_capacity(start));
-        assert!(!window.0.borrow().has_capacity(Instant::now() + SAVED_PERIOD));
-        window.record_sent(901);
-        assert!(!window.0.borrow().has_capacity(start));
+        let start = Instant::now();
+        let mut usage = Usage { in_flight_count: BASE_OPERATIONS + 2099, ..Usage::default() };
+        usage.record_completed(start, MIN_PERIOD, 1000, false);
+        usage.record_completed(start, MIN_PERIOD, 1000, true);
+        assert!(usage.has_capacity(start));
+        assert!(!usage.has_capacity(start + MIN_PERIOD));
+        usage.in_flight_count += 901;
+        assert!(!usage.has_capacity(start));
+    }
+
+    #[test]
+    fn standing_backlog_shrinks_the_window_to_one_period_and_its_end_restores_it() {
+        let (mut usage, mut now) = (Usage::default(), Instant::now());
+        // The ledger saves 2 requests a second, and the member always has more.
+        for step in 0..200 {
+            while usage.has_capacity(now) {
+                usage.in_flight_count += REQUEST;
+            }
+            assert!(step < 100 || usage.in_flight_count == 6 * REQUEST, "step {step}");
+            now += Duration::from_millis(500);
+            usage.record_completed(now, MIN_PERIOD, REQUEST, true);
+        }
+        assert_eq!(usage.get_size(now + MIN_PERIOD * BACKLOG_PERIOD_COUNT), BASE_OPERATIONS);
+    }
+
+    #[test]
+    fn stall_that_drains_within_a_period_keeps_the_window() {
+        let mut usage = Usage { in_flight_count: 60 * REQUEST, ..Usage::default() };
+        let mut now = Instant::now() + Duration::from_secs(30);
+        for _ in 0..60 {
+            now += Duration::from_millis(50);
+            usage.record_completed(now, MIN_PERIOD, REQUEST, true);
+            assert!(usage.get_size(now) >= BASE_OPERATIONS);
+        }
     }
 }

@@ -172,6 +172,7 @@ impl Submitter {
         let (cursor, stored_height) = (cache.recover_cursor()?, cache.read_verified_height()?);
         client.raise_verified_height(stored_height.max(cursor.height));
         let state = Arc::new(State {
+            window: SendWindow::new(&client),
             client,
             signer,
             config,
@@ -183,7 +184,6 @@ impl Submitter {
             poll_requested: Notify::new(),
             quorum: QuorumMonitor::default(),
             keyless_history: OnceLock::new(),
-            window: SendWindow::default(),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),
             failure: SetOnce::new(),

@@ -26,6 +26,7 @@ use tokio::time::Instant;
 
 pub const INITIAL_BALANCE: u64 = 1_000_000;
 pub const RETRY_DELAY: Duration = Duration::from_millis(300);
+const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
@@ -37,6 +38,8 @@ pub enum Behaviour {
     NotReady,
     /// Refuses with a retry delay.
     Overloaded,
+    /// Orders one request per `SERVICE_INTERVAL`, oldest first.
+    Backlogged,
     /// Orders nothing, and signs the absence of a request once it has expired.
     Halted,
     /// Executes a request, but reports a bad signature.
@@ -61,6 +64,7 @@ pub struct MockLedger {
     committee: Committee,
     genesis_state: State,
     pub records: Mutex<Records>,
+    service_lock: tokio::sync::Mutex<()>,
 }
 
 pub struct Records {
@@ -142,7 +146,7 @@ impl MockLedger {
             state: state.clone(),
             certificate: FinalityCertificate::genesis(&committee).into_inner(),
         });
-        Self { genesis, committee, genesis_state: state, records }
+        Self { genesis, committee, genesis_state: state, records, service_lock: Default::default() }
     }
 
     /// It has verified nothing yet.
@@ -320,6 +324,11 @@ impl MockLedger {
             Behaviour::Silent | Behaviour::Paused => std::future::pending().await,
             Behaviour::NotReady => Err(refuse_call(ErrorCode::NotReady)),
             Behaviour::Overloaded => Err(refuse_call(ErrorCode::Overloaded)),
+            Behaviour::Backlogged => {
+                let _turn = self.service_lock.lock().await;
+                tokio::time::sleep(SERVICE_INTERVAL).await;
+                Ok(Behaviour::Honest)
+            }
             Behaviour::SendsHugeBody => Err(vec![0u8; 8 << 20].into_response()),
             _ => Ok(behaviour),
         }

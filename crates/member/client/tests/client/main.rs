@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use silverbrook_client::*;
 use silverbrook_mock_ledger::Behaviour::{self, *};
 use silverbrook_mock_ledger::{INITIAL_BALANCE, RETRY_DELAY, create_transfer, start_ledger};
@@ -177,6 +179,49 @@ async fn batcher_refuses_malformed_operations_and_a_full_queue() {
     assert!(matches!(enqueue(transfer, 1025), Some(ClientError::Request(_))));
     assert!(enqueue(transfer, 1024).is_none());
     assert!(matches!(enqueue(transfer, 1), Some(ClientError::QueueFull(1024))));
+}
+
+#[tokio::test]
+async fn full_window_opens_when_a_request_completes() {
+    let (_ledger, client, _) = start_ledger([Honest; 4]).await;
+    let window = SendWindow::new(&client);
+    window.record_sent(window.get_size());
+    let mut wait = Box::pin(window.wait_for_capacity());
+    assert!(wait.as_mut().now_or_never().is_none());
+    window.record_completed(1, false);
+    assert!(wait.now_or_never().is_some());
+}
+
+#[tokio::test]
+async fn batcher_that_sheds_load_refuses_once_half_a_window_is_unsent() {
+    let (_ledger, client, signer) = start_ledger([Silent; 4]).await;
+    let config = BatcherConfig { sheds_load: true, ..BatcherConfig::default() };
+    let batcher = Batcher::new(&client, signer, config).unwrap();
+    // The batcher's task does not run before this one yields.
+    let enqueue = || batcher.enqueue_operations(vec![create_transfer(1, false); 1024]).ok();
+    let accepted_count = std::iter::from_fn(enqueue).count();
+    assert_eq!(accepted_count * 1024, SendWindow::new(&client).get_size() / 2);
+}
+
+/// Submits `request_count` full requests together. Returns how many reached each validator.
+async fn submit_backlog(behaviour: Behaviour, request_count: usize) -> [usize; 4] {
+    let (ledger, client, signer) = start_ledger([behaviour, Honest, Honest, Honest]).await;
+    let submissions = (0..request_count).map(|_| {
+        let operations = vec![create_transfer(1, false); 1024];
+        client.submit_request(signer.sign_request(operations, DEFAULT_EXPIRY).unwrap(), TIMEOUT)
+    });
+    join_all(submissions).await.into_iter().for_each(|completion| _ = expect_saved(completion));
+    std::array::from_fn(|index| ledger.count_submissions(index))
+}
+
+#[tokio::test]
+async fn backlog_that_drains_is_not_copied_to_other_validators() {
+    assert_eq!(submit_backlog(Backlogged, 20).await, [20, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn backlog_at_a_silent_validator_moves_to_another() {
+    assert!(submit_backlog(Silent, 20).await[1..].iter().sum::<usize>() >= 20);
 }
 
 #[tokio::test]
