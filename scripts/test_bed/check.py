@@ -18,6 +18,8 @@ from summary import find_validator_errors, summarize_validators
 
 COLD_START_S = 8
 RECOVERY_S = 5
+# Gate G4 judges the throughput in windows of this length.
+THROUGHPUT_WINDOW_S = 20
 
 
 def check_outputs(directories: list[Path], checker: str) -> int:
@@ -45,6 +47,8 @@ def check_outputs(directories: list[Path], checker: str) -> int:
     if onsets_s:
         report["fault_onset_s"] = [round(min(onsets_s), 1), round(max(onsets_s), 1)]
     report["gateway"] = next((bench["gateway"] for bench in benches if "gateway" in bench), None)
+    delays_ms = [bench.get("max_send_delay_ms", 0) for bench in benches]
+    report["max_send_delay_ms"] = max(delays_ms, default=None)
     if readers := [bench for bench in benches if bench.get("reads")]:
         report |= {key: sum(bench[key] for bench in readers) for key in ("reads", "failed_reads")}
         latencies = [bench["read_p99_ms"] for bench in readers]
@@ -72,6 +76,13 @@ def list_windows(options: Namespace, onsets_s: list[float]) -> list[str]:
     if options.duration > 60:
         windows += [(start, start + 60) for start in range(0, options.duration, 60)]
     return [f"--window={start}:{end}" for start, end in windows if 0 <= start < end]
+
+
+def list_window_rates(saved_counts: list[int]) -> list[int]:
+    """The transfers saved per second in each whole window. `saved_counts` has one per second."""
+    ends = range(THROUGHPUT_WINDOW_S, len(saved_counts) + 1, THROUGHPUT_WINDOW_S)
+    windows = (saved_counts[end - THROUGHPUT_WINDOW_S : end] for end in ends)
+    return [sum(window) // THROUGHPUT_WINDOW_S for window in windows]
 
 
 def describe_leaders(terms: list[JsonObject], hosts: list[Host], results: list[JsonObject]) -> None:
@@ -127,6 +138,7 @@ class Replay:
         rows = list(DictReader(timeline.read_text().splitlines()))[: options.duration]
         latencies = [round(float(row["p99_ms"])) if row["p99_ms"] else None for row in rows]
         report["p99_ms_by_second"] = latencies
+        report["saved_per_second_by_20_s"] = list_window_rates([int(row["saved"]) for row in rows])
         if replay.returncode != 0:
             return report, replay.stderr.strip()
         return report, compare_balances(results, report["height"], hash_file(balances))

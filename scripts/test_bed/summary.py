@@ -79,6 +79,7 @@ def summarize_costs(validators: list[JsonObject]) -> JsonObject:
         sizes = sum_by_label(sent, "message_bytes_total", "kind")
         summary |= {
             "batches_per_second": round(batch_count / totals["time_s"], 1),
+            "refused_calls": round(totals['http_responses_total{status="503"}']),
             "proofs": round(totals["proofs_produced_total"]),
             "mean_stage_ms": {key: round(1e3 * times_s[key] / counts[key], 1) for key in counts},
             "messages_per_batch_and_validator": scale_values(messages, 1 / batch_count),

@@ -2,7 +2,7 @@
 
 import unittest
 
-from check import compare_balances
+from check import compare_balances, list_window_rates
 from host import remove_sizing
 from plan import assign_roles, list_validator_hosts, parse_hosts, select_crashes
 from summary import find_validator_errors, summarize_validators
@@ -50,6 +50,9 @@ class TestBedTest(unittest.TestCase):
         self.assertIsNone(compare_balances(results, 5, "5"))
         self.assertIn("differ", compare_balances(results, 4, "5"))
         self.assertIn("no host", compare_balances(results, 6, "5"))
+
+    def test_throughput_covers_only_whole_windows(self):
+        self.assertEqual(list_window_rates([10] * 30 + [30] * 29), [10, 20])
 
     def test_voter_cost_excludes_provers_and_byzantine_validators(self):
         sent = 'message_bytes_total{direction="sent",kind="shard"}'

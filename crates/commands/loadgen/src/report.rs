@@ -31,6 +31,10 @@ pub struct Report {
     pub worst_member_p99_ms: Option<f64>,
     /// Under overload by a few members, this shows how the others are served.
     pub median_member_p99_ms: Option<f64>,
+    /// Of the member with the fewest transfers.
+    pub lightest_member_p99_ms: Option<f64>,
+    /// Of the transfers that were not refused.
+    pub accepted_p99_ms: Option<f64>,
     /// The highest height that holds a transfer of the run.
     pub height: Height,
     /// The longest time without a receipt while a transfer that was later saved was outstanding.
@@ -54,8 +58,12 @@ impl Report {
     pub fn new(samples: &[Sample]) -> Self {
         let mut latencies_us = samples.iter().map(Sample::get_latency_us).collect_vec();
         let by_member = samples.iter().map(|s| (s.member, s.get_latency_us())).into_group_map();
-        let member_p99s = by_member.into_values().map(|mut list| compute_percentile(&mut list, 99));
+        let by_load = by_member.into_iter().sorted_by_key(|(member, list)| (list.len(), *member));
+        let member_p99s = by_load.map(|(_, mut list)| compute_percentile(&mut list, 99));
         let mut member_p99s = member_p99s.collect_vec();
+        let accepted = samples.iter().filter(|sample| sample.status != RowStatus::Refused);
+        let accepted_p99_us =
+            compute_percentile(&mut accepted.map(Sample::get_latency_us).collect_vec(), 99);
         let intervals_us = samples.iter().filter_map(Sample::get_interval_us).collect_vec();
         let end_us = intervals_us.iter().map(|&(_, end_us)| end_us).max().unwrap_or_default();
         let positions = samples.iter().filter_map(|sample| sample.status.get_position());
@@ -67,6 +75,8 @@ impl Report {
             p50_ms: convert_to_ms(compute_percentile(&mut latencies_us, 50)),
             p99_ms: convert_to_ms(compute_percentile(&mut latencies_us, 99)),
             max_ms: convert_to_ms(compute_percentile(&mut latencies_us, 100)),
+            lightest_member_p99_ms: member_p99s.first().copied().and_then(convert_to_ms),
+            accepted_p99_ms: convert_to_ms(accepted_p99_us),
             worst_member_p99_ms: convert_to_ms(compute_percentile(&mut member_p99s, 100)),
             median_member_p99_ms: convert_to_ms(compute_percentile(&mut member_p99s, 50)),
             height: positions.map(|(height, _)| height).max().unwrap_or_default(),
@@ -139,6 +149,14 @@ mod tests {
         assert_eq!((report.p50_ms, report.p99_ms), (Some(100.0), Some(198.0)));
         assert_eq!((report.max_ms, report.worst_member_p99_ms), (None, None));
         assert_eq!(report.median_member_p99_ms, Some(198.0));
+    }
+
+    #[test]
+    fn refusals_of_a_heavy_member_leave_the_lightest_and_the_accepted_p99_finite() {
+        let refused = Sample { status: RowStatus::Refused, ..create_sample(0, 0, 0) };
+        let report = Report::new(&[create_sample(0, 0, 900), refused, create_sample(0, 1, 300)]);
+        assert_eq!((report.p99_ms, report.accepted_p99_ms), (None, Some(900.0)));
+        assert_eq!(report.lightest_member_p99_ms, Some(300.0));
     }
 
     #[test]

@@ -40,7 +40,8 @@ pub struct ReadReport {
     read_p99_ms: Option<f64>,
 }
 
-/// Returns the status of each of `rows`, at the latest `drain_timeout` after the last send.
+/// Returns the status of each of `rows`, at the latest `drain_timeout` after the last send, and the
+/// longest delay of a send or a refusal.
 pub async fn send_transfers(
     senders: &HashMap<MemberIndex, MemberSender>,
     gateway: Option<&GatewayTarget>,
@@ -48,11 +49,11 @@ pub async fn send_transfers(
     start: Instant,
     drain_timeout: Duration,
     progress: &ProgressBar,
-) -> Vec<RowStatus> {
+) -> (Vec<RowStatus>, Duration) {
     let statuses = Arc::new(Mutex::new(vec![RowStatus::Unknown; rows.len()]));
     // The channel closes when the last task drops its sender.
     let (running, mut finished) = mpsc::channel::<()>(1);
-    let mut first_index = 0;
+    let (mut first_index, mut max_send_delay) = (0, Duration::ZERO);
     for due_rows in rows.chunk_by(|a, b| a.transfer.offset_ms == b.transfer.offset_ms) {
         let scheduled_at = start + Duration::from_millis(due_rows[0].transfer.offset_ms.into());
         if Instant::now() < scheduled_at {
@@ -86,7 +87,8 @@ pub async fn send_transfers(
         {
             let operations = group.iter().map(|&index| create_operation(&rows[index])).collect();
             let Ok(completion) = get_sender(group).send_operations(operations) else {
-                group.iter().for_each(|&index| statuses.lock()[index] = RowStatus::Refused);
+                let mut statuses = statuses.lock();
+                group.iter().for_each(|&index| statuses[index] = RowStatus::Refused);
                 progress.inc(group.len() as u64);
                 continue;
             };
@@ -103,10 +105,11 @@ pub async fn send_transfers(
                 drop(running);
             });
         }
+        max_send_delay = max_send_delay.max(scheduled_at.elapsed());
     }
     drop(running);
     _ = timeout(drain_timeout, finished.recv()).await;
-    statuses.lock().clone()
+    (statuses.lock().clone(), max_send_delay)
 }
 
 /// Reads `accounts` in turn at `rate` per second for `duration`, through `clients` in turn.

@@ -74,6 +74,9 @@ pub struct Arguments {
     /// Sign each transfer as a request of its own
     #[arg(long, conflicts_with = "linger_ms")]
     pub unbatched: bool,
+    /// Refuse a transfer at once while its member has a backlog, instead of queueing it
+    #[arg(long, conflicts_with = "unbatched")]
+    shed_load: bool,
     /// Start a gateway for this member, and post 7 in 8 of its transfers there
     #[arg(long, value_name = "MEMBER")]
     gateway: Option<MemberIndex>,
@@ -95,6 +98,8 @@ pub struct Arguments {
 struct Output {
     #[serde(flatten)]
     transfers: Report,
+    /// The longest time from a transfer's scheduled time until it was queued or refused.
+    max_send_delay_ms: u64,
     #[serde(flatten)]
     reads: Option<ReadReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -162,7 +167,7 @@ impl Arguments {
             tokio::spawn(send_reads(read_clients, read_accounts, rate, start, duration))
         });
         let progress = create_progress_bar(rows.len());
-        let statuses =
+        let (statuses, max_send_delay) =
             send_transfers(&senders, gateway.as_ref(), &rows, start, self.timeout, &progress).await;
         progress.finish_and_clear();
         let reads = match reads {
@@ -192,8 +197,13 @@ impl Arguments {
             file.commit()?;
         }
         let gateway = gateway.map(|gateway| gateway.compare_samples(&rows, &samples));
-        let mut output =
-            Output { transfers: Report::new(&samples), reads, gateway, verified: None };
+        let mut output = Output {
+            transfers: Report::new(&samples),
+            max_send_delay_ms: max_send_delay.as_millis() as u64,
+            reads,
+            gateway,
+            verified: None,
+        };
         if output.transfers.saved < samples.len() {
             tracing::warn!("{} transfers were not saved", samples.len() - output.transfers.saved);
         }
@@ -222,6 +232,7 @@ impl Arguments {
             expiry: REQUEST_EXPIRY,
             timeout: duration + self.timeout,
             max_pending_operations: MAX_PENDING_OPERATIONS,
+            sheds_load: self.shed_load,
         };
         let permits = Arc::new(Semaphore::new(MAX_UNBATCHED_IN_FLIGHT));
         let create_sender = |member| {

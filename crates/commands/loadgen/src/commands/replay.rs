@@ -90,14 +90,15 @@ impl Arguments {
                 samples.partition_point(|sample| u128::from(sample.offset_ms) < time.as_millis())
             };
             let name = format!("{}:{}", start.as_secs_f64(), end.as_secs_f64());
-            let Report { submitted, p50_ms, p99_ms, max_ms, worst_member_p99_ms, .. } =
-                Report::new(&samples[find_row(start)..find_row(end)]);
+            let report = Report::new(&samples[find_row(start)..find_row(end)]);
             output["windows"][name] = serde_json::json!({
-                "submitted": submitted,
-                "p50_ms": p50_ms,
-                "p99_ms": p99_ms,
-                "max_ms": max_ms,
-                "worst_member_p99_ms": worst_member_p99_ms,
+                "submitted": report.submitted,
+                "p50_ms": report.p50_ms,
+                "p99_ms": report.p99_ms,
+                "max_ms": report.max_ms,
+                "worst_member_p99_ms": report.worst_member_p99_ms,
+                "lightest_member_p99_ms": report.lightest_member_p99_ms,
+                "accepted_p99_ms": report.accepted_p99_ms,
             });
         }
         if self.report_only {
