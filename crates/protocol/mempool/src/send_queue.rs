@@ -12,7 +12,7 @@ use crate::send_window::{MAX_WINDOW_COST, SendWindow, get_guest_rate, get_initia
 
 pub struct SendQueue {
     own_member: MemberIndex,
-    /// Of the own member's window. The guests with a request in flight divide another.
+    /// Of the own member's window. Guests share another, and once it is full, each has an equal part.
     initial_cost: usize,
     /// The cost of each unsent request, by member and sequence number. No inner map is empty.
     unsent: BTreeMap<MemberIndex, BTreeMap<u64, usize>>,
@@ -60,7 +60,8 @@ impl SendQueue {
             self.guest_cost < MAX_WINDOW_COST && self.guest_budget.has_tokens(now.monotonic_ms);
         let candidates = self.unsent.iter().filter_map(|(&member, costs)| {
             let (is_guest, window) = (member != self.own_member, self.windows.get(&member));
-            let sharing_count = if is_guest { self.guest_count.max(1) } else { 1 };
+            let is_shared = is_guest && self.guest_cost >= self.initial_cost;
+            let sharing_count = if is_shared { self.guest_count.max(1) } else { 1 };
             let initial_cost = self.initial_cost.div_ceil(sharing_count);
             let (&sequence, cost) = costs.first_key_value()?;
             ((may_send_guests || !is_guest)

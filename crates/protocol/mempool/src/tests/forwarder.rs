@@ -83,12 +83,12 @@ fn r1_backlog_of_a_guest_neither_delays_nor_refuses_another_member() {
 fn r1_unordered_requests_of_heavy_guests_do_not_block_a_light_guest() {
     let mut fixture = Fixture::new(1 << 20);
     (0..30).for_each(|id| {
-        fixture.insert_request(0, create_request(1 + id as u16 % 3, id, 1000)).unwrap()
+        fixture.insert_request(0, create_request(1 + id as u16 % 2, id, 1000)).unwrap()
     });
-    assert_eq!(fixture.poll_forward(0), Some(vec![0, 1, 2]));
-    (100..110).for_each(|id| fixture.insert_request(100, create_request(4, id, 30)).unwrap());
-    // A quarter of the initial window of 327.
-    assert_eq!(fixture.poll_forward(100), Some(vec![100, 101, 102]));
+    assert_eq!(fixture.poll_forward(0), Some(vec![0, 1]));
+    (100..110).for_each(|id| fixture.insert_request(100, create_request(3, id, 30)).unwrap());
+    // A third of the initial window of 327.
+    assert_eq!(fixture.poll_forward(100), Some(vec![100, 101, 102, 103]));
 }
 
 #[test]
