@@ -192,7 +192,8 @@ impl Client {
                     queued_entry = queued_entry.filter(|entry| entry.is_queued());
                     let pause = queued_entry.map_or(Duration::ZERO, |_| BACKLOG_POLL_INTERVAL);
                     skip_at = skip_at.map(|instant| instant + pause);
-                    if !(schedule.is_probe && hedge_count == 0) && !attempts.0.is_empty() {
+                    let awaits_probe = schedule.is_probe && hedge_count == 0;
+                    if !awaits_probe && !attempts.0.is_empty() {
                         launch_at += pause;
                     }
                 }
