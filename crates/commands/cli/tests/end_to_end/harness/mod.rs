@@ -1,15 +1,17 @@
 //! Runs the binary in a temporary directory, and stops every process that it started.
 
+mod machine;
+
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
-pub use silverbrook_devnet::ports::find_free_ports;
 use tempfile::TempDir;
+
+pub use self::machine::{find_free_ports, lock_machine};
 
 /// `RELEASE_BINARY` lets a released binary write the fixtures.
 const BINARY: &str = match option_env!("RELEASE_BINARY") {
@@ -17,9 +19,6 @@ const BINARY: &str = match option_env!("RELEASE_BINARY") {
     None => env!("CARGO_BIN_EXE_silverbrook"),
 };
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
-
-/// Proving fills a small machine, so one cluster runs at a time.
-static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
 
 /// The working directory of a test's commands.
 pub struct Workspace(TempDir);
@@ -42,10 +41,6 @@ pub struct Devnet {
     pub manifest: Value,
     /// Validators that the test started again.
     restarted: Vec<Process>,
-}
-
-pub fn lock_machine() -> MutexGuard<'static, ()> {
-    CLUSTER_LOCK.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
 }
 
 #[track_caller]
