@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Workspace, find_free_ports, lock_machine};
+use crate::harness::{BINARY, Workspace, find_free_ports, lock_machine};
 
 fn run_fault_test(workspace: &Workspace, extra_arguments: &str) -> Value {
     let port = find_free_ports(8).unwrap();
@@ -152,7 +152,7 @@ fn each_payment_is_made_once_through_key_rotations() {
 fn list_broken_promises(script: &str, faults: &str) -> Vec<String> {
     use std::os::unix::fs::PermissionsExt;
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    workspace.write_file("faulty", script.replace("BINARY", env!("CARGO_BIN_EXE_silverbrook")));
+    workspace.write_file("faulty", script.replace("BINARY", BINARY.as_str()));
     std::fs::set_permissions(workspace.get_path("faulty"), PermissionsExt::from_mode(0o700))
         .unwrap();
     let arguments = format!("--binary faulty {faults} --gateway-faults --history-faults");

@@ -7,6 +7,7 @@ use walkdir::WalkDir;
 
 use super::Fixtures;
 use crate::gateway::{COMMAND, RESTART};
+use crate::harness::BINARY;
 
 fn format_command(genesis_root: &str, output: &str) -> String {
     let inputs = "--genesis-file net/genesis.json --archive history.archive";
@@ -61,7 +62,7 @@ fn output_to_redirected_standard_output_keeps_earlier_and_later_lines() {
     for (earlier, is_appended) in [("earlier\n", true), ("", false)] {
         workspace.write_file("log", earlier);
         let log = File::options().write(true).append(is_appended).open(workspace.get_path("log"));
-        let mut command = Command::new(env!("CARGO_BIN_EXE_silverbrook"));
+        let mut command = Command::new(BINARY.as_str());
         command.args(format_command(&genesis_root, "/dev/stdout").split(' '));
         command.current_dir(workspace.get_path("")).stdout(log.unwrap());
         assert!(command.status().unwrap().success());

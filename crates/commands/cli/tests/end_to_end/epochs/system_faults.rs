@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::restart::{approve_highest_restart, install_restart};
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
 use crate::gateway::{CREATE, start_gateway};
-use crate::harness::{Devnet, Process, Workspace, lock_machine};
+use crate::harness::{BINARY, Devnet, Process, Workspace, lock_machine};
 use crate::system_faults::start_wrapped_validators;
 
 const KEYED_TRANSFER: &str = "--from 0 --to 1 --amount 10 --key skewed";
@@ -26,7 +26,7 @@ fn start_repaired_ledger(workspace: &Workspace, devnet: Devnet, lead: &str) -> R
     );
     let validators = start_wrapped_validators(workspace, &devnet, |_| wrapper.clone());
     let [_, (result, log)] = [KEYED_TRANSFER, "--from 0 --to 1 --amount 100"].map(|transfer| {
-        let binary = env!("CARGO_BIN_EXE_silverbrook");
+        let binary = BINARY.as_str();
         let command = format!("{wrapper} {binary} transfer {CLUSTER} {transfer}");
         let mut process = workspace.start_process(command.split(' '));
         (process.expect_json(0), process.read_log())

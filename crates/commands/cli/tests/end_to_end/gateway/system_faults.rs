@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use super::{COMMAND, CREATE, RESTART, connect_caller, create_body, send_once, start_gateway};
-use crate::harness::{Workspace, lock_machine, wait_until};
+use crate::harness::{BINARY, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
 
 #[test]
@@ -54,7 +54,7 @@ fn wrong_clock_is_named_and_leaves_no_call_that_is_paid_later() {
         let command = format!(
             "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME={offset} \
              FAKETIME_DONT_FAKE_MONOTONIC=1 {} {COMMAND} {CREATE} --expiry 5",
-            env!("CARGO_BIN_EXE_silverbrook")
+            BINARY.as_str()
         );
         let process = workspace.start_process(command.split(' '));
         let caller = connect_caller(&workspace, &process);
@@ -94,7 +94,7 @@ fn daily_limit_is_not_final_while_another_gateway_may_be_in_the_next_day() {
          FAKETIME_DONT_FAKE_MONOTONIC=1"
     );
     let _validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
-    let binary = env!("CARGO_BIN_EXE_silverbrook");
+    let binary = BINARY.as_str();
     let command = format!("{wrapper} {binary} {COMMAND} {CREATE} --tokens tokens.toml");
     let process = workspace.start_process(command.split(' '));
     let mut caller = connect_caller(&workspace, &process);

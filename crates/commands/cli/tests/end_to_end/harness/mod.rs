@@ -5,6 +5,7 @@ mod machine;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
@@ -13,11 +14,10 @@ use tempfile::TempDir;
 
 pub use self::machine::{find_free_ports, lock_machine};
 
-/// `RELEASE_BINARY` lets a released binary write the fixtures.
-const BINARY: &str = match option_env!("RELEASE_BINARY") {
-    Some(path) => path,
-    None => env!("CARGO_BIN_EXE_silverbrook"),
-};
+/// The binary under test. The variable `SILVERBROOK` selects another, such as a released one.
+pub static BINARY: LazyLock<String> = LazyLock::new(|| {
+    std::env::var("SILVERBROOK").unwrap_or_else(|_| env!("CARGO_BIN_EXE_silverbrook").to_owned())
+});
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The working directory of a test's commands.
@@ -71,7 +71,7 @@ impl Workspace {
 
     /// `arguments` are separated by spaces.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = self.create_command(BINARY);
+        let mut command = self.create_command(&BINARY);
         command.args(arguments.split(' '));
         command
     }
@@ -112,7 +112,7 @@ impl Workspace {
     }
 
     pub fn start_command(&self, arguments: &str) -> Process {
-        self.start_process([BINARY].into_iter().chain(arguments.split(' ')))
+        self.start_process([BINARY.as_str()].into_iter().chain(arguments.split(' ')))
     }
 
     /// Standard output and standard error go to `pipe`, so the process has no log.
@@ -121,7 +121,7 @@ impl Workspace {
         arguments: &str,
         pipe: &std::io::PipeWriter,
     ) -> Process {
-        let mut command = self.create_command(BINARY);
+        let mut command = self.create_command(&BINARY);
         command.args(arguments.split(' '));
         command.stdout(pipe.try_clone().unwrap()).stderr(pipe.try_clone().unwrap());
         Process { child: command.spawn().unwrap(), log_path: "/dev/null".into() }
