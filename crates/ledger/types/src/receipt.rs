@@ -74,7 +74,7 @@ struct RequestNode {
 }
 
 /// "No batch up to `height`, whose timestamp is past the request's expiry, holds the request."
-/// Signed by one more than the tolerated faulty validators, it shows that the request never executes.
+/// Signed by a quorum, it shows that the request never executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AbsenceStatement {
     pub request_digest: Digest,

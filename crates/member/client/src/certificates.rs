@@ -54,14 +54,6 @@ impl CertificateCache {
         Height(self.highest_height.load(Ordering::SeqCst))
     }
 
-    pub(crate) fn get_highest_timestamp_ms(&self) -> u64 {
-        self.verified
-            .lock()
-            .values()
-            .next_back()
-            .map_or(0, |highest| highest.statement.timestamp_ms)
-    }
-
     pub(crate) fn raise_height(&self, height: Height) {
         self.highest_height.fetch_max(height.0, Ordering::SeqCst);
     }

@@ -174,7 +174,7 @@ impl Client {
         }
     }
 
-    /// Asks all validators until one has the receipt or `f + 1` have signed its absence (`None`).
+    /// Asks all validators until one has the receipt or a quorum has signed its absence (`None`).
     async fn resolve_expired(
         &self,
         submission: &Submission,
@@ -191,7 +191,7 @@ impl Client {
         let mut responses: FuturesUnordered<_> =
             validators.iter().map(|&validator| ask_validator(validator, Duration::ZERO)).collect();
         let mut statements = HashMap::new();
-        while !self.is_absence_proved(&statements).await {
+        while !self.is_absence_proved(&statements) {
             match responses.next().await {
                 Some((_, Ok(Response::Saved(receipt)))) => return Ok(Some(*receipt)),
                 Some((_, Ok(Response::Absent(statement)))) => {
@@ -211,20 +211,16 @@ impl Client {
         Ok(None)
     }
 
-    /// Retired keys are not guarded, so only signers in the latest committee count. Their holders
-    /// would hide the seal that retired them, so other validators are asked for it first.
-    async fn is_absence_proved(
+    /// `f + 1` statements would not do: this client may have missed a seal, and retired keys are not
+    /// guarded. With a quorum, a false expiry takes as many keys as a false receipt.
+    fn is_absence_proved(
         &self,
         statements: &HashMap<ValidatorIndex, Signed<AbsenceStatement>>,
     ) -> bool {
-        if statements.len() <= self.committee().max_faulty() {
-            return false;
-        }
-        _ = self.confirm_latest_epoch().await;
         let committee = self.committee();
         let valid =
             statements.values().filter(|statement| statement.verify_signature(&committee).is_ok());
-        valid.count() > committee.max_faulty()
+        statements.len() >= committee.quorum() && valid.count() >= committee.quorum()
     }
 
     async fn post_request(
@@ -258,18 +254,6 @@ impl Client {
                     || statement.value.timestamp_ms <= signed.request.expiry_ms
                 {
                     return Err(ProofError::Absence.into());
-                }
-                // A quorum must attest that the epoch lasted until then, which `f + 1` keys cannot.
-                let is_certified = || {
-                    self.shared.certificates.get_highest_timestamp_ms() > signed.request.expiry_ms
-                };
-                if !is_certified() {
-                    self.read_validator_height(validator).await?;
-                    if !is_certified() {
-                        return Err(CallError::Transport(
-                            "has no certificate past the expiry".into(),
-                        ));
-                    }
                 }
                 // The signer may have a key of an epoch that this client has yet to learn.
                 if statement.verify_signature(&self.committee()).is_err() {

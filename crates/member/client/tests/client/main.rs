@@ -84,9 +84,12 @@ async fn retry_waits_for_the_requested_delay() {
 }
 
 #[tokio::test]
-async fn expiry_is_reported_with_two_of_four_statements() {
+async fn expiry_is_reported_once_a_quorum_has_signed_it() {
     let (ledger, client, signer) = start_ledger([Halted, Silent, NotReady, Halted]).await;
     let request = signer.sign_request(vec![create_transfer(5, false)], SHORT_EXPIRY).unwrap();
+    let completion = client.submit_request(request.clone(), Duration::from_secs(4)).await;
+    assert!(matches!(completion, Completion::Unknown { .. }), "got {completion:?}");
+    ledger.records.lock().behaviours[2] = Halted;
     assert!(matches!(client.submit_request(request, TIMEOUT).await, Completion::Expired));
     assert!(ledger.records.lock().executed.is_empty());
 }
@@ -125,8 +128,11 @@ async fn retired_keys_do_not_prove_that_an_executed_request_expired() {
     let seal = ledger.retire_keys([0, 1]);
     ledger.records.lock().seals.push(seal);
     assert!(!is_expired(Duration::from_secs(3)).await);
-    // Only the seal makes the difference.
+    // A certificate is past the expiry, and no validator shows the seal.
     ledger.records.lock().seals.clear();
+    assert!(!is_expired(Duration::from_secs(4)).await);
+    // Only the number of keys makes the difference.
+    ledger.records.lock().behaviours[2] = ClaimsAbsence;
     assert!(is_expired(TIMEOUT).await);
 }
 
