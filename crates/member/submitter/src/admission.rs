@@ -67,8 +67,10 @@ impl State {
         }
         let call = self.create_pending_call(accepted);
         if accepted_ms.is_some() {
-            // After a restart, the old entry would report this attempt as expired.
-            self.cache.remove_accepted_calls(&[call.submission().key])?;
+            // After a restart, the old entry would report this attempt as expired, and without an
+            // entry the expiry of earlier attempts would be lost.
+            let entry = call.accepted().to_abandoned(get_unix_time_ms());
+            self.cache.write_accepted_calls(std::iter::once(&entry))?;
         }
         send_call(entry.insert(call.clone()).clone());
         Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())))
