@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use silverbrook_cli_support::error::InputError;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_types::{
-    AdminKey, Approval, ApprovalSignature, ApprovedChange, Digest, Ed25519PublicKey,
+    AdminKey, Approval, ApprovalSignature, ApprovedChange, Authority, Digest, Ed25519PublicKey,
     EpochDescriptor, FormatVersion, TransferKey, ValidatorKeys, ValidatorSigner,
 };
 
@@ -64,13 +64,19 @@ impl ApprovalFile {
         if self.change_digest != change.compute_digest() {
             return Err("it approves another change".into());
         }
-        let member = descriptor.find_member(|record| {
-            record.admin_key.or(record.transfer_key) == Some(self.public_key)
-        });
+        let member = match change.proposal.authority {
+            Authority::Member(member)
+                if descriptor.find_claimed_notice(&change.proposal).is_some() =>
+            {
+                Some(member)
+            }
+            _ => descriptor.find_member(|record| {
+                record.admin_key.or(record.transfer_key) == Some(self.public_key)
+            }),
+        };
         let member = member.ok_or("its key is not a member's admin key")?;
         let approval = Approval { member, signature: self.signature };
-        let result =
-            descriptor.verify_approval(&approval, change.proposal.authority, self.change_digest);
+        let result = descriptor.verify_approval(&approval, &change.proposal, self.change_digest);
         result.map(|()| approval).map_err(|error| error.to_string())
     }
 }

@@ -12,7 +12,7 @@ use silverbrook_types::{Action, Authority, EpochDescriptor};
 
 use crate::approval::{ApprovalFile, select_approvals};
 use crate::change_file::{ChangeFile, write_output};
-use crate::description::describe_change;
+use crate::description::{describe_change, describe_notice};
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::proposal::{JoinArguments, ProposeArguments};
 use crate::restart::{install_restart, prepare_restart};
@@ -171,6 +171,10 @@ impl ApplyArguments {
                 )?;
             }
         }
+        let latest = epochs.get_latest();
+        for member in change.proposal.actions.iter().filter_map(Action::get_member) {
+            describe_notice(&latest.descriptor, member).inspect(|text| tracing::info!("{text}"));
+        }
         print_json(&applied)
     }
 
@@ -210,7 +214,7 @@ fn approve_for_all(
             Authority::Quorum => record.validator_key.is_some(),
         });
     let approvals = approvers.map(|(member, record)| {
-        MemberKeyFiles::locate(session, member).approve_change(change, record)
+        MemberKeyFiles::locate(session, member).approve_change(change, descriptor, record)
     });
     Ok(approvals
         .filter_map(|approval| approval.inspect_err(|error| tracing::warn!("{error}")).ok())
@@ -225,6 +229,7 @@ fn print_members(session: &Session) -> anyhow::Result<()> {
             "name": record.name,
             "is_frozen": record.is_frozen,
             "admin_key": record.admin_key,
+            "admin_key_notice": record.admin_key_notice,
             "transfer_key": record.transfer_key,
             "identity_key": record.get_identity_key(),
         })

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use silverbrook_types::limits::ADMIN_KEY_NOTICE_MS;
 use silverbrook_types::{Action, Authority, EpochDescriptor, MemberIndex, QuotaChange, TimeRepair};
 
 use crate::change_file::ChangeFile;
@@ -17,7 +18,7 @@ pub(crate) fn describe_change(change: &ChangeFile, descriptor: Option<&EpochDesc
     let mut text =
         format!("Change {}\nto the ledger {}:\n", change.compute_digest(), change.genesis_root);
     for action in &proposal.actions {
-        _ = writeln!(text, "  - {}", describe_action(action, name_member));
+        _ = writeln!(text, "  - {}", describe_action(action, proposal.authority, name_member));
     }
     let approvers = match (proposal.authority, descriptor) {
         (Authority::Member(member), _) => name_member(member),
@@ -33,7 +34,20 @@ pub(crate) fn describe_change(change: &ChangeFile, descriptor: Option<&EpochDesc
     text + &format!("It needs the approval of {approvers}, and expires at {expiry}.")
 }
 
-fn describe_action(action: &Action, name_member: impl Fn(MemberIndex) -> String) -> String {
+/// What the member of a pending replacement of its admin key has to do.
+pub(crate) fn describe_notice(descriptor: &EpochDescriptor, member: MemberIndex) -> Option<String> {
+    let notice = descriptor.get_member(member).ok()?.admin_key_notice?;
+    Some(format!(
+        "member {member} can install its new admin key from {} on, with `rotate-key --key admin`",
+        convert_time(descriptor.clock.to_unix_ms(notice.end_ms.saturating_add(999)))
+    ))
+}
+
+fn describe_action(
+    action: &Action,
+    authority: Authority,
+    name_member: impl Fn(MemberIndex) -> String,
+) -> String {
     let member = action.get_member().map(name_member).unwrap_or_default();
     match action {
         Action::SetTransferKey { key, .. } => format!(
@@ -50,6 +64,15 @@ fn describe_action(action: &Action, name_member: impl Fn(MemberIndex) -> String)
             "Let the validator with the identity key {} vote for {member}, in place of any other.",
             key.identity_key.public_key
         ),
+        Action::SetAdminKey { key, .. } if authority == Authority::Quorum => format!(
+            "Let the holder of {} replace the admin key of {member} after {} days, and so control all of \
+             that member's keys and credits. Until then the member can only revoke its transfer key.",
+            key.public_key,
+            ADMIN_KEY_NOTICE_MS / 86_400_000
+        ),
+        Action::CancelAdminKey { .. } => {
+            format!("Withdraw the pending replacement of the admin key of {member}.")
+        }
         Action::SetAdminKey { key, .. } => format!(
             "Replace the admin key of {member} with {}. Its holder controls all of that member's keys \
              and credits.",

@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use silverbrook_cli_support::error::InputError;
+use silverbrook_cli_support::error::{InputError, ensure_input};
 use silverbrook_cli_support::files::sync_parent;
 use silverbrook_cli_support::keys::{
     ADMIN_KEY_FILE, KeyKind, Seed, VALIDATOR_KEY_FILE, get_pending_key_path, load_or_generate_key,
@@ -56,11 +56,20 @@ impl MemberKeyFiles {
     pub fn approve_change(
         &self,
         change: &ChangeFile,
+        descriptor: &EpochDescriptor,
         record: &MemberRecord,
     ) -> Result<(String, ApprovalFile), InputError> {
-        let approval = match record.admin_key {
-            Some(_) => ApprovalFile::sign_with_admin_key(change, &self.admin),
-            None => ApprovalFile::sign_with_online_keys(change, &self.transfer, &self.validator),
+        let approval = if descriptor.find_claimed_notice(&change.proposal).is_some() {
+            ApprovalFile::sign_with_admin_key(change, &get_pending_key_path(&self.admin))
+        } else if record.admin_key.is_some() {
+            ensure_input!(
+                self.admin.exists(),
+                "{} does not exist; give --admin-key FILE, or --output FILE to approve the change offline",
+                self.admin.display()
+            );
+            ApprovalFile::sign_with_admin_key(change, &self.admin)
+        } else {
+            ApprovalFile::sign_with_online_keys(change, &self.transfer, &self.validator)
         };
         Ok((format!("the approval of {:?}", record.name), approval?))
     }

@@ -52,6 +52,9 @@ struct ActionArguments {
     /// Let a frozen member pay again
     #[arg(long, value_name = "INDEX")]
     unfreeze: Vec<MemberIndex>,
+    /// Withdraw the quorum's replacement of a member's admin key, before that key is installed
+    #[arg(long, value_name = "INDEX")]
+    cancel_admin_key: Vec<MemberIndex>,
     /// Set the number of accounts that a member may still open
     #[arg(long, value_name = "INDEX=COUNT", value_parser = parse_quota)]
     set_quota: Vec<QuotaChange>,
@@ -109,6 +112,7 @@ impl ActionArguments {
             self.remove_member.into_iter().map(|member| Action::RemoveMember { member }),
             self.freeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: true }),
             self.unfreeze.into_iter().map(|member| Action::SetFrozen { member, is_frozen: false }),
+            self.cancel_admin_key.into_iter().map(|member| Action::CancelAdminKey { member }),
             self.set_quota.into_iter().map(Action::SetQuota),
             self.set.into_iter().map(|(setting, value)| Action::SetSetting { setting, value }),
             self.rules_version.map(|version| Action::SetRulesVersion { version }),

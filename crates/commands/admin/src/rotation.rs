@@ -23,7 +23,7 @@ pub struct RotateArguments {
     /// The file of that key [default: the profile's transfer_key_file, or validator.key or admin.key beside the profile]
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
-    /// Ask a quorum for approval, because the member's admin key is lost or stolen
+    /// Ask a quorum for approval, because the member's admin key is lost or stolen. For a new admin key, run the command again without this flag 7 days after the change is applied
     #[arg(long, requires = "output")]
     by_quorum: bool,
 }
@@ -107,13 +107,6 @@ impl OwnChangeArguments {
         let member = session.resolve_member(self.member)?;
         let mut files = MemberKeyFiles::locate(&session, member);
         files.admin = self.admin_key.clone().unwrap_or(files.admin);
-        let has_admin_key =
-            session.fetch_latest_epoch().descriptor.members[member.as_usize()].admin_key.is_some();
-        ensure_input!(
-            self.output.is_some() || !has_admin_key || files.admin.exists(),
-            "{} does not exist; give --admin-key FILE, or --output FILE to approve the change offline",
-            files.admin.display()
-        );
         Ok((session, member, files))
     }
 
@@ -131,7 +124,11 @@ impl OwnChangeArguments {
         if let Some(output) = &self.output {
             return publish_proposal(&change, &latest.descriptor, output).map(|()| None);
         }
-        let approval = files.approve_change(&change, latest.descriptor.get_member(member)?)?;
+        let approval = files.approve_change(
+            &change,
+            &latest.descriptor,
+            latest.descriptor.get_member(member)?,
+        )?;
         let approved = select_approvals(&change, &latest.descriptor, &[approval]);
         self.submission.submit_change(&session.client, &approved).await.map(Some)
     }

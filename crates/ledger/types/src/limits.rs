@@ -27,6 +27,8 @@ pub const MAX_NAME_BYTES: usize = 200;
 pub const MAX_CHANGE_ACTIONS: usize = 128;
 /// A seal is at least this long after the previous one, so that ordering goes on between them.
 pub const MIN_EPOCH_MS: u64 = 1000;
+/// From the seal in which a quorum replaces an admin key until that key can be installed.
+pub const ADMIN_KEY_NOTICE_MS: u64 = 7 * 24 * 3_600_000;
 /// Bound on the epoch chain in a proof file: about 70,000 key rotations.
 pub const MAX_SEAL_CHAIN_BYTES: usize = 63 << 20;
 /// Bound on a page of the epoch chain that has more than one seal.

@@ -1,8 +1,9 @@
 //! The signatures that a change needs: approvals, and a proof of possession of each new key.
 
 use crate::{
-    Action, Approval, ApprovalSignature, ApprovedChange, Authority, ChangeError, Digest,
-    Ed25519PublicKey, EpochDescriptor, GenesisRoot, KeyPurpose, compute_quorum,
+    Action, Approval, ApprovalSignature, ApprovedChange, Authority, ChangeError, ChangeProposal,
+    Digest, Ed25519PublicKey, EpochDescriptor, GenesisRoot, KeyPurpose, MemberRecord,
+    compute_quorum,
 };
 
 impl EpochDescriptor {
@@ -28,7 +29,7 @@ impl EpochDescriptor {
         }
         let digest = proposal.get_signing_digest(genesis_root);
         for approval in approvals {
-            self.verify_approval(approval, proposal.authority, digest)?;
+            self.verify_approval(approval, proposal, digest)?;
         }
         proposal
             .actions
@@ -36,16 +37,25 @@ impl EpochDescriptor {
             .try_for_each(|action| self.verify_possession(action, proposal.authority, genesis_root))
     }
 
-    /// `digest` is the signing digest of a proposal of `authority`.
+    /// The admin key with which the member of `record` approves `proposal`, if it has one.
+    pub fn find_approving_key(
+        &self,
+        record: &MemberRecord,
+        proposal: &ChangeProposal,
+    ) -> Option<Ed25519PublicKey> {
+        self.find_claimed_notice(proposal).map(|notice| notice.key).or(record.admin_key)
+    }
+
+    /// `digest` is the signing digest of `proposal`.
     pub fn verify_approval(
         &self,
         approval: &Approval,
-        authority: Authority,
+        proposal: &ChangeProposal,
         digest: Digest,
     ) -> Result<(), ChangeError> {
         let Approval { member, signature } = *approval;
         let record = self.get_member(member)?;
-        let is_eligible = match authority {
+        let is_eligible = match proposal.authority {
             Authority::Member(owner) => member == owner,
             Authority::Quorum => record.validator_key.is_some(),
         };
@@ -55,10 +65,11 @@ impl EpochDescriptor {
         let verify = |key: Option<Ed25519PublicKey>, signature| {
             key.is_some_and(|key| key.verify_signature(digest, &signature))
         };
+        let admin_key = self.find_approving_key(record, proposal);
         let is_valid = match signature {
-            ApprovalSignature::Admin(signature) => verify(record.admin_key, signature),
+            ApprovalSignature::Admin(signature) => verify(admin_key, signature),
             ApprovalSignature::OnlineKeys { transfer, identity } => {
-                record.admin_key.is_none()
+                admin_key.is_none()
                     && verify(record.transfer_key, transfer)
                     && verify(record.get_identity_key(), identity)
             }

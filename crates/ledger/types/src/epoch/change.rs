@@ -67,6 +67,8 @@ pub enum Action {
         member: MemberIndex,
         key: Box<NewValidatorKey>,
     },
+    /// The quorum's change only gives notice of the key. After the notice period, a change of the member
+    /// that this key approves installs it.
     SetAdminKey {
         member: MemberIndex,
         key: NewKey,
@@ -97,6 +99,10 @@ pub enum Action {
         height: Height,
         header_digest: Digest,
         time_repair: Option<TimeRepair>,
+    },
+    /// Withdraws the notice of a new admin key.
+    CancelAdminKey {
+        member: MemberIndex,
     },
 }
 
@@ -217,6 +223,7 @@ impl Action {
             | Self::RevokeTransferKey { member }
             | Self::SetValidatorKey { member, .. }
             | Self::SetAdminKey { member, .. }
+            | Self::CancelAdminKey { member }
             | Self::RemoveMember { member }
             | Self::SetFrozen { member, .. }
             | Self::SetQuota(QuotaChange { member, .. }) => Some(member),

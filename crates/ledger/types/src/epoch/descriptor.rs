@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use crate::limits::{
-    BRIDGED_PARAMETERS, CIRCUIT_1_PARAMETERS, MAX_CHANGE_ACTIONS, MAX_MEMBERS, MAX_NAME_BYTES,
+    ADMIN_KEY_NOTICE_MS, BRIDGED_PARAMETERS, CIRCUIT_1_PARAMETERS, MAX_CHANGE_ACTIONS, MAX_MEMBERS,
+    MAX_NAME_BYTES,
 };
 use crate::{
     Action, Authority, BlsPublicKey, ChangeError, ChangeProposal, Digest, Ed25519PublicKey, Epoch,
@@ -45,10 +46,20 @@ pub struct MemberRecord {
     /// `None` once removed.
     pub validator_key: Option<ValidatorPublicKey>,
     pub is_frozen: bool,
+    pub admin_key_notice: Option<AdminKeyNotice>,
     /// The number of changes that the member has approved alone.
     pub sequence: u32,
     /// The time at which the member has regained its whole burst of changes.
     rate_limit_reset_ms: u64,
+}
+
+/// The quorum's replacement of an admin key, which a member that still has its key can contest. The
+/// old key may be stolen, so meanwhile it can only revoke the transfer key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct AdminKeyNotice {
+    pub key: Ed25519PublicKey,
+    /// The timestamp from which the holder of `key` can install it.
+    pub end_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +130,14 @@ impl EpochDescriptor {
         }
     }
 
+    /// The notice whose key `proposal` installs, if it does only that.
+    pub fn find_claimed_notice(&self, proposal: &ChangeProposal) -> Option<AdminKeyNotice> {
+        let [Action::SetAdminKey { member, key }] = proposal.actions[..] else { return None };
+        let notice = self.get_member(member).ok()?.admin_key_notice?;
+        (proposal.authority == Authority::Member(member) && notice.key == key.public_key)
+            .then_some(notice)
+    }
+
     /// The descriptor after `proposal` takes effect at `now_ms`, with the same epoch number. Checks
     /// everything but signatures.
     pub fn apply_proposal(
@@ -140,22 +159,41 @@ impl EpochDescriptor {
             return Err(ChangeError::QuotaNeedsCircuit2);
         }
         let mut next = self.clone();
-        match authority {
-            Authority::Member(member) => next.record_own_change(member, actions, now_ms)?,
-            Authority::Quorum => next.record_quorum_change(actions)?,
+        match (authority, self.find_claimed_notice(proposal)) {
+            (Authority::Member(member), None) => next.record_own_change(member, actions, now_ms)?,
+            (Authority::Member(member), Some(notice)) => next.end_notice(member, notice, now_ms)?,
+            (Authority::Quorum, _) => next.quorum_sequence += 1,
         }
-        actions.iter().try_for_each(|action| next.apply_action(action))?;
+        for action in actions {
+            match (authority, action) {
+                (Authority::Quorum, &Action::SetAdminKey { member, ref key }) => {
+                    let (key, end_ms) =
+                        (next.check_unused(key)?, now_ms.saturating_add(ADMIN_KEY_NOTICE_MS));
+                    next.get_member_mut(member)?.admin_key_notice =
+                        Some(AdminKeyNotice { key, end_ms });
+                }
+                _ => next.apply_action(action)?,
+            }
+        }
         self.check_continuity(&next).map(|()| next)
     }
 
-    fn record_quorum_change(&mut self, actions: &[Action]) -> Result<(), ChangeError> {
-        self.quorum_sequence += 1;
-        for action in actions {
-            // A thief of the old admin key may have used the whole burst to install its own keys.
-            if let Action::SetAdminKey { member, .. } = *action {
-                self.get_member_mut(member)?.rate_limit_reset_ms = 0;
-            }
+    fn end_notice(
+        &mut self,
+        member: MemberIndex,
+        notice: AdminKeyNotice,
+        now_ms: u64,
+    ) -> Result<(), ChangeError> {
+        if now_ms < notice.end_ms {
+            return Err(ChangeError::NoticePeriod {
+                member,
+                minutes: (notice.end_ms - now_ms).div_ceil(60_000),
+            });
         }
+        let record = self.get_member_mut(member)?;
+        record.sequence += 1;
+        // A thief of the old key may have used the whole burst to install its own keys.
+        (record.admin_key_notice, record.rate_limit_reset_ms) = (None, 0);
         Ok(())
     }
 
@@ -176,14 +214,17 @@ impl EpochDescriptor {
                 && !is_joining
                 && kinds.insert(std::mem::discriminant(action))
         };
+        let is_revocation = matches!(actions, [Action::RevokeTransferKey { .. }]);
         if !actions.iter().all(is_permitted) {
             return Err(ChangeError::NeedsQuorum(member));
         } else if record.is_frozen {
             return Err(ChangeError::Frozen(member));
+        } else if record.admin_key_notice.is_some() && !is_revocation {
+            return Err(ChangeError::UnderNotice(member));
         }
         record.sequence += 1;
         // A revocation is free: it can follow only a change that was not.
-        if !matches!(actions, [Action::RevokeTransferKey { .. }]) {
+        if !is_revocation {
             let interval_ms = member_count * KEY_CHANGE_INTERVAL_MS;
             let burst = (TOTAL_KEY_CHANGE_BURST / member_count).max(MIN_KEY_CHANGE_BURST);
             record.rate_limit_reset_ms =
@@ -210,6 +251,10 @@ impl EpochDescriptor {
             Action::SetValidatorKey { member, ref key } => self.set_validator_key(member, key)?,
             Action::SetAdminKey { member, ref key } => {
                 self.get_member_mut(member)?.admin_key = Some(self.check_unused(key)?);
+            }
+            Action::CancelAdminKey { member } => {
+                let notice = self.get_member_mut(member)?.admin_key_notice.take();
+                notice.ok_or(ChangeError::NoNotice(member))?;
             }
             Action::AddMember(ref new_member) => self.add_member(new_member)?,
             Action::RemoveMember { member } => {

@@ -23,6 +23,18 @@ pub enum ChangeError {
          transfer key at any time"
     )]
     RateLimited { member: MemberIndex, delay_ms: u64 },
+    #[error(
+        "a quorum is replacing the admin key of member {0}; until the new key is installed, the member \
+         can only revoke its transfer key, and other keys change with --by-quorum"
+    )]
+    UnderNotice(MemberIndex),
+    #[error(
+        "the notice period of the new admin key of member {member} ends in {} h {} min; retry then",
+        minutes / 60, minutes % 60
+    )]
+    NoticePeriod { member: MemberIndex, minutes: u64 },
+    #[error("no replacement of the admin key of member {0} is pending")]
+    NoNotice(MemberIndex),
     #[error("the change has {actual} approvals, but needs {expected}")]
     TooFewApprovals { actual: usize, expected: usize },
     #[error("the approvals are not in increasing order of members")]

@@ -1,7 +1,8 @@
 use serde_json::json;
 
 use super::{
-    CLUSTER, Load, audit_ledger, create_profile, rotate_key, submit_transfer, wait_until_voting,
+    CLUSTER, Load, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
+    wait_until_voting,
 };
 use crate::gateway::{CREATE, connect_caller, start_gateway};
 use crate::harness::{Workspace, lock_machine, wait_until};
@@ -119,7 +120,18 @@ fn revoked_key_neither_pays_nor_reads_and_its_member_continues_with_a_new_one() 
         "rotate-key --cluster net --member 0 --key admin --by-quorum --output change.json",
     );
     workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
-    assert_eq!(rotate_key(&workspace, 0, "transfer")["epoch"], 4);
+    let rotate_admin_key = format!("rotate-key {CLUSTER} --member 0 --key admin");
+    workspace.expect_error(
+        2,
+        &rotate_admin_key,
+        "notice period of the new admin key of member 0 ends in 16",
+    );
+    workspace.expect_error(2, &format!("{rotate} --admin-key offline.key"), "can only revoke");
+    apply_change(&workspace, "--cancel-admin-key 0");
+    assert_eq!(
+        workspace.expect_json(0, &format!("{rotate} --admin-key offline.key --timeout 300"))["epoch"],
+        5
+    );
 }
 
 #[test]

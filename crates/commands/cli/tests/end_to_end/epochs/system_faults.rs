@@ -1,4 +1,4 @@
-//! A restart repairs a ledger time that ran ahead with all clocks.
+//! What needs a changed clock: the repair of a ledger time that ran ahead, and the end of a notice period.
 
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
@@ -18,12 +18,17 @@ struct RepairedLedger {
     resubmission: (String, Value),
 }
 
-/// Pays 110 credits to account 1 with all clocks `lead` ahead, and restarts with correct clocks.
-fn start_repaired_ledger(workspace: &Workspace, devnet: Devnet, lead: &str) -> RepairedLedger {
-    let wrapper = format!(
+/// The prefix of a command whose clock is `lead` ahead.
+fn format_clock_wrapper(lead: &str) -> String {
+    format!(
         "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME={lead} \
          FAKETIME_DONT_FAKE_MONOTONIC=1"
-    );
+    )
+}
+
+/// Pays 110 credits to account 1 with all clocks `lead` ahead, and restarts with correct clocks.
+fn start_repaired_ledger(workspace: &Workspace, devnet: Devnet, lead: &str) -> RepairedLedger {
+    let wrapper = format_clock_wrapper(lead);
     let validators = start_wrapped_validators(workspace, &devnet, |_| wrapper.clone());
     let [_, (result, log)] = [KEYED_TRANSFER, "--from 0 --to 1 --amount 100"].map(|transfer| {
         let binary = BINARY.as_str();
@@ -138,4 +143,23 @@ fn nothing_is_paid_twice_while_the_clocks_pass_the_skewed_period() {
     assert!(read_lead_ms(&workspace) <= 0);
     assert_eq!(read_received_amount(&workspace, Timestamp::now(), ""), 110);
     audit_ledger(&workspace, &ledger.devnet, 0);
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn member_installs_the_admin_key_that_a_quorum_approved_after_the_notice_period() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    std::fs::remove_file(workspace.get_path("net/validator-0/admin.key")).unwrap();
+    let rotate = format!("rotate-key {CLUSTER} --member 0 --key");
+    workspace.expect_json(0, &format!("{rotate} admin --by-quorum --output change.json"));
+    workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
+    workspace.expect_error(2, &format!("{rotate} admin"), "notice period");
+
+    let wrapper = format_clock_wrapper("+169h");
+    let _validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
+    for (epoch, key) in [(2, "admin"), (3, "transfer")] {
+        let command = format!("{wrapper} {} {rotate} {key}", env!("CARGO_BIN_EXE_silverbrook"));
+        assert_eq!(workspace.start_process(command.split(' ')).expect_json(0)["epoch"], epoch);
+    }
 }
