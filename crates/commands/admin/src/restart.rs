@@ -84,8 +84,8 @@ pub(crate) fn install_restart(
         None => {
             let (sealed, certificate) = stored.verify_restart(change)?;
             let (epoch, height) = (sealed.epoch(), certificate.statement.height);
-            let seal =
-                Arc::new(Seal { epoch, changes: vec![collect_approvals(&sealed.descriptor)?] });
+            let changes = vec![collect_approvals(&sealed.descriptor)?];
+            let seal = Arc::new(Seal { epoch, changes, ..Seal::default() });
             epochs
                 .append_seals(&[CertifiedSeal { certificate, seal }])
                 .with_input_context("the restart is invalid")?;

@@ -12,8 +12,8 @@ use silverbrook_cli_support::arguments::parse_seconds;
 use silverbrook_cli_support::error::InputContext;
 use silverbrook_client::{CallError, Client, Endpoint};
 use silverbrook_types::{
-    Action, ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, Height,
-    ValidatorIndex, compute_quorum, encode,
+    ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, Height, ValidatorIndex,
+    compute_quorum, encode,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -69,15 +69,11 @@ impl SubmissionArguments {
                 &fetch_statuses(client, latest.committee.validators()).await,
             )?;
         }
-        let rekeyed = change.proposal.actions.iter().filter_map(|action| match *action {
-            Action::SetValidatorKey { member, .. } => Some(member.into()),
-            _ => None,
-        });
         let mut last_error = None;
         // A stolen key is retired without waiting for the status of its validator.
         let (applied, running) = tokio::join!(
             timeout_at(deadline, send_until_sealed(client, change, &mut last_error)),
-            fetch_statuses(client, rekeyed)
+            fetch_statuses(client, change.proposal.iterate_rekeyed())
         );
         let applied = applied.map_err(|_| {
             let cause = last_error.map(|error| format!(" ({error})")).unwrap_or_default();

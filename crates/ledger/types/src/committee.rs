@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, Digest, Ed25519Signature, Epoch, EpochState, FinalityCertificate, FinalityHeader,
-    GenesisDescriptor, GenesisError, GenesisRoot, LedgerId, Signable, SignatureScheme,
+    GenesisDescriptor, GenesisError, GenesisRoot, LedgerId, Seal, Signable, SignatureScheme,
     SigningDomain, ValidatorIndex, ValidatorSigner,
 };
 
@@ -21,6 +21,10 @@ pub struct Committee {
     validators: Arc<[ValidatorIndex]>,
     /// Of the last height before the epoch.
     pub(crate) start_certificate: Arc<Verified<FinalityCertificate>>,
+    /// The leader that ordered the previous epoch's seal.
+    sealing_leader: Option<ValidatorIndex>,
+    /// The validators that the seal has admitted, or given a new key. They are still starting.
+    newcomers: Arc<[ValidatorIndex]>,
     scheme: Arc<dyn SignatureScheme>,
 }
 
@@ -63,19 +67,29 @@ impl Committee {
         let start_certificate =
             Arc::new(Certificate::without_signers(FinalityHeader::genesis(ledger)));
         let validators = (0..size).map(ValidatorIndex).collect();
-        Self { ledger, epoch: Epoch(0), validators, start_certificate, scheme }
+        let (epoch, sealing_leader, newcomers) = Default::default();
+        Self { ledger, epoch, validators, start_certificate, sealing_leader, newcomers, scheme }
     }
 
     /// The committee of the next epoch, which follows the height of `last_certificate`.
     pub fn create_successor(
         &self,
         last_certificate: Verified<FinalityCertificate>,
+        seal: &Seal,
         validators: impl IntoIterator<Item = ValidatorIndex>,
         scheme: Arc<dyn SignatureScheme>,
     ) -> Self {
-        let validators = BTreeSet::from_iter(validators).into_iter().collect();
-        let (epoch, start_certificate) = (self.epoch.next(), Arc::new(last_certificate));
-        Self { ledger: self.ledger, epoch, validators, start_certificate, scheme }
+        let validators: Arc<[_]> = BTreeSet::from_iter(validators).into_iter().collect();
+        let admitted = validators.iter().copied().filter(|&validator| !self.contains(validator));
+        Self {
+            ledger: self.ledger,
+            epoch: self.epoch.next(),
+            start_certificate: Arc::new(last_certificate),
+            sealing_leader: Some(seal.leader),
+            newcomers: admitted.chain(seal.iterate_rekeyed()).collect(),
+            validators,
+            scheme,
+        }
     }
 
     pub fn genesis_root(&self) -> GenesisRoot {
@@ -140,20 +154,35 @@ impl Committee {
         (0..validators.len()).map(move |position| validators[position])
     }
 
-    /// The leaders of the terms from 0 on. The order then repeats. Each epoch starts it one
-    /// position later, so that a leader cannot keep its term by sealing.
+    /// Whether `validator` has voted in the previous epoch with the key that it has in this one.
+    pub fn is_continuing(&self, validator: ValidatorIndex) -> bool {
+        self.contains(validator) && !self.newcomers.contains(&validator)
+    }
+
+    /// The leaders of the terms from 0 on. The order then repeats. It is the same cycle in every
+    /// epoch, and starts at the first continuing validator from the sealing leader on.
     pub fn compute_leader_order(&self) -> Vec<ValidatorIndex> {
-        let mut order = self.shuffle_validators("leader order");
-        order.rotate_left(self.epoch.as_usize() % self.size().max(1));
+        const DOMAIN: &str = "leader order";
+        let mut order = self.shuffle_validators(DOMAIN);
+        if let Some(leader) = self.sealing_leader {
+            let rank = self.compute_rank(DOMAIN, leader);
+            let position = order.partition_point(|&other| self.compute_rank(DOMAIN, other) < rank);
+            order.rotate_left(position);
+            let position = order.iter().position(|&validator| self.is_continuing(validator));
+            order.rotate_left(position.unwrap_or(0));
+        }
         order
     }
 
     /// All validators in a pseudorandom order that depends only on genesis and `domain`.
     pub fn shuffle_validators(&self, domain: &str) -> Vec<ValidatorIndex> {
         let mut validators: Vec<_> = self.validators().collect();
+        validators.sort_by_cached_key(|&validator| self.compute_rank(domain, validator));
         validators
-            .sort_by_cached_key(|index| Digest::compute(domain, &(self.genesis_root(), index)));
-        validators
+    }
+
+    fn compute_rank(&self, domain: &str, validator: ValidatorIndex) -> Digest {
+        Digest::compute(domain, &(self.genesis_root(), validator))
     }
 }
 

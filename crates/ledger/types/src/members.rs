@@ -9,7 +9,7 @@ use crate::limits::{
 };
 use crate::{
     ApprovedChange, ChangeError, Epoch, EpochDescriptor, FinalityHeader, GenesisDescriptor,
-    GenesisRoot, LedgerId, MemberIndex, RequestScheme, Seal, SealError,
+    GenesisRoot, LedgerId, MemberIndex, RequestScheme, Seal, SealError, ValidatorIndex,
 };
 
 /// Cheap to clone.
@@ -98,7 +98,12 @@ impl MemberRegistry {
 
     /// The seal of those `changes` that are valid together at `timestamp_ms`. Returns `None` if
     /// there is none, or if it is too early for a seal.
-    pub fn build_seal(&self, changes: &[ApprovedChange], timestamp_ms: u64) -> Option<Seal> {
+    pub fn build_seal(
+        &self,
+        leader: ValidatorIndex,
+        changes: &[ApprovedChange],
+        timestamp_ms: u64,
+    ) -> Option<Seal> {
         if timestamp_ms < self.get_earliest_seal_ms() {
             return None;
         }
@@ -107,7 +112,7 @@ impl MemberRegistry {
         changes.dedup_by_key(|change| change.proposal.authority);
         let mut results = self.scheme.check_changes(&changes, timestamp_ms).into_iter();
         changes.retain(|_| results.next() == Some(Ok(())));
-        (!changes.is_empty()).then_some(Seal { epoch: self.epoch, changes })
+        (!changes.is_empty()).then_some(Seal { epoch: self.epoch, leader, changes })
     }
 
     /// `seal` has a valid form.

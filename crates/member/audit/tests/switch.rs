@@ -46,7 +46,7 @@ fn certify_switch(ledger: &circuit1::testing::TestLedger) -> CertifiedSeal {
     let signature = ApprovalSignature::OnlineKeys { transfer: identity, identity };
     let approvals = vec![Approval { member: MemberIndex(0), signature }];
     let changes = vec![ApprovedChange { proposal, approvals }];
-    let batch = Batch::from_seal(Seal { epoch: Epoch(0), changes });
+    let batch = Batch::from_seal(Seal { changes, ..Seal::default() });
     let header = ledger.certify(ledger.height, ledger.state.root(), 1).statement;
     let header = FinalityHeader { is_seal: true, batch_digest: batch.compute_digest(), ..header };
     CertifiedSeal { certificate: ledger.certify_header(header, 1), seal: batch.seal.unwrap() }

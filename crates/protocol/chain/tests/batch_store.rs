@@ -300,7 +300,7 @@ fn s4_committed_batches_are_reported_once_and_never_reverted() {
 
 #[test]
 fn s6_seal_has_a_child_only_in_the_next_epoch_and_restricts_no_other_branch() {
-    let body = Arc::new(Batch::from_seal(Seal { epoch: Epoch(0), changes: Vec::new() }));
+    let body = Arc::new(Batch::from_seal(Seal::default()));
     let seal = Arc::new(ChainBatch::new(ROOT, 1, body));
     let ([child], siblings) = (create_branch(seal.get_ref(), 2), create_branch::<2>(ROOT, 9));
     let mut store = create_store(&[&seal]);

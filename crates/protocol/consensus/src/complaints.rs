@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    Aggregation, AnyVoteSet, Complaint, ComplaintSubject, Digest, Recipients, TermCertificate,
-    Throttle, Time, ValidatorIndex, Verified, Vote, VoteCollector,
+    Aggregation, AnyVoteSet, Complaint, ComplaintSubject, Digest, Recipients, Term,
+    TermCertificate, Throttle, Time, ValidatorIndex, Verified, Vote, VoteCollector,
 };
 
 use crate::follower::Follower;
@@ -26,6 +26,8 @@ pub struct Complaints {
     slot_votes: VoteCollector<Complaint>,
     report_votes: VecDeque<(Digest, VoteCollector<Complaint>)>,
     has_leader_resigned: bool,
+    /// The leaders of lower terms had lost their terms before the epoch began.
+    resumed_term: Term,
     /// This validator's last complaint about a time slot, and the number of successors that it went to.
     last_sent: Option<Complaint>,
     recipient_count: usize,
@@ -33,6 +35,14 @@ pub struct Complaints {
 }
 
 impl Complaints {
+    /// Collects complaints about the same reports as `previous`, from none.
+    pub fn continue_from(&mut self, previous: &Self, resumed_term: Term) {
+        let reports = previous.report_votes.iter();
+        self.report_votes =
+            reports.map(|&(digest, _)| (digest, VoteCollector::default())).collect();
+        self.resumed_term = resumed_term;
+    }
+
     fn find_collector(
         &mut self,
         subject: ComplaintSubject,
@@ -83,7 +93,7 @@ impl Consensus {
     }
 
     pub fn has_leader_resigned(&self) -> bool {
-        self.complaints.has_leader_resigned
+        self.complaints.has_leader_resigned || self.get_term() < self.complaints.resumed_term
     }
 
     pub(crate) fn collect_complaint(&mut self, voter: ValidatorIndex, vote: Vote<Complaint>) {
@@ -119,9 +129,8 @@ impl Consensus {
 
     pub(crate) fn enter_term(&mut self, certificate: Verified<TermCertificate>) {
         self.safety.observe_term(certificate);
-        let reports = self.complaints.report_votes.iter();
-        let report_votes = reports.map(|&(digest, _)| (digest, VoteCollector::default())).collect();
-        self.complaints = Complaints { report_votes, ..Complaints::default() };
+        let previous = std::mem::take(&mut self.complaints);
+        self.complaints.continue_from(&previous, previous.resumed_term);
         self.leader = Leader::default();
         self.follower = Follower::default();
     }

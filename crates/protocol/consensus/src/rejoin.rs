@@ -43,6 +43,10 @@ impl Rejoin {
         }
     }
 
+    pub fn skip_reports(&mut self, committee: &Committee) {
+        (self.reporters, self.first_own_term) = (committee.validators().collect(), Some(Term(0)));
+    }
+
     pub fn record_witness(&mut self, certificate: &Verified<QuorumCertificate>) {
         let shared = Arc::new((**certificate).clone());
         for (index, witness) in self.witnesses.iter_mut().enumerate() {

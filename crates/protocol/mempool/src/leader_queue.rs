@@ -95,6 +95,27 @@ impl LeaderQueue {
         }
     }
 
+    /// Takes the checked requests of the previous epoch whose member has the same key, so that the
+    /// first batch does not wait for them to be forwarded again.
+    pub fn continue_from(
+        &mut self,
+        previous: &mut Self,
+        has_same_key: impl Fn(MemberIndex) -> bool,
+    ) {
+        let mut positions: Vec<_> = previous.pending.iter().map(|(position, _)| position).collect();
+        positions.sort_unstable_by_key(|position| position.sequence);
+        for delivery in
+            positions.into_iter().filter_map(|position| previous.pending.remove(position))
+        {
+            if has_same_key(delivery.request.request.key.member) {
+                if let Some(sender) = self.find_forwarder(&delivery) {
+                    sender.queued_cost += delivery.cost;
+                }
+                self.push_pending(delivery);
+            }
+        }
+    }
+
     /// The operations that await a batch.
     pub fn count_operations(&self) -> usize {
         self.operation_count

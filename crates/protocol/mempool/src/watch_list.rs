@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use silverbrook_types::{Committee, Complaint, SignedRequest, Throttle, Time, ValidatorIndex};
+use silverbrook_types::{
+    Committee, Complaint, MemberIndex, SignedRequest, Throttle, Time, ValidatorIndex,
+};
 
 use crate::report::{LIFETIME_DEADLINES, MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
 use crate::{Deadlines, ReportId, RequestHistory};
@@ -37,7 +39,7 @@ pub struct WatchList {
 pub struct WatchActions {
     /// Reports that the leader may not have. Send it their ids.
     pub notices: Vec<ReportId>,
-    /// Reports past their deadline, with all of their requests, once per time slot. Complain if the
+    /// Reports past their deadline, with their outstanding requests, once per time slot. Complain if the
     /// signatures are valid.
     pub expired: Vec<(ReportId, Vec<SignedRequest>)>,
 }
@@ -133,6 +135,23 @@ impl WatchList {
         }
     }
 
+    /// Keeps the watches across a seal, but not for a request whose key it has retired. Complaints
+    /// name their epoch, so they are repeated.
+    pub fn start_epoch(
+        &mut self,
+        committee: &Committee,
+        has_same_key: impl Fn(MemberIndex) -> bool,
+    ) {
+        (self.validator_count, self.max_faulty) = (committee.size(), committee.max_faulty());
+        self.watches.retain(|&reporter, _| committee.is_continuing(reporter));
+        for Watch { requests, outstanding, complaint_slot, .. } in
+            self.watches.values_mut().flatten()
+        {
+            outstanding.retain(|&index| has_same_key(requests[index].request.key.member));
+            *complaint_slot = None;
+        }
+    }
+
     pub fn poll_actions(
         &mut self,
         now: Time,
@@ -163,7 +182,10 @@ impl WatchList {
                 actions.notices.push(watch.id);
             }
             if age_ms >= deadline_ms && watch.complaint_slot.replace(slot) != Some(slot) {
-                actions.expired.push((watch.id, watch.requests.clone()));
+                let outstanding =
+                    watch.outstanding.iter().map(|&index| watch.requests[index].clone());
+                actions.expired.push((watch.id, outstanding.collect()));
+                self.expired_reports.insert(watch.id, (now.monotonic_ms, watch.requests.clone()));
             }
             true
         };
@@ -172,9 +194,6 @@ impl WatchList {
             !watches.is_empty()
         });
         self.expired_reports.retain(|_, (time_ms, _)| now.since(*time_ms) < Complaint::MAX_SPAN_MS);
-        for (id, requests) in &actions.expired {
-            self.expired_reports.insert(*id, (now.monotonic_ms, requests.clone()));
-        }
         actions
     }
 

@@ -55,16 +55,10 @@ impl Gossip {
     }
 
     /// Keeps the prover pool and the profiles of the previous epoch, so that no prover starts cold.
-    pub fn continue_from(
-        &mut self,
-        previous: &Self,
-        is_continuing: impl Fn(&ValidatorIndex) -> bool,
-    ) {
-        self.standby_draw = previous.standby_draw;
-        self.profiles.own_mut().is_prover_warm = previous.profiles.own().is_prover_warm;
-        for (peer, profile) in previous.profiles.iterate_profiles() {
-            self.profiles.set_profile(peer, is_continuing(&peer).then_some(profile));
-        }
+    pub fn continue_from(&mut self, previous: &Self) {
+        (self.standby_draw, self.timely_reply_ms) =
+            (previous.standby_draw, previous.timely_reply_ms);
+        self.profiles.continue_from(&previous.profiles);
     }
 
     pub fn profiles(&self) -> &ProfileTable {

@@ -86,7 +86,7 @@ fn list_peer_messages() -> Seeds {
 }
 
 fn list_seal_encodings(change: &ApprovedChange) -> Seeds {
-    let seal = Arc::new(Seal { epoch: Epoch(1), changes: vec![change.clone()] });
+    let seal = Arc::new(Seal { epoch: Epoch(1), changes: vec![change.clone()], ..Seal::default() });
     let mut certificate = read_bundle().certificate.unwrap();
     certificate.statement.epoch = seal.epoch;
     certificate.statement.history_root = Some(Digest([7; 32]));

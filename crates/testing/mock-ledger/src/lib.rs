@@ -217,7 +217,7 @@ impl MockLedger {
             };
             ApprovedChange { proposal, approvals: vec![Approval { member, signature }] }
         });
-        let batch = Batch::from_seal(Seal { epoch: Epoch(0), changes: changes.into() });
+        let batch = Batch::from_seal(Seal { changes: changes.into(), ..Seal::default() });
         let height = records.certificate.statement.height.next();
         (records.certificate, ..) = self.certify_header(&records, &batch, height, &[], 3);
         CertifiedSeal { certificate: records.certificate.clone(), seal: batch.seal.unwrap() }

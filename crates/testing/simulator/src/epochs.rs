@@ -164,7 +164,6 @@ impl Simulation<'_> {
                 now,
                 context.clone(),
                 self.scenario.config.clone(),
-                &rekeyed,
             );
             process.replica = Participant::new(
                 next.expect("the configuration is valid"),

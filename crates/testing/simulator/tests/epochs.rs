@@ -1,7 +1,10 @@
 //! Every checker holds through seals, with each kind of fault.
 
 use rayon::prelude::*;
-use silverbrook_simulator::{Fault, Profile, Report, Scenario, run_scenario};
+use silverbrook_adversary::Kind;
+use silverbrook_simulator::{
+    DELAY_BOUND_MS, Fault, Profile, Report, Scenario, TERM_DELAY_BOUND_MS, run_scenario,
+};
 
 /// Slightly longer than the shortest epoch, and prime to the periods of faults and timers.
 const CHANGE_INTERVAL_MS: usize = 1370;
@@ -116,7 +119,7 @@ fn handover_replaces_no_leader_and_delays_no_request_by_two_seconds() {
 }
 
 #[test]
-#[ignore = "known failure: the longest wait is 1,186 to 1,425 ms"]
+#[ignore = "known failure: the longest wait is 1,000 to 1,174 ms"]
 fn handover_replaces_no_leader_and_delays_no_request_by_a_second() {
     check_handovers(1000);
 }
@@ -127,5 +130,25 @@ fn check_handovers(max_latency_ms: u64) {
         assert!(report.seal_count >= 3 && report.state_sync_count == 0, "seed {seed}: {report}");
         assert!(report.complaint_counts.is_empty(), "seed {seed}: {report}");
         assert!(report.get_percentile_ms(100) < max_latency_ms, "seed {seed}: {report}");
+    });
+}
+
+/// Seals follow each other as fast as the rules allow, which is faster than any deadline of a leader.
+#[test]
+fn faulty_leader_neither_keeps_nor_regains_its_term_through_seals() {
+    let kinds = [Kind::Censor, Kind::Starve, Kind::SlowLeader, Kind::Withhold];
+    let runs: Vec<_> =
+        kinds.iter().flat_map(|&kind| (0..8).map(move |seed| (kind, seed))).collect();
+    runs.into_par_iter().for_each(|(kind, seed)| {
+        let mut scenario = Scenario::new(seed, 7).with_adversaries(kind, 2000 + 130 * seed);
+        scenario.adversaries.truncate(1);
+        scenario.workload.end_ms = 20_000;
+        let report = run_with_seals(scenario, 100);
+        assert!(report.seal_count >= 12, "{kind:?}, seed {seed}: {report}");
+        let max_ms = DELAY_BOUND_MS + TERM_DELAY_BOUND_MS;
+        assert!(report.get_percentile_ms(100) <= max_ms, "{kind:?}, seed {seed}: {report}");
+        // A leader that serves every report in time keeps its term without seals too.
+        let late_ms = report.get_period_percentile_ms(8000..20_000, 100);
+        assert!(late_ms < 600 || kind == Kind::Starve, "{kind:?}, seed {seed}: {late_ms} ms");
     });
 }

@@ -240,7 +240,8 @@ impl EpochState {
             true => FinalityCertificate::genesis(&self.committee),
             false => Verified(link.certificate.clone()),
         };
-        let committee = self.committee.create_successor(certificate, validators, keys.clone());
+        let committee =
+            self.committee.create_successor(certificate, &link.seal, validators, keys.clone());
         let mut members =
             self.members.create_successor(link.header(), descriptor.members.len(), keys.clone());
         members.rules_version = descriptor.rules_version;

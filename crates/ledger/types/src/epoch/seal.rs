@@ -9,14 +9,17 @@ use crate::limits::{MAX_ACCOUNTS, MAX_MEMBERS};
 use crate::{
     Action, ApprovedChange, Authority, Batch, ChangeError, ChangeProposal, Digest, Epoch,
     FinalityCertificate, FinalityHeader, FinalizedBatch, Height, QuotaChange, SealError,
-    read_vector,
+    ValidatorIndex, read_vector,
 };
 
 /// The contents of a batch that has no requests and no child.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     /// The epoch that ends.
     pub epoch: Epoch,
+    /// The leader that ordered the seal, from which the next epoch's leader order starts. A restart
+    /// names validator 0.
+    pub leader: ValidatorIndex,
     /// In strictly increasing order of authorities.
     #[borsh(deserialize_with = "deserialize_changes")]
     pub changes: Vec<ApprovedChange>,
@@ -74,6 +77,12 @@ impl Seal {
             .count()
     }
 
+    /// The validators that get a new key.
+    pub fn iterate_rekeyed(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let changes = self.changes.iter();
+        changes.flat_map(|change| change.proposal.iterate_rekeyed())
+    }
+
     /// The height and digest of the header at which a restart ends the epoch.
     pub fn find_restart(&self) -> Option<(Height, Digest)> {
         self.changes.iter().find_map(|change| change.proposal.find_restart())
@@ -103,6 +112,14 @@ impl Seal {
 }
 
 impl ChangeProposal {
+    /// The validators that get a new key.
+    pub fn iterate_rekeyed(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.actions.iter().filter_map(|action| match *action {
+            Action::SetValidatorKey { member, .. } => Some(member.into()),
+            _ => None,
+        })
+    }
+
     pub fn find_restart(&self) -> Option<(Height, Digest)> {
         self.actions.iter().find_map(|action| match *action {
             Action::Restart { height, header_digest, .. } => Some((height, header_digest)),
@@ -132,9 +149,10 @@ impl CertifiedSeal {
     pub(super) fn check_header(&self) -> Result<(), SealError> {
         let header = self.header();
         let is_matching = match self.seal.find_restart() {
-            // No header covers a restart's seal, so nobody may add another change to it.
+            // No header covers a restart's seal, so nobody may add a change or choose the leader.
             Some(restart) => {
-                restart == (header.height, header.compute_digest()) && self.seal.changes.len() == 1
+                restart == (header.height, header.compute_digest())
+                    && (self.seal.changes.len(), self.seal.leader) == (1, ValidatorIndex(0))
             }
             None => {
                 let batch = Batch { requests: Vec::new(), seal: Some(self.seal.clone()) };

@@ -104,6 +104,7 @@ impl TestChain {
     pub fn certify_seal(&self, change: ApprovedChange) -> CertifiedSeal {
         let batch = Batch::from_seal(Seal {
             epoch: self.epochs.get_latest().epoch(),
+            leader: ValidatorIndex(0),
             changes: vec![change],
         });
         let header = FinalityHeader {

@@ -24,6 +24,20 @@ impl TestChain {
         self.seal_change(self.approve_change(OWN, vec![self.create_rotation(0, role)], [0]));
     }
 
+    fn sign_again(&self, mut change: ApprovedChange, key: &AdminKey) -> ApprovedChange {
+        let digest = change.proposal.get_signing_digest(self.epochs.genesis_root());
+        change.approvals[0].signature = ApprovalSignature::Admin(key.sign_digest(digest));
+        change
+    }
+
+    /// The change with which the first member installs `admin_key` after a notice.
+    fn claim_admin_key(&self, admin_key: &AdminKey) -> ApprovedChange {
+        let key = NewKey::new(admin_key, self.create_purpose("m0", OWN));
+        let change =
+            self.approve_change(OWN, vec![Action::SetAdminKey { member: FIRST, key }], [0]);
+        self.sign_again(change, admin_key)
+    }
+
     fn create_new_member(&mut self) -> Action {
         let index = self.validator_keys.len() as u16;
         let (name, keys) =
@@ -151,11 +165,90 @@ fn stolen_admin_key_neither_blocks_its_replacement_nor_delays_that_of_other_keys
 
     (0..4).for_each(|count| chain.rotate_key(&format!("thief {count}")));
     chain.seal_change(replacement);
-    let mut rotation = chain.approve_change(OWN, vec![chain.create_rotation(0, "new")], [0]);
+    chain.now_ms += limits::ADMIN_KEY_NOTICE_MS;
+    chain.seal_change(chain.claim_admin_key(&new_admin_key));
+    let rotation = chain.approve_change(OWN, vec![chain.create_rotation(0, "new")], [0]);
     assert_eq!(chain.check_change(&rotation), Err(ChangeError::Approval(FIRST)));
-    let digest = rotation.proposal.get_signing_digest(chain.epochs.genesis_root());
-    rotation.approvals[0].signature = ApprovalSignature::Admin(new_admin_key.sign_digest(digest));
-    assert_eq!(chain.check_change(&rotation), Ok(()));
+    assert_eq!(chain.check_change(&chain.sign_again(rotation, &new_admin_key)), Ok(()));
+}
+
+#[test]
+fn quorum_replaces_an_admin_key_only_after_a_notice_that_it_can_withdraw() {
+    use ChangeError::*;
+    let mut chain = TestChain::new(4, true);
+    let (member_key, impostor_key) = (derive_key("new admin", 0), derive_key("impostor", 0));
+    let give_notice = |chain: &mut TestChain, key| {
+        let key = NewKey::new(key, chain.create_purpose("m0", Authority::Quorum));
+        let actions = vec![Action::SetAdminKey { member: FIRST, key }];
+        let end_ms = chain.now_ms + limits::ADMIN_KEY_NOTICE_MS;
+        chain.seal_change(chain.approve_change(Authority::Quorum, actions, 1..4));
+        end_ms
+    };
+    chain.now_ms = give_notice(&mut chain, &impostor_key) - 1;
+    let early_claim = chain.claim_admin_key(&impostor_key);
+    assert_eq!(chain.check_change(&early_claim), Err(NoticePeriod { member: FIRST, minutes: 1 }));
+
+    // The old key can stop payments, but can neither install a key nor end the notice.
+    let cancel = Action::CancelAdminKey { member: FIRST };
+    let check_own = |chain: &TestChain, action| {
+        chain.check_change(&chain.approve_change(OWN, vec![action], [0]))
+    };
+    assert_eq!(check_own(&chain, Action::RevokeTransferKey { member: FIRST }), Ok(()));
+    assert_eq!(check_own(&chain, chain.create_rotation(0, "new")), Err(UnderNotice(FIRST)));
+    assert_eq!(check_own(&chain, cancel.clone()), Err(NeedsQuorum(FIRST)));
+    let revocation =
+        chain.approve_change(OWN, vec![Action::RevokeTransferKey { member: FIRST }], [0]);
+    assert_eq!(
+        chain.check_change(&chain.sign_again(revocation, &impostor_key)),
+        Err(Approval(FIRST))
+    );
+
+    chain.seal_change(chain.approve_change(Authority::Quorum, vec![cancel.clone()], 0..3));
+    assert_eq!(chain.check_change(&chain.claim_admin_key(&impostor_key)), Err(Approval(FIRST)));
+    assert_eq!(chain.check_by_quorum(vec![cancel]), Err(NoNotice(FIRST)));
+    chain.rotate_key("new");
+
+    // A frozen member can claim its key too.
+    chain.now_ms = give_notice(&mut chain, &member_key) - limits::MIN_EPOCH_MS;
+    let freeze = vec![Action::SetFrozen { member: FIRST, is_frozen: true }];
+    chain.seal_change(chain.approve_change(Authority::Quorum, freeze, 1..4));
+    let claim = chain.claim_admin_key(&member_key);
+    let old_key = derive_key("admin", 0);
+    assert_eq!(
+        chain.check_change(&chain.sign_again(claim.clone(), &old_key)),
+        Err(Approval(FIRST))
+    );
+    chain.seal_change(claim);
+    let record = chain.epochs.get_latest().descriptor.members[0].clone();
+    assert_eq!(
+        (record.admin_key, record.admin_key_notice),
+        (Some(member_key.get_public_key()), None)
+    );
+}
+
+#[test]
+fn next_epoch_starts_with_the_sealing_leader_unless_the_seal_replaces_it() {
+    let order = TestChain::new(4, true).epochs.get_latest().committee.compute_leader_order();
+    let position = order.iter().position(|&validator| validator == ValidatorIndex(0)).unwrap();
+    let mut cycle = order.iter().copied().cycle().skip(position);
+    let (leader, successor) = (cycle.next().unwrap(), cycle.next().unwrap());
+    let find_first_leader = |create_actions: &dyn Fn(&mut TestChain) -> Vec<Action>| {
+        let mut chain = TestChain::new(4, true);
+        let actions = create_actions(&mut chain);
+        chain.seal_change(chain.approve_change(Authority::Quorum, actions, 0..3));
+        chain.epochs.get_latest().committee.compute_leader_order()[0]
+    };
+    let rekey = |chain: &mut TestChain| {
+        let purpose = chain.create_purpose("m0", Authority::Quorum);
+        let key = Box::new(NewValidatorKey::new(&ValidatorKeys::from_seed(&[9; 32]), purpose));
+        vec![Action::SetValidatorKey { member: FIRST, key }]
+    };
+    let replace = |chain: &mut TestChain| {
+        vec![chain.create_new_member(), Action::RemoveMember { member: FIRST }]
+    };
+    assert_eq!(find_first_leader(&|chain| vec![chain.create_new_member()]), leader);
+    assert_eq!(find_first_leader(&rekey), successor);
+    assert_eq!(find_first_leader(&replace), successor);
 }
 
 #[test]
@@ -296,8 +389,8 @@ fn leader_seals_the_valid_changes_and_voters_refuse_any_other() {
         )
     });
     let (members, now_ms) = (chain.epochs.get_latest().members.clone(), chain.now_ms);
-    assert_eq!(members.build_seal(&changes, now_ms - 1), None);
-    let seal = members.build_seal(&changes, now_ms).unwrap();
+    assert_eq!(members.build_seal(ValidatorIndex(0), &changes, now_ms - 1), None);
+    let seal = members.build_seal(ValidatorIndex(0), &changes, now_ms).unwrap();
     assert_eq!(seal.changes, [changes[2].clone(), changes[0].clone()]);
     let batch = Arc::new(Batch::from_seal(seal.clone()));
     assert_eq!(batch.check(&members, now_ms), Ok(()));
@@ -327,7 +420,7 @@ fn restart_ends_an_epoch_at_exactly_the_approved_header() {
         let changes = vec![chain.approve_change(authority, vec![action.clone()], approvers)];
         CertifiedSeal {
             certificate: certificate.clone(),
-            seal: Arc::new(Seal { epoch: Epoch(0), changes }),
+            seal: Arc::new(Seal { changes, ..Seal::default() }),
         }
     };
     assert_eq!(chain.check_by_quorum(vec![action.clone()]), Err(ChangeError::Restart));

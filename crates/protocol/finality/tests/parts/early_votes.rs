@@ -92,7 +92,7 @@ fn f2_commit_is_needed_only_once_the_early_votes_are_overdue() {
 #[test]
 fn f2_seal_gets_its_vote_only_once_its_parent_is_finalized_and_durable() {
     let mut fixture = Fixture::new(&[5]);
-    let body = Arc::new(Batch::from_seal(Seal { epoch: Epoch(0), changes: Vec::new() }));
+    let body = Arc::new(Batch::from_seal(Seal::default()));
     let seal = Arc::new(ChainBatch::with_round(fixture.chain[0].get_ref(), Round(5), 9, body));
     fixture.finality.append_batch(seal.clone(), 0);
     fixture.chain.push(seal);

@@ -95,6 +95,17 @@ impl ProverScheduler {
         }
     }
 
+    /// Keeps the measurements of the previous epoch. Answers to its assignments no longer arrive.
+    pub fn continue_from(&mut self, previous: Self, committee: &Committee) {
+        self.required_proof_count = previous.required_proof_count;
+        for (index, prover) in previous.provers {
+            if committee.is_continuing(index) {
+                let assignment = prover.assignment.filter(|_| prover.timeout_count > 0);
+                self.provers.insert(index, Prover { assignment, ..prover });
+            }
+        }
+    }
+
     pub fn set_profile(&mut self, validator: ValidatorIndex, profile: Profile) {
         if let Some(prover) = self.provers.get_mut(&validator) {
             prover.thread_count = profile.prover_thread_count.clamp(1, MAX_CLAIMED_THREADS);

@@ -1,9 +1,12 @@
 //! Changes, messages of other epochs, and the handover to the next epoch's replica.
 
+use std::mem::{swap, take};
 use std::sync::Arc;
 
 use rand::RngExt;
-use silverbrook_types::{ApprovedChange, ChangeError, Epoch, RecoveredState, Time, ValidatorIndex};
+use silverbrook_types::{
+    ApprovedChange, Block, ChangeError, Epoch, RecoveredState, Time, ValidatorIndex,
+};
 
 use super::Replica;
 use crate::{Config, Context, Message, RecoveryError};
@@ -69,8 +72,10 @@ impl Replica {
             return Some(message);
         }
         let charge = message.compute_charge();
+        // The leader's first assignment holds a whole batch.
+        let share_count = if from == self.shared.get_leader() { 2 } else { committee.size() };
         let is_kept = epoch == committee.epoch().next()
-            && self.early_messages.try_push(from, message, committee.size());
+            && self.early_messages.try_push(from, message, share_count);
         // Around a seal, a leader's batches and proofs arrive in the wrong epoch through no fault of its own.
         let is_near_seal =
             self.shared.batches.is_sealed() || self.changes.is_epoch_new(now.monotonic_ms);
@@ -80,17 +85,23 @@ impl Replica {
         None
     }
 
+    /// Rule O3. A leader that could name another would choose the next epoch's leaders.
+    pub(super) fn adds_foreign_seal(&self, block: &Block) -> bool {
+        let added =
+            self.shared.batches.get_batch(block.tip).filter(|_| block.tip != block.parent.tip);
+        let seal = added.and_then(|added| added.batch.seal.as_ref());
+        seal.is_some_and(|seal| seal.leader != self.shared.get_leader())
+    }
+
     /// Builds the replica that a restart would build, without reading the history, and moves the
-    /// clients' requests and what is known of peers to it. Take all outputs first. `rekeyed` are the
-    /// validators whose key the seal has replaced.
+    /// clients' requests and what is known of peers to it. Take all outputs first.
     pub fn start_next_epoch(
         &mut self,
         now: Time,
         context: Context,
         config: Config,
-        rekeyed: &[ValidatorIndex],
     ) -> Result<Self, RecoveryError> {
-        let (committee, members) = (context.committee.clone(), context.members.clone());
+        let committee = context.committee.clone();
         let finality = self.shared.finality.create_successor();
         let voting_state = RecoveredState {
             safety: Some(self.shared.consensus.record().clone()),
@@ -98,31 +109,56 @@ impl Replica {
         };
         let mut next =
             Self::with_finality(context, config, finality, voting_state, self.rng.random(), now)?;
-        std::mem::swap(&mut next.shared.history, &mut self.shared.history);
-        std::mem::swap(&mut next.forwarder, &mut self.forwarder);
-        let previous_members = &self.shared.context.members;
-        next.forwarder
-            .start_epoch(committee.size(), |member| members.has_same_key(previous_members, member));
+        next.shared.consensus.continue_from(&self.shared.consensus);
         next.outbox.continue_from(&self.outbox);
         next.boot_height = self.boot_height;
         // The first leader owes a batch, so that an absent one is replaced at once.
         next.heartbeat.handle_request(now, true);
-        next.complaint_counts = std::mem::take(&mut self.complaint_counts);
+        next.complaint_counts = take(&mut self.complaint_counts);
 
-        let is_continuing =
-            |peer: &ValidatorIndex| committee.contains(*peer) && !rekeyed.contains(peer);
-        next.gossip.continue_from(&self.gossip, is_continuing);
+        let is_continuing = |peer: &ValidatorIndex| committee.is_continuing(*peer);
+        next.gossip.continue_from(&self.gossip);
         next.shared.peers.copy_bans(&self.shared.peers, is_continuing);
+        next.continue_requests(self);
+        next.continue_term(now, self);
         for peer in committee.validators().filter(is_continuing) {
             if peer != self.shared.context.index && self.shared.peers.is_connected(peer) {
                 next.handle_link(now, peer, true);
             }
         }
-        for (from, message) in std::mem::take(&mut self.early_messages).into_messages() {
+        for (from, message) in take(&mut self.early_messages).into_messages() {
             if is_continuing(&from) {
                 next.handle_message(now, from, message);
             }
         }
         Ok(next)
+    }
+
+    /// Takes over all requests but those whose key the seal has retired.
+    fn continue_requests(&mut self, previous: &mut Self) {
+        let Context { committee, members, .. } = &self.shared.context;
+        let has_same_key = |member| members.has_same_key(&previous.shared.context.members, member);
+        swap(&mut self.shared.history, &mut previous.shared.history);
+        swap(&mut self.forwarder, &mut previous.forwarder);
+        swap(&mut self.watches, &mut previous.watches);
+        self.forwarder.start_epoch(committee.size(), has_same_key);
+        self.watches.start_epoch(committee, has_same_key);
+        self.queue.continue_from(&mut previous.queue, has_same_key);
+    }
+
+    /// A leader that stays keeps its measurements, and its followers their clocks. So a seal neither
+    /// slows an honest leader nor extends a faulty one's deadlines.
+    fn continue_term(&mut self, now: Time, previous: &mut Self) {
+        swap(&mut self.monitor, &mut previous.monitor);
+        swap(&mut self.assignments, &mut previous.assignments);
+        self.shared.settings = self.gossip.update_settings();
+        self.shared.deadlines = self.monitor.get_deadlines(&self.shared.settings);
+        if self.shared.get_leader() != previous.shared.get_leader() {
+            return self.start_term(now);
+        }
+        self.follow_term(now);
+        if let (Some(leader), Some(state)) = (&mut self.leader, previous.leader.take()) {
+            leader.continue_from(*state, &self.shared.context.committee);
+        }
     }
 }

@@ -113,7 +113,12 @@ fn b1_validator_whose_index_exceeds_the_size_of_its_committee_reaches_all_peers(
     for removed_count in 0..=2 {
         let validators = (removed_count..6).map(ValidatorIndex);
         let last_certificate = FinalityCertificate::genesis(&committee);
-        let successor = committee.create_successor(last_certificate, validators, scheme.clone());
+        let successor = committee.create_successor(
+            last_certificate,
+            &Default::default(),
+            validators,
+            scheme.clone(),
+        );
         let mut broadcaster = Broadcaster::new(successor, index, signer.clone(), 0);
         broadcaster.broadcast(topic, &[], &[]);
         let to = (removed_count..5).map(ValidatorIndex).collect();

@@ -75,8 +75,8 @@ impl MockEpoch {
         let (mut key_indexes, member_count) =
             (self.scheme.key_indexes.clone(), self.members.member_count());
         let first_key_index = self.committee.epoch().next().0 as u16 * member_count as u16;
-        let changes = finalized.batch.seal.iter().flat_map(|seal| &seal.changes);
-        for action in changes.flat_map(|change| &change.proposal.actions) {
+        let seal = finalized.batch.seal.as_ref().expect("the batch is a seal");
+        for action in seal.changes.iter().flat_map(|change| &change.proposal.actions) {
             match *action {
                 Action::RemoveMember { member } => key_indexes[member.as_usize()] = None,
                 Action::SetValidatorKey { member, .. } => {
@@ -98,7 +98,12 @@ impl MockEpoch {
                 member_count,
                 scheme.clone(),
             ),
-            committee: self.committee.create_successor(certificate, validators, scheme.clone()),
+            committee: self.committee.create_successor(
+                certificate,
+                seal,
+                validators,
+                scheme.clone(),
+            ),
             scheme: scheme.clone(),
         }
     }

@@ -51,7 +51,7 @@ impl BatchTree {
 
     pub fn add_batch(&mut self, parent: BatchIndex, round: u64, kind: BatchKind) -> BatchIndex {
         let index = self.nodes.len() + 1;
-        let seal = (kind == BatchKind::Seal).then(|| Seal { epoch: Epoch(0), changes: Vec::new() });
+        let seal = (kind == BatchKind::Seal).then(Seal::default);
         let body = Arc::new(seal.map(Batch::from_seal).unwrap_or_default());
         let batch = ChainBatch::with_round(self.get_ref(parent), Round(round), index as u64, body);
         self.nodes.push(Node { batch: Arc::new(batch), parent, kind });

@@ -10,7 +10,7 @@ use silverbrook_simulator::mocks::{
     MockSignatureScheme, MockSigner, certify_by_all, create_committee,
 };
 use silverbrook_types::{
-    Certificate, Committee, FinalityCertificate, Round, SafetyRecord, TimeoutCertificate,
+    Certificate, Committee, FinalityCertificate, Round, SafetyRecord, Seal, TimeoutCertificate,
     TimeoutStatement, ValidatorIndex, Verified,
 };
 use stateright::{Model, Property};
@@ -158,7 +158,12 @@ impl Ordering {
             tree: BlockTree::new(&committee, variant, tips, round_count),
             round_count,
             rules_committee,
-            next_committee: committee.create_successor(start, committee.validators(), scheme),
+            next_committee: committee.create_successor(
+                start,
+                &Seal::default(),
+                committee.validators(),
+                scheme,
+            ),
             timeouts: rounds.map(create_timeout).collect(),
             committee,
         }

@@ -60,18 +60,9 @@ impl ReplicaFactory {
         sealed: &mut Replica,
         next: &EpochState,
     ) -> Result<(Replica, Context), NodeError> {
-        let previous = self.identity.epochs.get_epoch_at(next.committee.start_header().height);
         let (context, config) =
             (self.create_context(next), configure_replica(&self.config.replica, &next.descriptor)?);
-        Ok((
-            sealed.start_next_epoch(
-                now,
-                context.clone(),
-                config,
-                &list_retired_validators(&previous, next),
-            )?,
-            context,
-        ))
+        Ok((sealed.start_next_epoch(now, context.clone(), config)?, context))
     }
 
     fn create_context(&self, state: &EpochState) -> Context {
