@@ -42,6 +42,18 @@ pub fn unpack_rows(columns: &[PackedVal], rows: &mut [Val]) {
     }
 }
 
+/// Starts to load the first cache line of `value` into the L2 cache.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub fn prefetch<T>(value: &T) {
+    // SAFETY: the instruction is part of x86-64 and has no effect but on timing.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast());
+    }
+}
+
 /// Returns the first column of each square. The last square may overlap its predecessor.
 #[inline(always)]
 fn list_squares(width: usize) -> impl Iterator<Item = usize> {

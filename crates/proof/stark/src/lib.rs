@@ -15,6 +15,7 @@ pub mod lanes;
 pub mod mmcs;
 pub mod poseidon2;
 pub mod preemption;
+pub mod product_sum;
 pub mod program;
 mod prover;
 mod security;

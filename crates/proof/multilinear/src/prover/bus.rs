@@ -4,7 +4,7 @@ use p3_field::PrimeCharacteristicRing;
 use silverbrook_stark::{Challenge, Val};
 
 use super::matrix::{Matrix, halve_length};
-use super::sumcheck::{Coefficients, Summand, SummandShape, prove_sumcheck};
+use super::sumcheck::{Coefficients, Rounds, Summand, SummandShape, prove_sumcheck};
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
 use super::writer::ProofWriter;
 use crate::VerifyingKey;
@@ -114,9 +114,11 @@ impl Summand for Layer<'_> {
         SummandShape { degree: 2, input_length, folded_width: 4, row_nanoseconds: 200 }
     }
 
-    fn expand_input(&self, pair: usize) -> Coefficients {
-        let low = self.create_row(self.get_children(2 * pair));
-        self.expand_folded([&low, &self.create_row(self.get_children(2 * pair + 1))])
+    fn prove_input_rounds(&self, rounds: &mut Rounds) {
+        rounds.prove_round(|pair| {
+            let low = self.create_row(self.get_children(2 * pair));
+            self.expand_folded([&low, &self.create_row(self.get_children(2 * pair + 1))])
+        });
     }
 
     fn create_folder(

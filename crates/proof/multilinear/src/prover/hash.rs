@@ -3,53 +3,44 @@
 //! Cubing permutes the extension field, so each S-box input is scaled once by the cube root of its
 //! weight, and the later rounds add plain cubes.
 
-use std::array;
-
 use p3_field::extension::HasFrobenius;
 use p3_field::{PrimeCharacteristicRing, PrimeField32, batch_multiplicative_inverse};
-use p3_poseidon2::GenericPoseidon2LinearLayers;
 use silverbrook_stark::hash::{DIGEST_LENGTH, WIDTH};
-use silverbrook_stark::{Challenge, PackedVal, Val};
+use silverbrook_stark::lanes::prefetch;
+use silverbrook_stark::{Challenge, Val};
 
-use super::matrix::Matrix;
+use super::cubes::{CubeSum, expand_quad, prove_two_rounds};
+use super::matrix::{Matrix, run_tasks};
+use super::product::{ProductTable, list_equality_factors};
+use super::round_inputs::generate_round_inputs;
+use super::sum::ExtensionSum;
 use super::sumcheck::{
-    BASE_STREAMED_VARIABLE_COUNT, Coefficients, Summand, SummandShape, prove_sumcheck,
-    push_combined_row,
+    BASE_STREAMED_VARIABLE_COUNT, Coefficients, Rounds, Summand, SummandShape, create_base_folder,
+    prove_sumcheck,
 };
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
 use super::writer::ProofWriter;
-use crate::point::tabulate_equality;
+use crate::point::{GROUP_VARIABLE_COUNT, tabulate_equality};
 use crate::poseidon2::{
-    FINAL_CONSTANTS, INITIAL_CONSTANTS, LinearLayers, PARTIAL_CONSTANTS, SBOX_DEGREE,
-    list_state_weights, transpose_external_layer, transpose_internal_layer,
+    INITIAL_CONSTANTS, PARTIAL_CONSTANTS, SBOX_DEGREE, list_state_weights,
+    transpose_external_layer, transpose_internal_layer,
 };
 use crate::table::CompiledTable;
-
-/// The S-box inputs of every round. Row `i` has hash `i mod hash_count` of a group of the table.
-struct RoundInputs {
-    full_rounds: Vec<Matrix<BaseVector>>,
-    /// One column per partial round, then the state after the last.
-    partial_rounds: Matrix<BaseVector>,
-}
 
 /// The sum of `weights[j] * inputs[j]^3`.
 struct FullRound<'a> {
     inputs: &'a Matrix<BaseVector>,
-    weights: [Multiplier; WIDTH],
+    weights: [Challenge; WIDTH],
     roots: [Challenge; WIDTH],
 }
 
 /// `weight * input^3 + remainder`.
 struct PartialRound<'a> {
-    rows: &'a Matrix<PartialRow>,
-    weight: Multiplier,
-    root: Challenge,
-}
-
-struct PartialRow {
-    input: BaseVector,
+    inputs: &'a Matrix<BaseVector>,
     /// The weighted sum of the other 15 elements, up to a constant.
-    remainder: ExtensionVector,
+    remainders: &'a Matrix<ExtensionVector>,
+    weight: Challenge,
+    root: Challenge,
 }
 
 /// Returns the point at which the table's committed columns must be opened.
@@ -59,15 +50,16 @@ pub fn prove_hashes(
     cells: &Matrix<BaseVector>,
     point: &[Challenge],
 ) -> Vec<Challenge> {
-    let RoundInputs { full_rounds, partial_rounds } = RoundInputs::generate(table, cells);
-    let (initial_rounds, final_rounds) = full_rounds.split_at(INITIAL_CONSTANTS.len());
+    let rounds = generate_round_inputs(table, cells);
+    let (initial_rounds, rounds) = rounds.split_at(INITIAL_CONSTANTS.len());
+    let (partial_rounds, final_rounds) = rounds.split_at(PARTIAL_CONSTANTS.len());
     let (variables, mut point) = (table.get_hash_variables(), point.to_vec());
     point.splice(variables.start..variables.start, writer.sample_point(variables.len()));
     let mut weights = list_state_weights(writer.sample_challenge(), DIGEST_LENGTH);
     for inputs in final_rounds.iter().rev() {
         weights = prove_full_round(writer, inputs, weights, &mut point);
     }
-    weights = prove_partial_rounds(writer, &partial_rounds, weights, &mut point);
+    weights = prove_partial_rounds(writer, partial_rounds, &final_rounds[0], weights, &mut point);
     for inputs in initial_rounds.iter().rev() {
         weights = prove_full_round(writer, inputs, weights, &mut point);
     }
@@ -84,40 +76,41 @@ fn prove_full_round(
 ) -> [Challenge; WIDTH] {
     let weights = transpose_external_layer(weights);
     let roots = weights.map(compute_cube_root);
-    let round = FullRound { inputs, weights: weights.map(Multiplier::new), roots };
+    let round = FullRound { inputs, weights, roots };
     let scaled_inputs = prove_sumcheck(writer, &round, point);
     send_sbox_inputs(writer, &scaled_inputs, &roots);
     list_state_weights(writer.sample_challenge(), WIDTH)
 }
 
+/// `outputs` is the state after the last of `rounds`, up to constants.
 fn prove_partial_rounds(
     writer: &mut ProofWriter,
-    inputs: &Matrix<BaseVector>,
+    rounds: &[Matrix<BaseVector>],
+    outputs: &Matrix<BaseVector>,
     mut weights: [Challenge; WIDTH],
     point: &mut [Challenge],
 ) -> [Challenge; WIDTH] {
-    let state_weights = weights.map(Multiplier::new);
-    let mut later_rows: Option<Matrix<PartialRow>> = None;
-    for round in (0..PARTIAL_CONSTANTS.len()).rev() {
+    let (length, output_weights) = (outputs.get_length(), Multiplier::from_each(&weights[1..]));
+    let mut remainders = Matrix::generate(1, length, 80, |index, cells| {
+        let state = outputs.get_row(index);
+        cells.push(Vector::combine(&output_weights, |i| state[i + 1]));
+    });
+    let mut later_inputs = outputs;
+    for inputs in rounds.iter().rev() {
         let later_weight = weights[0];
         weights = transpose_internal_layer(weights);
         let factors = [later_weight, -weights[0]].map(Multiplier::new);
-        let rows = Matrix::generate(1, inputs.get_length(), 25, |index, rows| {
-            let row = inputs.get_row(index);
-            let state = &row[PARTIAL_CONSTANTS.len()..];
-            let (later_input, later_remainder) = match &later_rows {
-                Some(rows) => (rows.get_row(index)[0].input, rows.get_row(index)[0].remainder),
-                None => (state[0], Vector::combine(&state_weights[1..], |i| state[i + 1])),
-            };
-            let input = row[round];
+        remainders = Matrix::generate(1, length, 25, |index, cells| {
+            let (input, later_input) = (inputs.get_row(index)[0], later_inputs.get_row(index)[0]);
             let change = BaseVector::combine_few(&[later_input, input.square() * input], &factors);
-            rows.push(PartialRow { input, remainder: later_remainder + change });
+            cells.push(remainders.get_row(index)[0] + change);
         });
-        let (weight, root) = (Multiplier::new(weights[0]), compute_cube_root(weights[0]));
-        let values = prove_sumcheck(writer, &PartialRound { rows: &rows, weight, root }, point);
+        let (weight, root) = (weights[0], compute_cube_root(weights[0]));
+        let round = PartialRound { inputs, remainders: &remainders, weight, root };
+        let values = prove_sumcheck(writer, &round, point);
         send_sbox_inputs(writer, &values, &[root]);
         weights[0] = writer.sample_challenge();
-        later_rows = Some(rows);
+        later_inputs = inputs;
     }
     weights
 }
@@ -136,100 +129,9 @@ fn compute_cube_root(value: Challenge) -> Challenge {
     [odd, even, odd, even].into_iter().fold(even, |root, power| root.frobenius() * power)
 }
 
-impl RoundInputs {
-    fn generate(table: &CompiledTable, cells: &Matrix<BaseVector>) -> Self {
-        let hash_count = table.hash_inputs.len();
-        let get_input = |index: usize| {
-            &cells.get_row(index / hash_count)[table.hash_inputs[index % hash_count]..][..WIDTH]
-        };
-        // The last row stands for all later ones only if the hashes of a padding row are equal.
-        let mut length = hash_count * cells.get_length();
-        if (length - hash_count..length).any(|index| get_input(index) != get_input(length - 1)) {
-            length = (hash_count << table.log_height) / GROUP_SIZE;
-        }
-        let mut full_rounds = run_full_rounds(
-            &INITIAL_CONSTANTS,
-            length,
-            get_input,
-            LinearLayers::external_linear_layer,
-        );
-
-        const PARTIAL_COUNT: usize = PARTIAL_CONSTANTS.len();
-        let partial_rounds =
-            Matrix::generate(PARTIAL_COUNT + WIDTH, length, 400, |index, cells| {
-                let inputs = full_rounds[INITIAL_CONSTANTS.len() - 1].get_row(index);
-                push_mapped_state(inputs, cells, |state, row: &mut [_; PARTIAL_COUNT + WIDTH]| {
-                    finish_full_round(state);
-                    for (input, constant) in row.iter_mut().zip(PARTIAL_CONSTANTS) {
-                        *input = state[0] + constant;
-                        state[0] = input.cube();
-                        LinearLayers::internal_linear_layer(state);
-                    }
-                    row[PARTIAL_COUNT..].copy_from_slice(state);
-                });
-            });
-        let get_state = |index| &partial_rounds.get_row(index)[PARTIAL_COUNT..];
-        full_rounds.extend(run_full_rounds(&FINAL_CONSTANTS, length, get_state, |_| {}));
-        Self { full_rounds, partial_rounds }
-    }
-}
-
-/// Returns the S-box inputs of consecutive full rounds, which start from `prepare` of each state.
-fn run_full_rounds<'a>(
-    constants: &[[Val; WIDTH]],
-    length: usize,
-    get_state: impl Fn(usize) -> &'a [BaseVector] + Sync,
-    prepare: impl Fn(&mut [PackedVal; WIDTH]) + Sync,
-) -> Vec<Matrix<BaseVector>> {
-    let mut rounds: Vec<Matrix<BaseVector>> = Vec::new();
-    for constants in constants {
-        let previous = rounds.last();
-        rounds.push(Matrix::generate(WIDTH, length, 80, |index, cells| {
-            let source = previous.map_or_else(|| get_state(index), |it| it.get_row(index));
-            push_mapped_state(source, cells, |state, row: &mut [_; WIDTH]| {
-                match previous {
-                    Some(_) => finish_full_round(state),
-                    None => prepare(state),
-                }
-                *row = fill_array!(PackedVal::ZERO, |index| state[index] + constants[index]);
-            });
-        }));
-    }
-    rounds
-}
-
+/// Multiplies the coefficients of `X` and `X^2` of a cube by their binomial factor.
 #[inline(always)]
-fn finish_full_round(sbox_inputs: &mut [PackedVal; WIDTH]) {
-    sbox_inputs.iter_mut().for_each(|element| *element = element.cube());
-    LinearLayers::external_linear_layer(sbox_inputs);
-}
-
-/// Appends the row that `fill_row` computes from `state`, one SIMD register at a time.
-#[inline(always)]
-fn push_mapped_state<const N: usize>(
-    state: &[BaseVector],
-    cells: &mut Vec<BaseVector>,
-    fill_row: impl Fn(&mut [PackedVal; WIDTH], &mut [PackedVal; N]),
-) {
-    let mut vectors = [BaseVector::ZERO; N];
-    for register in 0..state[0].0.len() {
-        let mut row = [PackedVal::ZERO; N];
-        fill_row(&mut array::from_fn(|index| state[index].0[register]), &mut row);
-        vectors.iter_mut().zip(row).for_each(|(vector, value)| vector.0[register] = value);
-    }
-    cells.extend_from_slice(&vectors);
-}
-
-/// For `(low + X * slope)^3`, returns a third of the coefficients of `X` and `X^2`, and that of `X^3`.
-#[inline(always)]
-fn expand_cube<T: Vector>(low: T, high: T) -> [T; SBOX_DEGREE] {
-    let slope = high - low;
-    let slope_square = slope.square();
-    [low.square() * slope, low * slope_square, slope * slope_square]
-}
-
-#[inline(always)]
-fn complete_cube<T: Vector>([linear, quadratic, cubic]: [T; SBOX_DEGREE]) -> [T; SBOX_DEGREE] {
+fn complete_cube([linear, quadratic, cubic]: Coefficients) -> Coefficients {
     [linear + linear + linear, quadratic + quadratic + quadratic, cubic]
 }
 
@@ -246,67 +148,104 @@ impl Summand for FullRound<'_> {
         }
     }
 
-    fn expand_input(&self, pair: usize) -> Coefficients {
-        let [low, high] = self.inputs.get_pair(pair);
-        let cubes: [_; WIDTH] =
-            fill_array!([BaseVector::ZERO; _], |i| expand_cube(low[i], high[i]));
-        complete_cube(fill_array!(ExtensionVector::ZERO, |power| {
-            Vector::combine(&self.weights, |index| cubes[index][power])
-        }))
+    fn prove_input_rounds(&self, rounds: &mut Rounds) {
+        let column_weights = ExtensionVector::from_lanes(&self.weights);
+        let quad_weights =
+            ProductTable::new(&list_equality_factors(&rounds.get_unbound_point()[2..]));
+        let sums = run_tasks(self.inputs.get_length().div_ceil(4), 1500, |quads| {
+            let mut sum = CubeSum::ZERO;
+            for quad in quads {
+                let (rows, upcoming) = (self.inputs.get_quad(quad), self.inputs.get_quad(quad + 1));
+                let weights = column_weights.scale(&quad_weights.get_multiplier(quad));
+                sum.add_cubes(&weights, |column| {
+                    upcoming.iter().for_each(|row| prefetch(&row[column]));
+                    fill_array!(BaseVector::ZERO, |corner| rows[corner][column])
+                });
+            }
+            sum.reduce(rounds)
+        });
+        prove_two_rounds(rounds, &sums);
     }
 
     fn create_folder(
         &self,
         point: &[Challenge],
     ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let equality = tabulate_equality(point);
-        let weights = self.roots.map(|root| {
-            equality.iter().map(|&weight| Multiplier::new(root * weight)).collect::<Vec<_>>()
-        });
-        move |index, cells| push_combined_row(self.inputs, index, |column| &weights[column], cells)
+        create_base_folder(self.inputs, point, &self.roots)
     }
 
     fn expand_folded(&self, [low, high]: [&[ExtensionVector]; 2]) -> Coefficients {
-        let mut sums = [ExtensionVector::ZERO; SBOX_DEGREE];
-        for (&low, &high) in low.iter().zip(high) {
-            let terms = expand_cube(low, high);
-            sums = fill_array!(ExtensionVector::ZERO, |power| sums[power] + terms[power]);
+        let mut sums = [ExtensionSum::ZERO; SBOX_DEGREE];
+        for (low, high) in low.iter().zip(high) {
+            let slope = *high - *low;
+            sums[0].add_product(&low.square(), &slope);
+            let slope_square = slope.square();
+            sums[1].add_product(low, &slope_square);
+            sums[2].add_product(&slope, &slope_square);
         }
-        complete_cube(sums)
+        complete_cube(fill_array!(ExtensionVector::ZERO, |power| sums[power].reduce()))
     }
 }
 
 impl Summand for PartialRound<'_> {
+    const STREAMED_VARIABLE_COUNT: usize = 2;
+
     fn get_shape(&self) -> SummandShape {
-        let input_length = self.rows.get_length();
+        let input_length = self.inputs.get_length();
         SummandShape { degree: SBOX_DEGREE, input_length, folded_width: 2, row_nanoseconds: 120 }
     }
 
-    #[inline(always)]
-    fn expand_input(&self, pair: usize) -> Coefficients {
-        let [low, high] = self.rows.get_pair(pair).map(|row| &row[0]);
-        let cube = complete_cube(expand_cube(low.input, high.input));
-        let mut sums = fill_array!(ExtensionVector::ZERO, |power| cube[power].scale(&self.weight));
-        sums[0] += high.remainder - low.remainder;
-        sums
+    /// Takes 16 consecutive quads where a full round takes the 16 columns of one.
+    fn prove_input_rounds(&self, rounds: &mut Rounds) {
+        let point = &rounds.get_unbound_point()[2..];
+        let (low, high) = point.split_at(point.len().min(GROUP_VARIABLE_COUNT));
+        let low_weights = ExtensionVector::from_lanes(&tabulate_equality(low));
+        let high_weights = ProductTable::new(&list_equality_factors(high));
+        let sums = run_tasks(self.inputs.get_length().div_ceil(4 * GROUP_SIZE), 2500, |runs| {
+            let (mut cubes, mut remainders) = (CubeSum::ZERO, [ExtensionSum::ZERO; 3]);
+            for run in runs {
+                let weights = low_weights.scale(&high_weights.get_multiplier(run));
+                cubes.add_cubes(&weights, |offset| {
+                    let rows = self.inputs.get_quad(run * GROUP_SIZE + offset);
+                    fill_array!(BaseVector::ZERO, |corner| rows[corner][0])
+                });
+                for offset in 0..GROUP_SIZE {
+                    let rows = self.remainders.get_quad(run * GROUP_SIZE + offset);
+                    let terms = expand_quad([rows[0][0], rows[1][0], rows[2][0], rows[3][0]]);
+                    let weight = Multiplier::new(weights.get_lane(offset));
+                    for (sum, term) in remainders.iter_mut().zip(&terms[1..]) {
+                        sum.add_scaled(term, &weight);
+                    }
+                }
+            }
+            let mut polynomial = cubes.reduce(rounds).map(|row| row.map(|it| it * self.weight));
+            for (sum, (x, y)) in remainders.iter().zip([(1, 0), (0, 1), (1, 1)]) {
+                polynomial[x][y] += rounds.sum_lanes(&sum.reduce());
+            }
+            polynomial
+        });
+        prove_two_rounds(rounds, &sums);
     }
 
     fn create_folder(
         &self,
         point: &[Challenge],
     ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let weights = [self.root - self.root * point[0], self.root * point[0]].map(Multiplier::new);
-        let point = Multiplier::new(point[0]);
-        move |pair, cells| {
-            let [low, high] = self.rows.get_pair(pair).map(|row| &row[0]);
-            cells.push(BaseVector::combine_few(&[low.input, high.input], &weights));
-            cells.push(low.remainder.interpolate(high.remainder, &point));
+        let push_input = create_base_folder(self.inputs, point, &[self.root]);
+        let weights = Multiplier::from_each(&tabulate_equality(point)[1..]);
+        move |quad, cells| {
+            push_input(quad, cells);
+            let rows = self.remainders.get_quad(quad);
+            cells.push(rows[0][0] + Vector::combine(&weights, |i| rows[i + 1][0] - rows[0][0]));
         }
     }
 
     #[inline(always)]
     fn expand_folded(&self, [low, high]: [&[ExtensionVector]; 2]) -> Coefficients {
-        let mut sums = complete_cube(expand_cube(low[0], high[0]));
+        let slope = high[0] - low[0];
+        let slope_square = slope.square();
+        let mut sums =
+            complete_cube([low[0].square() * slope, low[0] * slope_square, slope * slope_square]);
         sums[0] += high[1] - low[1];
         sums
     }

@@ -53,6 +53,28 @@ impl<T: Send + Sync> Matrix<T> {
         (Self { width, length, log_block_length, blocks }, results)
     }
 
+    /// Returns one matrix per element of `widths`. `push_rows` appends one row to each.
+    pub fn generate_each(
+        widths: &[usize],
+        length: usize,
+        row_nanoseconds: usize,
+        push_rows: impl Fn(usize, &mut [Vec<T>]) + Sync,
+    ) -> Vec<Self> {
+        let results = run_tasks(length, row_nanoseconds, |rows| {
+            let create_block = |width| Vec::with_capacity(rows.len() * width);
+            let mut blocks: Vec<_> = widths.iter().map(create_block).collect();
+            rows.for_each(|index| push_rows(index, &mut blocks));
+            blocks.into_iter()
+        });
+        let (mut results, log_block_length) =
+            (results, choose_task_length(length, row_nanoseconds).ilog2());
+        let collect_matrix = |&width: &usize| {
+            let blocks = results.iter_mut().flat_map(Iterator::next).collect();
+            Self { width, length, log_block_length, blocks }
+        };
+        widths.iter().map(collect_matrix).collect()
+    }
+
     /// The number of stored rows.
     pub fn get_length(&self) -> usize {
         self.length
@@ -68,6 +90,12 @@ impl<T: Send + Sync> Matrix<T> {
     #[inline(always)]
     pub fn get_pair(&self, pair: usize) -> [&[T]; 2] {
         [self.get_row(2 * pair), self.get_row(2 * pair + 1)]
+    }
+
+    #[inline(always)]
+    pub fn get_quad(&self, quad: usize) -> [&[T]; 4] {
+        let ([a, b], [c, d]) = (self.get_pair(2 * quad), self.get_pair(2 * quad + 1));
+        [a, b, c, d]
     }
 }
 

@@ -1,11 +1,14 @@
 //! The prover. Each module mirrors the verifier's of the same name, and soundness rests on none.
 
 mod bus;
+mod cubes;
 mod hash;
 mod matrix;
 mod opening;
 mod product;
+mod round_inputs;
 mod spinning_pool;
+mod sum;
 mod sumcheck;
 mod table;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use silverbrook_stark::{Challenge, PackedVal};
 
 use super::matrix::{Matrix, run_tasks};
 use super::product::{ProductTable, expand_product, list_equality_factors};
+use super::sum::ExtensionSum;
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
 use super::writer::ProofWriter;
 use crate::VerifyingKey;
@@ -44,18 +45,18 @@ impl<'a> StackedTable<'a> {
         let weights = tabulate_weights(weights, self.log_table_length + GROUP_VARIABLE_COUNT);
         let weights = weights.as_chunks::<4>().0;
         let sums = run_tasks(weights.len(), 20 * self.committed_width, |quads| {
-            let mut sums = vec![ExtensionVector::ZERO; self.committed_width];
+            let mut sums = vec![ExtensionSum::ZERO; self.committed_width];
             for quad in quads {
                 let rows: [_; 4] = std::array::from_fn(|i| self.cells.get_row(4 * quad + i));
                 for (column, sum) in sums.iter_mut().enumerate() {
                     let cells = fill_array!(BaseVector::ZERO, |i| rows[i][column]);
-                    *sum += ExtensionVector::sum_base_products(&weights[quad], &cells);
+                    sum.add_base_products(&cells, &weights[quad]);
                 }
             }
-            sums
+            sums.iter().map(|sum| sum.reduce().sum_lanes()).collect()
         });
         let sum_column = |column| sum_elements(sums.iter().map(|sums: &Vec<_>| sums[column]));
-        (0..self.committed_width).map(|column| sum_column(column).sum_lanes()).collect()
+        (0..self.committed_width).map(sum_column).collect()
     }
 
     #[inline(always)]

@@ -10,10 +10,9 @@ use silverbrook_stark::{Challenge, Trace, Val};
 
 use super::matrix::{Matrix, push_group};
 use super::sumcheck::{
-    BASE_STREAMED_VARIABLE_COUNT, Coefficients, Summand, SummandShape, push_combined_row,
+    BASE_STREAMED_VARIABLE_COUNT, Coefficients, Rounds, Summand, SummandShape, create_base_folder,
 };
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
-use crate::point::tabulate_equality;
 use crate::table::{CompiledTable, MAX_DEGREE, run_program};
 
 /// A table's program along a line of inputs. It loads the inputs at 0 from row offset 0, and those
@@ -133,16 +132,15 @@ impl Summand for TableSummand<'_> {
         }
     }
 
-    fn expand_input(&self, pair: usize) -> Coefficients {
-        self.expand_rows(self.cells.get_pair(pair))
+    fn prove_input_rounds(&self, rounds: &mut Rounds) {
+        rounds.prove_round(|pair| self.expand_rows(self.cells.get_pair(pair)));
     }
 
     fn create_folder(
         &self,
         point: &[Challenge],
     ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
-        let weights = Multiplier::from_each(&tabulate_equality(point));
-        move |index, cells| push_combined_row(self.cells, index, |_| &weights, cells)
+        create_base_folder(self.cells, point, &[Challenge::ONE])
     }
 
     fn expand_folded(&self, rows: [&[ExtensionVector]; 2]) -> Coefficients {

@@ -7,11 +7,12 @@ use p3_field::{Algebra, BasedVectorSpace, PackedValue, PrimeCharacteristicRing};
 use silverbrook_stark::config::EXTENSION_DEGREE;
 use silverbrook_stark::{Challenge, PackedVal, Val};
 
-use crate::element::{Element, sum_elements};
+use super::sum::ExtensionSum;
+use crate::element::Element;
 use crate::point::GROUP_VARIABLE_COUNT;
 
 pub const GROUP_SIZE: usize = 1 << GROUP_VARIABLE_COUNT;
-const REGISTER_COUNT: usize = GROUP_SIZE / PackedVal::WIDTH;
+pub const REGISTER_COUNT: usize = GROUP_SIZE / PackedVal::WIDTH;
 
 #[derive(Clone, Copy, PartialEq)]
 #[repr(align(64))]
@@ -23,7 +24,7 @@ pub struct ExtensionVector(pub [BaseVector; EXTENSION_DEGREE]);
 
 /// An extension element as the matrix of multiplication by it, which needs 5 reductions instead of 9.
 #[derive(Clone, Copy)]
-pub struct Multiplier<T = Val>([[T; EXTENSION_DEGREE]; EXTENSION_DEGREE]);
+pub struct Multiplier<T = Val>(pub [[T; EXTENSION_DEGREE]; EXTENSION_DEGREE]);
 
 /// A table's cells before the first round of a sumcheck, or after it.
 pub trait Vector: Element + Send + Sync {
@@ -40,21 +41,14 @@ pub trait Vector: Element + Send + Sync {
     }
 
     /// Returns the sum of `get_value(i)` times `weights[i]`.
-    #[inline(always)]
-    fn combine(weights: &[Multiplier], get_value: impl Fn(usize) -> Self) -> ExtensionVector {
-        let mut sum = ExtensionVector::ZERO;
-        for (index, weight) in weights.iter().enumerate() {
-            sum += get_value(index).scale(weight);
-        }
-        sum
-    }
+    fn combine(weights: &[Multiplier], get_value: impl Fn(usize) -> Self) -> ExtensionVector;
 }
 
-/// Evaluates `$value` for each index, the first five without a loop. The compiler unrolls no loop
+/// Evaluates `$value` for each index, the first eight without a loop. The compiler unrolls no loop
 /// with so large a body, and would keep every operand in memory.
 macro_rules! fill_array {
     ($zero:expr, |$index:ident| $value:expr) => {
-        fill_array!($zero, |$index| $value, [0, 1, 2, 3, 4])
+        fill_array!($zero, |$index| $value, [0, 1, 2, 3, 4, 5, 6, 7])
     };
     ($zero:expr, |$index:ident| $value:expr, [$($unrolled:literal),*]) => {{
         let mut array = [$zero; _];
@@ -162,15 +156,15 @@ impl Vector for BaseVector {
 
     #[inline(always)]
     fn combine(weights: &[Multiplier], get_value: impl Fn(usize) -> Self) -> ExtensionVector {
-        let (mut sum, (groups, rest)) = (ExtensionVector::ZERO, weights.as_chunks::<4>());
+        let (mut sum, (groups, rest)) = (ExtensionSum::ZERO, weights.as_chunks::<4>());
         for (group, weights) in groups.iter().enumerate() {
-            let values = fill_array!(Self::ZERO, |index| get_value(4 * group + index));
-            sum += Self::combine_few(&values, weights);
+            let values: [_; 4] = fill_array!(Self::ZERO, |index| get_value(4 * group + index));
+            sum.add_multiples(&values, |row, index| weights[index].0[row][0]);
         }
         for (index, weight) in rest.iter().enumerate() {
-            sum += get_value(4 * groups.len() + index).scale(weight);
+            sum.add_multiples(&[get_value(4 * groups.len() + index)], |row, _| weight.0[row][0]);
         }
-        sum
+        sum.reduce()
     }
 }
 
@@ -196,6 +190,7 @@ impl ExtensionVector {
         Self(split(value).map(BaseVector::from))
     }
 
+    #[inline(always)]
     pub fn get_lane(&self, lane: usize) -> Challenge {
         Challenge::from_basis_coefficients_fn(|index| self.0[index].as_lanes()[lane])
     }
@@ -219,16 +214,11 @@ impl ExtensionVector {
         Self(fill_array!(BaseVector::ZERO, |row| BaseVector::sum_products(&self.0, &factor.0[row])))
     }
 
-    #[inline(always)]
-    pub fn sum_base_products<const N: usize>(left: &[Self; N], right: &[BaseVector; N]) -> Self {
-        Self(fill_array!(BaseVector::ZERO, |row| {
-            BaseVector::sum_products(&fill_array!(BaseVector::ZERO, |i| left[i].0[row]), right)
-        }))
-    }
-
     /// Returns the inner product over all lanes.
     pub fn compute_inner_product(left: &[Self], right: &[Self]) -> Challenge {
-        sum_elements(left.iter().zip(right).map(|(&left, &right)| left * right)).sum_lanes()
+        let mut sum = ExtensionSum::ZERO;
+        left.iter().zip(right).for_each(|(left, right)| sum.add_product(left, right));
+        sum.reduce().sum_lanes()
     }
 }
 
@@ -259,6 +249,15 @@ impl Vector for ExtensionVector {
     #[inline(always)]
     fn add_to(self, sum: Self) -> Self {
         sum + self
+    }
+
+    #[inline(always)]
+    fn combine(weights: &[Multiplier], get_value: impl Fn(usize) -> Self) -> Self {
+        let mut sum = ExtensionSum::ZERO;
+        for (index, weight) in weights.iter().enumerate() {
+            sum.add_scaled(&get_value(index), weight);
+        }
+        sum.reduce()
     }
 }
 

@@ -75,18 +75,6 @@ impl DerefMut for Column {
     }
 }
 
-/// Starts to load `vector` into the L2 cache.
-#[inline(always)]
-#[allow(unsafe_code, unused_variables)]
-pub fn prefetch(vector: &PackedVal) {
-    // SAFETY: the instruction is part of x86-64 and has no effect but on timing.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(vector).cast());
-    }
-}
-
 /// One block of rows in each of several columns.
 pub struct Block<'a> {
     /// The index of the block's first vector.

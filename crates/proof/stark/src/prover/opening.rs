@@ -8,9 +8,10 @@ use p3_field::{BasedVectorSpace, Field, PrimeCharacteristicRing, TwoAdicField};
 use rayon::prelude::*;
 
 use super::arithmetic::{LinearCombination, divide_all, list_lanes};
-use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension, prefetch};
+use super::column::{BLOCK_LENGTH, Block, Column, generate_columns, get_extension};
 use super::domain::{Domain, Extension};
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
+use crate::lanes::prefetch;
 use crate::preemption::wait_for_urgent_proofs;
 
 /// Vectors per task. The weights of one block stay in the L1 cache while all columns use them.

@@ -4,9 +4,9 @@ use p3_field::PackedValue;
 use p3_matrix::Matrix;
 use rayon::prelude::*;
 
-use super::column::{BLOCK_LENGTH, Column, prefetch};
+use super::column::{BLOCK_LENGTH, Column};
 use crate::config::PackedVal;
-use crate::lanes::{LANE_COUNT, pack_rows};
+use crate::lanes::{LANE_COUNT, pack_rows, prefetch};
 use crate::preemption::wait_for_urgent_proofs;
 use crate::table::Trace;
 

@@ -11,11 +11,11 @@ use p3_symmetric::Permutation;
 use p3_util::reverse_bits_len;
 use rayon::prelude::*;
 
-use super::column::{BLOCK_LENGTH, prefetch};
+use super::column::BLOCK_LENGTH;
 use super::domain::{COSET_COUNT, Extension};
 use crate::config::{Commitment, LOG_BLOWUP, PackedVal, Val};
 use crate::hash::{Digest, Poseidon2, RATE, WIDTH, compress_packed, permute_many, truncate};
-use crate::lanes::LANE_COUNT;
+use crate::lanes::{LANE_COUNT, prefetch};
 use crate::mmcs::Siblings;
 use crate::preemption::wait_for_urgent_proofs;
 

@@ -2,8 +2,9 @@
 
 use p3_air::RowWindow;
 
-use super::column::{BLOCK_LENGTH, Column, prefetch};
+use super::column::{BLOCK_LENGTH, Column};
 use crate::config::PackedVal;
+use crate::lanes::prefetch;
 
 /// The current and the next rows of one block. Cells that are never read stay zero.
 pub struct WindowBlock<'a> {
