@@ -33,6 +33,7 @@ def create_measurement_parser() -> argparse.ArgumentParser:
     add("--crash", type=int, default=0, metavar="COUNT", help="kill the leader and random others")
     add("--byzantine", metavar="KIND:COUNT", help="needs a build with the adversary feature")
     add("--stall", type=int, default=0, metavar="SECONDS", help="pause every validator this long")
+    add("--changes", action="store_true", help="change keys and members from --fault-at on")
     add("--fault-at", type=int, default=20, help="the second of the load at which faults start")
     add("--restart-at", type=int, help="the second at which the crashed validators start again")
     return parser

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from csv import DictReader
 from pathlib import Path
 
+from changes import find_change_errors
 from host import RECEIPTS_FILE, RESULT_FILE, hash_file, list_workload_options
 from plan import Host, JsonObject, count_validators
 from summary import find_validator_errors, summarize_validators
@@ -46,6 +47,10 @@ def check_outputs(directories: list[Path], checker: str) -> int:
     describe_leaders(report.get("terms", []), options.hosts, results)
     if onsets_s:
         report["fault_onset_s"] = [round(min(onsets_s), 1), round(max(onsets_s), 1)]
+    if vars(options).get("changes"):
+        changes = [change for result in results for change in result.get("changes", [])]
+        report["changes"] = sorted(changes, key=lambda change: change["second"])
+        errors += find_change_errors(report["changes"])
     report["gateway"] = next((bench["gateway"] for bench in benches if "gateway" in bench), None)
     delays_ms = [bench.get("max_send_delay_ms", 0) for bench in benches]
     report["max_send_delay_ms"] = max(delays_ms, default=None)

@@ -15,6 +15,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from changes import ChangeSchedule
 from plan import JsonObject, assign_roles, list_validator_hosts
 from validator import Validator
 
@@ -81,9 +82,12 @@ class HostRun:
         self.stack.callback(stop_event.set)
         end_second = options.duration + options.drain + BALANCES_TIMEOUT_S
         records = [pool.submit(entry.run_schedule, end_second, stop_event) for entry in validators]
+        schedule = ChangeSchedule(self, validators)
+        changes = pool.submit(schedule.run_changes, stop_event) if options.changes else None
         try:
             if self.role.members:
                 self.send_load()
+            self.result["changes"] = changes.result() if changes else []
         except RuntimeError as error:
             # The validators must outlast a failed client, or they would be a fault of the run.
             self.result["errors"].append(str(error))

@@ -17,7 +17,7 @@ def find_validator_errors(validators: list[JsonObject]) -> list[str]:
     conditions: dict[str, Callable[[JsonObject], bool]] = {
         "were not ready when the load started": is_ready_at_start,
         "exited by themselves": lambda validator: (
-            validator["is_running"] or validator["is_crashed"]
+            validator["is_running"] or validator["is_crashed"] or validator.get("is_removed", False)
         ),
     }
     errors = []
@@ -37,6 +37,11 @@ def summarize_validators(validators: list[JsonObject]) -> JsonObject:
     return summary | (summarize_statuses(honest) | summarize_costs(honest) if honest else {})
 
 
+def get_epoch_and_term(status: JsonObject) -> tuple[int, int]:
+    """Terms start at 0 in each epoch."""
+    return status.get("epoch", 0), status["term"]
+
+
 def summarize_statuses(validators: list[JsonObject]) -> JsonObject:
     by_second: dict[int, list[JsonObject]] = {}
     for validator in validators:
@@ -45,12 +50,14 @@ def summarize_statuses(validators: list[JsonObject]) -> JsonObject:
     seconds = sorted(by_second)
     terms: list[JsonObject] = []
     for second in seconds:
-        newest = max(by_second[second], key=lambda status: status["term"])
-        if not terms or newest["term"] > terms[-1]["term"]:
-            terms.append({key: newest[key] for key in ("second", "term", "leader")})
+        newest = max(by_second[second], key=get_epoch_and_term)
+        if not terms or get_epoch_and_term(newest) > get_epoch_and_term(terms[-1]):
+            keys = ("second", "epoch", "term", "leader")
+            terms.append({key: newest.get(key, 0) for key in keys})
+    last_terms = {term["epoch"]: term["term"] for term in terms}
     lags = [[status["aggregation_lag_seconds"] for status in by_second[key]] for key in seconds]
     return {
-        "leader_changes": terms[-1]["term"] - terms[0]["term"],
+        "leader_changes": sum(last_terms.values()) - terms[0]["term"],
         "terms": terms,
         "aggregate_lag_s": {
             "max": max(map(median_high, lags)),

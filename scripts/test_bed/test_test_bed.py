@@ -2,6 +2,7 @@
 
 import unittest
 
+from changes import CHANGE_NAMES, find_change_errors, move_validator
 from check import compare_balances, list_window_rates
 from host import remove_sizing
 from plan import assign_roles, list_validator_hosts, parse_hosts, select_crashes
@@ -44,6 +45,19 @@ class TestBedTest(unittest.TestCase):
     def test_only_the_sized_tables_are_removed(self):
         text = "a = 1\n[threads]\njob = 1\n[replica]\nb = 2\n[limits]\nc = 3\n"
         self.assertEqual(remove_sizing(text), "a = 1\n[limits]\nc = 3\n")
+
+    def test_new_validator_listens_on_and_publishes_its_own_ports(self):
+        text = 'api_listen = "0.0.0.0:1"\npeer_listen = "0.0.0.0:2"\n[advertise]\n'
+        expected = (
+            'api_listen = "0.0.0.0:8"\npeer_listen = "0.0.0.0:9"\n[advertise]\n'
+            'api_url = "http://a:8"\npeer_address = "a:9"\n'
+        )
+        self.assertEqual(move_validator(text, "a", 8), expected)
+
+    def test_missing_change_is_an_error(self):
+        changes = [{"change": name} for name in CHANGE_NAMES]
+        self.assertEqual(find_change_errors(changes), [])
+        self.assertIn("expected", find_change_errors(changes[1:])[0])
 
     def test_wrong_or_missing_final_balances_are_an_error(self):
         results = [{"balances": {"height": height, "sha256": str(height)}} for height in (4, 5)]

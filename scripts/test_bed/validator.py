@@ -32,6 +32,7 @@ class Validator:
         self.pid = entry["pid"]
         self.restarted: subprocess.Popen[bytes] | None = None
         self.is_crashed = False
+        self.is_removed = False
         self.statuses: list[JsonObject] = []
         self.counters: JsonObject = {}
 
@@ -59,6 +60,7 @@ class Validator:
             "index": self.entry["index"],
             "is_byzantine": any(flag.startswith("--byzantine") for flag in self.entry["command"]),
             "is_crashed": self.is_crashed,
+            "is_removed": self.is_removed,
             "is_running": self.is_running(),
             "statuses": self.statuses,
             "counters": self.counters,
@@ -94,7 +96,7 @@ class Validator:
         if text := self.fetch_text("/v1/status"):
             status = json.loads(text)
             keys = ("is_ready", "term", "leader", "aggregation_lag_seconds", "heights", "diagnoses")
-            sample = {key: status[key] for key in keys}
+            sample = {key: status[key] for key in keys} | {"epoch": status.get("epoch", 0)}
             self.statuses.append({"second": second, **sample, **self.read_usage()})
 
     def read_usage(self) -> dict[str, float]:
