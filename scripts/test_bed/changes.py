@@ -110,11 +110,15 @@ class ChangeSchedule:
 
     def find_local_leader(self) -> Validator | None:
         running = (entry for entry in self.validators if entry.statuses and entry.is_running())
-        leaders = (entry for entry in running if entry.statuses[-1]["leader"] == entry.entry["index"])
+        leaders = (
+            entry for entry in running if entry.statuses[-1]["leader"] == entry.entry["index"]
+        )
         return next(leaders, None)
 
     def rotate_key(self, member: int, key: str) -> JsonObject:
-        return self.time_command("rotate-key", self.cluster_flag, f"--member={member}", f"--key={key}")
+        return self.time_command(
+            "rotate-key", self.cluster_flag, f"--member={member}", f"--key={key}"
+        )
 
     def apply_change(self, action: str) -> JsonObject:
         path = str(self.host.cluster / "change.json")

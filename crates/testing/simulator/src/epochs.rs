@@ -6,7 +6,8 @@ use rand::RngExt;
 use silverbrook_adversary::Participant;
 use silverbrook_replica::{Message, Output};
 use silverbrook_types::{
-    Action, ApprovedChange, Authority, ChangeProposal, Epoch, MemberIndex, Record, ValidatorIndex,
+    Action, ApprovedChange, Authority, CertifiedSeal, ChangeProposal, Epoch, MemberIndex, Record,
+    ValidatorIndex,
 };
 
 use crate::driver::STATE_SYNC_MS;
@@ -43,8 +44,14 @@ impl Machine {
         let genesis = create_committee(scenario.seed, scenario.validator_count, self.meter.clone());
         let (mut epoch, mut rekeyed) =
             (MockEpoch::new(genesis.clone(), self.meter.clone()), Vec::new());
-        for (seal, _) in self.disk.history.iter().filter(|(batch, _)| batch.header().is_seal) {
-            let next = epoch.create_successor(seal);
+        let mut seals =
+            self.disk.history.iter().filter_map(|(batch, _)| batch.get_certified_seal());
+        while let Some(link) = match self.restarts.get(&epoch.committee.epoch()) {
+            Some(last) if last.statement.height > self.disk.get_height() => None,
+            Some(last) => Some(CertifiedSeal { certificate: last.clone(), seal: Arc::default() }),
+            None => seals.next(),
+        } {
+            let next = epoch.create_successor(&link);
             rekeyed = genesis.validators().collect();
             rekeyed.retain(|&validator| {
                 next.get_key_index(validator) != epoch.get_key_index(validator)

@@ -91,6 +91,8 @@ impl Simulation<'_> {
             Fault::SkewClock { machine, offset_ms } => {
                 self.machines[machine].clock_offset_ms = offset_ms;
             }
+            Fault::SkewAllClocks(offset_ms) => self.skew_all_clocks(offset_ms),
+            Fault::RestartLedger => self.restart_ledger()?,
             Fault::ForgeCertificate(machine) => self.forge_certificate(machine),
             Fault::InjectMessage { from, to, message } => {
                 let context = &self.machines[from].context;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use silverbrook_adversary::{Attack, Participant};
 use silverbrook_replica::{Context, JobResult};
 use silverbrook_types::{
-    ApprovedChange, BatchProof, Epoch, Height, Record, SignedRequest, Time, ValidatorIndex,
+    ApprovedChange, BatchProof, Epoch, FinalityCertificate, Height, LedgerClock, Record,
+    SignedRequest, Time, ValidatorIndex,
 };
 
 use crate::aggregation::Aggregator;
@@ -31,6 +32,10 @@ pub struct Machine {
     pub disk: Disk,
     pub backup: Option<Disk>,
     pub clock_offset_ms: i64,
+    pub clock: LedgerClock,
+    /// The epochs that a restart has ended, each with its last certificate. A peer supplies them if
+    /// the disk is lost.
+    pub restarts: BTreeMap<Epoch, FinalityCertificate>,
     /// Counts starts, so that events for an earlier process are dropped.
     pub incarnation: u64,
     /// In the measured period.
@@ -99,7 +104,7 @@ impl Machine {
     pub fn get_time(&self, now_ms: u64) -> Time {
         let start_ms = self.process.as_ref().map_or(now_ms, |process| process.start_ms);
         let unix_ms = (START_UNIX_MS + now_ms).saturating_add_signed(self.clock_offset_ms);
-        Time { monotonic_ms: now_ms - start_ms, unix_ms }
+        Time { monotonic_ms: now_ms - start_ms, unix_ms: self.clock.to_timestamp_ms(unix_ms) }
     }
 
     /// Panics if the machine is stopped.

@@ -48,6 +48,8 @@ pub struct Report {
     pub max_aggregate_lag_ms: u64,
     /// The largest age of a batch's timestamp when its height was first finalized.
     pub max_timestamp_age_ms: u64,
+    /// How far the last batch's timestamp was ahead of true time when it was finalized.
+    pub final_timestamp_lead_ms: u64,
     pub height: u64,
     pub term: u64,
     /// The terms that ended while their leader was honest and running, also after their whole duration.

@@ -164,6 +164,11 @@ pub enum Fault {
         machine: usize,
         offset_ms: i64,
     },
+    /// The same for all machines and all clients.
+    SkewAllClocks(i64),
+    /// Stops all validators, corrects all clocks, and starts a new epoch at the highest finalized
+    /// height, with a repair of the ledger's time if that is ahead.
+    RestartLedger,
     /// All validators' keys certify a state that mints credits, and offer it to this machine.
     ForgeCertificate(usize),
     /// Machine `to` receives a message that the replica of machine `from` did not send.

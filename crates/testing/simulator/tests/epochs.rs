@@ -152,3 +152,49 @@ fn faulty_leader_neither_keeps_nor_regains_its_term_through_seals() {
         assert!(late_ms < 600 || kind == Kind::Starve, "{kind:?}, seed {seed}: {late_ms} ms");
     });
 }
+
+/// All clocks jump ahead by `lead_ms`, on odd seeds twice, and each time a restart follows after 3 s.
+/// Requests are signed under the wrong clocks too.
+fn create_time_repairs(seed: u64, lead_ms: u64) -> Scenario {
+    let mut scenario = Scenario::new(seed, if seed < 4 { 4 } else { 7 });
+    for (count, jump_ms) in (1..=1 + seed % 2).zip([2000, 8000]) {
+        let skew = Fault::SkewAllClocks((count * lead_ms) as i64);
+        scenario
+            .faults
+            .extend([(jump_ms, skew), (jump_ms + 3000 + 37 * seed, Fault::RestartLedger)]);
+    }
+    scenario.workload.end_ms = 40_000;
+    scenario
+}
+
+#[test]
+fn restart_repairs_a_ledger_time_that_ran_ahead() {
+    let runs: Vec<_> = (0..8).flat_map(|seed| [(seed, 6000), (seed, 86_400_000)]).collect();
+    runs.into_par_iter().for_each(|(seed, lead_ms)| {
+        let report = run_with_changes(create_time_repairs(seed, lead_ms), 1, std::iter::empty());
+        // Only the requests in flight at a jump expire.
+        assert!(report.expired_count <= 16, "seed {seed}: {report}");
+        assert!(
+            report.get_period_percentile_ms(16_000..40_000, 100) < 500,
+            "seed {seed}: {report}"
+        );
+        // The lead falls by half a second per second from the last restart on.
+        let elapsed_ms = 40_000 - [5000, 11_000][seed as usize % 2];
+        let expected_ms = ((1 + seed % 2) * lead_ms).saturating_sub(elapsed_ms / 2);
+        assert!(
+            report.final_timestamp_lead_ms.abs_diff(expected_ms) < 1000,
+            "seed {seed}: {report:?}"
+        );
+    });
+}
+
+#[test]
+fn promises_hold_through_time_repairs_with_seals_and_adversaries() {
+    let kinds = [Kind::BadTimestamps, Kind::Equivocate, Kind::Replay, Kind::Censor];
+    let runs: Vec<_> = (0..8).flat_map(|seed| kinds.map(|kind| (seed, kind))).collect();
+    runs.into_par_iter().for_each(|(seed, kind)| {
+        let scenario = create_time_repairs(seed, 100_000).with_adversaries(kind, 1000);
+        let report = run_with_seals(scenario, CHANGE_INTERVAL_MS);
+        assert!(report.seal_count >= 12, "{kind:?}, seed {seed}: {report}");
+    });
+}

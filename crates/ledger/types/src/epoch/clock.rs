@@ -22,7 +22,7 @@ pub struct TimeRepair {
 /// monotonic, and are the identity on a ledger without a [`TimeRepair`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LedgerClock {
-    pub(super) repairs: Vec<TimeRepair>,
+    repairs: Vec<TimeRepair>,
 }
 
 impl TimeRepair {
@@ -34,6 +34,10 @@ impl TimeRepair {
 }
 
 impl LedgerClock {
+    pub fn add_repair(&mut self, repair: TimeRepair) {
+        self.repairs.push(repair);
+    }
+
     /// The timestamp of a batch that is ordered at `unix_ms`.
     pub fn to_timestamp_ms(&self, unix_ms: u64) -> u64 {
         let timestamps_ms = self.repairs.iter().filter_map(|repair| {

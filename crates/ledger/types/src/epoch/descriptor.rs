@@ -284,7 +284,9 @@ impl EpochDescriptor {
                     return Err(ChangeError::AlreadyOnCircuit2);
                 }
             }
-            Action::Restart { time_repair, .. } => self.clock.repairs.extend(time_repair),
+            Action::Restart { time_repair, .. } => {
+                time_repair.into_iter().for_each(|repair| self.clock.add_repair(repair))
+            }
         }
         Ok(())
     }

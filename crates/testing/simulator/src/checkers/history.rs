@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use silverbrook_types::{
-    BatchId, Committee, Epoch, FinalityCertificate, FinalityHeader, FinalizedBatch, Height,
-    MemberRegistry, ReceiptTree, Record, RequestKey, ValidatorIndex,
+    BatchId, CertifiedSeal, Committee, Epoch, FinalityCertificate, FinalityHeader, FinalizedBatch,
+    Height, MemberRegistry, ReceiptTree, Record, Request, RequestKey, ValidatorIndex,
 };
 
 use super::votes::VoteLog;
@@ -46,6 +46,26 @@ impl SafetyChecker {
 
     pub fn get_latest_committee(&self) -> &Committee {
         &self.epochs.last().expect("epoch 0 always exists").committee
+    }
+
+    pub fn list_entries(&self) -> &[HistoryEntry] {
+        &self.history
+    }
+
+    /// Whether the request can no longer execute, and has not.
+    pub fn is_absent(&self, request: &Request) -> bool {
+        let timestamp_ms = self.history.last().map_or(0, |(last, _)| last.header().timestamp_ms);
+        timestamp_ms > request.expiry_ms && !self.request_heights.contains_key(&request.key)
+    }
+
+    /// Ends the latest epoch at the last finalized height, and returns the next committee.
+    pub fn record_restart(&mut self) -> &Committee {
+        let (last, _) = self.history.last().expect("a restart follows a finalized height");
+        let link =
+            CertifiedSeal { certificate: last.certificate.clone(), seal: Default::default() };
+        self.epochs.push(self.epochs[self.epochs.len() - 1].create_successor(&link));
+        self.votes.discard_above(self.get_height());
+        self.get_latest_committee()
     }
 
     pub fn find_seal_certificate(&self, epoch: Epoch) -> Option<FinalityCertificate> {
@@ -105,8 +125,8 @@ impl SafetyChecker {
         self.check_execution(finalized)?;
         self.check_requests(finalized, clients)?;
         self.finalized_heights.insert(header.batch_id, header.height);
-        if header.is_seal {
-            self.epochs.push(self.epochs[header.epoch.as_usize()].create_successor(finalized));
+        if let Some(link) = finalized.get_certified_seal() {
+            self.epochs.push(self.epochs[header.epoch.as_usize()].create_successor(&link));
         }
         self.history.push(entry);
         Ok(true)

@@ -48,6 +48,11 @@ impl VoteLog {
         (log.has_lost_disk, log.is_stale) = (true, is_rollback);
     }
 
+    /// A restart voids the votes for the heights above `height`.
+    pub fn discard_above(&mut self, height: Height) {
+        self.certifiable.split_off(&height.next());
+    }
+
     pub fn is_stale(&self, validator: ValidatorIndex) -> bool {
         self.signers[validator.as_usize()].is_stale
     }

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    Action, ApprovedChange, BlsSignature, Certificate, ChangeError, Committee, Digest,
-    Ed25519PublicKey, Ed25519Signature, FinalizedBatch, GenesisRoot, LedgerId, MemberIndex,
-    MemberRegistry, Request, RequestScheme, Signable, SignatureScheme, SignedRequest,
-    ValidatorIndex, ValidatorSigner,
+    Action, ApprovedChange, BlsSignature, Certificate, CertifiedSeal, ChangeError, Committee,
+    Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, LedgerId, MemberIndex, MemberRegistry,
+    Request, RequestScheme, Signable, SignatureScheme, SignedRequest, ValidatorIndex,
+    ValidatorSigner,
 };
 
 use super::{CpuMeter, Ledger};
@@ -70,13 +70,11 @@ impl MockEpoch {
         Self { members, committee, scheme }
     }
 
-    /// The epoch after the seal in `finalized`.
-    pub fn create_successor(&self, finalized: &FinalizedBatch) -> Self {
+    pub fn create_successor(&self, link: &CertifiedSeal) -> Self {
         let (mut key_indexes, member_count) =
             (self.scheme.key_indexes.clone(), self.members.member_count());
         let first_key_index = self.committee.epoch().next().0 as u16 * member_count as u16;
-        let seal = finalized.batch.seal.as_ref().expect("the batch is a seal");
-        for action in seal.changes.iter().flat_map(|change| &change.proposal.actions) {
+        for action in link.seal.changes.iter().flat_map(|change| &change.proposal.actions) {
             match *action {
                 Action::RemoveMember { member } => key_indexes[member.as_usize()] = None,
                 Action::SetValidatorKey { member, .. } => {
@@ -90,17 +88,13 @@ impl MockEpoch {
         let validators = (0..member_count as u16)
             .map(ValidatorIndex)
             .filter(|&validator| scheme.get_key_index(validator).is_some());
-        let certificate = finalized.certificate.clone().verify(&self.committee);
+        let certificate = link.certificate.clone().verify(&self.committee);
         let certificate = certificate.expect("a finalized seal is certified");
         Self {
-            members: self.members.create_successor(
-                finalized.header(),
-                member_count,
-                scheme.clone(),
-            ),
+            members: self.members.create_successor(link.header(), member_count, scheme.clone()),
             committee: self.committee.create_successor(
                 certificate,
-                seal,
+                &link.seal,
                 validators,
                 scheme.clone(),
             ),
