@@ -140,13 +140,19 @@ impl Client {
         let call = move |client: Client, validator| {
             let submission = submission.clone();
             async move {
-                match client.post_request(validator, &submission).await? {
+                let response = client.post_request(validator, &submission).await?;
+                let is_early = || client.get_timestamp_ms() <= submission.signed.request.expiry_ms;
+                if matches!(response, Some(Response::Absent(_))) && is_early() {
+                    // A later epoch may have repaired the ledger's time.
+                    client.fetch_epochs(validator).await?;
                     // One signature proves nothing, and must not end the attempts to get it ordered.
-                    Some(Response::Absent(_)) if get_unix_time_ms() <= expiry_ms => {
-                        Err(CallError::Transport("reported expiry early; check the clocks".into()))
+                    if is_early() {
+                        return Err(CallError::Transport(
+                            "reported expiry early; check the clocks".into(),
+                        ));
                     }
-                    response => Ok(response),
                 }
+                Ok(response)
             }
         };
         let schedule = self.plan_hedges(remaining + MIN_HEDGE_DELAY, &entry);

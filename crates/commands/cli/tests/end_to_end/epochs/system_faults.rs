@@ -2,6 +2,9 @@
 
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
+use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
+use silverbrook_types::{Operation, TransferKey};
 
 use super::restart::{approve_highest_restart, install_restart};
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
@@ -58,6 +61,25 @@ impl RepairedLedger {
     }
 }
 
+/// The first request has an expiry in Unix time, and its refusal makes the client fetch the repair.
+fn pay_with_client_of_genesis(workspace: &Workspace, devnet: &Devnet) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let genesis = serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
+    let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url").to_owned());
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-3/transfer.key"), KeyKind::Transfer);
+    runtime.block_on(async {
+        let client = Client::new(genesis, &urls).unwrap();
+        let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed.unwrap())).unwrap();
+        let open_account = async || {
+            let request = signer.sign_request(vec![Operation::OpenAccount], DEFAULT_EXPIRY);
+            client.submit_request(request.unwrap(), DEFAULT_EXPIRY / 2).await
+        };
+        assert!(matches!(open_account().await, Completion::Expired));
+        assert!(matches!(open_account().await, Completion::Saved(_)));
+    });
+}
+
 /// The credits that member 1 has received.
 fn read_received_amount(workspace: &Workspace, time: Timestamp, source: &str) -> u64 {
     let command =
@@ -95,6 +117,7 @@ fn members_pay_and_read_with_correct_clocks_after_the_ledger_ran_ahead() {
         workspace.write_file("rows.csv", "from,to,amount\n0,1,4\n");
         workspace.expect_json(0, "submit --cluster net --transfers rows.csv");
         ledger.repeat_skewed_payments(&workspace);
+        pay_with_client_of_genesis(&workspace, &ledger.devnet);
         let end_time = Timestamp::now();
         assert!(read_lead_ms(&workspace) > 80_000_000);
         assert_eq!(workspace.get_status()["clock"]["ledger_ahead_ms"], 0);
