@@ -43,6 +43,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} shares its validator key with another process"
           action: "Stop one of the two at once."
+      - alert: SilverbrookAdminKeyNotice
+        expr: silverbrook_problem{kind="admin_key_notice"} > 0
+        for: 0m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A quorum is replacing the admin key of the member that runs {{ $labels.instance }}"
+          action: "Unless you asked for that key, have the members cancel the replacement within 7 days."
       - alert: SilverbrookClockWrong
         expr: silverbrook_problem{kind="wrong_clock"} > 0
         for: 30s

@@ -47,6 +47,7 @@ pub enum DiagnosisKind {
     PeerDuplicateKey,
     PeerWrongClock,
     PeerBanned,
+    AdminKeyNotice,
 }
 
 /// A validator with at least one fault.

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use silverbrook_api::{
     ClockStatus, ImpairedValidator, NodeStatus, ValidatorFault, ValidatorHealth,
 };
-use silverbrook_types::{Height, LedgerClock, Time, ValidatorIndex};
+use silverbrook_types::{AdminKeyNotice, Height, LedgerClock, Time, ValidatorIndex};
 
 use crate::clock::{compute_median_offset_ms, describe_offset, exceeds_drift_limit};
 use crate::diagnosis::diagnose_status;
@@ -20,6 +20,8 @@ const MAX_VOTER_LAG: u64 = silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 pub struct Observations {
     pub now: Time,
     pub ledger_clock: LedgerClock,
+    /// Of this validator's member.
+    pub admin_key_notice: Option<AdminKeyNotice>,
     /// The names of the members that run a validator.
     pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,

@@ -40,6 +40,7 @@ pub(crate) fn diagnose_status(status: &NodeStatus, assessment: &Assessment) -> V
     diagnoser.check_recovery();
     diagnoser.check_progress();
     diagnoser.check_peers();
+    diagnoser.check_admin_key();
     diagnoser.diagnoses.sort_by_key(|diagnosis| !diagnosis.is_critical);
     diagnoser.diagnoses
 }
@@ -63,6 +64,20 @@ impl<'a> Diagnoser<'a> {
             let is_isolated = self.assessment.observations.state.is_isolated;
             self.add_warning(DiagnosisKind::DuplicateKey, message).is_critical = is_isolated;
         }
+    }
+
+    fn check_admin_key(&mut self) {
+        let observations = self.assessment.observations;
+        let Some(notice) = observations.admin_key_notice else { return };
+        let end_ms = observations.ledger_clock.to_unix_ms(notice.end_ms);
+        let message = format!(
+            "Admin key notice: a quorum lets the holder of {} replace this member's admin key in {}. If \
+             that key is not yours, have the members apply `change propose --cancel-admin-key {}`.",
+            notice.key,
+            format_duration(end_ms.saturating_sub(observations.now.unix_ms)),
+            self.status.validator
+        );
+        self.add_warning(DiagnosisKind::AdminKeyNotice, message);
     }
 
     fn check_clocks(&mut self) {

@@ -101,6 +101,7 @@ impl Cluster {
         let observations = Observations {
             now: self.get_time(index),
             ledger_clock: Default::default(),
+            admin_key_notice: None,
             names: (0..).map(ValidatorIndex).zip(NAMES.map(String::from)).collect(),
             quorum: 5,
             state: *state,

@@ -151,6 +151,8 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     Observations {
         now: get_time(handles.started_at),
         ledger_clock: latest.descriptor.clock.clone(),
+        admin_key_notice: (latest.descriptor.get_member(handles.identity.index.into()).ok())
+            .and_then(|record| record.admin_key_notice),
         names: latest.committee.validators().map(get_name).collect(),
         quorum,
         state,

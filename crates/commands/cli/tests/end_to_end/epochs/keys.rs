@@ -127,6 +127,11 @@ fn revoked_key_neither_pays_nor_reads_and_its_member_continues_with_a_new_one() 
         "notice period of the new admin key of member 0 ends in 16",
     );
     workspace.expect_error(2, &format!("{rotate} --admin-key offline.key"), "can only revoke");
+    wait_until("the member's validator reports the notice", || {
+        let status =
+            workspace.run_command(&format!("status --url {}", devnet.get_field(0, "api_url")));
+        status.stdout.contains("admin_key_notice")
+    });
     apply_change(&workspace, "--cancel-admin-key 0");
     assert_eq!(
         workspace.expect_json(0, &format!("{rotate} --admin-key offline.key --timeout 300"))["epoch"],
