@@ -13,7 +13,6 @@ use futures_util::{StreamExt, stream};
 use h2::client::SendRequest;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Request, StatusCode, Uri};
-use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 use silverbrook_api::Problem;
 use silverbrook_cli_support::table::receipts::{RowStatus, parse_transfer_outcome};
@@ -123,16 +122,14 @@ impl GatewayTarget {
         Ok(Self { max_call_length, member, connections, _process: process, _directory: directory })
     }
 
-    pub fn carries_row(&self, row: &LoadRow) -> bool {
-        row.member == self.member && !row.row_index.is_multiple_of(CONTROL_INTERVAL)
+    pub fn carries_row(&self, member: MemberIndex, row_index: usize) -> bool {
+        member == self.member && !row_index.is_multiple_of(CONTROL_INTERVAL)
     }
 
-    /// `samples[i]` is the result of `rows[i]`.
-    pub fn compare_samples(&self, rows: &[LoadRow], samples: &[Sample]) -> GatewayReport {
-        let own_rows = rows.iter().zip(samples).filter(|(row, _)| row.member == self.member);
-        let (carried, control): (Vec<_>, Vec<_>) = own_rows.partition_map(|(row, &sample)| {
-            if self.carries_row(row) { Either::Left(sample) } else { Either::Right(sample) }
-        });
+    pub fn compare_samples(&self, samples: &[Sample]) -> GatewayReport {
+        let own_samples = samples.iter().filter(|sample| sample.member == self.member);
+        let (carried, control): (Vec<Sample>, Vec<_>) = own_samples
+            .partition(|sample| self.carries_row(sample.member, sample.row_index as usize));
         let (carried, control) = (Report::new(&carried), Report::new(&control));
         let subtract = |a: Option<f64>, b: Option<f64>| Some(((a? - b?) * 1e3).round() / 1e3);
         GatewayReport {

@@ -4,6 +4,7 @@ pub mod commands;
 mod gateway;
 mod packed_receipts;
 mod rate_profile;
+mod recorder;
 pub mod replay;
 mod report;
 mod runner;

@@ -23,13 +23,13 @@ struct ReceiptRun<Text> {
     receipt_ms: Option<u64>,
 }
 
-/// `samples` are in schedule order, and hold all rows of their members.
+/// `samples` hold all rows of their members, each member's in schedule order.
 pub fn write_packed_receipts(output: impl Write, samples: &[Sample]) -> csv::Result<()> {
     let runs = samples.iter().sorted_by_key(|sample| sample.member).map(|sample| {
         let (height, first_index) = sample.status.get_position().unzip();
         let receipt_ms = sample.get_interval_us().map(|(_, end_us)| end_us.div_ceil(1000));
         let (member, status) = (sample.member, sample.status.as_str());
-        ReceiptRun { member, row_count: 1, status, height, first_index, receipt_ms }
+        ReceiptRun { member, row_count: sample.row_count, status, height, first_index, receipt_ms }
     });
     #[expect(clippy::result_large_err, reason = "`coalesce` returns both items in `Err`")]
     let mut runs = runs.coalesce(|run, next| {
@@ -38,7 +38,7 @@ pub fn write_packed_receipts(output: impl Write, samples: &[Sample]) -> csv::Res
         let next_index = run.first_index.map(|index| index + run.row_count);
         match get_common_fields(&run) == get_common_fields(&next) && next.first_index == next_index
         {
-            true => Ok(ReceiptRun { row_count: run.row_count + 1, ..run }),
+            true => Ok(ReceiptRun { row_count: run.row_count + next.row_count, ..run }),
             false => Err((run, next)),
         }
     });
@@ -47,7 +47,7 @@ pub fn write_packed_receipts(output: impl Write, samples: &[Sample]) -> csv::Res
     Ok(writer.flush()?)
 }
 
-/// Sets the status of each of `samples` from files that together hold each row exactly once.
+/// Sets the status of each of `samples`, which have one row each, from files that together hold each row exactly once.
 pub fn read_packed_receipts(paths: &[PathBuf], samples: &mut [Sample]) -> Result<(), InputError> {
     let by_member = samples.iter_mut().rev().map(|sample| (sample.member, sample));
     let mut remaining = by_member.into_group_map();
@@ -111,6 +111,8 @@ mod tests {
             (0, create_saved(Invalid, 5, 5000)),
         ];
         let samples = (0..).zip(rows).map(|(offset_ms, (member, status))| Sample {
+            row_index: offset_ms,
+            row_count: 1,
             offset_ms,
             member: MemberIndex(member),
             status,

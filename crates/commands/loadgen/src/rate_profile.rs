@@ -7,7 +7,7 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 
 use crate::workload::parse_non_negative;
 
-/// Bound on a generated schedule, which is held in memory with its results.
+/// Bound on a generated schedule, which `replay` holds in memory with its results.
 const MAX_TRANSFER_COUNT: f64 = 400e6;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -49,8 +49,7 @@ enum BurstShape {
 }
 
 impl RateProfile {
-    /// The send time of each transfer, in milliseconds. Uses `rng` only with `--poisson`.
-    pub fn generate_offsets(&self, rng: &mut impl RngExt) -> Result<Vec<u32>, InputError> {
+    pub fn check_count(&self) -> Result<(), InputError> {
         let (rate, duration_s) = (self.rate.unwrap_or_default(), self.duration.unwrap_or_default());
         let burst_count: f64 = self.burst.iter().map(|burst| burst.rate * burst.duration_s).sum();
         let period_count = self.burst_period.map_or(1.0, |period_s| (duration_s / period_s).ceil());
@@ -60,18 +59,23 @@ impl RateProfile {
             "--rate and --duration give {transfer_count} transfers, expected 1 to {MAX_TRANSFER_COUNT}"
         );
         let duration_ms = u32::try_from((duration_s * 1e3).ceil() as u64);
-        let duration_ms = duration_ms.with_input_context("--duration exceeds 49 days")?;
-        let mut offsets = Vec::with_capacity(transfer_count as usize);
-        let mut due_thousandths = 0.0;
-        for offset_ms in 0..duration_ms {
+        duration_ms.map(drop).with_input_context("--duration exceeds 49 days")
+    }
+
+    /// The send time of each transfer, in milliseconds. Uses `rng` only with `--poisson`.
+    pub fn generate_offsets(self, mut rng: impl RngExt) -> impl Iterator<Item = u32> {
+        let duration_ms = (self.duration.unwrap_or_default() * 1e3).ceil() as u32;
+        let (rate, mut due_thousandths) = (self.rate.unwrap_or_default(), 0.0);
+        (0..duration_ms).flat_map(move |offset_ms| {
             let find_rate = |burst: &Burst| burst.compute_rate(rate, offset_ms, self.burst_period);
             due_thousandths += self.burst.iter().find_map(find_rate).unwrap_or(rate);
+            let mut due_count = 0;
             while due_thousandths > 0.0 {
-                offsets.push(offset_ms);
+                due_count += 1;
                 due_thousandths -= 1e3 * if self.poisson { rng.sample(Exp1) } else { 1.0 };
             }
-        }
-        Ok(offsets)
+            std::iter::repeat_n(offset_ms, due_count)
+        })
     }
 }
 

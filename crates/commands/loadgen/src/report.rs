@@ -6,18 +6,25 @@ use std::io::Write;
 use itertools::Itertools;
 use serde::Serialize;
 use silverbrook_cli_support::table::receipts::RowStatus;
+use silverbrook_cli_support::table::transfers::ScheduledTransfer;
 use silverbrook_cli_support::table::write_rows;
 use silverbrook_types::{Height, MemberIndex};
 
 const INFINITE_US: u64 = u64::MAX;
 
-/// One transfer of a run.
+/// Consecutive transfers of one member, with one scheduled time, one status and consecutive positions.
 #[derive(Clone, Copy)]
 pub struct Sample {
+    /// Of the first transfer, like `status`.
+    pub row_index: u32,
+    pub row_count: u32,
     pub offset_ms: u32,
     pub member: MemberIndex,
     pub status: RowStatus,
 }
+
+/// A latency in microseconds, and the number of transfers that had it.
+pub type Latency = (u64, u32);
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -43,8 +50,32 @@ pub struct Report {
 }
 
 impl Sample {
-    fn get_latency_us(&self) -> u64 {
-        self.status.get_latency_us().unwrap_or(INFINITE_US)
+    pub fn new(
+        row_index: usize,
+        member: MemberIndex,
+        transfer: ScheduledTransfer,
+        status: RowStatus,
+    ) -> Self {
+        Self {
+            row_index: row_index as u32,
+            row_count: 1,
+            offset_ms: transfer.offset_ms,
+            member,
+            status,
+        }
+    }
+
+    /// The status of the transfer that is `distance` after the first.
+    pub fn get_status(&self, distance: u32) -> RowStatus {
+        let mut status = self.status;
+        if let RowStatus::Saved { index, .. } = &mut status {
+            *index += distance;
+        }
+        status
+    }
+
+    fn get_latency(&self) -> Latency {
+        (self.status.get_latency_us().unwrap_or(INFINITE_US), self.row_count)
     }
 
     /// The scheduled time and the receipt time of a saved transfer.
@@ -56,32 +87,39 @@ impl Sample {
 
 impl Report {
     pub fn new(samples: &[Sample]) -> Self {
-        let mut latencies_us = samples.iter().map(Sample::get_latency_us).collect_vec();
-        let by_member = samples.iter().map(|s| (s.member, s.get_latency_us())).into_group_map();
-        let by_load = by_member.into_iter().sorted_by_key(|(member, list)| (list.len(), *member));
-        let member_p99s = by_load.map(|(_, mut list)| compute_percentile(&mut list, 99));
+        let mut latencies_us = samples.iter().map(Sample::get_latency).collect_vec();
+        let by_member = samples.iter().map(|s| (s.member, s.get_latency())).into_group_map();
+        let by_load = (by_member.into_iter())
+            .sorted_by_cached_key(|(member, list)| (count_transfers(list), *member));
+        let member_p99s = by_load.map(|(_, mut list)| (compute_percentile(&mut list, 99), 1));
         let mut member_p99s = member_p99s.collect_vec();
         let accepted = samples.iter().filter(|sample| sample.status != RowStatus::Refused);
         let accepted_p99_us =
-            compute_percentile(&mut accepted.map(Sample::get_latency_us).collect_vec(), 99);
+            compute_percentile(&mut accepted.map(Sample::get_latency).collect_vec(), 99);
+        let (mut statuses, mut saved) = (BTreeMap::new(), 0);
+        for Sample { status, row_count, .. } in samples {
+            *statuses.entry(status.as_str()).or_default() += *row_count as usize;
+            saved += status.get_position().map_or(0, |_| *row_count as usize);
+        }
         let intervals_us = samples.iter().filter_map(Sample::get_interval_us).collect_vec();
         let end_us = intervals_us.iter().map(|&(_, end_us)| end_us).max().unwrap_or_default();
         let positions = samples.iter().filter_map(|sample| sample.status.get_position());
         Self {
-            submitted: samples.len(),
-            saved: intervals_us.len(),
-            saved_per_second: (intervals_us.len() as f64 * 1e7 / end_us.max(1) as f64).round()
-                / 10.0,
+            submitted: count_transfers(&latencies_us),
+            saved,
+            saved_per_second: (saved as f64 * 1e7 / end_us.max(1) as f64).round() / 10.0,
             p50_ms: convert_to_ms(compute_percentile(&mut latencies_us, 50)),
             p99_ms: convert_to_ms(compute_percentile(&mut latencies_us, 99)),
             max_ms: convert_to_ms(compute_percentile(&mut latencies_us, 100)),
-            lightest_member_p99_ms: member_p99s.first().copied().and_then(convert_to_ms),
+            lightest_member_p99_ms: member_p99s
+                .first()
+                .and_then(|&(p99_us, _)| convert_to_ms(p99_us)),
             accepted_p99_ms: convert_to_ms(accepted_p99_us),
             worst_member_p99_ms: convert_to_ms(compute_percentile(&mut member_p99s, 100)),
             median_member_p99_ms: convert_to_ms(compute_percentile(&mut member_p99s, 50)),
             height: positions.map(|(height, _)| height).max().unwrap_or_default(),
             longest_stall_ms: find_longest_stall_us(intervals_us) as f64 / 1e3,
-            statuses: samples.iter().counts_by(|s| s.status.as_str()).into_iter().collect(),
+            statuses,
         }
     }
 }
@@ -89,27 +127,42 @@ impl Report {
 /// Writes, for each second, the transfers scheduled in it with their latencies, and the receipts
 /// verified in it.
 pub fn write_timeline(output: impl Write, samples: &[Sample]) -> csv::Result<()> {
-    let by_second = samples.iter().map(|s| (u64::from(s.offset_ms / 1000), s.get_latency_us()));
+    let by_second = samples.iter().map(|s| (u64::from(s.offset_ms / 1000), s.get_latency()));
     let mut latencies_by_second = by_second.into_group_map();
-    let intervals_us = samples.iter().filter_map(Sample::get_interval_us);
-    let saved_by_second = intervals_us.counts_by(|(_, end_us)| end_us / 1_000_000);
+    let saved =
+        samples.iter().filter_map(|s| Some((s.get_interval_us()?.1 / 1_000_000, s.row_count)));
+    let saved_by_second = saved.into_grouping_map().sum();
     let last_second = latencies_by_second.keys().chain(saved_by_second.keys()).copied().max();
     let rows = (0..=last_second.unwrap_or_default()).map(|second| {
         let mut latencies_us = latencies_by_second.remove(&second).unwrap_or_default();
         let saved_count = saved_by_second.get(&second).copied().unwrap_or_default();
         let percentiles =
             [50, 99, 100].map(|p| convert_to_ms(compute_percentile(&mut latencies_us, p)));
-        (second, latencies_us.len(), saved_count, percentiles)
+        (second, count_transfers(&latencies_us), saved_count, percentiles)
     });
     write_rows(output, &["second", "submitted", "saved", "p50_ms", "p99_ms", "max_ms"], rows)
 }
 
 /// The nearest-rank percentile, which is infinite for an empty list.
-pub fn compute_percentile(latencies_us: &mut [u64], percent: usize) -> u64 {
-    match (latencies_us.len() * percent).div_ceil(100) {
-        0 => INFINITE_US,
-        rank => *latencies_us.select_nth_unstable(rank - 1).1,
+pub fn compute_percentile(mut latencies: &mut [Latency], percent: usize) -> u64 {
+    let mut rank = (count_transfers(latencies) * percent).div_ceil(100);
+    while !latencies.is_empty() {
+        let (lower, &mut (latency_us, count), higher) =
+            latencies.select_nth_unstable(latencies.len() / 2);
+        let lower_count = count_transfers(lower);
+        if rank <= lower_count {
+            latencies = lower;
+        } else if rank <= lower_count + count as usize {
+            return latency_us;
+        } else {
+            (latencies, rank) = (higher, rank - lower_count - count as usize);
+        }
     }
+    INFINITE_US
+}
+
+fn count_transfers(latencies: &[Latency]) -> usize {
+    latencies.iter().map(|&(_, count)| count as usize).sum()
 }
 
 pub fn convert_to_ms(latency_us: u64) -> Option<f64> {
@@ -137,7 +190,7 @@ mod tests {
     fn create_sample(offset_ms: u32, member: u16, latency_ms: u64) -> Sample {
         let (outcome, latency_us) = (Outcome::Applied, latency_ms * 1000);
         let status = RowStatus::Saved { outcome, height: Height(1), index: 0, latency_us };
-        Sample { offset_ms, member: MemberIndex(member), status }
+        Sample { row_index: 0, row_count: 1, offset_ms, member: MemberIndex(member), status }
     }
 
     #[test]
@@ -157,6 +210,13 @@ mod tests {
         let report = Report::new(&[create_sample(0, 0, 900), refused, create_sample(0, 1, 300)]);
         assert_eq!((report.p99_ms, report.accepted_p99_ms), (None, Some(900.0)));
         assert_eq!(report.lightest_member_p99_ms, Some(300.0));
+    }
+
+    #[test]
+    fn percentile_counts_each_transfer_of_a_sample() {
+        let percentiles = [1, 50, 51, 99, 100]
+            .map(|percent| compute_percentile(&mut [(9, 1), (3, 50), (5, 49)], percent));
+        assert_eq!(percentiles, [3, 3, 5, 5, 9]);
     }
 
     #[test]

@@ -2,7 +2,6 @@
 //! ones, and its latency counts from that time, so a stall in this process is charged too.
 
 use std::collections::HashMap;
-use std::iter::zip;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,16 +18,21 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use crate::gateway::GatewayTarget;
-use crate::report::{compute_percentile, convert_to_ms};
+use crate::recorder::Recorder;
+use crate::report::{Sample, compute_percentile, convert_to_ms};
 use crate::sender::MemberSender;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// The milliseconds of the schedule that are generated ahead.
+const READ_AHEAD_COUNT: usize = 1000;
 
 /// A row of the schedule, with the member that signs it.
 #[derive(Clone, Copy)]
 pub struct LoadRow {
     pub row_index: usize,
     pub member: MemberIndex,
+    /// Among the member's rows.
+    pub member_row_index: usize,
     pub transfer: ScheduledTransfer,
 }
 
@@ -40,76 +44,82 @@ pub struct ReadReport {
     read_p99_ms: Option<f64>,
 }
 
-/// Returns the status of each of `rows`, at the latest `drain_timeout` after the last send, and the
-/// longest delay of a send or a refusal.
+/// Returns the results of `rows`, at the latest `drain_timeout` after the last send, and the longest
+/// delay of a send or a refusal.
 pub async fn send_transfers(
     senders: &HashMap<MemberIndex, MemberSender>,
     gateway: Option<&GatewayTarget>,
-    rows: &[LoadRow],
+    rows: impl Iterator<Item = LoadRow> + Send + 'static,
     start: Instant,
     drain_timeout: Duration,
     progress: &ProgressBar,
-) -> (Vec<RowStatus>, Duration) {
-    let statuses = Arc::new(Mutex::new(vec![RowStatus::Unknown; rows.len()]));
+) -> (Vec<Sample>, Duration) {
+    let recorder = Arc::new(Mutex::new(Recorder::default()));
     // The channel closes when the last task drops its sender.
     let (running, mut finished) = mpsc::channel::<()>(1);
-    let (mut first_index, mut max_send_delay) = (0, Duration::ZERO);
-    for due_rows in rows.chunk_by(|a, b| a.transfer.offset_ms == b.transfer.offset_ms) {
-        let scheduled_at = start + Duration::from_millis(due_rows[0].transfer.offset_ms.into());
+    let start_group = |group: &[LoadRow]| {
+        let (id, row_count) = (recorder.lock().start_group(group), group.len() as u64);
+        let (recorder, running, progress) = (recorder.clone(), running.clone(), progress.clone());
+        move |get_status: &dyn Fn(usize) -> RowStatus| {
+            recorder.lock().finish_group(id, get_status);
+            progress.inc(row_count);
+            drop(running);
+        }
+    };
+    let (mut milliseconds, mut max_send_delay) = (group_by_time(rows), Duration::ZERO);
+    while let Some(mut rows) = milliseconds.recv().await {
+        let scheduled_at = start + Duration::from_millis(rows[0].transfer.offset_ms.into());
         if Instant::now() < scheduled_at {
             sleep_until(scheduled_at.into()).await;
         }
-        let mut indices = (first_index..first_index + due_rows.len()).collect_vec();
-        first_index += due_rows.len();
         if let Some(gateway) = gateway {
-            let carried = indices.extract_if(.., |&mut index| gateway.carries_row(&rows[index]));
+            let carried = rows.extract_if(.., |row| gateway.carries_row(row.member, row.row_index));
             for group in carried.collect_vec().chunks(gateway.max_call_length) {
-                let call_rows = group.iter().map(|&index| rows[index]).collect_vec();
-                let (group, statuses) = (group.to_vec(), statuses.clone());
-                let (running, progress) = (running.clone(), progress.clone());
-                gateway.start_call(call_rows, scheduled_at, move |result| {
-                    progress.inc(group.len() as u64);
-                    let mut statuses = statuses.lock();
-                    match result {
-                        Ok(saved) => {
-                            zip(group, saved).for_each(|(index, status)| statuses[index] = status)
-                        }
-                        Err(error) => tracing::debug!("a gateway call failed: {error:#}"),
-                    }
-                    drop(running);
+                let finish_group = start_group(group);
+                gateway.start_call(group.to_vec(), scheduled_at, move |result| {
+                    let statuses = result
+                        .inspect_err(|error| tracing::debug!("a gateway call failed: {error:#}"))
+                        .unwrap_or_default();
+                    finish_group(&|index| {
+                        statuses.get(index).copied().unwrap_or(RowStatus::Unknown)
+                    });
                 });
             }
         }
-        indices.sort_by_key(|&index| rows[index].member);
-        let by_member = indices.chunk_by(|&a, &b| rows[a].member == rows[b].member);
-        let get_sender = |indices: &[usize]| &senders[&rows[indices[0]].member];
-        for group in by_member.flat_map(|rows| rows.chunks(get_sender(rows).get_max_group_length()))
-        {
-            let operations = group.iter().map(|&index| create_operation(&rows[index])).collect();
-            let Ok(completion) = get_sender(group).send_operations(operations) else {
-                let mut statuses = statuses.lock();
-                group.iter().for_each(|&index| statuses[index] = RowStatus::Refused);
-                progress.inc(group.len() as u64);
-                continue;
-            };
-            let (group, statuses) = (group.to_vec(), statuses.clone());
-            let (running, progress) = (running.clone(), progress.clone());
-            tokio::spawn(async move {
-                let completion = completion.await;
-                let latency = scheduled_at.elapsed();
-                progress.inc(group.len() as u64);
-                let mut statuses = statuses.lock();
-                for (operation_index, index) in group.into_iter().enumerate() {
-                    statuses[index] = RowStatus::new(&completion, operation_index, latency);
-                }
-                drop(running);
-            });
+        for rows in rows.chunk_by(|left, right| left.member == right.member) {
+            let sender = &senders[&rows[0].member];
+            for group in rows.chunks(sender.get_max_group_length()) {
+                let finish_group = start_group(group);
+                let operations = group.iter().map(create_operation).collect();
+                let Ok(completion) = sender.send_operations(operations) else {
+                    finish_group(&|_| RowStatus::Refused);
+                    continue;
+                };
+                tokio::spawn(async move {
+                    let completion = completion.await;
+                    let latency = scheduled_at.elapsed();
+                    finish_group(&|index| RowStatus::new(&completion, index, latency));
+                });
+            }
         }
         max_send_delay = max_send_delay.max(scheduled_at.elapsed());
     }
     drop(running);
     _ = timeout(drain_timeout, finished.recv()).await;
-    (statuses.lock().clone(), max_send_delay)
+    (std::mem::take(&mut *recorder.lock()).into_samples(), max_send_delay)
+}
+
+/// Reads `rows` on a thread of its own, and yields each millisecond's, sorted by member.
+fn group_by_time(
+    rows: impl Iterator<Item = LoadRow> + Send + 'static,
+) -> mpsc::Receiver<Vec<LoadRow>> {
+    let (sender, receiver) = mpsc::channel(READ_AHEAD_COUNT);
+    std::thread::spawn(move || {
+        (rows.chunk_by(|row| row.transfer.offset_ms).into_iter()).try_for_each(|(_, rows)| {
+            sender.blocking_send(rows.sorted_by_key(|row| row.member).collect())
+        })
+    });
+    receiver
 }
 
 /// Reads `accounts` in turn at `rate` per second for `duration`, through `clients` in turn.
@@ -132,14 +142,17 @@ pub async fn send_reads(
         let client = client.clone();
         tasks.spawn(async move {
             let result = client.get_account(account, Default::default(), READ_TIMEOUT).await;
-            result.map_or(u64::MAX, |_| scheduled_at.elapsed().as_micros() as u64)
+            (result.map_or(u64::MAX, |_| scheduled_at.elapsed().as_micros() as u64), 1)
         });
         latencies_us.extend(std::iter::from_fn(|| tasks.try_join_next()).flatten());
     }
     latencies_us.extend(tasks.join_all().await);
     ReadReport {
         reads: latencies_us.len(),
-        failed_reads: latencies_us.iter().filter(|&&latency_us| latency_us == u64::MAX).count(),
+        failed_reads: latencies_us
+            .iter()
+            .filter(|&&(latency_us, _)| latency_us == u64::MAX)
+            .count(),
         read_p50_ms: convert_to_ms(compute_percentile(&mut latencies_us, 50)),
         read_p99_ms: convert_to_ms(compute_percentile(&mut latencies_us, 99)),
     }

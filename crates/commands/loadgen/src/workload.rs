@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -46,27 +47,49 @@ pub struct Workload {
     pub seed: u64,
 }
 
+/// A generated schedule is drawn as it is read, so a long run does not have to hold it.
+pub struct Schedule {
+    pub transfer_count: usize,
+    /// The offset of the last transfer.
+    pub duration: Duration,
+    pub transfers: Box<dyn Iterator<Item = ScheduledTransfer> + Send>,
+}
+
 /// Draws from a list whose earlier items are more popular.
 struct RankedList<T> {
     items: Vec<T>,
     ranks: Zipf<f64>,
 }
 
+impl From<Vec<ScheduledTransfer>> for Schedule {
+    fn from(transfers: Vec<ScheduledTransfer>) -> Self {
+        let last_ms = transfers.last().map_or(0, |last| last.offset_ms);
+        Self {
+            transfer_count: transfers.len(),
+            duration: Duration::from_millis(last_ms.into()),
+            transfers: Box::new(transfers.into_iter()),
+        }
+    }
+}
+
+impl Schedule {
+    pub fn collect_transfers(self) -> Vec<ScheduledTransfer> {
+        let mut transfers = Vec::with_capacity(self.transfer_count);
+        transfers.extend(self.transfers);
+        transfers
+    }
+}
+
 impl Workload {
-    pub fn load_schedule(
-        &self,
-        genesis_accounts: &[Account],
-    ) -> Result<Vec<ScheduledTransfer>, InputError> {
+    pub fn load_schedule(&self, genesis_accounts: &[Account]) -> Result<Schedule, InputError> {
         match &self.transfers {
-            Some(path) => read_schedule(path),
-            None => self.generate_schedule(genesis_accounts),
+            Some(path) => read_schedule(path).map(Schedule::from),
+            None => self.clone().generate_schedule(genesis_accounts),
         }
     }
 
-    fn generate_schedule(
-        &self,
-        accounts: &[Account],
-    ) -> Result<Vec<ScheduledTransfer>, InputError> {
+    fn generate_schedule(self, accounts: &[Account]) -> Result<Schedule, InputError> {
+        self.rate_profile.check_count()?;
         ensure_input!(accounts.len() >= 2, "generated load needs at least 2 accounts");
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.seed);
         // Popular accounts are scattered over the tree, so that they share few Merkle nodes.
@@ -81,8 +104,12 @@ impl Workload {
         let members = RankedList::new(members, self.member_zipf.unwrap_or_default())?;
         let all_accounts = RankedList::new(ids, self.zipf)?;
 
-        let offsets = self.rate_profile.generate_offsets(&mut rng)?;
-        let generate_transfer = |offset_ms| {
+        let offsets = self.rate_profile.clone().generate_offsets(rng.clone());
+        // The transfers draw from `rng` after all offsets have.
+        let last = self.rate_profile.clone().generate_offsets(&mut rng).enumerate().last();
+        let (transfer_count, last_ms) =
+            last.map_or((0, 0), |(index, last_ms)| (index + 1, last_ms));
+        let generate_transfer = move |offset_ms| {
             let interval_ms = self.shift_interval.unwrap_or(f64::INFINITY) * 1e3;
             let rotation = ((f64::from(offset_ms) / interval_ms).floor() * SHIFT_SHARE).fract();
             let senders = if rng.random_bool(self.dominant_share) {
@@ -107,7 +134,8 @@ impl Workload {
                 Some(_) => ScheduledTransfer { amount: Amount(u64::MAX), ..valid },
             }
         };
-        Ok(offsets.into_iter().map(generate_transfer).collect())
+        let transfers = Box::new(offsets.map(generate_transfer));
+        Ok(Schedule { transfer_count, duration: Duration::from_millis(last_ms.into()), transfers })
     }
 }
 
@@ -152,7 +180,7 @@ pub mod tests {
         let accounts =
             (0..1000).map(|id| Account { owner: MemberIndex(id % 10), balance: Amount(1) });
         let command = Command::parse_from(["bench"].into_iter().chain(arguments.split(' ')));
-        command.workload.generate_schedule(&accounts.collect_vec()).unwrap()
+        command.workload.generate_schedule(&accounts.collect_vec()).unwrap().collect_transfers()
     }
 
     #[test]

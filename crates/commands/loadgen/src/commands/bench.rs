@@ -20,17 +20,18 @@ use silverbrook_cli_support::table::receipts::write_receipts;
 use silverbrook_cli_support::table::transfers::{ScheduledTransfer, write_schedule};
 use silverbrook_client::{Batcher, BatcherConfig};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
-use silverbrook_types::{AccountId, Height, MemberIndex};
+use silverbrook_types::{Account, AccountId, Height, MemberIndex};
 use tokio::sync::Semaphore;
 
 use crate::gateway::{GatewayReport, GatewayTarget};
 use crate::get_signer;
 use crate::packed_receipts::write_packed_receipts;
+use crate::recorder::list_statuses;
 use crate::replay::{check_by_replay, collect_balances};
-use crate::report::{Report, Sample, write_timeline};
+use crate::report::{Report, write_timeline};
 use crate::runner::{LoadRow, ReadReport, send_reads, send_transfers};
 use crate::sender::MemberSender;
-use crate::workload::{Workload, parse_non_negative};
+use crate::workload::{Schedule, Workload, parse_non_negative};
 
 /// Long, so that a transfer outlasts an outage, but 20 s below the limit for clock error.
 const REQUEST_EXPIRY: Duration = Duration::from_secs(100);
@@ -108,6 +109,31 @@ struct Output {
     verified: Option<bool>,
 }
 
+/// Who signs each transfer, and whose transfers this process sends.
+#[derive(Clone)]
+struct Signers {
+    accounts: Arc<[Account]>,
+    member_count: usize,
+    members: RangeInclusive<u16>,
+}
+
+impl Signers {
+    fn select_rows(
+        self,
+        transfers: impl Iterator<Item = ScheduledTransfer>,
+    ) -> impl Iterator<Item = LoadRow> {
+        let mut row_counts = vec![0; usize::from(*self.members.end()) + 1];
+        transfers.enumerate().filter_map(move |(row_index, transfer)| {
+            let member = get_signer(&self.accounts, self.member_count, transfer.from);
+            self.members.contains(&member.0).then(|| {
+                let member_row_index = row_counts[member.as_usize()];
+                row_counts[member.as_usize()] += 1;
+                LoadRow { row_index, member, member_row_index, transfer }
+            })
+        })
+    }
+}
+
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         if self.gateway.is_some() {
@@ -122,12 +148,19 @@ impl Arguments {
         let timeline_file = create_output(&self.timeline, "second,submitted,")?;
         let packed_file = create_output(&self.packed_receipts, "member,row_count,")?;
         let mut accounts = directory.get_genesis_directory().read_accounts()?;
-        let schedule = self.workload.load_schedule(&accounts)?;
+        let mut schedule = self.workload.load_schedule(&accounts)?;
+        // Only these options need the rows again.
+        let paths = [&self.workload.transfers, &self.schedule, &self.receipts];
+        let mut transfers = Vec::new();
+        if self.verify || self.read_rate.is_some() || paths.iter().any(|path| path.is_some()) {
+            transfers = schedule.collect_transfers();
+            schedule = transfers.clone().into();
+        }
         if let Some(mut file) = create_output(&self.schedule, "offset_ms,from,to,amount\n")? {
-            write_schedule(&mut file, &schedule)?;
+            write_schedule(&mut file, &transfers)?;
             file.commit()?;
         }
-        if self.verify || debits_opened_account(&session, &schedule).await {
+        if self.verify || debits_opened_account(&session, &transfers).await {
             accounts =
                 session.client.get_all_accounts(Height(0), READ_TIMEOUT).await?.accounts().to_vec();
         }
@@ -138,19 +171,14 @@ impl Arguments {
             "--members must be within 0-{}",
             member_count - 1
         );
-        let rows = schedule.iter().enumerate().map(|(row_index, &transfer)| LoadRow {
-            row_index,
-            member: get_signer(&accounts, member_count, transfer.from),
-            transfer,
-        });
-        let rows = rows.filter(|row| members.contains(&row.member.0)).collect_vec();
+        let signers = Signers { accounts: accounts.into(), member_count, members: members.clone() };
+        let iterate_rows = || signers.clone().select_rows(transfers.iter().copied());
 
-        let duration =
-            Duration::from_millis(schedule.last().map_or(0, |last| last.offset_ms.into()));
+        let Schedule { transfer_count, duration, .. } = schedule;
         let senders = self.create_senders(&session, members, duration)?;
         let read_clients =
             senders.keys().map(|&member| session.get_member_client(member)).try_collect()?;
-        let read_accounts = rows.iter().take(1 << 20).map(|row| row.transfer.to).collect();
+        let read_accounts = iterate_rows().take(1 << 20).map(|row| row.transfer.to).collect();
         let gateway = match self.gateway {
             Some(member) => {
                 let member = session.resolve_member(Some(member))?;
@@ -161,33 +189,26 @@ impl Arguments {
             }
             None => None,
         };
-        tracing::info!("sending {} transfers over {duration:.1?}", rows.len());
+        tracing::info!("the schedule has {transfer_count} transfers over {duration:.1?}");
         let start = self.get_start_time();
         let reads = self.read_rate.map(|rate| {
             tokio::spawn(send_reads(read_clients, read_accounts, rate, start, duration))
         });
-        let progress = create_progress_bar(rows.len());
-        let (statuses, max_send_delay) =
-            send_transfers(&senders, gateway.as_ref(), &rows, start, self.timeout, &progress).await;
+        let progress = create_progress_bar(transfer_count);
+        let rows = signers.clone().select_rows(schedule.transfers);
+        let (samples, max_send_delay) =
+            send_transfers(&senders, gateway.as_ref(), rows, start, self.timeout, &progress).await;
         progress.finish_and_clear();
         let reads = match reads {
             Some(task) => Some(task.await?),
             None => None,
         };
 
+        let statuses = list_statuses(&samples, iterate_rows());
         if let Some(mut file) = receipts_file {
-            write_receipts(
-                &mut file,
-                rows.iter().map(|row| row.row_index).zip(statuses.iter().copied()),
-            )?;
+            write_receipts(&mut file, statuses.iter().copied())?;
             file.commit()?;
         }
-        let samples = rows.iter().zip(&statuses).map(|(row, &status)| Sample {
-            offset_ms: row.transfer.offset_ms,
-            member: row.member,
-            status,
-        });
-        let samples = samples.collect_vec();
         if let Some(mut file) = packed_file {
             write_packed_receipts(&mut file, &samples)?;
             file.commit()?;
@@ -196,7 +217,7 @@ impl Arguments {
             write_timeline(&mut file, &samples)?;
             file.commit()?;
         }
-        let gateway = gateway.map(|gateway| gateway.compare_samples(&rows, &samples));
+        let gateway = gateway.map(|gateway| gateway.compare_samples(&samples));
         let mut output = Output {
             transfers: Report::new(&samples),
             max_send_delay_ms: max_send_delay.as_millis() as u64,
@@ -204,8 +225,8 @@ impl Arguments {
             gateway,
             verified: None,
         };
-        if output.transfers.saved < samples.len() {
-            tracing::warn!("{} transfers were not saved", samples.len() - output.transfers.saved);
+        if let unsaved_count @ 1.. = output.transfers.submitted - output.transfers.saved {
+            tracing::warn!("{unsaved_count} transfers were not saved");
         }
         let mut verdict = Ok(());
         if self.verify {
@@ -213,7 +234,13 @@ impl Arguments {
                 session.client.get_all_accounts(output.transfers.height, READ_TIMEOUT).await;
             verdict = table.map_err(anyhow::Error::from).and_then(|table| {
                 let balances = collect_balances(table.accounts());
-                Ok(check_by_replay(collect_balances(&accounts), &schedule, &statuses, &balances)?)
+                let statuses = statuses.into_iter().map(|(_, status)| status).collect_vec();
+                Ok(check_by_replay(
+                    collect_balances(&signers.accounts),
+                    &transfers,
+                    &statuses,
+                    &balances,
+                )?)
             });
             output.verified = Some(verdict.is_ok());
         }

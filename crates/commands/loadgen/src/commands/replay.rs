@@ -64,12 +64,11 @@ impl Arguments {
         let directory = ClusterDirectory(self.cluster.clone());
         let session = Session::open_cluster(&directory)?;
         let accounts = directory.get_genesis_directory().read_accounts()?;
-        let schedule = self.workload.load_schedule(&accounts)?;
+        let schedule = self.workload.load_schedule(&accounts)?.collect_transfers();
         let member_count = session.client.genesis().members.len();
-        let samples = schedule.iter().map(|row| Sample {
-            offset_ms: row.offset_ms,
-            member: get_signer(&accounts, member_count, row.from),
-            status: RowStatus::Unknown,
+        let samples = schedule.iter().enumerate().map(|(row_index, &transfer)| {
+            let member = get_signer(&accounts, member_count, transfer.from);
+            Sample::new(row_index, member, transfer, RowStatus::Unknown)
         });
         let mut samples = samples.collect_vec();
         if self.receipts.is_empty() {
