@@ -25,6 +25,8 @@ pub struct Job {
     pub ranges: Vec<RangeProof>,
     /// Other work may pause the job for this long after its start, and its claim still holds.
     pub max_pause_ms: u64,
+    /// Rule A1: the job competes with batch proofs, which could otherwise starve it for ever.
+    pub is_urgent: bool,
     pub(crate) leaf_length: u64,
 }
 

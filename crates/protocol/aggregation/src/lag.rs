@@ -16,6 +16,9 @@ const DECAY_FACTOR: u64 = 6;
 /// While capacity is short, each batch outside the aggregate also asks for this much of the interval.
 /// The lag shows a new backlog only 30 s later, so on its own it would make the interval oscillate.
 const INTERVAL_MS_PER_BATCH: u64 = 8;
+/// That floor is at most this share of the mean interval of those batches, so that it slows ordering
+/// in steps, and does not stop a ledger whose backlog is many frequent batches.
+const MAX_FLOOR_PERCENT: u64 = 150;
 /// Positions finalized this close together share one entry.
 const RESOLUTION_MS: u64 = 200;
 
@@ -75,7 +78,9 @@ impl BatchThrottle {
         if lag_ms > if is_short { THROTTLE_LAG_MS / 2 } else { THROTTLE_LAG_MS } {
             self.shortage_end_ms = now_ms + THROTTLE_LAG_MS;
         }
-        let floor_ms = if is_short { batch_count * INTERVAL_MS_PER_BATCH } else { 0 };
+        let max_floor_ms = lag_ms * MAX_FLOOR_PERCENT / 100 / batch_count.max(1);
+        let floor_ms =
+            if is_short { (batch_count * INTERVAL_MS_PER_BATCH).min(max_floor_ms) } else { 0 };
         let max_change_ms = DECAY_FACTOR * (now_ms - self.update_time_ms);
         self.excess_lag_ms = lag_ms
             .saturating_sub(THROTTLE_LAG_MS)
@@ -106,6 +111,16 @@ mod tests {
         ] {
             throttle.record_backlog(now_ms, lag_ms, 25);
             assert_eq!(throttle.get_interval_ms(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn brief_excess_of_lag_slows_frequent_batches_by_at_most_a_third() {
+        let mut throttle = BatchThrottle::default();
+        throttle.record_backlog(1_000, 30_030, 750);
+        for now_ms in (2_000..60_000).step_by(1_000) {
+            throttle.record_backlog(now_ms, 24_000, 600);
+            assert_eq!(throttle.get_interval_ms(), 60);
         }
     }
 

@@ -301,7 +301,14 @@ impl Scheduler {
             };
             let slack_ms = self.timing.get_claim_slack_ms(now_ms, self.estimate_steps(task.span));
             let max_pause_ms = slack_ms.saturating_sub(claim_age_ms);
-            let job = Job { span: task.span, ranges, max_pause_ms, leaf_length: self.leaf_length };
+            let is_urgent = self.get_lag_ms(now_ms) >= self.timing.get_urgent_lag_ms(now_ms);
+            let job = Job {
+                span: task.span,
+                ranges,
+                max_pause_ms,
+                is_urgent,
+                leaf_length: self.leaf_length,
+            };
             self.state = WorkerState::Proving { task, start_time_ms: now_ms };
             self.outbox.push(Output::Prove(job));
         }

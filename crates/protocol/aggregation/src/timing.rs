@@ -13,6 +13,9 @@ use crate::tree::Task;
 const EXTENSION_LAG_MS: u64 = 4_200;
 /// A validator hedges from this lag plus five steps.
 const HEDGING_LAG_MS: u64 = 8_000;
+/// A job is urgent from this lag less two steps. Batch proofs lengthen a step that is not, so on a
+/// full machine more jobs become urgent, before the lag reaches the throttle of rule A8.
+const URGENT_LAG_MS: u64 = 22_000;
 /// Allows for the messages and downloads of a task.
 const NETWORK_ALLOWANCE_MS: u64 = 2_000;
 /// The step time assumed without a measurement is this, divided by the number of threads...
@@ -72,6 +75,10 @@ impl Timing {
 
     pub fn get_extension_lag_ms(&self, now_ms: u64) -> u64 {
         EXTENSION_LAG_MS + 3 * self.get_step_ms(now_ms)
+    }
+
+    pub fn get_urgent_lag_ms(&self, now_ms: u64) -> u64 {
+        URGENT_LAG_MS.saturating_sub(2 * self.get_step_ms(now_ms))
     }
 
     /// How long a task must be ready and unclaimed before this validator claims it. For an urgent

@@ -107,6 +107,7 @@ mod tests {
         Some((
             task.span.end,
             Job {
+                is_urgent: false,
                 span: task.span,
                 ranges: ranges.collect(),
                 max_pause_ms: 0,

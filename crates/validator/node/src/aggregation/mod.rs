@@ -39,8 +39,6 @@ const MAX_BURST_EVENTS: usize = 256;
 /// After this long without a job, the proving keys are dropped. They take about 1 GB. It is
 /// shorter than the prover's idle timeout, at which freed memory returns to the system.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// From this lag, new jobs compete with batch proofs, which could otherwise starve them for ever.
-const URGENT_LAG_MS: u64 = 20_000;
 
 /// A job takes over 1 GB and outlives its node. A process that starts several nodes runs one job at
 /// a time, and the waiting job of a stopped node fails at its first read.
@@ -278,12 +276,10 @@ impl Service {
 
     fn start_job(&self, job: Job) -> Result<(), NodeError> {
         let Handles { supervisor, config, .. } = &*self.handles;
-        let is_urgent = self.scheduler.get_lag_ms(get_time(self.handles.started_at).monotonic_ms)
-            >= URGENT_LAG_MS;
-        let priority = if is_urgent { Priority::Proving } else { Priority::Aggregating };
+        let priority = if job.is_urgent { Priority::Proving } else { Priority::Aggregating };
         let pool =
             supervisor.build_pool("aggregator", priority, config.threads.get_prover_count())?;
-        if !is_urgent {
+        if !job.is_urgent {
             let deadline = Instant::now() + Duration::from_millis(job.max_pause_ms);
             pool.spawn_broadcast(move |_| set_preemptible_until(deadline));
         }
