@@ -1,6 +1,9 @@
 //! Members offer more than the batches hold.
 
-use silverbrook_simulator::{Scenario, run_scenario};
+#[expect(dead_code, reason = "these tests have no adversary")]
+mod support;
+
+use silverbrook_simulator::{Fault, Scenario, run_scenario};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 
 /// The encoding of a greedy member's request, which has no extension.
@@ -33,4 +36,33 @@ fn leader_that_cuts_a_backlog_at_the_largest_proof_is_not_replaced() {
     (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 8000);
     let report = run_scenario(&scenario).unwrap();
     assert_eq!(report.term, 0, "{report}");
+}
+
+/// Gate G4. Clients that retry accepted requests make the greedy members guests of every validator.
+#[test]
+fn light_guests_keep_their_latency_while_heavy_members_fail_over_to_every_validator() {
+    let create_scenario = |seed, greedy_member_count| {
+        let mut scenario = Scenario::new(seed, 40);
+        // Four members offer 40 full requests a second, and batches hold 20.
+        scenario.config.max_batch_operations = 2048;
+        // The greedy members wait for their own backlog.
+        scenario.max_stall_ms = 25_000;
+        scenario.workload.greedy_member_count = greedy_member_count;
+        scenario.workload.requests_per_second = 400;
+        (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (6000, 10_000);
+        let leader = scenario.list_leaders()[0];
+        let followers = scenario.small_machines.iter().filter(|&&machine| machine != leader);
+        scenario.faults = followers.take(4).map(|&machine| (1000, Fault::Crash(machine))).collect();
+        scenario
+    };
+    support::check_seeds(
+        4,
+        |seed| create_scenario(seed, 4),
+        |scenario, report| {
+            let steady = run_scenario(&create_scenario(scenario.seed, 0)).unwrap();
+            let p99s_ms = [&steady, report].map(|report| report.get_worst_member_p99_ms());
+            println!("the worst light member's p99 goes from {p99s_ms:?} ms");
+            report.term == 0 && p99s_ms[1] <= 2 * p99s_ms[0]
+        },
+    );
 }
