@@ -3,7 +3,9 @@
 use silverbrook_types::limits::{
     MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS, MAX_REQUEST_OPERATIONS,
 };
-use silverbrook_types::{Request, SignedRequest, Time};
+use silverbrook_types::{Request, SignedRequest};
+
+use crate::LeaderClock;
 
 /// A request's envelope and signature cost as many bytes as this many transfers.
 const REQUEST_COST: usize = 4;
@@ -28,21 +30,16 @@ pub struct Deadlines {
     pub timeout_ms: u64,
     /// The proving allowance `A`.
     pub allowance_ms: u64,
-    /// The cost per second that every member is promised.
+    /// The load `N`: the allowance of the requests that one batch interval orders.
+    pub load_ms: u64,
+    /// The cost per second that every member is promised, and its sum over all members.
     pub fair_share: u64,
-    /// No delay before this monotonic time counts against the leader.
-    pub start_ms: u64,
-    /// Whether this validator's own probes get no timely answers.
-    pub is_congested: bool,
+    pub total_share: u64,
+    pub clock: LeaderClock,
 }
 
 impl Deadlines {
-    /// The time since `since_ms` that counts against the leader.
-    pub fn get_age_ms(&self, now: Time, since_ms: u64) -> u64 {
-        now.since(since_ms.max(self.start_ms))
-    }
-
-    /// The time from the arrival of a batch or a report to its finality.
+    /// The time from the arrival of a batch to its finality.
     pub fn get_deadline_ms(&self) -> u64 {
         self.timeout_ms + self.allowance_ms
     }
@@ -57,8 +54,13 @@ impl Deadlines {
         cost.saturating_sub(self.get_quantum()) as u64 * 1000 / self.fair_share.max(1)
     }
 
-    /// The age at which a backlog of `cost` is overdue, and the pause after a report of that cost.
+    /// For how long the leader may pass over a backlog of `cost`, and the pause after a report of that cost.
     pub fn get_report_interval_ms(&self, cost: usize) -> u64 {
-        self.get_deadline_ms() / 2 + self.get_queue_delay_ms(cost)
+        (self.timeout_ms + self.load_ms) / 2 + self.get_queue_delay_ms(cost)
+    }
+
+    /// For how much longer the leader may pass over a report of `cost`.
+    pub fn get_report_deadline_ms(&self, cost: usize) -> u64 {
+        self.get_report_interval_ms(cost) + self.timeout_ms / 4
     }
 }

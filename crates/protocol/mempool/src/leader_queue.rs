@@ -132,6 +132,7 @@ impl LeaderQueue {
         is_established: bool,
     ) -> bool {
         for request in requests {
+            let is_held = self.is_held(&request);
             let Some(state) = self.senders.get_mut(sender.as_usize()) else { return false };
             let (key, cost) = (request.request.key, compute_cost(&request.request));
             let charged_cost = if report.is_some() { 0 } else { cost };
@@ -139,14 +140,13 @@ impl LeaderQueue {
                 return false;
             }
             state.is_faulty &= state.queued_cost > 0;
-            let held = self.pending_keys.get(&key).and_then(|&position| self.pending.get(position));
             let delivery = Delivery { sender, report, cost, request };
             if delivery.request.request.check_expiry(now.unix_ms).is_err()
                 || history.is_ordered(key) && (is_established || history.is_finalized(key))
-                || report.is_none() && held.is_some()
+                || report.is_none() && is_held
             {
                 state.discard_budget.charge(now.monotonic_ms, charged_cost as u64);
-            } else if held.is_some_and(|held| held.request == delivery.request) {
+            } else if is_held {
                 self.push_pending(delivery);
             } else {
                 state.queued_cost += charged_cost;
@@ -196,7 +196,7 @@ impl LeaderQueue {
                 sender.is_faulty |= delivery.request.is_none();
             }
             let is_new = |signed: &Verified<SignedRequest>| {
-                delivery.report.is_some() || !self.pending_keys.contains_key(&signed.request.key)
+                delivery.report.is_some() || !self.is_held(signed)
             };
             let Some(signed) = delivery.request.take().filter(is_new) else {
                 self.release_delivery(now, &delivery, false);
@@ -220,11 +220,13 @@ impl LeaderQueue {
         let (mut operation_count, mut extension_bytes) = (0, 0);
         let (mut try_add, mut keys) = (history.start_selection(timestamp_ms), HashSet::new());
         for (position, Delivery { request: signed, .. }) in self.pending.iter() {
-            if signed.request.check_expiry(timestamp_ms).is_err()
-                || !keys.insert(signed.request.key)
-                || !try_add(&signed.request)
-            {
-                excluded.push(position);
+            let request = &signed.request;
+            let is_expired = request.check_expiry(timestamp_ms).is_err();
+            if is_expired || !keys.insert(request.key) || !try_add(request) {
+                // A selected request that conflicts with it may be cut off, and expire.
+                if is_expired || !history.start_selection(timestamp_ms)(request) {
+                    excluded.push(position);
+                }
                 continue;
             }
             operation_count += signed.request.operations.len();
@@ -248,6 +250,14 @@ impl LeaderQueue {
         positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
     }
 
+    /// A member may sign two requests with one key, and one must not displace the other.
+    fn is_held(&self, signed: &SignedRequest) -> bool {
+        let position = self.pending_keys.get(&signed.request.key);
+        position
+            .and_then(|&position| self.pending.get(position))
+            .is_some_and(|held| held.request == *signed)
+    }
+
     fn push_pending(&mut self, delivery: Delivery<SignedRequest>) {
         let (key, report) = (delivery.request.request.key, delivery.report);
         self.operation_count += delivery.request.request.operations.len();
@@ -264,7 +274,7 @@ impl LeaderQueue {
     fn remove_pending(&mut self, now: Time, position: Position, is_ordered: bool) {
         let Some(delivery) = self.pending.remove(position) else { return };
         self.operation_count -= delivery.request.request.operations.len();
-        if delivery.report.is_none() {
+        if self.pending_keys.get(&delivery.request.request.key) == Some(&position) {
             self.pending_keys.remove(&delivery.request.request.key);
         }
         self.release_delivery(now, &delivery, is_ordered);

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | [`RequestHistory`] | Every validator | The ids and keys that the chain has used |
 //! | [`Forwarder`] | The validator that a client calls | Its clients' requests, until they are finalized or expire |
+//! | [`Reporter`] | The same | Which of them the leader has passed over |
 //! | [`WatchList`] | Every validator | The requests that peers have reported as overdue |
 //! | [`LeaderQueue`], [`ReportFetcher`] | The leader | A bounded amount per validator, in fair order |
 //!
@@ -18,10 +19,12 @@ mod fair_queue;
 mod forwarder;
 mod history;
 mod key_window;
+mod leader_clock;
 mod leader_queue;
 mod ordered;
 mod report;
 mod report_fetcher;
+mod reporter;
 mod send_queue;
 mod send_window;
 #[cfg(test)]
@@ -29,11 +32,14 @@ mod tests;
 mod watch_list;
 
 pub use deadlines::{Deadlines, compute_cost, sum_costs};
+pub use decaying_sum::DecayingSum;
 pub use forwarder::{Forwarder, Overloaded, TOTAL_FORWARDS_PER_MS};
 pub use history::RequestHistory;
 pub use key_window::{KeyError, KeySelection, KeyWindow};
+pub use leader_clock::LeaderClock;
 pub use leader_queue::{Delivery, LeaderQueue, Selected};
 pub use ordered::OrderedRequests;
 pub use report::ReportId;
 pub use report_fetcher::ReportFetcher;
+pub use reporter::{HeldRequest, Reporter};
 pub use watch_list::{WatchActions, WatchList};

@@ -9,7 +9,7 @@ use crate::{Deadlines, sum_costs};
 /// A validator watches this many reports of each peer, which span more than their deadline.
 pub const MAX_WATCHES_PER_REPORTER: usize = 3;
 /// A watch that has not replaced the leader within this many deadlines never will.
-pub const LIFETIME_DEADLINES: u64 = 2;
+const LIFETIME_DEADLINES: u64 = 3;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -30,9 +30,10 @@ impl ReportId {
         Self { cost, reporter, digest: Digest::compute("report", &(reporter, requests)) }
     }
 
-    /// Rule R5: the time from the arrival of this report to its finality.
-    pub(crate) fn get_deadline_ms(&self, deadlines: &Deadlines) -> u64 {
-        deadlines.get_deadline_ms() + deadlines.get_queue_delay_ms(self.cost as usize)
+    /// The real time for which this report is watched under one leader.
+    pub(crate) fn get_lifetime_ms(&self, deadlines: &Deadlines) -> u64 {
+        LIFETIME_DEADLINES * deadlines.get_deadline_ms()
+            + deadlines.get_queue_delay_ms(self.cost as usize)
     }
 }
 
@@ -52,7 +53,7 @@ impl ReportRateLimiter {
         deadlines: &Deadlines,
         percent: u64,
     ) -> bool {
-        let deadlines = Deadlines { allowance_ms: 0, ..*deadlines };
+        let deadlines = Deadlines { load_ms: 0, ..*deadlines };
         let get_charge_ms = |cost| deadlines.get_report_interval_ms(cost) * percent / 100;
         let burst_ms = (MAX_WATCHES_PER_REPORTER as u64 - 1) * get_charge_ms(0);
         let is_admitted = self.0.get_overdraft_ms(now.monotonic_ms) <= burst_ms;

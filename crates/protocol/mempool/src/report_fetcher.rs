@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, HashMap};
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use silverbrook_types::{Committee, Complaint, Throttle, Time, ValidatorIndex};
 
-use crate::report::{LIFETIME_DEADLINES, ReportRateLimiter};
+use crate::report::ReportRateLimiter;
 use crate::{Deadlines, ReportId};
 
-const PULLS_PER_TIMEOUT: u64 = 8;
-/// Up to half of a report's watchers may be faulty.
-const TARGETS_PER_PULL: usize = 3;
+const PULLS_PER_TIMEOUT: u64 = 10;
+/// The first attempt asks this many watchers, and each later one twice as many as all before it. As few
+/// as a third of them may answer.
+const FIRST_TARGET_COUNT: usize = 4;
 
 pub struct ReportFetcher {
     /// A quorum of complaints needs this many honest watchers.
@@ -19,14 +20,16 @@ pub struct ReportFetcher {
     /// By watcher and reporter.
     limiters: HashMap<(ValidatorIndex, ValidatorIndex), ReportRateLimiter>,
     notices: HashMap<ReportId, Notices>,
-    /// The reports that have reached the threshold and have not arrived, each with the time of its
-    /// last new watcher.
-    pulls: BTreeMap<ReportId, (Throttle, u64)>,
+    /// The reports that have reached the threshold, and have watchers that were not asked.
+    pulls: BTreeMap<ReportId, Throttle>,
     eviction_timer: Throttle,
 }
 
+/// A notice causes at most one pull.
+#[derive(Default)]
 struct Notices {
-    watchers: Vec<ValidatorIndex>,
+    asked: Vec<ValidatorIndex>,
+    unasked: Vec<ValidatorIndex>,
     last_ms: u64,
 }
 
@@ -52,14 +55,15 @@ impl ReportFetcher {
                 is_within_limit = false;
                 continue;
             }
-            let new = Notices { watchers: Vec::new(), last_ms: 0 };
-            let Notices { watchers, last_ms } = self.notices.entry(id).or_insert(new);
+            let Notices { asked, unasked, last_ms } = self.notices.entry(id).or_default();
             *last_ms = now.monotonic_ms;
-            if !watchers.contains(&watcher) {
-                watchers.push(watcher);
-                if watchers.len() >= self.threshold {
-                    self.pulls.entry(id).or_default().1 = now.monotonic_ms;
-                }
+            // A notice is repeated on a new connection, and the old one may have lost the pull.
+            asked.retain(|&other| other != watcher);
+            if !unasked.contains(&watcher) {
+                unasked.push(watcher);
+            }
+            if asked.len() + unasked.len() >= self.threshold {
+                self.pulls.entry(id).or_default();
             }
         }
         is_within_limit
@@ -68,7 +72,14 @@ impl ReportFetcher {
     /// Returns whether the report `id` was being pulled, and so belongs in the leader's queue. Its
     /// notices count from zero again, because the queue drops a request that is not orderable yet.
     pub fn complete_pull(&mut self, id: ReportId) -> bool {
-        self.pulls.remove(&id).is_some() && self.notices.remove(&id).is_some()
+        let is_pulled = self
+            .notices
+            .get(&id)
+            .is_some_and(|notices| notices.asked.len() + notices.unasked.len() >= self.threshold);
+        if is_pulled {
+            self.notices.remove(&id);
+        }
+        is_pulled
     }
 
     /// The reports to request now, each with a validator that watches it.
@@ -79,24 +90,28 @@ impl ReportFetcher {
         rng: &mut impl Rng,
     ) -> Vec<(ValidatorIndex, ReportId)> {
         if self.eviction_timer.try_acquire(now, deadlines.timeout_ms) {
-            let deadline_ms = deadlines.get_deadline_ms();
             // A notice lasts as long as the complaints that may follow it.
             self.notices.retain(|id, notices| {
-                let watch_ms = LIFETIME_DEADLINES * id.get_deadline_ms(deadlines);
-                now.since(notices.last_ms) < watch_ms + Complaint::MAX_SPAN_MS
+                now.since(notices.last_ms) < id.get_lifetime_ms(deadlines) + Complaint::MAX_SPAN_MS
             });
-            self.pulls
-                .retain(|_, (_, time_ms)| now.since(*time_ms) < LIFETIME_DEADLINES * deadline_ms);
         }
         let mut pulls = Vec::new();
-        for (&id, (retry, _)) in &mut self.pulls {
-            if retry.try_acquire(now, deadlines.timeout_ms / PULLS_PER_TIMEOUT)
-                && let Some(notices) = self.notices.get(&id)
-            {
-                let targets = notices.watchers.sample(rng, TARGETS_PER_PULL);
-                pulls.extend(targets.map(|&watcher| (watcher, id)));
+        self.pulls.retain(|id, retry| {
+            let Some(Notices { asked, unasked, .. }) = self.notices.get_mut(id) else {
+                return false;
+            };
+            if asked.len() + unasked.len() < self.threshold {
+                return false;
             }
-        }
+            if !retry.try_acquire(now, deadlines.timeout_ms / PULLS_PER_TIMEOUT) {
+                return true;
+            }
+            unasked.shuffle(rng);
+            let count = FIRST_TARGET_COUNT.max(2 * asked.len()).min(unasked.len());
+            pulls.extend(unasked[..count].iter().map(|&watcher| (watcher, *id)));
+            asked.extend(unasked.drain(..count));
+            count > 0
+        });
         pulls
     }
 }

@@ -6,26 +6,14 @@ use silverbrook_types::{
     Committee, Complaint, MemberIndex, SignedRequest, Throttle, Time, ValidatorIndex,
 };
 
-use crate::report::{LIFETIME_DEADLINES, MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
+use crate::report::{MAX_WATCHES_PER_REPORTER, ReportRateLimiter};
 use crate::{Deadlines, ReportId, RequestHistory};
 
 /// Watches are examined this many times per leader timeout, which bounds the rate of notices.
 const POLLS_PER_TIMEOUT: u64 = 16;
 
-/// The grace period while every validator has a backlog, in leader timeouts.
-const MAX_GRACE_TIMEOUTS: u64 = 3;
-/// Only large batches show a backlog, so it is also at most this many allowances.
-const MAX_GRACE_ALLOWANCES: u64 = 8;
-/// It falls by a millisecond in this many.
-const GRACE_DECAY_DIVISOR: u64 = 2;
-
+#[derive(Default)]
 pub struct WatchList {
-    validator_count: usize,
-    max_faulty: usize,
-    /// For each reporter, the last time at which the leader was seen to work on its reports.
-    served_times_ms: BTreeMap<ValidatorIndex, u64>,
-    /// The last peak of the grace period, and its time.
-    grace_peak_ms: (u64, u64),
     limiters: BTreeMap<ValidatorIndex, ReportRateLimiter>,
     /// By reporter, oldest first.
     watches: BTreeMap<ValidatorIndex, VecDeque<Watch>>,
@@ -49,36 +37,21 @@ struct Watch {
     requests: Vec<SignedRequest>,
     /// The indexes of the `requests` that have been outstanding ever since the report arrived.
     outstanding: Vec<usize>,
-    arrival_ms: u64,
-    /// The end of the grace period, from which the leader has a whole deadline.
-    start_ms: Option<u64>,
+    /// Absent until the first poll under the current leader.
+    timing: Option<Timing>,
     has_sent_notice: bool,
     /// The time slot of the last complaint.
     complaint_slot: Option<u64>,
 }
 
+#[derive(Clone, Copy)]
+struct Timing {
+    start_ms: u64,
+    /// The reading of the leader's clock at which it has had the time to serve all watched reports.
+    due_ms: u64,
+}
+
 impl WatchList {
-    pub fn new(committee: &Committee) -> Self {
-        let (served_times_ms, grace_peak_ms, limiters, watches, timer) = Default::default();
-        let (validator_count, max_faulty) = (committee.size(), committee.max_faulty());
-        Self {
-            validator_count,
-            max_faulty,
-            served_times_ms,
-            grace_peak_ms,
-            limiters,
-            watches,
-            expired_reports: BTreeMap::new(),
-            timer,
-        }
-    }
-
-    /// Rule R6: the further time for a leader that works on a general backlog.
-    pub fn get_grace_ms(&self, now: Time) -> u64 {
-        let (grace_ms, time_ms) = self.grace_peak_ms;
-        grace_ms.saturating_sub(now.since(time_ms) / GRACE_DECAY_DIVISOR)
-    }
-
     /// Returns false if the report exceeds the size or the rate that an honest validator keeps to.
     pub fn handle_report(
         &mut self,
@@ -94,13 +67,12 @@ impl WatchList {
         {
             return false;
         }
-        let (outstanding, arrival_ms) = ((0..requests.len()).collect(), now.monotonic_ms);
+        let outstanding = (0..requests.len()).collect();
         let mut watch = Watch {
             id,
             requests,
             outstanding,
-            arrival_ms,
-            start_ms: None,
+            timing: None,
             has_sent_notice: false,
             complaint_slot: None,
         };
@@ -126,7 +98,7 @@ impl WatchList {
     pub fn restart_watches(&mut self) {
         for watches in self.watches.values_mut() {
             let restart_watch = |watch| Watch {
-                start_ms: None,
+                timing: None,
                 has_sent_notice: false,
                 complaint_slot: None,
                 ..watch
@@ -142,13 +114,19 @@ impl WatchList {
         committee: &Committee,
         has_same_key: impl Fn(MemberIndex) -> bool,
     ) {
-        (self.validator_count, self.max_faulty) = (committee.size(), committee.max_faulty());
         self.watches.retain(|&reporter, _| committee.is_continuing(reporter));
         for Watch { requests, outstanding, complaint_slot, .. } in
             self.watches.values_mut().flatten()
         {
             outstanding.retain(|&index| has_same_key(requests[index].request.key.member));
             *complaint_slot = None;
+        }
+    }
+
+    /// Call it after each finalized height: the id of a short-lived request may be free again after the next.
+    pub fn remove_completed(&mut self, now: Time, history: &RequestHistory) {
+        for watches in self.watches.values_mut() {
+            watches.retain_mut(|watch| watch.retain_outstanding(now, history));
         }
     }
 
@@ -162,26 +140,27 @@ impl WatchList {
         if !self.timer.try_acquire(now, deadlines.timeout_ms / POLLS_PER_TIMEOUT) {
             return actions;
         }
-        self.update_grace(now, history, deadlines);
-        let grace_ms = self.get_grace_ms(now);
-        let slot = Complaint::compute_slot(now.unix_ms);
+        self.remove_completed(now, history);
+        let get_cost = |watch: &Watch| u64::from(watch.id.cost).min(deadlines.get_quantum() as u64);
+        let total_cost: u64 = self.watches.values().flatten().map(get_cost).sum();
+        let (clock_ms, slot) = (deadlines.clock.read_ms(now), Complaint::compute_slot(now.unix_ms));
+        let due_ms = clock_ms + 1000 * total_cost / deadlines.total_share.max(1);
         let mut poll_watch = |watch: &mut Watch| {
-            let Some(age_ms) = deadlines.get_age_ms(now, watch.arrival_ms).checked_sub(grace_ms)
-            else {
-                return true;
-            };
-            let first_ms = if grace_ms == 0 { watch.arrival_ms } else { now.monotonic_ms };
-            let age_ms = age_ms.min(now.since(*watch.start_ms.get_or_insert(first_ms)));
-            let deadline_ms = watch.id.get_deadline_ms(deadlines);
-            if age_ms > LIFETIME_DEADLINES * deadline_ms {
+            let Timing { start_ms, due_ms } =
+                *watch.timing.get_or_insert(Timing { start_ms: now.monotonic_ms, due_ms });
+            if now.since(start_ms) > watch.id.get_lifetime_ms(deadlines) {
                 return false;
             }
             let is_missing = |&index: &usize| !history.is_excluded(&watch.requests[index].request);
-            if !watch.has_sent_notice && watch.outstanding.iter().any(is_missing) {
+            let is_ordered = !watch.outstanding.iter().any(is_missing);
+            if clock_ms >= due_ms && !is_ordered && !watch.has_sent_notice {
                 watch.has_sent_notice = true;
                 actions.notices.push(watch.id);
             }
-            if age_ms >= deadline_ms && watch.complaint_slot.replace(slot) != Some(slot) {
+            let passed_over_ms = deadlines.clock.get_passed_over_ms(now, due_ms, is_ordered);
+            if passed_over_ms >= deadlines.get_report_deadline_ms(watch.id.cost as usize)
+                && watch.complaint_slot.replace(slot) != Some(slot)
+            {
                 let outstanding =
                     watch.outstanding.iter().map(|&index| watch.requests[index].clone());
                 actions.expired.push((watch.id, outstanding.collect()));
@@ -207,32 +186,6 @@ impl WatchList {
 
     pub fn is_empty(&self) -> bool {
         self.watches.is_empty()
-    }
-
-    /// Also ends the watches that have no outstanding request.
-    fn update_grace(&mut self, now: Time, history: &RequestHistory, deadlines: &Deadlines) {
-        for (&reporter, watches) in &mut self.watches {
-            let mut requests = watches
-                .iter()
-                .flat_map(|watch| watch.outstanding.iter().map(|&index| &watch.requests[index]));
-            if deadlines.is_congested
-                || requests.any(|signed| history.is_ordered(signed.request.key))
-            {
-                self.served_times_ms.insert(reporter, now.monotonic_ms);
-            }
-            watches.retain_mut(|watch| watch.retain_outstanding(now, history));
-        }
-        self.served_times_ms.retain(|_, time_ms| now.since(*time_ms) < deadlines.get_deadline_ms());
-        let honest_count = self.served_times_ms.len().saturating_sub(self.max_faulty) as u64;
-        let mut max_grace_ms = MAX_GRACE_TIMEOUTS * deadlines.timeout_ms;
-        if !deadlines.is_congested {
-            max_grace_ms = max_grace_ms.min(MAX_GRACE_ALLOWANCES * deadlines.allowance_ms);
-        }
-        let grace_ms =
-            max_grace_ms * honest_count / (self.validator_count - self.max_faulty) as u64;
-        if grace_ms >= self.get_grace_ms(now) {
-            self.grace_peak_ms = (grace_ms, now.monotonic_ms);
-        }
     }
 }
 

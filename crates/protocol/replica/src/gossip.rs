@@ -17,6 +17,8 @@ use crate::{Message, PeerStatus, StatusKind};
 pub const GOSSIP_INTERVAL_MS: u64 = 100;
 /// The finality certificates that follow one reply.
 const MAX_REPLY_CERTIFICATES: usize = 12;
+/// With a third of the peers silent, so many probes in a row go unanswered about once in two hours.
+const ISOLATION_PROBE_COUNT: u32 = 10;
 
 pub struct Gossip {
     profiles: ProfileTable,
@@ -25,6 +27,8 @@ pub struct Gossip {
     probe_times_ms: BTreeMap<ValidatorIndex, u64>,
     probe_timer: Throttle,
     timely_reply_ms: u64,
+    /// The probes since the last reply.
+    unanswered_count: u32,
     /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
     repair_timers: BTreeMap<ValidatorIndex, Throttle>,
     /// The leader that was last told this validator's profile, and that profile.
@@ -45,6 +49,7 @@ impl Gossip {
             probe_times_ms: BTreeMap::new(),
             probe_timer: Throttle::default(),
             timely_reply_ms: 0,
+            unanswered_count: 0,
             repair_timers: BTreeMap::new(),
             published: None,
             publication_timer: Throttle::default(),
@@ -72,6 +77,11 @@ impl Gossip {
     /// The last time at which a probe was answered within a quarter of the leader timeout.
     pub fn timely_reply_ms(&self) -> u64 {
         self.timely_reply_ms
+    }
+
+    /// Whether peers have stopped answering, although their links are open.
+    pub fn is_isolated(&self) -> bool {
+        self.unanswered_count > ISOLATION_PROBE_COUNT
     }
 
     pub fn is_in_prover_pool(&self) -> bool {
@@ -107,6 +117,7 @@ impl Gossip {
             StatusKind::Probe => self.send_status(view, from, StatusKind::Reply, outbox),
             StatusKind::Reply => {
                 let Some(probe_ms) = self.probe_times_ms.remove(&from) else { return };
+                self.unanswered_count = 0;
                 self.profiles.set_round_trip_ms(from, view.now.since(probe_ms));
                 if view.now.since(probe_ms) <= view.settings.leader_timeout_ms / 4 {
                     self.timely_reply_ms = view.now.monotonic_ms;
@@ -133,6 +144,7 @@ impl Gossip {
                 self.unprobed.shuffle(&mut self.rng);
             }
             if let Some(peer) = self.unprobed.pop() {
+                self.unanswered_count = self.unanswered_count.saturating_add(1);
                 self.probe_times_ms.insert(peer, view.now.monotonic_ms);
                 self.send_status(view, peer, StatusKind::Probe, outbox);
             }

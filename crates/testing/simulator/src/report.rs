@@ -29,6 +29,8 @@ pub struct Sample {
     pub created_ms: u64,
     /// The submit-to-saved time, which is `u64::MAX` for a request that expired.
     pub latency_ms: u64,
+    /// The part of it before an honest validator first had the request, which promise P8 leaves out.
+    pub failover_ms: u64,
 }
 
 /// The default value describes no run.
@@ -97,6 +99,12 @@ impl Report {
     ) -> u64 {
         let samples = self.samples.iter().filter(|sample| period_ms.contains(&sample.created_ms));
         compute_percentile(samples.map(|sample| sample.latency_ms).collect(), percent)
+    }
+
+    /// The longest time from a request's arrival at an honest validator until it was saved.
+    pub fn get_longest_held_ms(&self) -> u64 {
+        let times_ms = self.samples.iter().map(|sample| sample.latency_ms - sample.failover_ms);
+        compute_percentile(times_ms.collect(), 100)
     }
 
     pub fn is_within_delay_bound(&self) -> bool {
@@ -182,7 +190,7 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "saved {} expired {} p50 {} ms p99 {} ms (member {}, minute {}) max {} ms stall {} ms \
+            "saved {} expired {} p50 {} ms p99 {} ms (member {}, minute {}) max {} ms ({} held) stall {} ms \
              height {} term {} (honest {}) banned {} votes/batch {} proofs/batch {:.2} cpu {} ms \
              heap {} kB {} kbit/s (max {}) lag {} ms complaints {:?}",
             self.saved_count,
@@ -192,6 +200,7 @@ impl fmt::Display for Report {
             self.get_worst_member_p99_ms(),
             self.get_worst_minute_p99_ms(),
             self.get_percentile_ms(100),
+            self.get_longest_held_ms(),
             self.max_stall_ms,
             self.height,
             self.term,

@@ -1,6 +1,8 @@
 //! A faulty member tries to have an honest leader replaced, and a faulty leader tries to keep its
 //! term by filling its batches with other requests.
 
+mod support;
+
 use silverbrook_adversary::Kind;
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_replica::Message;
@@ -11,6 +13,8 @@ use silverbrook_types::{
     Complaint, MemberIndex, Operation, Request, RequestId, RequestKey, Signable, SignedRequest,
     Term, ValidatorIndex, ValidatorSigner, Vote,
 };
+
+use crate::support::{check_seeds, is_within_bound};
 
 /// At 3 s, a faulty validator sends one message to the leader and another to the other followers.
 /// Returns the final term.
@@ -50,9 +54,10 @@ fn create_sized_request(id: u8, expiry_ms: u64, operation_count: usize) -> Signe
 }
 
 /// Two members keep every batch full, while the first leader follows `kind`.
-fn create_full_batch_scenario(kind: Kind) -> Scenario {
-    let mut scenario = Scenario::new(0, 7).with_adversaries(kind, 1000);
+fn create_full_batch_scenario(seed: u64, kind: Kind, strategy: &str) -> Scenario {
+    let mut scenario = Scenario::new(seed, 7).with_adversaries(kind, 1000);
     scenario.adversaries.truncate(1);
+    scenario.collusion = strategy.parse().unwrap();
     scenario.config.max_batch_operations = 2048;
     scenario.workload.greedy_member_count = 2;
     scenario.workload.requests_per_second = 70;
@@ -60,15 +65,12 @@ fn create_full_batch_scenario(kind: Kind) -> Scenario {
     scenario
 }
 
-fn run_with_full_batches(kind: Kind) -> silverbrook_simulator::Report {
-    run_scenario(&create_full_batch_scenario(kind)).unwrap()
-}
-
-fn check_delaying_leader_is_replaced(request_delay_ms: u64) {
-    let mut scenario = create_full_batch_scenario(Kind::Colluding);
-    scenario.collusion = format!("request_delay_ms={request_delay_ms}").parse().unwrap();
-    let report = run_scenario(&scenario).unwrap();
-    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
+fn check_leader_is_replaced(kind: Kind, strategy: &str) {
+    check_seeds(
+        8,
+        |seed| create_full_batch_scenario(seed, kind, strategy),
+        |_, report| report.term == 1 && report.get_percentile_ms(99) < 1000,
+    );
 }
 
 #[test]
@@ -153,32 +155,27 @@ fn faulty_third_and_two_false_alarms_do_not_replace_the_leader_of_sixteen() {
 
 #[test]
 fn full_batches_do_not_excuse_omitting_a_member() {
-    let report = run_with_full_batches(Kind::Censor);
-    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
+    check_leader_is_replaced(Kind::Censor, "");
 }
 
 #[test]
-#[ignore = "known failure: the leader keeps its term, and p99 is 0.93 to 1.02 s on 16 seeds"]
 fn full_batches_do_not_excuse_ordering_only_overdue_requests() {
-    let report = run_with_full_batches(Kind::Starve);
-    assert!(report.term == 1 && report.get_percentile_ms(99) < 1000, "{report}");
+    check_leader_is_replaced(Kind::Starve, "");
 }
 
 #[test]
 fn leader_that_orders_only_overdue_requests_beside_full_batches_keeps_the_delay_bound() {
-    let report = run_with_full_batches(Kind::Starve);
-    assert!(report.honest_replacement_count == 0 && report.is_within_delay_bound(), "{report}");
+    check_seeds(8, |seed| create_full_batch_scenario(seed, Kind::Starve, ""), is_within_bound);
 }
 
 #[test]
-#[ignore = "known failure: the leader keeps its term, and p99 is 2.2 s"]
 fn full_batches_do_not_excuse_ordering_overdue_requests_late() {
-    check_delaying_leader_is_replaced(1800);
+    check_leader_is_replaced(Kind::Colluding, "request_delay_ms=1800");
 }
 
 #[test]
 fn full_batches_do_not_excuse_delaying_requests_by_five_seconds() {
-    check_delaying_leader_is_replaced(5000);
+    check_leader_is_replaced(Kind::Colluding, "request_delay_ms=5000");
 }
 
 #[test]

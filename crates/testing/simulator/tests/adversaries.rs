@@ -103,15 +103,18 @@ fn bad_votes_delay_no_request_of_the_members_that_cast_them() {
 #[test]
 fn senders_of_junk_shards_are_banned() {
     // The leader relays nothing, and so has no shard to corrupt.
-    for leader_count in [0, 1] {
-        let mut scenario = (Scenario::new(0, 16).with_scaled_load())
+    let runs = (0..12).into_par_iter().flat_map(|seed| [(seed, 0), (seed, 1)]);
+    runs.for_each(|(seed, leader_count)| {
+        let mut scenario = (Scenario::new(seed, 16).with_scaled_load())
             .with_adversaries(Kind::JunkShards, 2000)
             .with_faulty_leaders(leader_count);
         (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (2000, 4000);
         let report = run_scenario(&scenario).unwrap();
-        assert_eq!(report.banned_count, 5 - leader_count, "{report}");
-        assert!(report.get_percentile_ms(100) <= MAX_DELAY_MS, "{report}");
-    }
+        assert_eq!(report.banned_count, 5 - leader_count, "seed {seed}: {report}");
+        // A client loses a second at each banned validator, and may call several in a row.
+        let delay_ms = report.get_longest_held_ms().max(report.get_percentile_ms(50));
+        assert!(delay_ms <= 1000, "seed {seed}: {report}");
+    });
 }
 
 #[test]

@@ -140,7 +140,6 @@ fn filler_requests_raise_the_delay_only_to_the_bound_of_the_largest_allowance() 
 }
 
 #[test]
-#[ignore = "known failure: 3.5 s, expected at most 2.85 s; full batches raise the allowance"]
 fn filler_requests_excuse_no_delay_of_a_request_within_its_fair_share() {
     let strategy = "own_filler_rate=40000,request_delay_ms=5000";
     check_seeds(4, |seed| create_scenario(seed, 16, 1, strategy), is_within_bound);

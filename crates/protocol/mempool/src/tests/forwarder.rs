@@ -22,17 +22,13 @@ impl Fixture {
         )
     }
 
-    fn handle_event(&mut self, time_ms: u64, event: ChainEvent) -> Option<u64> {
+    fn handle_event(&mut self, time_ms: u64, event: ChainEvent) {
         self.history.handle_chain_event(&event);
-        self.forwarder.handle_chain_event(create_time(time_ms), &event, &self.history, &DEADLINES)
+        self.forwarder.handle_chain_event(create_time(time_ms), &event, &self.history);
     }
 
     fn poll_forward(&mut self, time_ms: u64) -> Option<Vec<u128>> {
         self.forwarder.poll_forward(create_time(time_ms)).as_ref().map(list_ids)
-    }
-
-    fn poll_report(&mut self, time_ms: u64) -> Option<Vec<u128>> {
-        self.forwarder.poll_report(create_time(time_ms), &DEADLINES).as_ref().map(list_ids)
     }
 }
 
@@ -136,55 +132,5 @@ fn r1_request_is_held_until_both_clocks_show_its_expiry() {
             .forwarder
             .remove_stale(Time { monotonic_ms, unix_ms: EXPIRY_MS + 1 }, &fixture.history);
         assert_eq!(fixture.forwarder.count_operations(), expected_count);
-    }
-}
-
-#[test]
-fn r3_report_holds_one_quantum_with_the_own_member_first_and_has_a_constant_rate() {
-    let mut fixture = Fixture::new(1 << 20);
-    for (member, id) in [(1, 0), (0, 1), (0, 2), (0, 3)] {
-        fixture.insert_request(0, create_request(member, id, 50)).unwrap();
-    }
-    let reports = [480, 500, 980, 1000].map(|time_ms| fixture.poll_report(time_ms));
-    assert_eq!(reports, [None, Some(vec![1, 2]), None, Some(vec![3, 1])]);
-}
-
-#[test]
-fn r3_only_finality_ends_the_reports_and_a_large_request_gets_more_time() {
-    let (mut fixture, requests) = (Fixture::new(1 << 20), [create_request(0, 7, 200)]);
-    let batch = create_batch(1, 1, &requests);
-    fixture.insert_request(0, requests[0].clone()).unwrap();
-    fixture.handle_event(0, ChainEvent::Validated(batch.clone()));
-    assert_eq!([980, 1000].map(|time_ms| fixture.poll_report(time_ms)), [None, Some(vec![7])]);
-    assert_eq!(fixture.handle_event(1200, create_finalized_event(&batch)), Some(700));
-    assert_eq!(fixture.poll_report(5000), None);
-}
-
-#[test]
-fn l4_backlog_of_a_guest_only_confirms_a_delay_of_the_own_member() {
-    let (mut fixture, own, guest) =
-        (Fixture::new(1 << 20), create_request(0, 0, 10), create_request(1, 0, 10));
-    fixture.insert_request(0, own.clone()).unwrap();
-    fixture.insert_request(0, guest.clone()).unwrap();
-    let batches =
-        [(vec![], None), (vec![own], Some(1000)), (vec![], Some(1000)), (vec![guest], None)];
-    for ((requests, expected), height) in batches.into_iter().zip(1..) {
-        let event = create_finalized_event(&create_batch(height, height, &requests));
-        assert_eq!(fixture.handle_event(5000, event), expected, "height {height}");
-    }
-}
-
-#[test]
-fn l4_backlog_counts_against_the_leader_unless_the_ledger_is_busy() {
-    for (other_count, expected_ms) in [(0, 1000), (30, 0)] {
-        let (mut fixture, timely) = (Fixture::new(1 << 20), create_request(0, 1, 10));
-        fixture.insert_request(0, create_request(0, 0, 10)).unwrap();
-        fixture.insert_request(5000, timely.clone()).unwrap();
-        let requests: Vec<_> =
-            (0..other_count).map(|id| create_request(1, id, 1000)).chain([timely]).collect();
-        assert_eq!(
-            fixture.handle_event(5000, create_finalized_event(&create_batch(1, 1, &requests))),
-            Some(expected_ms)
-        );
     }
 }

@@ -19,15 +19,19 @@ fn forward_requests(
     queue.handle_requests(NOW, (ValidatorIndex(sender), None), requests, &create_history(), true)
 }
 
+fn check_requests(queue: &mut LeaderQueue) {
+    while let Some(group) = queue.start_check() {
+        let checked = group.into_iter().map(|delivery| delivery.map(verify_request).map(Some));
+        queue.finish_check(NOW, checked.collect());
+    }
+}
+
 fn cut_batch(
     queue: &mut LeaderQueue,
     history: &RequestHistory,
     operation_limit: usize,
 ) -> Vec<u128> {
-    while let Some(group) = queue.start_check() {
-        let checked = group.into_iter().map(|delivery| delivery.map(verify_request).map(Some));
-        queue.finish_check(NOW, checked.collect());
-    }
+    check_requests(queue);
     let selected = queue.select_requests(NOW, history, 10, operation_limit);
     queue.remove_selected(NOW, &selected);
     list_ids(selected.iter().map(|selected| &selected.signed))
@@ -118,4 +122,19 @@ fn b5_invalid_request_drops_only_the_unchecked_requests_of_its_sender() {
     assert_eq!(cut_batch(&mut queue, &create_history(), 1000), [5000]);
     forward_requests(&mut queue, 0, 0..1, 10);
     assert_eq!(cut_batch(&mut queue, &create_history(), 1000), [0]);
+}
+
+#[test]
+fn r2_short_lived_request_with_the_same_id_does_not_displace_a_lasting_one() {
+    let (mut queue, history, lasting) =
+        (create_queue(), create_history(), create_request(0, 0, 10));
+    let twin = Request { expiry_ms: 5, ..lasting.request.clone() };
+    let twin = mocks::sign_request(twin, create_committee(4).genesis_root());
+    for (sender, signed) in [(0, twin), (1, lasting)] {
+        queue.handle_requests(NOW, (ValidatorIndex(sender), None), vec![signed], &history, true);
+        check_requests(&mut queue);
+    }
+    // The batch is cut off before the twin, which has expired by the next one.
+    assert_eq!(queue.select_requests(NOW, &history, 1, 1000).len(), 1);
+    assert_eq!(cut_batch(&mut queue, &history, 1000), [0]);
 }

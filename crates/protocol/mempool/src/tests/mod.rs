@@ -4,6 +4,7 @@
 mod forwarder;
 mod history;
 mod leader_queue;
+mod reporter;
 mod reports;
 
 use std::sync::Arc;
@@ -11,16 +12,17 @@ use std::sync::Arc;
 use silverbrook_simulator::mocks;
 use silverbrook_types::*;
 
-use crate::{Deadlines, RequestHistory};
+use crate::{Deadlines, LeaderClock, RequestHistory};
 
 const EXPIRY_MS: u64 = 60_000;
 /// The deadline is 1 s, and the quantum 100.
 const DEADLINES: Deadlines = Deadlines {
     timeout_ms: 1000,
     allowance_ms: 0,
+    load_ms: 0,
     fair_share: 200,
-    start_ms: 0,
-    is_congested: false,
+    total_share: 80_000,
+    clock: LeaderClock { stopped_ms: 0, term_start_ms: 0, finalized_ms: 0 },
 };
 
 fn create_time(time_ms: u64) -> Time {

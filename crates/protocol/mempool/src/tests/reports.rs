@@ -14,11 +14,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        Self {
-            watches: WatchList::new(&create_committee(4)),
-            history: create_history(),
-            deadlines: DEADLINES,
-        }
+        Self { watches: WatchList::default(), history: create_history(), deadlines: DEADLINES }
     }
 
     fn handle_report(&mut self, time_ms: u64, requests: &[SignedRequest]) -> bool {
@@ -56,8 +52,8 @@ fn r5_each_leader_gets_one_notice_and_a_whole_deadline() {
     let mut fixture = Fixture::new();
     fixture.handle_report(0, &[create_request(0, 0, 10)]);
     for start_ms in [0, 1500] {
-        fixture.deadlines.start_ms = start_ms;
-        let counts = [0, 900, 1100, 1300].map(|age_ms| fixture.count_actions(start_ms + age_ms));
+        fixture.deadlines.clock.term_start_ms = start_ms;
+        let counts = [0, 700, 800, 1300].map(|age_ms| fixture.count_actions(start_ms + age_ms));
         assert_eq!(counts, [(1, 0), (0, 0), (0, 1), (0, 0)]);
         fixture.watches.restart_watches();
     }
@@ -87,6 +83,8 @@ fn r5_only_the_finality_of_all_its_requests_ends_a_watch() {
         &requests[..1],
     )));
     fixture.history.handle_chain_event(&ChainEvent::Validated(second.clone()));
+    assert_eq!([0, 900].map(|time_ms| fixture.count_actions(time_ms)), [(0, 0); 2]);
+    fixture.deadlines.clock.finalized_ms = 750;
     assert_eq!(fixture.count_actions(1000), (0, 1));
     fixture.history.handle_chain_event(&create_finalized_event(&second));
     fixture.count_actions(1200);
@@ -107,7 +105,9 @@ fn r4_every_report_at_the_honest_rate_is_watched_until_its_deadline() {
     let mut fixture = Fixture::new();
     for index in 0..20 {
         assert!(fixture.handle_report(500 * index, &[create_request(0, index.into(), 100)]));
-        assert_eq!(fixture.count_actions(500 * index), (1, usize::from(index >= 2)));
+        let counts = [0, 100, 400].map(|age_ms| fixture.count_actions(500 * index + age_ms));
+        assert_eq!(counts.map(|(notice_count, _)| notice_count), [0, 1, 0]);
+        assert!(counts[2].1 >= usize::from(index >= 1), "report {index}");
     }
 }
 
@@ -122,14 +122,17 @@ fn r4_reports_beyond_the_size_or_the_rate_are_refused() {
 }
 
 #[test]
-fn r4_leader_pulls_a_report_from_its_third_watcher_of_seven_until_it_arrives() {
+fn r4_leader_pulls_a_report_from_its_third_watcher_of_seven_on_and_once_per_notice() {
     let mut fetcher = ReportFetcher::new(&create_committee(7));
     for (watcher, id) in [(2, 0), (3, 0), (3, 0), (4, 1)] {
         send_notice(&mut fetcher, watcher, id);
     }
     assert_eq!(count_pulls(&mut fetcher, 0), 0);
     send_notice(&mut fetcher, 5, 0);
-    assert_eq!([0, 100, 200].map(|time_ms| count_pulls(&mut fetcher, time_ms)), [3, 0, 3]);
+    assert_eq!([0, 100, 200].map(|time_ms| count_pulls(&mut fetcher, time_ms)), [3, 0, 0]);
+    [2, 6].into_iter().for_each(|watcher| assert!(send_notice(&mut fetcher, watcher, 0)));
+    assert_eq!(count_pulls(&mut fetcher, 300), 2);
+    send_notice(&mut fetcher, 0, 0);
     assert_eq!([1, 0, 0].map(|id| fetcher.complete_pull(create_id(id))), [false, true, false]);
     assert_eq!(count_pulls(&mut fetcher, 400), 0);
 }
@@ -142,41 +145,57 @@ fn r4_false_notices_use_up_only_the_rate_of_their_sender() {
 }
 
 #[test]
-fn r6_only_work_on_the_reports_of_more_than_a_third_earns_a_grace_period() {
-    for (served_count, allowance_ms, expected_ms) in
-        [(0, 400, 0), (1, 400, 0), (2, 400, 1000), (4, 400, 3000), (4, 100, 800)]
-    {
+fn r5_leader_first_gets_the_time_that_all_watched_reports_take_at_the_fair_shares() {
+    for (reporter_count, expected_ms) in [(1, 0), (400, 500)] {
         let mut fixture = Fixture::new();
-        fixture.deadlines.allowance_ms = allowance_ms;
-        let requests = [0, 1, 2, 3].map(|member| create_request(member, 0, 10));
-        for (reporter, signed) in (0..).map(ValidatorIndex).zip(requests.clone()) {
-            fixture.watches.handle_report(
+        for reporter in 0..reporter_count {
+            let (requests, Fixture { watches, history, .. }) = (
+                vec![create_request(
+                    0,
+                    reporter.into(),
+                    100 - 50 * usize::from(reporter_count == 1),
+                )],
+                &mut fixture,
+            );
+            watches.handle_report(
                 create_time(0),
-                reporter,
-                vec![signed],
-                &fixture.history,
+                ValidatorIndex(reporter),
+                requests,
+                history,
                 &DEADLINES,
             );
         }
-        fixture.history.handle_chain_event(&ChainEvent::Validated(create_batch(
-            1,
-            1,
-            &requests[..served_count],
-        )));
-        let expiry_ms =
-            (0..9000).step_by(100).find(|&time_ms| fixture.count_actions(time_ms).1 > 0);
-        assert_eq!(expiry_ms, Some(1000 + allowance_ms + expected_ms));
+        let counts: Vec<_> =
+            (0..30).map(|step| (100 * step, fixture.count_actions(100 * step))).collect();
+        let notice_ms = counts.iter().find(|(_, counts)| counts.0 > 0).unwrap().0;
+        let expiry_ms = counts.iter().find(|(_, counts)| counts.1 > 0).unwrap().0;
+        assert_eq!((notice_ms, expiry_ms), (expected_ms, expected_ms + 800));
     }
 }
 
 #[test]
-fn r4_faulty_third_that_names_a_report_first_does_not_get_all_of_its_pulls() {
-    for seed in 0..20 {
-        let mut fetcher = ReportFetcher::new(&create_committee(400));
-        (0..267).for_each(|watcher| assert!(send_notice(&mut fetcher, watcher, 0)));
-        let mut rng = StdRng::seed_from_u64(seed);
-        let mut pulls = (0..1000)
-            .flat_map(|time_ms| fetcher.poll_pulls(create_time(time_ms), &DEADLINES, &mut rng));
-        assert!(pulls.any(|(watcher, _)| watcher.0 >= 133), "seed {seed}");
+fn r5_short_lived_request_with_the_same_id_ends_a_watch_between_two_polls() {
+    let (mut fixture, signed) = (Fixture::new(), create_request(0, 0, 10));
+    fixture.handle_report(0, std::slice::from_ref(&signed));
+    let twin = SignedRequest { request: Request { expiry_ms: 1, ..signed.request }, ..signed };
+    for batch in [create_batch(1, 1, &[twin]), create_batch(2, 2, &[])] {
+        fixture.history.handle_chain_event(&create_finalized_event(&batch));
+        fixture.watches.remove_completed(create_time(0), &fixture.history);
     }
+    assert_eq!([0, 1000].map(|time_ms| fixture.count_actions(time_ms)), [(0, 0); 2]);
+}
+
+#[test]
+fn r4_every_watcher_of_400_is_asked_within_half_a_timeout_and_only_once() {
+    let mut fetcher = ReportFetcher::new(&create_committee(400));
+    (0..267).for_each(|watcher| assert!(send_notice(&mut fetcher, watcher, 0)));
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut list_targets = |times_ms: std::ops::Range<u64>| -> Vec<_> {
+        let pulls = times_ms
+            .flat_map(|time_ms| fetcher.poll_pulls(create_time(time_ms), &DEADLINES, &mut rng));
+        pulls.map(|(watcher, _)| watcher.0).collect()
+    };
+    let mut targets = list_targets(0..500);
+    targets.sort_unstable();
+    assert_eq!((targets, list_targets(500..5000)), ((0..267).collect(), Vec::new()));
 }

@@ -140,6 +140,7 @@ impl Replica {
         let has_same_key = |member| members.has_same_key(&previous.shared.context.members, member);
         swap(&mut self.shared.history, &mut previous.shared.history);
         swap(&mut self.forwarder, &mut previous.forwarder);
+        swap(&mut self.reporter, &mut previous.reporter);
         swap(&mut self.watches, &mut previous.watches);
         self.forwarder.start_epoch(committee.size(), has_same_key);
         self.watches.start_epoch(committee, has_same_key);

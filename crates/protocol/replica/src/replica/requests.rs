@@ -34,7 +34,7 @@ impl Replica {
         request: Verified<SignedRequest>,
     ) -> Result<(), SubmitError> {
         let SharedState { history, deadlines, .. } = &self.shared;
-        if !self.is_ready() || history.is_premature(&request.request) {
+        if !self.is_ready() || self.gossip.is_isolated() || history.is_premature(&request.request) {
             return Err(SubmitError::NotReady);
         }
         request.request.check_expiry(now.unix_ms)?;
@@ -81,7 +81,8 @@ impl Replica {
         while let Some(requests) = self.forwarder.poll_forward(now) {
             outbox.send(leader, Message::Forward(requests));
         }
-        if let Some(requests) = self.forwarder.poll_report(now, deadlines) {
+        let held = self.forwarder.iterate_held();
+        if let Some(requests) = self.reporter.poll_report(now, held, history, deadlines) {
             let everyone = Recipients::Listed(context.committee.validators().collect());
             outbox.send(everyone, Message::Report(requests));
         }

@@ -25,6 +25,7 @@ const SETTINGS: Settings = Settings {
     max_unproved_work_ms: 16_000,
     assignment_interval_ms: 360,
     fair_share: 160,
+    total_share: 64_000,
 };
 
 fn create_time(monotonic_ms: u64) -> Time {

@@ -49,10 +49,27 @@ impl Fixture {
         self.observation.certified_round = Round(self.now.monotonic_ms);
     }
 
-    fn finalize_request(&mut self, delay_ms: u64) {
+    /// One step of a pipeline with a batch every `interval_ms`, which is ordered at once, proved after
+    /// `proof_ms` and finalized after `finality_ms`.
+    fn run_pipeline(
+        &mut self,
+        interval_ms: u64,
+        work_ms: u64,
+        (proof_ms, finality_ms): (u64, u64),
+    ) {
+        let now_ms = self.now.monotonic_ms;
+        let get_height = |age_ms| Height((now_ms - age_ms) / interval_ms);
         self.certify_round();
-        let deadlines = self.monitor.get_deadlines(&SETTINGS);
-        self.monitor.record_request_delay(self.now, delay_ms, &deadlines);
+        if now_ms.is_multiple_of(interval_ms) {
+            self.monitor.append_batch(self.now, get_height(0), work_ms, 0);
+        }
+        self.observation.ordered_height = get_height(0);
+        self.observation.proved_height = get_height(proof_ms);
+        self.observation.finalized_height = get_height(finality_ms);
+    }
+
+    fn read_clock_ms(&self) -> u64 {
+        self.monitor.get_deadlines(&SETTINGS).clock.read_ms(self.now)
     }
 }
 
@@ -95,7 +112,7 @@ fn l3_clocks_start_one_timeout_after_a_pause() {
 fn l1_each_term_has_a_whole_timeout_which_grows_only_after_eight_failures_until_a_success() {
     let mut fixture = Fixture::create_idle();
     for term in 1..=8 {
-        fixture.monitor.start_term(fixture.now);
+        fixture.monitor.start_term(fixture.now, &SETTINGS);
         let expected_ms = if term < 8 { 1010 } else { 2010 };
         assert_eq!(
             fixture.wait_for_complaint(Fixture::receive_message),
@@ -111,7 +128,7 @@ fn l2_long_run_of_terms_without_a_certificate_is_rate_limited() {
     let mut fixture = Fixture::create_idle();
     fixture.observation.has_leader_resigned = true;
     for term in 1..=20 {
-        fixture.monitor.start_term(fixture.now);
+        fixture.monitor.start_term(fixture.now, &SETTINGS);
         assert_eq!(
             fixture.wait_for_complaint(|_| {}),
             Some((if term <= 16 { 10 } else { 500 }, Resigned))
@@ -120,54 +137,123 @@ fn l2_long_run_of_terms_without_a_certificate_is_rate_limited() {
 }
 
 #[test]
-fn l4_only_six_slow_leaders_in_a_row_get_a_complaint() {
-    let mut fixture = Fixture::create_idle();
-    for term in 1..=8 {
-        fixture.monitor.start_term(fixture.now);
-        let complaint = fixture.wait_for_complaint(|fixture| fixture.finalize_request(900));
-        assert_eq!(complaint, (term <= 6).then_some((3010, SlowFinality)));
+fn l4_only_six_slow_or_unfair_leaders_in_a_row_get_a_complaint() {
+    for (finality_ms, expected) in [(900, SlowFinality), (100, OverdueReport)] {
+        let mut fixture = Fixture::create_idle();
+        fixture.observation.is_leader_unfair = expected == OverdueReport;
+        for term in 1..=8 {
+            fixture.monitor.start_term(fixture.now, &SETTINGS);
+            let complaint =
+                fixture.wait_for_complaint(|fixture| fixture.run_pipeline(60, 0, (0, finality_ms)));
+            assert_eq!(complaint.map(|(_, reason)| reason), (term <= 6).then_some(expected));
+        }
     }
 }
 
 #[test]
-fn l4_one_timely_request_ends_the_complaint() {
-    let mut fixture = Fixture::create_idle();
-    assert!(fixture.wait_for_complaint(|fixture| fixture.finalize_request(900)).is_some());
-    let mut delays_ms = [300].into_iter().chain([900; 200]).cycle();
-    assert_eq!(
-        fixture.wait_for_complaint(|fixture| fixture.finalize_request(delays_ms.next().unwrap())),
-        None
-    );
+fn l4_allows_for_the_work_of_a_batch_only_while_it_awaits_its_proof() {
+    let cases = [
+        (0, (100, 450), None),
+        (0, (850, 900), Some(SlowFinality)),
+        (250, (850, 900), None),
+        (250, (100, 900), Some(SlowFinality)),
+    ];
+    for (work_ms, times_ms, expected) in cases {
+        let complaint = Fixture::create_idle()
+            .wait_for_complaint(|fixture| fixture.run_pipeline(60, work_ms, times_ms));
+        assert_eq!(complaint.map(|(_, reason)| reason), expected, "{work_ms}, {times_ms:?}");
+    }
 }
 
 #[test]
-fn l4_validator_without_requests_judges_batches_and_allows_for_their_work() {
-    for (work_ms, expected) in [(0, Some(SlowFinality)), (250, None)] {
-        let complaint = Fixture::create_idle().wait_for_complaint(|fixture| {
-            let height = fixture.now.monotonic_ms / 10;
-            fixture.certify_round();
-            fixture.monitor.append_batch(fixture.now, Height(height), work_ms, 0);
-            fixture.observation.finalized_height = Height(height - 90);
+fn l4_leader_cannot_raise_the_load_with_fewer_and_larger_batches() {
+    for factor in [1, 2, 4] {
+        let mut fixture = Fixture::create_idle();
+        fixture.wait_for_complaint(|fixture| {
+            fixture.run_pipeline(60 * factor, 100 * factor, (0, 100))
         });
-        assert_eq!(complaint.map(|(_, reason)| reason), expected);
+        let load_ms = fixture.monitor.get_deadlines(&SETTINGS).load_ms;
+        assert!((170..230).contains(&load_ms), "factor {factor}: {load_ms} ms");
     }
 }
 
 #[test]
-fn l3_grace_period_excuses_age_but_no_stall() {
-    for (steps_per_height, expected_ms) in [(50, 4010), (10_000, 1010)] {
+fn l4_timely_moments_do_not_excuse_a_leader_that_is_late_most_of_the_time() {
+    let mut fixture = Fixture::create_idle();
+    let mut run_period = |late_percent| {
+        fixture.wait_for_complaint(|fixture| {
+            let is_late = fixture.now.monotonic_ms / 100 % 100 < late_percent;
+            fixture.run_pipeline(60, 0, (0, if is_late { 900 } else { 100 }))
+        })
+    };
+    assert!((0..10).all(|_| run_period(40).is_none()));
+    assert!((0..10).any(|_| run_period(65).is_some()));
+}
+
+#[test]
+fn l4_complaint_lapses_soon_after_a_long_slow_period() {
+    let mut fixture = Fixture::create_idle();
+    let mut run_step = |finality_ms| {
+        fixture.wait_for_complaint(|fixture| fixture.run_pipeline(60, 0, (0, finality_ms)))
+    };
+    assert!((0..5000).all(|_| run_step(900).is_some()));
+    assert!((0..110).any(|_| run_step(100).is_none()));
+}
+
+#[test]
+fn l3_batch_may_wait_for_earlier_ones_only_as_far_as_their_size_allows() {
+    for (work_ms, expected_ms) in [(0, 1010), (100, 2610), (1000, 5010)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
-        (1..=20).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 0, 0));
-        fixture.observation.grace_ms = 3000;
-        fixture.observation.finalized_height = Height(1);
-        fixture.monitor.check_leader(fixture.now, &SETTINGS, fixture.observation);
+        (1..=20).for_each(|height| {
+            fixture.monitor.append_batch(fixture.now, Height(height), work_ms, 0)
+        });
         let complaint = fixture.wait_for_complaint(|fixture| {
             step += 1;
             fixture.certify_round();
-            fixture.observation.finalized_height = Height(1 + step.min(300) / steps_per_height);
+            fixture.observation.finalized_height = Height(step / 50);
         });
         assert_eq!(complaint, Some((expected_ms, FinalityTimeout)));
     }
+}
+
+#[test]
+fn l3_reverted_batch_is_not_owed_and_a_new_leader_gets_a_whole_deadline_for_an_old_one() {
+    let mut fixture = Fixture::create_idle();
+    (1..=2).for_each(|height| fixture.monitor.append_batch(fixture.now, Height(height), 0, 0));
+    for _ in 0..2 {
+        assert_eq!(
+            fixture.wait_for_complaint(Fixture::certify_round),
+            Some((1010, FinalityTimeout))
+        );
+        fixture.monitor.start_term(fixture.now, &SETTINGS);
+    }
+    fixture.observation.certified_round = Round(1);
+    fixture.monitor.revert_above(Height(0));
+    assert_eq!(fixture.wait_for_complaint(|_| {}), None);
+}
+
+#[test]
+fn r3_clock_stops_in_a_stall_only_as_far_as_the_size_of_proposed_batches_allows() {
+    for (ordered_height, work_ms, expected_ms) in [(1, 100, 260), (1, 10, 870), (0, 100, 1210)] {
+        let mut fixture = Fixture::create_idle();
+        let start_ms = fixture.read_clock_ms();
+        fixture.monitor.append_batch(fixture.now, Height(1), work_ms, 0);
+        fixture.observation.ordered_height = Height(ordered_height);
+        fixture.wait_for_complaint(Fixture::certify_round);
+        assert_eq!(fixture.read_clock_ms() - start_ms, expected_ms);
+    }
+}
+
+#[test]
+fn r3_leader_with_rare_batches_cannot_stop_the_clock_for_more_than_half_of_the_time() {
+    let mut fixture = Fixture::create_idle();
+    let start_ms = fixture.read_clock_ms();
+    for _ in 0..6 {
+        let complaint =
+            fixture.wait_for_complaint(|fixture| fixture.run_pipeline(1000, 1000, (2000, 2000)));
+        assert_eq!(complaint, None);
+    }
+    assert!((28_000..30_000).contains(&(fixture.read_clock_ms() - start_ms)));
 }
 
 #[test]

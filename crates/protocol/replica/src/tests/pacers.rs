@@ -14,9 +14,10 @@ fn get_delay_ms(
     let deadlines = Deadlines {
         timeout_ms: 1000,
         allowance_ms: 400,
-        is_congested: false,
+        load_ms: 400,
         fair_share: 160,
-        start_ms: 0,
+        total_share: 64_000,
+        clock: Default::default(),
     };
     pacer.get_delay_ms(
         create_time(time_ms),
