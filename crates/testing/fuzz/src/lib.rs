@@ -21,6 +21,18 @@ pub fn scale_count(count: u64) -> u64 {
     count * std::env::var("FUZZ_FACTOR").map_or(1, parse_factor)
 }
 
+/// Whether this process runs case `case_index`. `SHARD=INDEX/COUNT` divides the cases among processes.
+pub fn is_in_shard(case_index: u64) -> bool {
+    let Ok(text) = std::env::var("SHARD") else { return true };
+    let parse_shard = |(index, count): (&str, &str)| {
+        let (index, count): (u64, u64) = (index.parse().ok()?, count.parse().ok()?);
+        (index < count).then_some((index, count))
+    };
+    let (index, count) = (text.split_once('/').and_then(parse_shard))
+        .expect("SHARD must be INDEX/COUNT, with INDEX below COUNT");
+    case_index % count == index
+}
+
 /// The input of case `case_index`: `sample` with up to three mutations, or with a random suffix.
 pub fn generate_input(sample: &[u8], case_index: u64) -> Vec<u8> {
     let mut rng = StdRng::seed_from_u64((sample.len() as u64) << 32 ^ case_index);

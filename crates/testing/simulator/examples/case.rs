@@ -2,16 +2,21 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
+use silverbrook_adversary::Kind;
+use silverbrook_fuzz::is_in_shard;
 use silverbrook_replica::Config;
 use silverbrook_simulator::{Case, CaseOptions};
 
 #[derive(Parser)]
 struct Arguments {
     /// steady, burst, stall, crash, overload, rate, or a kind of adversary such as junk-proofs.
-    #[arg(required = true)]
+    #[arg(required_unless_present = "adversaries")]
     cases: Vec<Case>,
+    /// Also run every kind of adversary.
+    #[arg(long)]
+    adversaries: bool,
     #[command(flatten)]
     options: CaseOptions,
     #[arg(long, default_value_t = 0)]
@@ -31,12 +36,16 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let mut arguments = Arguments::parse();
+    if arguments.adversaries {
+        arguments.cases.extend(Kind::value_variants().iter().copied().map(Case::Attack));
+    }
     if arguments.trace {
         silverbrook_simulator::print_replica_logs();
     }
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seeds);
     let runs = arguments.cases.iter().flat_map(|&case| seeds.clone().map(move |seed| (case, seed)));
+    let runs = runs.zip(0..).filter(|&(_, index)| is_in_shard(index)).map(|(run, _)| run);
     let failures = runs.par_bridge().filter(|&(case, seed)| !run_case(&arguments, case, seed));
     if failures.count() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -47,6 +56,12 @@ fn run_case(arguments: &Arguments, case: Case, seed: u64) -> bool {
     scenario.config = arguments.set.clone();
     let result = case.measure_scenario(&arguments.options, &scenario);
     let mut line = format!("{case:?} seed {seed}: {result}");
+    let gates =
+        case.check_gates(&result).into_iter().chain([("checkers", result.violation.is_none())]);
+    let failed: Vec<_> = gates.filter(|(_, holds)| !holds).map(|(name, _)| name).collect();
+    if !failed.is_empty() && !matches!(case, Case::Overload | Case::Rate) {
+        line += &format!("; fails {}", failed.join(", "));
+    }
     if arguments.by_second {
         line += "\n  p99 by second:";
         for start_ms in (scenario.workload.measure_from_ms..result.end_ms).step_by(1000) {

@@ -10,14 +10,6 @@ use silverbrook_simulator::{Case, CaseOptions, CaseResult, Circuit, Fault, Machi
 const DISTURBANCES: [Case; 4] = [Case::Steady, Case::Burst, Case::Stall, Case::Crash];
 const MAIN_ATTACKS: [Case; 3] =
     [Case::Attack(Kind::JunkProofs), Case::Attack(Kind::Flood), Case::Attack(Kind::Colluding)];
-/// G1. The checkers also fail if an honest validator is banned or muted.
-const MAX_STALL_MS: u64 = 5000;
-/// G3, and what each further faulty leader adds to it.
-const MAX_DRAIN_MS: u64 = 10_000;
-const TERM_DRAIN_MS: u64 = 1500;
-/// P8 at this load, where the allowance is larger, and what each faulty leader adds to it.
-const MAX_WAIT_MS: u64 = 2000;
-const TERM_WAIT_MS: u64 = 1500;
 /// G4.
 const WINDOW_MS: u64 = 20_000;
 const MIN_THROUGHPUT_PERCENT: u64 = 90;
@@ -60,19 +52,7 @@ fn check_gates(cases: &[Case], options: &CaseOptions, seed_count: u64) {
     check_runs(cases, seed_count, |case, seed| {
         let options = CaseOptions { uniform_keys: case == Case::Burst, ..options.clone() };
         let result = run_case(case, &options, seed);
-        let report = &result.report;
-        let max_drain_ms = MAX_DRAIN_MS + report.term.saturating_sub(1) * TERM_DRAIN_MS;
-        let conditions = vec![
-            ("G1", report.max_stall_ms <= MAX_STALL_MS),
-            ("G2", report.honest_replacement_count == 0),
-            ("G3", result.get_drain_ms().is_some_and(|drain_ms| drain_ms <= max_drain_ms)),
-            // P8 assumes that the machines run.
-            (
-                "P8",
-                case == Case::Stall
-                    || result.get_longest_wait_ms() <= MAX_WAIT_MS + report.term * TERM_WAIT_MS,
-            ),
-        ];
+        let conditions = case.check_gates(&result);
         (result, conditions)
     });
 }

@@ -2,7 +2,7 @@
 //! `TRACE_SEED` prints the replicas' logs of one seed instead.
 
 use rayon::prelude::*;
-use silverbrook_fuzz::scale_count;
+use silverbrook_fuzz::{is_in_shard, scale_count};
 use silverbrook_simulator::{Report, Scenario, run_scenario};
 
 /// Prints the result of every seed, and asserts that each passes the checkers and `is_expected`.
@@ -28,7 +28,11 @@ pub fn check_seeds(
         return;
     }
     let seed_count = scale_count(seed_count);
-    let failures: Vec<_> = (0..seed_count).into_par_iter().filter_map(find_failure).collect();
+    let failures: Vec<_> = (0..seed_count)
+        .into_par_iter()
+        .filter(|&seed| is_in_shard(seed))
+        .filter_map(find_failure)
+        .collect();
     assert!(
         failures.is_empty(),
         "{} of {seed_count} seeds failed:\n{}",
