@@ -5,6 +5,7 @@ use p3_field::{PackedFieldPow2, PackedValue, PrimeCharacteristicRing};
 use crate::config::{PackedVal, Val};
 
 pub const LANE_COUNT: usize = PackedVal::WIDTH;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Calls `store(column, vector)` for each of the `width` columns of `LANE_COUNT` rows. A column
 /// may be stored twice.
@@ -44,13 +45,26 @@ pub fn unpack_rows(columns: &[PackedVal], rows: &mut [Val]) {
 
 /// Starts to load the first cache line of `value` into the L2 cache.
 #[inline(always)]
-#[allow(unsafe_code, unused_variables)]
 pub fn prefetch<T>(value: &T) {
+    prefetch_address(std::ptr::from_ref(value).cast());
+}
+
+/// [`prefetch`] for every cache line of `values`.
+#[inline(always)]
+pub fn prefetch_slice<T>(values: &[T]) {
+    for offset in (0..size_of_val(values)).step_by(CACHE_LINE_BYTES) {
+        prefetch_address(values.as_ptr().cast::<i8>().wrapping_add(offset));
+    }
+}
+
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn prefetch_address(address: *const i8) {
     // SAFETY: the instruction is part of x86-64 and has no effect but on timing.
     #[cfg(target_arch = "x86_64")]
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast());
+        _mm_prefetch::<_MM_HINT_T1>(address);
     }
 }
 

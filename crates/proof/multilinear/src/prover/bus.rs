@@ -1,9 +1,11 @@
 //! The prover's side of `verifier::bus`.
 
 use p3_field::PrimeCharacteristicRing;
+use silverbrook_stark::lanes::prefetch;
 use silverbrook_stark::{Challenge, Val};
 
 use super::matrix::{Matrix, halve_length};
+use super::sum::ExtensionSum;
 use super::sumcheck::{Coefficients, Rounds, Summand, SummandShape, prove_sumcheck};
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
 use super::writer::ProofWriter;
@@ -13,6 +15,9 @@ use crate::key::{BusPoint, Fingerprint};
 use crate::point::{GROUP_VARIABLE_COUNT, MIN_VARIABLE_COUNT};
 use crate::table::run_program;
 
+/// How many rows or pairs of rows ahead a pass prefetches.
+const PREFETCH_DISTANCE: usize = 2;
+
 /// Each row is a numerator and a denominator.
 type Fractions = Matrix<ExtensionVector>;
 
@@ -20,7 +25,7 @@ type Fractions = Matrix<ExtensionVector>;
 /// row holds `n0`, `d0`, the bracket and `d1`.
 struct Layer<'a> {
     children: &'a Fractions,
-    parent_length: usize,
+    parents: &'a Fractions,
     weight: Multiplier,
 }
 
@@ -36,6 +41,7 @@ pub fn prove_buses(
         let children = &levels[levels.len() - 1];
         let length = halve_length(children.get_length(), (1 << variable_count) / GROUP_SIZE);
         levels.push(Matrix::generate(2, length, 80, |index, cells| {
+            children.prefetch_rows(2 * (index + PREFETCH_DISTANCE), 2);
             let [low, high] = children.get_pair(index);
             cells.extend(add_fractions([low[0], low[1]], [high[0], high[1]]));
         }));
@@ -48,8 +54,8 @@ pub fn prove_buses(
 
     let mut point = writer.sample_point(MIN_VARIABLE_COUNT);
     for [children, parents] in levels.array_windows().rev() {
-        let (weight, parent_length) = (writer.sample_challenge(), parents.get_length());
-        let layer = Layer { children, parent_length, weight: Multiplier::new(weight) };
+        let weight = writer.sample_challenge();
+        let layer = Layer { children, parents, weight: Multiplier::new(weight) };
         let row = prove_sumcheck(writer, &layer, &mut point);
         writer.send_elements(&[row[0], row[1], row[2] - weight * row[3], row[3]]);
         point.insert(GROUP_VARIABLE_COUNT, writer.sample_challenge());
@@ -84,8 +90,13 @@ fn generate_leaves(
             let (first_group, (table, cells, program, offset)) =
                 &blocks[blocks.partition_point(|&(first_group, _)| first_group <= group) - 1];
             let row = cells.get_row(group - first_group);
+            let upcoming = cells.get_row(group - first_group + PREFETCH_DISTANCE);
             run_program(program, &mut registers, |instruction| {
-                table.load_value(instruction, |i| row[i], |i| public_values[i].into())
+                let get_input = |column: usize| {
+                    prefetch(&upcoming[column]);
+                    row[column]
+                };
+                table.load_value(instruction, get_input, |i| public_values[i].into())
             });
             let (count, fields) = (registers[program.outputs[0]], &program.outputs[1..]);
             let sum = Vector::combine(&field_weights[..fields.len()], |i| registers[fields[i]]);
@@ -96,6 +107,11 @@ fn generate_leaves(
 }
 
 impl Layer<'_> {
+    #[inline(always)]
+    fn prefetch_children(&self, pair: usize) {
+        self.children.prefetch_rows(4 * pair, 4);
+    }
+
     #[inline(always)]
     fn get_children(&self, parent: usize) -> [&ExtensionVector; 4] {
         let [low, high] = self.children.get_pair(parent);
@@ -110,14 +126,21 @@ impl Layer<'_> {
 
 impl Summand for Layer<'_> {
     fn get_shape(&self) -> SummandShape {
-        let input_length = self.parent_length;
+        let input_length = self.parents.get_length();
         SummandShape { degree: 2, input_length, folded_width: 4, row_nanoseconds: 200 }
     }
 
     fn prove_input_rounds(&self, rounds: &mut Rounds) {
         rounds.prove_round(|pair| {
-            let low = self.create_row(self.get_children(2 * pair));
-            self.expand_folded([&low, &self.create_row(self.get_children(2 * pair + 1))])
+            self.prefetch_children(pair + PREFETCH_DISTANCE);
+            self.parents.prefetch_rows(2 * (pair + PREFETCH_DISTANCE), 2);
+            let (low, high) = (self.get_children(2 * pair), self.get_children(2 * pair + 1));
+            let slopes: [_; 4] = fill_array!(ExtensionVector::ZERO, |i| *high[i] - *low[i]);
+            let quadratic = evaluate_row(&self.create_row(slopes.each_ref()));
+            // The values at both ends of the line are those of the parents.
+            let [low, high] = self.parents.get_pair(pair);
+            let difference = high[0] - low[0] + (high[1] - low[1]).scale(&self.weight);
+            [difference - quadratic, quadratic, ExtensionVector::ZERO]
         });
     }
 
@@ -127,6 +150,7 @@ impl Summand for Layer<'_> {
     ) -> impl Fn(usize, &mut Vec<ExtensionVector>) + Sync {
         let point = Multiplier::new(point[0]);
         move |pair, cells| {
+            self.prefetch_children(pair + PREFETCH_DISTANCE);
             let (low, high) = (self.get_children(2 * pair), self.get_children(2 * pair + 1));
             let row: [_; 4] =
                 fill_array!(ExtensionVector::ZERO, |i| low[i].interpolate(*high[i], &point));
@@ -135,9 +159,18 @@ impl Summand for Layer<'_> {
     }
 
     fn expand_folded(&self, [low, high]: [&[ExtensionVector]; 2]) -> Coefficients {
-        let evaluate = |row: &[ExtensionVector]| row[0] * row[3] + row[1] * row[2];
         let slopes: [_; 4] = fill_array!(ExtensionVector::ZERO, |i| high[i] - low[i]);
-        let quadratic = evaluate(&slopes);
-        [evaluate(high) - evaluate(low) - quadratic, quadratic, ExtensionVector::ZERO]
+        let mut linear = ExtensionSum::ZERO;
+        for (low, slope) in low.iter().zip(slopes.iter().rev()) {
+            linear.add_product(low, slope);
+        }
+        [linear.reduce(), evaluate_row(&slopes), ExtensionVector::ZERO]
     }
+}
+
+#[inline(always)]
+fn evaluate_row(row: &[ExtensionVector; 4]) -> ExtensionVector {
+    let mut sum = ExtensionSum::ZERO;
+    (0..2).for_each(|index| sum.add_product(&row[index], &row[3 - index]));
+    sum.reduce()
 }

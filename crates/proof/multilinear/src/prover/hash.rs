@@ -101,6 +101,8 @@ fn prove_partial_rounds(
         weights = transpose_internal_layer(weights);
         let factors = [later_weight, -weights[0]].map(Multiplier::new);
         remainders = Matrix::generate(1, length, 25, |index, cells| {
+            inputs.prefetch_rows(index + 16, 1);
+            remainders.prefetch_rows(index + 8, 1);
             let (input, later_input) = (inputs.get_row(index)[0], later_inputs.get_row(index)[0]);
             let change = BaseVector::combine_few(&[later_input, input.square() * input], &factors);
             cells.push(remainders.get_row(index)[0] + change);
@@ -206,6 +208,7 @@ impl Summand for PartialRound<'_> {
             for run in runs {
                 let weights = low_weights.scale(&high_weights.get_multiplier(run));
                 cubes.add_cubes(&weights, |offset| {
+                    self.remainders.prefetch_rows(4 * (run * GROUP_SIZE + offset), 4);
                     let rows = self.inputs.get_quad(run * GROUP_SIZE + offset);
                     fill_array!(BaseVector::ZERO, |corner| rows[corner][0])
                 });
@@ -235,6 +238,7 @@ impl Summand for PartialRound<'_> {
         let weights = Multiplier::from_each(&tabulate_equality(point)[1..]);
         move |quad, cells| {
             push_input(quad, cells);
+            self.remainders.prefetch_rows(4 * (quad + 2), 4);
             let rows = self.remainders.get_quad(quad);
             cells.push(rows[0][0] + Vector::combine(&weights, |i| rows[i + 1][0] - rows[0][0]));
         }

@@ -4,7 +4,8 @@
 use std::ops::Range;
 
 use p3_field::PackedValue;
-use silverbrook_stark::lanes::pack_rows;
+use parking_lot::Mutex;
+use silverbrook_stark::lanes::{pack_rows, prefetch_slice};
 use silverbrook_stark::{PackedVal, Val};
 
 use super::spinning_pool::map_tasks;
@@ -87,6 +88,12 @@ impl<T: Send + Sync> Matrix<T> {
         &self.blocks[index >> self.log_block_length][offset * self.width..][..self.width]
     }
 
+    /// Starts to load `count` rows from index `first`. Hardware prefetchers stop at each page.
+    #[inline(always)]
+    pub fn prefetch_rows(&self, first: usize, count: usize) {
+        (first..first + count).for_each(|index| prefetch_slice(self.get_row(index)));
+    }
+
     #[inline(always)]
     pub fn get_pair(&self, pair: usize) -> [&[T]; 2] {
         [self.get_row(2 * pair), self.get_row(2 * pair + 1)]
@@ -96,6 +103,38 @@ impl<T: Send + Sync> Matrix<T> {
     pub fn get_quad(&self, quad: usize) -> [&[T]; 4] {
         let ([a, b], [c, d]) = (self.get_pair(2 * quad), self.get_pair(2 * quad + 1));
         [a, b, c, d]
+    }
+}
+
+impl<T: Copy + Send + Sync> Matrix<T> {
+    /// Whether [`Self::halve_blocks`] would have tasks that are long enough, or only one.
+    pub fn can_halve_blocks(&self, row_nanoseconds: usize) -> bool {
+        let task_length = 1 << self.log_block_length >> 1;
+        task_length >= 2
+            && (self.blocks.len() == 1 || 2 * task_length * row_nanoseconds >= MIN_TASK_NANOSECONDS)
+    }
+
+    /// Merges pairs of rows in place, which leaves `length` rows. `merge_pairs` gets the cells of
+    /// twice as many rows as its range has, and writes the merged rows to their first half.
+    pub fn halve_blocks<R: Send>(
+        &mut self,
+        length: usize,
+        merge_pairs: impl Fn(Range<usize>, &mut [T]) -> R + Sync,
+    ) -> Vec<R> {
+        let last_row = self.get_row(self.length - 1).to_vec();
+        for index in self.length..2 * length {
+            self.blocks.resize_with((index >> self.log_block_length) + 1, Vec::new);
+            self.blocks[index >> self.log_block_length].extend_from_slice(&last_row);
+        }
+        (self.length, self.log_block_length) = (length, self.log_block_length - 1);
+        let blocks: Vec<_> = self.blocks.iter_mut().map(Mutex::new).collect();
+        map_tasks(blocks.len(), |task| {
+            let (mut cells, first) = (blocks[task].lock(), task << self.log_block_length);
+            let cell_count = cells.len() / 2;
+            let result = merge_pairs(first..first + cell_count / self.width, &mut cells);
+            cells.truncate(cell_count);
+            result
+        })
     }
 }
 

@@ -6,6 +6,7 @@ mod hash;
 mod matrix;
 mod opening;
 mod product;
+mod quadratic;
 mod round_inputs;
 mod spinning_pool;
 mod sum;
@@ -22,7 +23,8 @@ use silverbrook_stark::commitment::{CommittedMatrices, Encoder};
 use silverbrook_stark::{Challenge, Trace, Val};
 
 use self::matrix::Matrix;
-use self::opening::StackedTable;
+use self::opening::{StackedTable, evaluate_columns};
+use self::quadratic::QuadraticProgram;
 use self::sumcheck::prove_sumcheck;
 use self::table::{LineProgram, pack_inputs};
 use self::vector::BaseVector;
@@ -35,9 +37,15 @@ use crate::verifier::opening::Opening;
 pub struct ProvingKey<'a> {
     key: &'a VerifyingKey,
     /// By table.
-    line_programs: Vec<LineProgram>,
+    programs: Vec<TableProgram>,
     /// By oracle.
     encoders: Vec<Encoder>,
+}
+
+/// The form in which a table's sumcheck evaluates its constraints and messages.
+enum TableProgram {
+    Quadratic(QuadraticProgram),
+    General(LineProgram),
 }
 
 /// The inputs of each table's program.
@@ -46,8 +54,11 @@ type Inputs = [Matrix<BaseVector>];
 impl<'a> ProvingKey<'a> {
     pub fn new(key: &'a VerifyingKey) -> Self {
         let encoders = key.oracles.iter().map(|it| Encoder::new(it.log_length, it.log_blowup));
-        let line_programs = key.tables.iter().map(LineProgram::new).collect();
-        Self { key, line_programs, encoders: encoders.collect() }
+        let programs = key.tables.iter().map(|table| match QuadraticProgram::new(table) {
+            Some(program) => TableProgram::Quadratic(program),
+            None => TableProgram::General(LineProgram::new(table)),
+        });
+        Self { key, programs: programs.collect(), encoders: encoders.collect() }
     }
 
     /// Proves one trace per table, on the current Rayon pool. A witness that violates a constraint
@@ -105,14 +116,23 @@ impl<'a> ProvingKey<'a> {
         let (key, mut openings) = (self.key, Vec::new());
         for (table_index, (table, cells)) in key.tables.iter().zip(inputs).enumerate() {
             let (weights, _) = key.list_output_weights(table_index, bus, writer.sample_challenge());
-            let program = &self.line_programs[table_index];
-            let summand = program.create_summand(table, cells, public_values, &weights);
-            let mut point = bus.point[..table.log_height].to_vec();
-            let row = prove_sumcheck(writer, &summand, &mut point);
+            let point = bus.point[..table.log_height].to_vec();
+            let mut opening = Opening { table_index, point, is_next_row: false };
+            let row = match &self.programs[table_index] {
+                TableProgram::Quadratic(program) => {
+                    let summand = program.create_summand(table, cells, &weights);
+                    prove_sumcheck(writer, &summand, &mut opening.point);
+                    evaluate_columns(cells, table.width, &opening)
+                }
+                TableProgram::General(program) => {
+                    let summand = program.create_summand(table, cells, public_values, &weights);
+                    prove_sumcheck(writer, &summand, &mut opening.point)
+                }
+            };
             writer.send_elements(&row[..table.width]);
-            openings.push(Opening { table_index, point: point.clone(), is_next_row: false });
+            openings.push(opening.clone());
             if !table.next_columns.is_empty() {
-                let opening = Opening { table_index, point, is_next_row: true };
+                let opening = Opening { is_next_row: true, ..opening };
                 openings.push(self.send_row(writer, inputs, opening));
             }
         }
@@ -141,8 +161,8 @@ impl<'a> ProvingKey<'a> {
         inputs: &Inputs,
         opening: Opening<Challenge>,
     ) -> Opening<Challenge> {
-        let table = &self.stack_tables(inputs)[opening.table_index];
-        writer.send_elements(&table.evaluate_columns(&opening.get_weights(&[])));
+        let width = self.key.tables[opening.table_index].get_committed_width();
+        writer.send_elements(&evaluate_columns(&inputs[opening.table_index], width, &opening));
         opening
     }
 

@@ -2,17 +2,23 @@
 
 use p3_field::PrimeCharacteristicRing;
 use rayon::prelude::*;
+use silverbrook_stark::lanes::prefetch;
 use silverbrook_stark::{Challenge, PackedVal};
 
 use super::matrix::{Matrix, run_tasks};
 use super::product::{ProductTable, expand_product, list_equality_factors};
 use super::sum::ExtensionSum;
-use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector, fill_array};
+use super::vector::{
+    BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, REGISTER_COUNT, Vector, fill_array,
+};
 use super::writer::ProofWriter;
 use crate::VerifyingKey;
 use crate::element::{list_powers, sum_elements};
 use crate::point::{GROUP_VARIABLE_COUNT, MIN_VARIABLE_COUNT, Weights};
 use crate::verifier::opening::Opening;
+
+/// How many rows ahead [`StackedTable::copy_column`] prefetches.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// The committed columns of one table, joined into columns of the first oracle.
 pub struct StackedTable<'a> {
@@ -37,34 +43,46 @@ impl<'a> StackedTable<'a> {
     }
 
     pub fn copy_column(&self, column: usize) -> Vec<PackedVal> {
-        (0..1 << self.log_oracle_length).flat_map(|group| self.get_cell(column, group).0).collect()
-    }
-
-    /// Returns the inner product of each committed column of the table with `weights`.
-    pub fn evaluate_columns(&self, weights: &Weights<Challenge>) -> Vec<Challenge> {
-        let weights = tabulate_weights(weights, self.log_table_length + GROUP_VARIABLE_COUNT);
-        let weights = weights.as_chunks::<4>().0;
-        let sums = run_tasks(weights.len(), 20 * self.committed_width, |quads| {
-            let mut sums = vec![ExtensionSum::ZERO; self.committed_width];
-            for quad in quads {
-                let rows: [_; 4] = std::array::from_fn(|i| self.cells.get_row(4 * quad + i));
-                for (column, sum) in sums.iter_mut().enumerate() {
-                    let cells = fill_array!(BaseVector::ZERO, |i| rows[i][column]);
-                    sum.add_base_products(&cells, &weights[quad]);
-                }
-            }
-            sums.iter().map(|sum| sum.reduce().sum_lanes()).collect()
-        });
-        let sum_column = |column| sum_elements(sums.iter().map(|sums: &Vec<_>| sums[column]));
-        (0..self.committed_width).map(sum_column).collect()
+        let length = 1 << self.log_oracle_length;
+        let mut registers = Vec::with_capacity(length * REGISTER_COUNT);
+        for group in 0..length {
+            prefetch(self.get_cell(column, (group + PREFETCH_DISTANCE) % length));
+            registers.extend_from_slice(&self.get_cell(column, group).0);
+        }
+        registers
     }
 
     #[inline(always)]
-    fn get_cell(&self, column: usize, group: usize) -> BaseVector {
+    fn get_cell(&self, column: usize, group: usize) -> &BaseVector {
         let table_column = ((column << self.log_oracle_length) + group) >> self.log_table_length;
         let row = self.cells.get_row(group & ((1 << self.log_table_length) - 1));
-        row[..self.committed_width].get(table_column).copied().unwrap_or(BaseVector::ZERO)
+        row[..self.committed_width].get(table_column).unwrap_or(&BaseVector::ZERO)
     }
+}
+
+/// Returns the inner product of each of the first `width` columns of `cells` with the weights of
+/// `opening`.
+pub fn evaluate_columns(
+    cells: &Matrix<BaseVector>,
+    width: usize,
+    opening: &Opening<Challenge>,
+) -> Vec<Challenge> {
+    let variable_count = opening.point.len();
+    let weights = WeightVector::new(&opening.get_weights(&[]), variable_count);
+    let sums = run_tasks((1 << variable_count) / (4 * GROUP_SIZE), 20 * width, |quads| {
+        let mut sums = vec![ExtensionSum::ZERO; width];
+        for quad in quads {
+            let (rows, upcoming) = (cells.get_quad(quad), cells.get_quad(quad + 1));
+            let factors = std::array::from_fn(|row| weights.compute_group(4 * quad + row));
+            for (column, sum) in sums.iter_mut().enumerate() {
+                upcoming.iter().for_each(|row| prefetch(&row[column]));
+                let cells: [_; 4] = fill_array!(BaseVector::ZERO, |row| rows[row][column]);
+                sum.add_base_products(&cells, &factors);
+            }
+        }
+        sums.iter().map(|sum| sum.reduce().sum_lanes()).collect()
+    });
+    (0..width).map(|column| sum_elements(sums.iter().map(|it: &Vec<_>| it[column]))).collect()
 }
 
 /// Returns the combination of the first oracle's columns, and the weights of each claim on it.
@@ -79,7 +97,10 @@ pub fn combine_openings(
     let combine_columns = |table: &StackedTable| {
         let weights = Multiplier::from_each(&list_powers(column_challenge, table.column_count));
         collect_groups(variable_count, |group| {
-            Vector::combine(&weights, |i| table.get_cell(i, group))
+            Vector::combine(&weights, |i| {
+                prefetch(table.get_cell(i, group + 1));
+                *table.get_cell(i, group)
+            })
         })
     };
     let tabulate = |it: &Opening<_>| tabulate_weights(&it.get_weights(&selector), variable_count);
@@ -113,25 +134,44 @@ pub fn tabulate_weights(
     weights: &Weights<Challenge>,
     variable_count: usize,
 ) -> Vec<ExtensionVector> {
-    let factors: Vec<[Challenge; 2]> = match weights {
-        Weights::Point(point) | Weights::Successor { point, .. } => list_equality_factors(point),
-        Weights::Powers(base) => list_power_factors(*base, variable_count),
-    };
-    let (lane_factors, group_factors) = factors.split_at(GROUP_VARIABLE_COUNT);
-    let lanes = ExtensionVector::from_lanes(&expand_product(lane_factors));
-    let scales = ProductTable::new(group_factors);
-    let Weights::Successor { log_height, .. } = weights else {
-        return collect_groups(variable_count, |group| lanes.scale(&scales.get_multiplier(group)));
-    };
-    // Lane 0 of a group is the last lane of the group before it in its block.
-    let first_lane = ExtensionVector::from_lanes(&[lanes.get_lane(GROUP_SIZE - 1)]);
-    let other_lanes = lanes.shuffle_lanes(|lane| lane + GROUP_SIZE - 1) - first_lane;
-    let mask = (1 << (log_height - GROUP_VARIABLE_COUNT)) - 1;
-    collect_groups(variable_count, |group| {
+    let weights = WeightVector::new(weights, variable_count);
+    collect_groups(variable_count, |group| weights.compute_group(group))
+}
+
+/// Computes any group of the vector that a [`Weights`] describes.
+struct WeightVector {
+    lanes: ExtensionVector,
+    scales: ProductTable,
+    /// For [`Weights::Successor`]: lane 0, which is the last lane of the previous group in its block,
+    /// and the mask of a group's index within its block.
+    carried: Option<(ExtensionVector, usize)>,
+}
+
+impl WeightVector {
+    fn new(weights: &Weights<Challenge>, variable_count: usize) -> Self {
+        let factors: Vec<[Challenge; 2]> = match weights {
+            Weights::Point(point) | Weights::Successor { point, .. } => {
+                list_equality_factors(point)
+            }
+            Weights::Powers(base) => list_power_factors(*base, variable_count),
+        };
+        let (lane_factors, group_factors) = factors.split_at(GROUP_VARIABLE_COUNT);
+        let mut lanes = ExtensionVector::from_lanes(&expand_product(lane_factors));
+        let mut carried = None;
+        if let Weights::Successor { log_height, .. } = weights {
+            let first_lane = ExtensionVector::from_lanes(&[lanes.get_lane(GROUP_SIZE - 1)]);
+            lanes = lanes.shuffle_lanes(|lane| lane + GROUP_SIZE - 1) - first_lane;
+            carried = Some((first_lane, (1 << (log_height - GROUP_VARIABLE_COUNT)) - 1));
+        }
+        Self { lanes, scales: ProductTable::new(group_factors), carried }
+    }
+
+    fn compute_group(&self, group: usize) -> ExtensionVector {
+        let weights = self.lanes.scale(&self.scales.get_multiplier(group));
+        let Some((first_lane, mask)) = &self.carried else { return weights };
         let previous = group & !mask | group.wrapping_sub(1) & mask;
-        first_lane.scale(&scales.get_multiplier(previous))
-            + other_lanes.scale(&scales.get_multiplier(group))
-    })
+        weights + first_lane.scale(&self.scales.get_multiplier(previous))
+    }
 }
 
 /// Returns the factors of [`Weights::Powers`] for a [`ProductTable`].

@@ -3,7 +3,7 @@
 use p3_field::PrimeCharacteristicRing;
 use p3_poseidon2::GenericPoseidon2LinearLayers;
 use silverbrook_stark::hash::WIDTH;
-use silverbrook_stark::lanes::prefetch;
+use silverbrook_stark::lanes::{prefetch, prefetch_slice};
 use silverbrook_stark::{PackedVal, Val};
 
 use super::matrix::Matrix;
@@ -34,7 +34,7 @@ pub fn generate_round_inputs(
         &[WIDTH; FINAL_CONSTANTS.len()],
     ];
     Matrix::generate_each(&widths.concat(), length, 1500, |index, rounds| {
-        get_input(index + 1).iter().for_each(prefetch);
+        prefetch_slice(get_input(index + 1));
         push_round_inputs(get_input(index), rounds);
     })
 }

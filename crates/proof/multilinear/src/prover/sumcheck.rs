@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use silverbrook_stark::Challenge;
-use silverbrook_stark::lanes::prefetch;
+use silverbrook_stark::lanes::{prefetch, prefetch_slice};
 
 use super::matrix::{Matrix, halve_length, run_tasks};
 use super::product::{ProductTable, list_equality_factors};
@@ -181,9 +181,13 @@ impl<'a> Rounds<'a> {
         while self.bound_count < self.group_point.len() {
             self.bind_variable(&sums);
             let challenge = Multiplier::new(self.get_last_challenge());
-            (rows, sums) = self.fold_and_expand(summand, |pair, cells| {
-                push_folded_row(rows.get_pair(pair), &challenge, cells);
-            });
+            if self.length > 1 && rows.can_halve_blocks(self.shape.row_nanoseconds) {
+                sums = self.fold_in_place(summand, &mut rows, &challenge);
+            } else {
+                (rows, sums) = self.fold_and_expand(summand, |pair, cells| {
+                    push_folded_row(rows.get_pair(pair), &challenge, cells);
+                });
+            }
         }
         rows.get_row(0).to_vec()
     }
@@ -220,6 +224,31 @@ impl<'a> Rounds<'a> {
                 let start = cells.len();
                 (2 * pair..2 * pair + 2).for_each(|index| push_row(index, cells));
                 summand.expand_folded(cells[start..].split_at(folded_width).into())
+            })
+        })
+    }
+
+    /// [`Self::fold_and_expand`] into the memory of `rows`, which the same thread probably has cached.
+    fn fold_in_place(
+        &self,
+        summand: &impl Summand,
+        rows: &mut Matrix<ExtensionVector>,
+        challenge: &Multiplier,
+    ) -> Vec<RoundPolynomial> {
+        let width = self.shape.folded_width;
+        rows.halve_blocks(self.length, |rows, cells| {
+            self.sum_pairs(rows.start / 2..rows.end / 2, |pair| {
+                let start = (2 * pair - rows.start) * width;
+                for row_start in [start, start + width] {
+                    for column in 0..width {
+                        let (low, high) = (2 * row_start + column, 2 * row_start + column + width);
+                        for upcoming in [low, high].map(|index| index + 4 * width.max(2)) {
+                            prefetch_slice(cells.get(upcoming).map_or(&[], std::slice::from_ref));
+                        }
+                        cells[row_start + column] = cells[low].interpolate(cells[high], challenge);
+                    }
+                }
+                summand.expand_folded(cells[start..][..2 * width].split_at(width).into())
             })
         })
     }
@@ -265,7 +294,7 @@ fn push_combined_row<const N: usize>(
 }
 
 #[inline(always)]
-fn push_folded_row<T: Vector>(
+pub fn push_folded_row<T: Vector>(
     [low, high]: [&[T]; 2],
     point: &Multiplier,
     cells: &mut Vec<ExtensionVector>,

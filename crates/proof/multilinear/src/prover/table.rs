@@ -5,6 +5,7 @@ use std::ops::Sub;
 use itertools::Itertools;
 use p3_air::symbolic::{BaseEntry, SymbolicExpression, SymbolicVariable};
 use p3_field::PrimeCharacteristicRing;
+use silverbrook_stark::lanes::prefetch_slice;
 use silverbrook_stark::program::{Instruction, Program};
 use silverbrook_stark::{Challenge, Trace, Val};
 
@@ -46,6 +47,7 @@ pub fn pack_inputs(table: &CompiledTable, trace: &Trace) -> Matrix<BaseVector> {
         length -= groups.array_windows().rev().take_while(|[left, right]| left == right).count();
     }
     Matrix::generate(table.get_input_count(), length, 5 * width, |index, cells| {
+        prefetch_slice(groups.get(index + 1).copied().unwrap_or_default());
         push_group(groups[index], width, cells);
         let get_row = |lane: usize| index * GROUP_SIZE + lane;
         cells.extend(table.next_columns.iter().map(|column| {

@@ -4,16 +4,21 @@ use p3_field::{BasedVectorSpace, PrimeCharacteristicRing};
 use rayon::prelude::*;
 use silverbrook_stark::commitment::{CommittedMatrices, Encoder};
 use silverbrook_stark::config::EXTENSION_DEGREE;
+use silverbrook_stark::product_sum::MAX_GROUP_LENGTH;
 use silverbrook_stark::{Challenge, Val};
 
 use super::matrix::run_tasks;
 use super::opening::{collect_groups, list_power_factors, tabulate_weights};
 use super::product::expand_product;
+use super::sum::ExtensionSum;
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector};
 use super::writer::ProofWriter;
 use crate::Oracle;
 use crate::element::{Element, interpolate_line, list_powers, sum_elements};
 use crate::point::{GROUP_VARIABLE_COUNT, Weights};
+
+/// The sums of this many groups stay in the L1 cache while the weights of all queries are added.
+const LOG_RUN_LENGTH: usize = 4;
 
 /// Proves the inner products of `message` with each of `claim_weights`. `committed` is the first
 /// oracle, and `encoders` has one element per oracle.
@@ -86,25 +91,46 @@ fn add_claims(
     claim_weights: &[Vec<ExtensionVector>],
 ) -> Vec<ExtensionVector> {
     let locate_row = oracle.create_point_map::<Challenge>();
-    // A query's weights are one base vector times one scalar per group.
-    let tabulate_query = |index: usize| {
+    let indices = writer.answer_queries(oracle, committed);
+    let factors = list_powers(writer.sample_challenge(), 1 + claim_weights.len() + indices.len());
+    let factors = Multiplier::from_each(&factors[1..]);
+    let (claim_factors, query_factors) = factors.split_at(claim_weights.len());
+    // A query's weights are one vector, times one scalar per run of groups and one per group of a run.
+    let log_run_length = (oracle.log_length - GROUP_VARIABLE_COUNT).min(LOG_RUN_LENGTH);
+    let tabulate_query = |(index, factor): (usize, &Multiplier)| {
         let bits = (0..oracle.get_depth()).map(|bit| Challenge::from_bool(index >> bit & 1 == 1));
         let point: Val = locate_row(&bits.collect::<Vec<_>>()).as_basis_coefficients_slice()[0];
         let factors = list_power_factors(point, oracle.log_length);
         let (lane_factors, group_factors) = factors.split_at(GROUP_VARIABLE_COUNT);
-        let lanes = expand_product(lane_factors);
-        (BaseVector::from_fn(|lane| lanes[lane]), expand_product(group_factors))
+        let (lanes, (low, high)) =
+            (expand_product(lane_factors), group_factors.split_at(log_run_length));
+        let vector = BaseVector::from_fn(|lane| lanes[lane]).scale(factor);
+        (vector, expand_product(low), expand_product(high))
     };
-    let indices = writer.answer_queries(oracle, committed);
-    let queries: Vec<_> = indices.into_par_iter().map(tabulate_query).collect();
-    let factors = list_powers(writer.sample_challenge(), 1 + claim_weights.len() + queries.len());
-    let factors = Multiplier::from_each(&factors[1..]);
-    let (claim_factors, query_factors) = factors.split_at(claim_weights.len());
-    collect_groups(oracle.log_length, |group| {
-        weights.get(group).copied().unwrap_or(ExtensionVector::ZERO)
-            + Vector::combine(claim_factors, |i| claim_weights[i][group])
-            + Vector::combine(query_factors, |i| queries[i].0 * queries[i].1[group])
-    })
+    let queries: Vec<_> = indices.into_iter().zip(query_factors).map(tabulate_query).collect();
+    let mut result = vec![ExtensionVector::ZERO; (1 << oracle.log_length) / GROUP_SIZE];
+    result.par_chunks_mut(1 << log_run_length).enumerate().for_each(|(run, outputs)| {
+        let mut sums = [ExtensionSum::ZERO; 1 << LOG_RUN_LENGTH];
+        for queries in queries.chunks(MAX_GROUP_LENGTH) {
+            let (mut vectors, mut scalars) =
+                ([ExtensionVector::ZERO; MAX_GROUP_LENGTH], [&queries[0].1; MAX_GROUP_LENGTH]);
+            for (index, (vector, low, high)) in queries.iter().enumerate() {
+                (vectors[index], scalars[index]) = (*vector * high[run], low);
+            }
+            for (offset, sum) in sums[..outputs.len()].iter_mut().enumerate() {
+                sum.add_base_products(&scalars.map(|low| low[offset].into()), &vectors);
+            }
+        }
+        for (group, (output, sum)) in
+            (run << log_run_length..).zip(outputs.iter_mut().zip(&mut sums))
+        {
+            for (weights, factor) in claim_weights.iter().zip(claim_factors) {
+                sum.add_scaled(&weights[group], factor);
+            }
+            *output = sum.reduce() + weights.get(group).copied().unwrap_or(ExtensionVector::ZERO);
+        }
+    });
+    result
 }
 
 /// Returns the coefficients of `X` and `X^2` in the sum of the products of `left` and `right`, each
