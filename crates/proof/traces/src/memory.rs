@@ -4,6 +4,7 @@ use p3_field::{Field, PrimeCharacteristicRing, PrimeField32, batch_multiplicativ
 use rayon::prelude::*;
 use silverbrook_executor::Leaf;
 use silverbrook_stark::Val;
+use silverbrook_stark::lanes::prefetch_slice;
 use silverbrook_state::layout::{LIMB_BITS, LIMB_COUNT, SLOTS_PER_LEAF, split_limbs};
 use silverbrook_tables::operations_digest::{OperationFields, encode_outcome};
 use silverbrook_tables::{
@@ -12,30 +13,44 @@ use silverbrook_tables::{
 };
 use silverbrook_types::{AccountId, Outcome};
 
+use crate::TASK_ROW_COUNT;
+
+/// How many operations ahead the replay prefetches leaves.
+const PREFETCH_DISTANCE: usize = 8;
+
 type Row = OperationColumns<Val>;
 
 /// Replays `operations` on the accessed `leaves`. Both tables must be zero on entry.
 pub fn fill_tables(
     (leaves, account_count): (&[Leaf], u32),
-    mut operations: impl Iterator<Item = OperationFields<Val>>,
+    operations: impl Iterator<Item = OperationFields<Val>>,
     rows: &mut [OperationColumns<Val>],
     leaf_rows: &mut [LeafColumns<Val>],
 ) {
-    for (row, leaf) in leaf_rows.iter_mut().zip(leaves) {
-        load_leaf(row, leaf);
-    }
-    let leaf_indices = leaves.iter().map(|leaf| leaf.index).collect();
-    let mut memory = Memory { leaf_indices, leaf_rows };
+    let operations: Vec<_> = operations.take(rows.len()).collect();
+    let tasks = leaf_rows.par_iter_mut().zip(leaves).with_min_len(TASK_ROW_COUNT);
+    tasks.for_each(|(row, leaf)| load_leaf(row, leaf));
+    let leaf_indices: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
+    let find_leaf_row = |address: Val| {
+        let index = address.as_canonical_u32() / SLOTS_PER_LEAF as u32;
+        leaf_indices.binary_search(&index).expect("the witness has a leaf for every address")
+    };
+    let tasks = operations.par_iter().with_min_len(TASK_ROW_COUNT);
+    let accessed_rows: Vec<_> = tasks.map(|fields| fields.addresses.map(find_leaf_row)).collect();
+
     let last_index = rows.len() - 1;
     let mut account_count = Val::from_u32(account_count);
     let (mut group, mut earlier_passed) = (Val::ONE, Val::ONE);
     for (index, row) in rows.iter_mut().enumerate() {
+        for &leaf_row in accessed_rows.get(index + PREFETCH_DISTANCE).into_iter().flatten() {
+            prefetch_slice(leaf_rows[leaf_row].as_cells());
+        }
         row.index = Val::from_usize(index);
         row.is_even = Val::from_bool(index % 2 == 0);
         row.is_last = Val::from_bool(index == last_index);
         (row.group, row.earlier_passed, row.account_count) = (group, earlier_passed, account_count);
-        if let Some(fields) = operations.next() {
-            replay_operation(row, fields, &mut memory);
+        if let Some(&fields) = operations.get(index) {
+            replay_operation(row, fields, leaf_rows, accessed_rows[index]);
         }
         fill_flags(row);
         account_count += row.is_open * row.is_applied;
@@ -43,13 +58,7 @@ pub fn fill_tables(
         group += Val::ONE - row.is_linked;
         earlier_passed = if row.is_linked.is_one() { row.has_passed } else { Val::ONE };
     }
-    rows.par_chunks_mut(256).for_each(invert_hints);
-}
-
-/// The current content of each slot, kept in the final columns of the leaf table.
-struct Memory<'a> {
-    leaf_indices: Vec<u32>,
-    leaf_rows: &'a mut [LeafColumns<Val>],
+    rows.par_chunks_mut(TASK_ROW_COUNT).for_each(invert_hints);
 }
 
 /// What an operation does to one slot.
@@ -63,43 +72,37 @@ struct Update {
     owner_tag_increment: Val,
 }
 
-impl Memory<'_> {
-    fn access_slot(&mut self, row: &Row, update: Update) -> AccessColumns<Val> {
-        let address = update.address.as_canonical_u32();
-        let row_index = self
-            .leaf_indices
-            .binary_search(&(address / SLOTS_PER_LEAF as u32))
-            .expect("the witness has a leaf for every address");
-        let (leaf, offset) = (&mut self.leaf_rows[row_index], address as usize % SLOTS_PER_LEAF);
-        let previous = leaf.final_slots[offset];
-        let time_gap = update.time - leaf.final_times[offset] - Val::ONE;
-        let mut access = AccessColumns {
-            address: update.address,
-            previous,
-            time_gap: split_pieces(time_gap.as_canonical_u32()),
-            ..AccessColumns::default()
-        };
-        let value =
-            if previous.group == row.group { previous.tentative } else { previous.committed };
-        let value = if update.is_overwrite { [Val::ZERO; LIMB_COUNT] } else { value };
-        let mut carry = 0;
-        for (index, limb) in value.into_iter().enumerate() {
-            let sum = limb.as_canonical_u32() as i32 + update.change[index] + carry;
-            carry = sum >> LIMB_BITS;
-            access.carries[index] = Val::from_bool(carry != 0);
-            access.result[index] = split_pieces(sum.rem_euclid(1 << LIMB_BITS) as u32);
-        }
-        let tentative = access.result.map(join_pieces);
-        access.new_committed = if row.is_applied.is_one() { tentative } else { previous.committed };
-        leaf.final_times[offset] = update.time;
-        leaf.final_slots[offset] = SlotColumns {
-            owner_tag: previous.owner_tag + update.owner_tag_increment,
-            committed: access.new_committed,
-            tentative,
-            group: row.group,
-        };
-        access
+/// The final columns of `leaf` hold the current content of its slots.
+#[inline(always)]
+fn access_slot(leaf: &mut LeafColumns<Val>, row: &Row, update: Update) -> AccessColumns<Val> {
+    let offset = update.address.as_canonical_u32() as usize % SLOTS_PER_LEAF;
+    let previous = leaf.final_slots[offset];
+    let time_gap = update.time - leaf.final_times[offset] - Val::ONE;
+    let mut access = AccessColumns {
+        address: update.address,
+        previous,
+        time_gap: split_pieces(time_gap.as_canonical_u32()),
+        ..AccessColumns::default()
+    };
+    let value = if previous.group == row.group { previous.tentative } else { previous.committed };
+    let value = if update.is_overwrite { [Val::ZERO; LIMB_COUNT] } else { value };
+    let mut carry = 0;
+    for (index, limb) in value.into_iter().enumerate() {
+        let sum = limb.as_canonical_u32() as i32 + update.change[index] + carry;
+        carry = sum >> LIMB_BITS;
+        access.carries[index] = Val::from_bool(carry != 0);
+        access.result[index] = split_pieces(sum.rem_euclid(1 << LIMB_BITS) as u32);
     }
+    let tentative = access.result.map(join_pieces);
+    access.new_committed = if row.is_applied.is_one() { tentative } else { previous.committed };
+    leaf.final_times[offset] = update.time;
+    leaf.final_slots[offset] = SlotColumns {
+        owner_tag: previous.owner_tag + update.owner_tag_increment,
+        committed: access.new_committed,
+        tentative,
+        group: row.group,
+    };
+    access
 }
 
 fn load_leaf(row: &mut LeafColumns<Val>, leaf: &Leaf) {
@@ -112,7 +115,13 @@ fn load_leaf(row: &mut LeafColumns<Val>, leaf: &Leaf) {
     row.final_slots = row.initial_slots.map(InitialSlotColumns::to_slot);
 }
 
-fn replay_operation(row: &mut Row, fields: OperationFields<Val>, memory: &mut Memory) {
+/// `from_row` and `to_row` are the indices in `leaf_rows` of the two addresses.
+fn replay_operation(
+    row: &mut Row,
+    fields: OperationFields<Val>,
+    leaf_rows: &mut [LeafColumns<Val>],
+    [from_row, to_row]: [usize; 2],
+) {
     let amount = fields.amount.map(|limb| limb.as_canonical_u32());
     row.is_transfer = fields.is_transfer;
     row.is_open = fields.is_open;
@@ -131,7 +140,7 @@ fn replay_operation(row: &mut Row, fields: OperationFields<Val>, memory: &mut Me
         is_overwrite,
         owner_tag_increment: Val::ZERO,
     };
-    row.from = memory.access_slot(row, debit);
+    row.from = access_slot(&mut leaf_rows[from_row], row, debit);
     let owner_tag_increment = row.is_open * row.is_applied * (row.member + Val::ONE);
     let credit = Update {
         address: fields.addresses[1],
@@ -140,7 +149,7 @@ fn replay_operation(row: &mut Row, fields: OperationFields<Val>, memory: &mut Me
         is_overwrite: false,
         owner_tag_increment,
     };
-    row.to = memory.access_slot(row, credit);
+    row.to = access_slot(&mut leaf_rows[to_row], row, credit);
     row.new_to_owner_tag = row.to.previous.owner_tag + owner_tag_increment;
 }
 

@@ -5,6 +5,7 @@ use std::array;
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use rayon::prelude::*;
 use silverbrook_stark::hash::Digest;
+use silverbrook_stark::lanes::prefetch_slice;
 use silverbrook_stark::{Trace, Val};
 use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, STATE_ROOT_LEVEL, encode_account_count, hash_pair,
@@ -15,8 +16,8 @@ use silverbrook_tables::{
     LeafColumns, NodeColumns, OPERATION_LEAF_LEVEL, OperationColumns, SizeClass,
 };
 
-/// Rows that one task hashes: about 40 microseconds.
-const TASK_ROW_COUNT: usize = 256;
+use crate::{TASK_ROW_COUNT, generate_trace};
+
 /// The lower levels of a tree are hashed as at most this many independent subtrees.
 const MAX_SUBTREE_COUNT: usize = 64;
 
@@ -46,12 +47,13 @@ struct Parent<'a> {
 /// it sets a quota.
 pub fn generate_nodes<'a>(
     class: SizeClass,
-    get_row: impl Fn(usize) -> (&'a OperationColumns<Val>, Val),
+    get_row: impl Fn(usize) -> (&'a OperationColumns<Val>, Val) + Sync,
     leaf_rows: &[LeafColumns<Val>],
     siblings: &[Digest],
 ) -> (Trace, Roots) {
-    let cells = Val::zero_vec(class.tree_height() * NodeColumns::WIDTH);
-    let mut nodes = Trace::new(cells, NodeColumns::WIDTH);
+    let mut padding = [Val::ZERO; NodeColumns::WIDTH];
+    NodeColumns::from_row_mut(&mut padding).digests = [hash_pair(Default::default()); 2];
+    let mut nodes = generate_trace(class.tree_height(), |_| padding);
     let mut writer = RowWriter { unused_rows: NodeColumns::from_rows_mut(&mut nodes.values) };
     let row_count = class.max_operations();
     let counts = [get_row(0).0.account_count, get_row(row_count - 1).0.new_account_count];
@@ -60,8 +62,6 @@ pub fn generate_nodes<'a>(
         let (row, is_set_quota) = get_row(index);
         OperationFields { is_set_quota, ..row.get_fields() }
     });
-    let padding_digest = hash_pair(Default::default());
-    writer.unused_rows.iter_mut().for_each(|row| row.digests = [padding_digest; 2]);
     (nodes, Roots { state, operations })
 }
 
@@ -85,7 +85,7 @@ impl<'a> RowWriter<'a> {
         leaf_rows: &[LeafColumns<Val>],
         mut siblings: &[Digest],
     ) -> [Digest; 2] {
-        let (indices, digests) = (leaf_rows.iter())
+        let (indices, digests) = (leaf_rows.par_iter().with_min_len(4 * TASK_ROW_COUNT))
             .filter(|row| row.is_active.is_one())
             .map(|row| (row.index.as_canonical_u32(), row.encode_leaves()))
             .unzip();
@@ -104,9 +104,9 @@ impl<'a> RowWriter<'a> {
     fn write_operation_tree(
         &mut self,
         row_count: usize,
-        get_fields: impl Fn(usize) -> OperationFields<Val>,
+        get_fields: impl Fn(usize) -> OperationFields<Val> + Sync,
     ) -> [Digest; 2] {
-        let (indices, digests) = (0..row_count / 2)
+        let (indices, digests) = ((0..row_count / 2).into_par_iter().with_min_len(TASK_ROW_COUNT))
             .map(|index| (index as u32, get_fields(2 * index), get_fields(2 * index + 1)))
             .filter(|(_, even, _)| (even.is_transfer + even.is_open + even.is_set_quota).is_one())
             .map(|(index, even, odd)| (index, [even.encode_leaf(false), odd.encode_leaf(true)]))
@@ -175,6 +175,7 @@ impl<'a> RowWriter<'a> {
         let mut digests = vec![[Digest::default(); 2]; parents.len()];
         let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
         tasks.zip(digests.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), digests)| {
+            prefetch_slice(rows);
             for (row, parent) in rows.iter_mut().zip(parents) {
                 row.is_active = Val::ONE;
                 row.level = Val::from_usize(level);

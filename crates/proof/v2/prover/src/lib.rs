@@ -5,6 +5,7 @@
 use std::sync::OnceLock;
 
 use p3_field::{Field, PrimeCharacteristicRing};
+use rayon::prelude::*;
 use silverbrook_circuit2::tables::{BatchTable, OperationRow};
 use silverbrook_circuit2::{PublicValues, get_verifying_key, list_rows, select_class};
 use silverbrook_executor::{Leaf, Witness};
@@ -16,7 +17,7 @@ use silverbrook_tables::{
     LeafColumns, OperationColumns, OperationsDigest, PublicValues as TransitionValues, SizeClass,
     TableKind,
 };
-use silverbrook_traces::{fill_tables, generate_nodes, generate_range_trace};
+use silverbrook_traces::{fill_tables, generate_nodes, generate_range_trace, generate_trace};
 use silverbrook_types::Transition;
 
 const VALID_WITNESS: &str = "the executor checked the height and gave each operation an outcome";
@@ -58,25 +59,31 @@ impl MemoryTraces {
         account_count: u32,
     ) -> Self {
         let class = select_class(fields);
-        let leaf_cell_count = class.get_table_height(TableKind::Leaf) * LeafColumns::WIDTH;
-        let mut leaves = Trace::new(Val::zero_vec(leaf_cell_count), LeafColumns::WIDTH);
-        let mut common_rows = vec![OperationColumns::default(); class.max_operations()];
+        let leaf_count = class.get_table_height(TableKind::Leaf);
+        let mut leaves = generate_trace(leaf_count, |_| [Val::ZERO; LeafColumns::WIDTH]);
+        let mut common =
+            generate_trace(class.max_operations(), |_| [Val::ZERO; OperationColumns::WIDTH]);
+        let common_rows = OperationColumns::from_rows_mut(&mut common.values);
         fill_tables(
             (accessed_leaves, account_count),
             fields.iter().copied(),
-            &mut common_rows,
+            common_rows,
             LeafColumns::from_rows_mut(&mut leaves.values),
         );
 
-        let mut cells = Vec::with_capacity(common_rows.len() * OperationRow::WIDTH);
-        let mut row = OperationRow::default();
-        for (index, common) in common_rows.into_iter().enumerate() {
-            row.common = common;
+        let mut operations = generate_trace(common_rows.len(), |index| {
+            let mut cells = [Val::ZERO; OperationRow::WIDTH];
+            let row = OperationRow::from_row_mut(&mut cells);
+            row.common = common_rows[index];
             row.is_set_quota = fields.get(index).map_or(Val::ZERO, |fields| fields.is_set_quota);
-            fill_quota_flags(&mut row);
-            cells.extend_from_slice(row.as_cells());
-        }
-        Self { class, operations: Trace::new(cells, OperationRow::WIDTH), leaves }
+            cells
+        });
+        let rows = OperationRow::from_rows_mut(&mut operations.values);
+        rows.par_chunks_mut(1024).for_each(|rows| {
+            let mut inverse = Val::ZERO;
+            rows.iter_mut().for_each(|row| fill_quota_flags(row, &mut inverse));
+        });
+        Self { class, operations, leaves }
     }
 
     pub fn get_rows_mut(&mut self) -> (&mut [OperationRow<Val>], &mut [LeafColumns<Val>]) {
@@ -122,12 +129,13 @@ pub fn get_proving_key(class: SizeClass) -> &'static ProvingKey<'static> {
     KEYS[class.index()].get_or_init(|| ProvingKey::new(get_verifying_key(class)))
 }
 
-/// Completes the flags that circuit 1 computed. `row` still has the inverse of the row before it.
-fn fill_quota_flags(row: &mut OperationRow<Val>) {
+/// Completes the flags that circuit 1 computed. `inverse` caches the last inverse of a free slot count.
+fn fill_quota_flags(row: &mut OperationRow<Val>, inverse: &mut Val) {
     let free_slot_count: Val = row.count_free_slots();
-    if !(free_slot_count * row.free_slot_count_inverse).is_one() {
-        row.free_slot_count_inverse = free_slot_count.try_inverse().unwrap_or_default();
+    if !(free_slot_count * *inverse).is_one() {
+        *inverse = free_slot_count.try_inverse().unwrap_or_default();
     }
+    row.free_slot_count_inverse = *inverse;
     row.has_capacity = free_slot_count * row.free_slot_count_inverse;
     let common = &mut row.common;
     // Neither kind of row is linked, so no other row reads these flags.
