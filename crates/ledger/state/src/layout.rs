@@ -13,7 +13,6 @@
 use std::array;
 
 use p3_field::{Algebra, PrimeCharacteristicRing};
-use rayon::prelude::*;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, WIDTH, permute, permute_many};
 use silverbrook_types::limits::MAX_ACCOUNTS;
@@ -141,17 +140,4 @@ pub fn hash_pairs(parents: &mut [Digest], get_children: impl Fn(usize) -> [Diges
             *parent = feed_forward(input, output);
         }
     }
-}
-
-/// Returns the hash of `get_children(i)` for each `i` below `count`, using the current rayon pool.
-pub(crate) fn hash_pairs_parallel(
-    count: usize,
-    get_children: impl Fn(usize) -> [Digest; 2] + Sync,
-) -> Vec<Digest> {
-    const TASK_SIZE: usize = 512;
-    let mut parents = vec![Digest::default(); count];
-    parents.par_chunks_mut(TASK_SIZE).enumerate().for_each(|(task_index, chunk)| {
-        hash_pairs(chunk, |index| get_children(task_index * TASK_SIZE + index));
-    });
-    parents
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use p3_field::PrimeCharacteristicRing;
+use rayon::prelude::*;
 use silverbrook_stark::Val;
 use silverbrook_stark::hash::{Digest, decode_state_root, encode_state_root};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
@@ -17,6 +18,9 @@ use crate::layout::{
     STATE_ROOT_LEVEL, Slot, encode_account_count, hash_pair,
 };
 use crate::tree::{SlotValue, Tree};
+
+/// Collecting fewer siblings than this takes less time than waking another thread.
+const MIN_TASK_LEAF_COUNT: usize = 2048;
 
 /// All accounts and remaining quotas with their tree: 32 bytes per account.
 ///
@@ -208,24 +212,24 @@ impl State {
     /// Returns the digests that, with the leaves at the sorted and distinct `leaf_indices` and the
     /// account count, determine the state root. They are ordered by level, then by index.
     pub fn collect_siblings(&self, leaf_indices: &[u32]) -> Vec<Digest> {
-        let mut indices = leaf_indices.to_vec();
-        let mut siblings = Vec::new();
-        for level in 0..STATE_ROOT_LEVEL {
-            if level == COUNT_NODE_LEVEL {
-                indices.push(COUNT_NODE_INDEX);
-            }
+        let collect_level = |level: usize| -> Vec<_> {
+            let mut indices: Vec<_> = leaf_indices.iter().map(|index| index >> level).collect();
+            indices.extend(level.checked_sub(COUNT_NODE_LEVEL).map(|it| COUNT_NODE_INDEX >> it));
+            indices.dedup();
             let families = indices.chunk_by(|left, right| left / 2 == right / 2);
             let missing = families.filter(|family| family.len() == 1).map(|family| family[0] ^ 1);
             // Collecting the indices first lets the cache misses of the loads overlap.
             let missing: Vec<u32> = missing.collect();
-            siblings.extend(missing.iter().map(|&index| self.get_node(level, index)));
-            indices.iter_mut().for_each(|index| *index /= 2);
-            indices.dedup();
-        }
-        siblings
+            missing.iter().map(|&index| self.get_node(level, index)).collect()
+        };
+        let min_level_count = MIN_TASK_LEAF_COUNT.div_ceil(leaf_indices.len().max(1));
+        let levels =
+            (0..STATE_ROOT_LEVEL).into_par_iter().with_min_len(min_level_count).with_max_len(1);
+        levels.map(collect_level).collect::<Vec<_>>().concat()
     }
 
     /// Returns any node below the state root, except the account count node.
+    #[inline]
     pub(crate) fn get_node(&self, level: usize, index: u32) -> Digest {
         let first_quota_index = (FIRST_QUOTA_ADDRESS / SLOTS_PER_LEAF as u32) >> level;
         match index.checked_sub(first_quota_index) {

@@ -6,15 +6,23 @@ use std::sync::LazyLock;
 use fixedbitset::FixedBitSet;
 use p3_field::PrimeCharacteristicRing;
 use silverbrook_stark::Val;
-use silverbrook_stark::hash::Digest;
+use silverbrook_stark::hash::{DIGEST_LENGTH, Digest};
+use silverbrook_stark::lanes::{prefetch, prefetch_slice};
 
 use crate::layout::{
-    ACCOUNT_ROOT_LEVEL, SLOTS_PER_LEAF, Slot, encode_leaf, hash_pair, hash_pairs_parallel,
-    split_slot,
+    ACCOUNT_ROOT_LEVEL, SLOTS_PER_LEAF, Slot, encode_leaf, hash_pair, hash_pairs, split_slot,
 };
 
 /// The slots below a node of level 1.
 const SLOTS_PER_PARENT: usize = 2 * SLOTS_PER_LEAF;
+
+/// A task of a rehash has this many stale nodes of level 1. Fewer leave SIMD lanes empty, and the
+/// children of more do not fit the L2 cache.
+const MIN_TASK_LENGTH: usize = 256;
+const MAX_TASK_LENGTH: usize = 2048;
+const TASKS_PER_THREAD: usize = 2;
+/// How many nodes ahead a rehash prefetches values.
+const PREFETCH_DISTANCE: usize = 32;
 
 /// The digest of a subtree of zero slots, by level.
 static EMPTY_NODES: LazyLock<Vec<Digest>> = LazyLock::new(|| {
@@ -40,11 +48,10 @@ pub(crate) struct Tree<T> {
 
 impl<T: SlotValue> Tree<T> {
     pub fn new(values: Vec<T>, root_level: usize) -> Self {
-        let mut tree = Self { values, levels: Vec::new(), stale_parents: FixedBitSet::new() };
-        for level in 1..=root_level {
-            let nodes = tree.hash_nodes(level, tree.count_nodes(level), |index| index);
-            tree.levels.push(nodes);
-        }
+        let mut stale_parents = FixedBitSet::with_capacity(values.len().div_ceil(SLOTS_PER_PARENT));
+        stale_parents.insert_range(..);
+        let mut tree = Self { values, levels: vec![Vec::new(); root_level], stale_parents };
+        tree.rehash();
         tree
     }
 
@@ -56,6 +63,7 @@ impl<T: SlotValue> Tree<T> {
         self.values.get(index as usize).map(|value| value.to_slot()).unwrap_or_default()
     }
 
+    #[inline]
     pub fn get_node(&self, level: usize, index: u32) -> Digest {
         if level == 0 {
             let first_slot = index * SLOTS_PER_LEAF as u32;
@@ -71,62 +79,111 @@ impl<T: SlotValue> Tree<T> {
 
     /// Recomputes the ancestors of the stale values.
     pub fn rehash(&mut self) {
-        let mut indices: Vec<_> = self.stale_parents.ones().map(|index| index as u32).collect();
+        let indices: Vec<_> = self.stale_parents.ones().map(|index| index as u32).collect();
         self.stale_parents.clear();
-        for level in 1..=self.levels.len() {
-            let digests = self.hash_nodes(level, indices.len(), |index| indices[index] as usize);
-            let node_count = self.count_nodes(level);
-            let nodes = &mut self.levels[level - 1];
-            nodes.resize(node_count, Digest::default());
-            for (&index, digest) in indices.iter().zip(digests) {
-                if let Some(node) = nodes.get_mut(index as usize) {
-                    *node = digest;
-                }
+        for (level, nodes) in (1..).zip(&mut self.levels) {
+            nodes.resize(self.values.len().div_ceil(SLOTS_PER_LEAF << level), Digest::default());
+        }
+        let levels = self.levels.iter_mut().map(Vec::as_mut_slice).collect();
+        let task_length = (indices.len() / (TASKS_PER_THREAD * rayon::current_num_threads()))
+            .clamp(MIN_TASK_LENGTH, MAX_TASK_LENGTH);
+        Subtree { values: &self.values, levels, first_parent: 0 }.rehash(&indices, task_length);
+    }
+}
+
+/// The stored part of the subtree of one node.
+struct Subtree<'a, T> {
+    values: &'a [T],
+    /// From level 1 up to the subtree's root.
+    levels: Vec<&'a mut [Digest]>,
+    /// The index in the whole tree of the first node of level 1.
+    first_parent: u32,
+}
+
+impl<T: SlotValue> Subtree<'_, T> {
+    /// Recomputes the nodes of level 1 at `indices`, which are sorted, and their ancestors. Halves are
+    /// parallel tasks until they have at most `task_length` of them, so no level ends in a barrier.
+    fn rehash(mut self, indices: &[u32], task_length: usize) {
+        let height = self.levels.len();
+        if indices.len() <= task_length {
+            let mut indices: Vec<_> = indices.iter().map(|it| it - self.first_parent).collect();
+            for level in 1..=height {
+                self.hash_level(level, &indices);
+                indices.iter_mut().for_each(|index| *index /= 2);
+                indices.dedup();
             }
-            indices.iter_mut().for_each(|index| *index /= 2);
-            indices.dedup();
+            return;
         }
+        let [left, right] = self.split_halves();
+        let (low, high) = indices.split_at(indices.partition_point(|&it| it < right.first_parent));
+        rayon::join(|| left.rehash(low, task_length), || right.rehash(high, task_length));
+        self.hash_level(height, &[0]);
     }
 
-    /// Computes the nodes of `level` at `get_index(0..count)` from their children.
-    ///
-    /// Only the last node of a level can lack a child. The others are loaded with few instructions,
-    /// so that many cache misses overlap.
-    fn hash_nodes(
-        &self,
-        level: usize,
-        count: usize,
-        get_index: impl Fn(usize) -> usize + Sync,
-    ) -> Vec<Digest> {
-        if level == 1 {
-            let families = self.values.as_chunks().0;
-            hash_pairs_parallel(count, |position| match families.get(get_index(position)) {
-                Some(values) => encode_leaf_pair(values),
-                None => self.get_children(level, get_index(position) as u32),
-            })
-        } else {
-            let families = self.levels[level - 2].as_chunks().0;
-            hash_pairs_parallel(count, |position| match families.get(get_index(position)) {
-                Some(&children) => children,
-                None => self.get_children(level, get_index(position) as u32),
-            })
+    fn split_halves(&mut self) -> [Subtree<'_, T>; 2] {
+        let height = self.levels.len() - 1;
+        let (left, right) = (self.levels[..height].iter_mut().zip((0..height).rev()))
+            .map(|(nodes, log_length)| nodes.split_at_mut(nodes.len().min(1 << log_length)))
+            .unzip();
+        let (low, high) = self.values.split_at(self.values.len().min(SLOTS_PER_LEAF << height));
+        let first_parent = self.first_parent;
+        [
+            Subtree { values: low, levels: left, first_parent },
+            Subtree {
+                values: high,
+                levels: right,
+                first_parent: first_parent + (1 << (height - 1)),
+            },
+        ]
+    }
+
+    /// Computes those nodes of `level` at `indices` that are stored. Only the last can lack a child.
+    fn hash_level(&mut self, level: usize, indices: &[u32]) {
+        let (lower_levels, upper_levels) = self.levels.split_at_mut(level - 1);
+        let nodes = &mut *upper_levels[0];
+        let indices = &indices[..indices.partition_point(|&index| (index as usize) < nodes.len())];
+        // Loads the children of the next level while this one is hashed.
+        let prefetch_pair = |position: usize| {
+            let left = indices[position] as usize & !1;
+            prefetch(&nodes[left]);
+            prefetch(&nodes[(left + 1).min(nodes.len() - 1)][DIGEST_LENGTH - 1]);
+        };
+        let mut digests = vec![Digest::default(); indices.len()];
+        match lower_levels.last() {
+            None => hash_pairs(&mut digests, |position| {
+                prefetch_pair(position);
+                if let Some(&upcoming) = indices.get(position + PREFETCH_DISTANCE) {
+                    prefetch_slice(get_family(self.values, upcoming));
+                }
+                encode_leaf_pair(get_family(self.values, indices[position]))
+            }),
+            Some(children) => hash_pairs(&mut digests, |position| {
+                prefetch_pair(position);
+                let left = 2 * indices[position] as usize;
+                [children[left], *children.get(left + 1).unwrap_or_else(|| &EMPTY_NODES[level - 1])]
+            }),
         }
+        indices.iter().zip(digests).for_each(|(&index, digest)| nodes[index as usize] = digest);
     }
+}
 
-    #[cold]
-    fn get_children(&self, level: usize, index: u32) -> [Digest; 2] {
-        [self.get_node(level - 1, 2 * index), self.get_node(level - 1, 2 * index + 1)]
-    }
-
-    fn count_nodes(&self, level: usize) -> usize {
-        self.values.len().div_ceil(SLOTS_PER_LEAF << level)
-    }
+/// Returns the stored values below node `index` of level 1.
+#[inline(always)]
+fn get_family<T>(values: &[T], index: u32) -> &[T] {
+    let rest = &values[index as usize * SLOTS_PER_PARENT..];
+    &rest[..rest.len().min(SLOTS_PER_PARENT)]
 }
 
 /// [`encode_leaf`] for two adjacent leaves, in a form that compiles to SIMD instructions.
 #[inline(always)]
-fn encode_leaf_pair<T: SlotValue>(values: &[T; SLOTS_PER_PARENT]) -> [Digest; 2] {
-    let elements = values.map(|value| split_slot(value.to_slot()));
+fn encode_leaf_pair<T: SlotValue>(values: &[T]) -> [Digest; 2] {
+    let slots: [_; SLOTS_PER_PARENT] = match values.as_array() {
+        Some(values) => values.map(T::to_slot),
+        None => {
+            array::from_fn(|index| values.get(index).map_or(Slot::default(), |it| it.to_slot()))
+        }
+    };
+    let elements = slots.map(split_slot);
     let mut leaves = [Digest::default(); 2];
     for (output, &element) in leaves.as_flattened_mut().iter_mut().zip(elements.as_flattened()) {
         *output = Val::from_u32(element);
