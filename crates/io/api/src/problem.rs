@@ -64,7 +64,7 @@ pub enum ErrorCode {
     RateLimited,
     /// A queue, or the limit on connections or waiters, is full.
     Overloaded,
-    /// The validator is starting, catching up or stopping.
+    /// The validator is starting, catching up, cut off or stopping.
     NotReady,
     /// `wait_ms` elapsed before `min_height` was reached.
     HeightNotReached,

@@ -1,6 +1,6 @@
 //! Finds the requests of this validator's clients that the leader has passed over (rule R3).
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use silverbrook_types::{Batch, MemberIndex, RequestKey, SignedRequest, Throttle, Time};
 
@@ -19,8 +19,10 @@ pub struct Reporter {
     own_member: MemberIndex,
     scan_timer: Throttle,
     report_timer: Throttle,
-    /// The requests that the current leader's watchers have been sent.
-    reported_keys: HashSet<RequestKey>,
+    /// The requests that the current leader's watchers have been sent, each with the reading of its
+    /// clock at which rule R5 should have replaced it.
+    reported_keys: HashMap<RequestKey, u64>,
+    is_unheard: bool,
     /// The ordered cost per second of the leader's clock: in all, and of each member.
     total_rate: DecayingSum<1000>,
     member_rates: HashMap<MemberIndex, DecayingSum<1000>>,
@@ -49,6 +51,7 @@ impl Reporter {
             scan_timer,
             report_timer,
             reported_keys,
+            is_unheard: false,
             total_rate,
             member_rates,
             unfair_run_ms: None,
@@ -75,6 +78,12 @@ impl Reporter {
         run_ms.is_some_and(|(first_ms, last_ms)| {
             last_ms - first_ms >= deadlines.get_report_deadline_ms(0)
         })
+    }
+
+    /// Whether a report has had no effect for a leader timeout beyond its deadline. This validator's
+    /// messages then do not arrive, and its clients are better off elsewhere.
+    pub fn is_unheard(&self) -> bool {
+        self.is_unheard
     }
 
     /// The requests to report to every validator. `held` is in the order of arrival.
@@ -112,6 +121,13 @@ impl Reporter {
             let first_ms = self.find_unfair_run_ms(now, deadlines).map(|(first_ms, _)| first_ms);
             self.unfair_run_ms = Some((first_ms.unwrap_or(time.monotonic_ms), time.monotonic_ms));
         }
+        self.is_unheard = passed_over.clone().any(|held| {
+            let request = &held.signed.request;
+            self.reported_keys.get(&request.key).is_some_and(|&deadline_ms| {
+                deadlines.clock.get_passed_over_ms(now, deadline_ms, held.is_ordered)
+                    >= deadlines.timeout_ms
+            }) && history.is_outstanding(now, request)
+        });
         let is_due = passed_over.any(|held| {
             self.is_reportable(&held, deadlines) && is_overdue(&held, held.backlog_cost)
         });
@@ -137,10 +153,11 @@ impl Reporter {
             .filter(|held| is_near_front(held) && self.is_reportable(held, deadlines))
             .collect();
         let keys = candidates.iter().map(|held| held.signed.request.key);
-        self.reported_keys = keys.filter(|key| self.reported_keys.contains(key)).collect();
+        self.reported_keys =
+            keys.filter_map(|key| Some((key, *self.reported_keys.get(&key)?))).collect();
         candidates.sort_by_key(|held| {
             let key = held.signed.request.key;
-            (key.member != self.own_member, self.reported_keys.contains(&key))
+            (key.member != self.own_member, self.reported_keys.contains_key(&key))
         });
         let (mut requests, mut cost) = (Vec::new(), 0);
         for held in candidates {
@@ -148,8 +165,11 @@ impl Reporter {
                 break;
             }
             cost += held.cost;
-            self.reported_keys.insert(held.signed.request.key);
             requests.push(held.signed.clone());
+        }
+        let deadline_ms = deadlines.clock.read_ms(now) + deadlines.get_report_deadline_ms(cost);
+        for signed in &requests {
+            self.reported_keys.entry(signed.request.key).or_insert(deadline_ms);
         }
         self.report_timer = Throttle::after(now, deadlines.get_report_interval_ms(cost));
         requests

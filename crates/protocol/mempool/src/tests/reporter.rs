@@ -104,3 +104,19 @@ fn r3_request_that_a_leader_with_a_tolerable_clock_may_refuse_is_no_reason_to_co
     let signed = mocks::sign_request(request, create_committee(4).genesis_root());
     assert_eq!(Fixture::new(&[signed]).find_unfair_ms(&[]), None);
 }
+
+#[test]
+fn r3_only_a_report_without_effect_shows_that_the_validator_is_unheard() {
+    // The guest's request is too large for a report.
+    for (member, cost, expected_ms) in [(0, 10, Some(2260)), (1, 1000, None)] {
+        let mut fixture = Fixture::new(&[create_request(member, 0, cost)]);
+        let unheard_ms = (0..20_000).step_by(20).find(|&time_ms| {
+            fixture.poll_report(time_ms);
+            fixture.reporter.is_unheard()
+        });
+        assert_eq!(unheard_ms, expected_ms);
+        fixture.reporter.start_term();
+        fixture.poll_report(20_000);
+        assert!(!fixture.reporter.is_unheard());
+    }
+}

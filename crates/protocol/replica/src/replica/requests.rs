@@ -22,7 +22,7 @@ pub enum SubmitError {
     Key(#[from] KeyError),
     #[error("too many requests of this member are pending; retry in {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u64 },
-    #[error("the validator is starting or catching up; use another one")]
+    #[error("the validator is starting, catching up or cut off; use another one")]
     NotReady,
 }
 
@@ -34,7 +34,8 @@ impl Replica {
         request: Verified<SignedRequest>,
     ) -> Result<(), SubmitError> {
         let SharedState { history, deadlines, .. } = &self.shared;
-        if !self.is_ready() || self.gossip.is_isolated() || history.is_premature(&request.request) {
+        let is_cut_off = self.gossip.is_isolated() || self.reporter.is_unheard();
+        if !self.is_ready() || is_cut_off || history.is_premature(&request.request) {
             return Err(SubmitError::NotReady);
         }
         request.request.check_expiry(now.unix_ms)?;

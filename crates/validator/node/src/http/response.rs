@@ -30,7 +30,8 @@ impl ApiError {
     }
 
     pub fn new_not_ready() -> Self {
-        let detail = "the validator is starting, catching up or stopping; retry or ask another";
+        let detail =
+            "the validator is starting, catching up, cut off or stopping; retry or ask another";
         Self::new_retryable(ErrorCode::NotReady, detail)
     }
 
