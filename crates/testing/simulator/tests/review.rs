@@ -439,7 +439,6 @@ fn control_d7_complaints_lapse_at_an_honest_collector() {
 }
 
 #[test]
-#[ignore = "known failure: on 3 of 6 seeds the leader stays, with 11 to 13 proofs a batch"]
 fn d9_leader_cannot_make_every_validator_prove_every_batch() {
     let create_scenario = |seed| {
         let mut scenario = create_scenario(seed, 31, 1, "assigns_all_validators=1");

@@ -38,12 +38,26 @@ fn v4_assignment_waits_for_its_batch_and_starts_once() {
 }
 
 #[test]
-fn v4_proofs_start_at_a_bounded_rate() {
-    let mut assignments = create_assignments(&[1, 2, 3]);
-    assert_eq!(
-        [0, 299, 300].map(|time_ms| count_starts(&mut assignments, time_ms, 300)),
-        [2, 0, 1]
-    );
+fn v4_only_unused_proofs_start_at_a_bounded_rate() {
+    for (signer, expected) in [(0, [1, 1, 1, 1]), (1, [1, 1, 1, 0])] {
+        let mut assignments = Assignments::default();
+        let start_counts = [1, 2, 3, 4].map(|height| {
+            assignments.insert_assignment(create_batch_ref(height));
+            let start_count = count_starts(&mut assignments, 0, 300);
+            if start_count > 0 {
+                assignments.insert_proof(create_proof(height));
+                let proof = Arc::unwrap_or_clone(create_proof(height));
+                assignments
+                    .finalize_height(&Signed { signer: ValidatorIndex(signer), ..proof }, 300);
+            }
+            start_count
+        });
+        assert_eq!(start_counts, expected);
+        assert_eq!(
+            [299, 300].map(|time_ms| count_starts(&mut assignments, time_ms, 300)),
+            [0, 1 - expected[3]]
+        );
+    }
 }
 
 #[test]
@@ -59,7 +73,7 @@ fn v4_finished_proof_uses_no_capacity_and_stays_until_finality() {
     assert_eq!(assignments.insert_assignment(create_batch_ref(4)), None);
     assignments.start_term();
     assert!(assignments.get_proof(create_batch_ref(1)).is_some());
-    assignments.finalize_height(Height(1));
+    assignments.finalize_height(&create_proof(1), 300);
     assert!(assignments.get_proof(create_batch_ref(1)).is_none());
 }
 
@@ -74,8 +88,9 @@ fn v4_withdrawn_proof_is_sent_only_if_it_is_assigned_again() {
 
 #[test]
 fn v4_new_term_drops_waiting_assignments_and_gets_no_proof_unasked() {
-    let mut assignments = create_assignments(&[1, 2, 3]);
+    let mut assignments = create_assignments(&[1, 2]);
     count_starts(&mut assignments, 0, 300);
+    assignments.insert_assignment(create_batch_ref(3));
     assignments.start_term();
     assert_eq!(count_starts(&mut assignments, 1000, 300), 0);
     assert!(matches!(assignments.insert_proof(create_proof(1)), Message::Completion(_)));
@@ -84,8 +99,9 @@ fn v4_new_term_drops_waiting_assignments_and_gets_no_proof_unasked() {
 
 #[test]
 fn o1_revert_cancels_proofs_of_the_old_branch_and_keeps_assignments_for_the_new_one() {
-    let mut assignments = create_assignments(&[1, 2, 3]);
+    let mut assignments = create_assignments(&[1, 2]);
     count_starts(&mut assignments, 0, 300);
+    assignments.insert_assignment(create_batch_ref(3));
     assert_eq!(assignments.revert_above(Height(1)), [create_batch_ref(2).id]);
     assert_eq!(count_starts(&mut assignments, 1000, 300), 1);
 }

@@ -1,5 +1,5 @@
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use std::ops::Range;
+
 use silverbrook_types::AvailablePeers;
 
 use super::*;
@@ -16,8 +16,7 @@ struct Fixture {
 impl Fixture {
     fn new(thread_counts: &[u16], seed: u64) -> Self {
         let committee = create_committee(thread_counts.len() as u16);
-        let mut scheduler =
-            ProverScheduler::new(&committee, 1000, &mut StdRng::seed_from_u64(seed));
+        let mut scheduler = ProverScheduler::new(1000, seed);
         let mut peers = AvailablePeers::new(ValidatorIndex(u16::MAX));
         for (index, &thread_count) in committee.validators().zip(thread_counts) {
             scheduler.set_profile(index, create_profile(thread_count));
@@ -42,16 +41,50 @@ impl Fixture {
             ValidatorIndex(prover),
             create_batch_ref(height).id,
         );
-        self.scheduler.record_verified_proof(ValidatorIndex(prover));
+        self.record_verdict(time_ms, prover, height, true);
+    }
+
+    fn record_verdict(&mut self, time_ms: u64, prover: u16, height: u64, is_valid: bool) {
+        self.scheduler.record_verdict(
+            create_time(time_ms),
+            ValidatorIndex(prover),
+            create_batch_ref(height).id,
+            is_valid,
+        );
+    }
+
+    /// Runs one batch a second. `get_time_ms` gives each prover's time. Returns the first choices.
+    fn run_batches(&mut self, heights: Range<u64>, get_time_ms: impl Fn(u16) -> u64) -> Vec<u16> {
+        let run_batch = |height| {
+            let (start_ms, id) = (1000 * height, create_batch_ref(height).id);
+            let mut provers = self.assign_provers(start_ms, height);
+            let primary = provers[0];
+            provers.sort_by_key(|&prover| get_time_ms(prover));
+            self.deliver_proof(start_ms + get_time_ms(provers[0]), provers[0], height);
+            self.scheduler.withdraw_assignments(0, &[]);
+            for &prover in &provers[1..] {
+                let now = create_time(start_ms + get_time_ms(prover));
+                self.scheduler.record_completion(now, ValidatorIndex(prover), id);
+            }
+            primary
+        };
+        heights.map(run_batch).collect()
     }
 
     fn find_work_limit(&mut self, time_ms: u64) -> Option<u64> {
-        self.scheduler.find_work_limit(create_time(time_ms), create_limits(&self.peers), WORK_MS)
+        let limits = create_limits(&self.peers);
+        Some(self.scheduler.find_capacity(create_time(time_ms), limits, WORK_MS)?.max_work_ms)
     }
 }
 
 fn create_limits(peers: &AvailablePeers) -> SchedulerLimits<'_> {
-    SchedulerLimits { peers, leader_timeout_ms: 1000, assignment_interval_ms: 0 }
+    SchedulerLimits {
+        peers,
+        leader_timeout_ms: 1000,
+        waste_interval_ms: 0,
+        has_backlog: false,
+        inherited_height: Height(0),
+    }
 }
 
 #[test]
@@ -76,31 +109,57 @@ fn v2_order_of_equal_provers_is_private_and_an_inflated_claim_does_not_change_it
 
 #[test]
 fn v2_work_limit_follows_the_measured_speed() {
-    let mut fixture = Fixture::new(&[4], 0);
-    assert_eq!(fixture.find_work_limit(0), Some(283));
-    fixture.assign_provers(0, 1);
-    fixture.deliver_proof(300, 0, 1);
-    assert_eq!(fixture.find_work_limit(300), Some(225));
+    let mut fixture = Fixture::new(&[4; 8], 0);
+    assert_eq!(fixture.find_work_limit(0), Some(125));
+    fixture.run_batches(1..20, |_| 150);
+    assert_eq!(fixture.find_work_limit(20_000), Some(283));
+    fixture.run_batches(20..200, |_| 600);
+    assert!(matches!(fixture.find_work_limit(200_000), Some(130..140)));
 }
 
 #[test]
-fn v2_two_fast_provers_set_the_work_limit_only_once_they_are_trusted() {
-    let mut fixture = Fixture::new(&[8, 8, 2, 2, 2, 2, 2], 0);
-    assert_eq!(fixture.find_work_limit(0), Some(94));
-    for (height, prover) in [1, 2].map(|height| (height, fixture.assign_provers(0, height)[0])) {
-        fixture.deliver_proof(100, prover, height);
+fn v2_waits_under_load_do_not_lower_the_work_limit() {
+    let mut fixture = Fixture::new(&[8; 8], 0);
+    for height in 1..200 {
+        fixture.run_batches(height..height + 1, |_| if height % 4 == 0 { 150 } else { 900 });
     }
-    assert_eq!(fixture.find_work_limit(100), Some(125));
+    assert_eq!(fixture.find_work_limit(200_000), Some(500));
+}
+
+#[test]
+fn v2_load_does_not_make_an_unmeasured_small_machine_suitable() {
+    let mut fixture = Fixture::new(&[&[8; 8][..], &[1; 8]].concat(), 0);
+    fixture.run_batches(1..100, |prover| if prover < 8 { 500 } else { 990 });
+    let provers: Vec<_> =
+        (100..120).flat_map(|height| fixture.assign_provers(100_000, height)).collect();
+    assert!(provers.len() == 8 && provers.iter().all(|&prover| prover < 8), "{provers:?}");
+}
+
+#[test]
+fn v2_nearest_of_equal_provers_becomes_the_first_choice() {
+    for seed in 0..20 {
+        let mut fixture = Fixture::new(&[8; 32], seed);
+        let primaries = fixture.run_batches(1..60, |prover| if prover == 17 { 60 } else { 90 });
+        assert_eq!(primaries[45..], [17; 14], "seed {seed}");
+    }
+}
+
+#[test]
+fn v2_two_fast_provers_set_the_work_limit() {
+    assert_eq!(Fixture::new(&[2; 7], 0).find_work_limit(0), Some(94));
+    let mut fixture = Fixture::new(&[8, 8, 2, 2, 2, 2, 2], 0);
+    fixture.run_batches(1..20, |prover| if prover < 2 { 100 } else { 250 });
+    assert_eq!(fixture.find_work_limit(20_000), Some(125));
 }
 
 #[test]
 fn v2_late_answer_demotes_a_prover_by_a_bounded_factor_and_temporarily() {
-    for (other_count, time_ms, expected) in [(6, 9000, 1), (2, 9000, 0), (6, 90_000, 0)] {
-        let mut fixture = Fixture::new(&[8, other_count], 0);
-        fixture.assign_provers(0, 1);
-        fixture.deliver_proof(9000, 0, 1);
-        assert_eq!(fixture.assign_provers(time_ms, 2), [expected]);
-    }
+    let get_time_ms = |prover| if prover == 0 { 100 } else { 110 };
+    let mut fixture = Fixture::new(&[8, 7, 7, 7], 0);
+    assert_eq!(fixture.run_batches(1..10, get_time_ms), [0; 9]);
+    fixture.run_batches(10..13, |prover| if prover == 0 { 900 } else { 110 });
+    let primaries = fixture.run_batches(20..340, get_time_ms);
+    assert!(primaries[0] != 0 && primaries[319] == 0, "{primaries:?}");
 }
 
 #[test]
@@ -126,7 +185,9 @@ fn v3_first_attempt_spans_the_ranking_and_later_ones_include_a_trusted_prover() 
     let provers = fixture.assign_provers(0, 1);
     assert!(provers.len() == 6 && provers[0] < 40 && provers[5] >= 40, "{provers:?}");
     fixture.deliver_proof(250, provers[5], 1);
-    assert!(matches!(fixture.assign_provers(250, 2)[..], [0..40, second] if second == provers[5]));
+    assert!(
+        matches!(fixture.assign_provers(250, 2)[..], [first, 0..40, 0..40] if first == provers[5])
+    );
 }
 
 #[test]
@@ -149,8 +210,8 @@ fn v4_prover_is_withdrawn_once_and_cannot_claim_an_earlier_completion() {
     fixture.assign_provers(0, 1);
     fixture.scheduler.record_completion(create_time(1), prover, id);
     assert_eq!(fixture.find_work_limit(1), None);
-    assert_eq!(fixture.scheduler.withdraw_assignments(&[]), [(prover, id)]);
-    assert_eq!(fixture.scheduler.withdraw_assignments(&[]), []);
+    assert_eq!(fixture.scheduler.withdraw_assignments(0, &[]), [(prover, id)]);
+    assert_eq!(fixture.scheduler.withdraw_assignments(0, &[]), []);
     fixture.scheduler.record_completion(create_time(100), prover, id);
     assert!(fixture.find_work_limit(100).is_some());
 }
@@ -158,25 +219,43 @@ fn v4_prover_is_withdrawn_once_and_cannot_claim_an_earlier_completion() {
 #[test]
 fn v3_one_late_prover_ends_all_inherited_trust() {
     let mut fixture = Fixture::new(&[8; 48], 0);
-    (0..48).for_each(|index| fixture.scheduler.inherit_trust(ValidatorIndex(index)));
-    assert_eq!(
-        [(0, 1), (300, 1), (300, 2)]
-            .map(|(time_ms, height)| fixture.assign_provers(time_ms, height).len()),
-        [1, 6, 6]
-    );
+    (0..32).for_each(|index| {
+        fixture.scheduler.inherit_trust(create_time(0), ValidatorIndex(index % 8))
+    });
+    assert!(fixture.assign_provers(0, 1)[..2].iter().all(|&prover| prover < 8));
+    assert_eq!([1, 2].map(|height| fixture.assign_provers(300, height).len()), [6, 5]);
 }
 
 #[test]
 fn v3_late_prover_with_one_proof_ends_the_trust_in_others_with_one() {
     let mut fixture = Fixture::new(&[8; 48], 0);
-    (0..48).for_each(|index| fixture.scheduler.record_verified_proof(ValidatorIndex(index)));
-    let attempts = [(0, 1), (300, 1), (300, 2)];
+    (0..48).for_each(|index| fixture.record_verdict(0, index, 0, true));
+    fixture.assign_provers(0, 1);
+    assert!([1, 2].iter().all(|&height| fixture.assign_provers(300, height).len() >= 5));
+}
+
+#[test]
+fn v3_batches_get_a_second_prover_for_a_while_after_an_invalid_proof() {
+    let mut fixture = Fixture::new(&[8; 8], 0);
+    fixture.run_batches(1..20, |_| 100);
+    let [prover] = fixture.assign_provers(20_000, 20)[..] else { panic!("expected one prover") };
+    fixture.record_verdict(20_100, prover, 20, false);
+    let provers = fixture.assign_provers(20_100, 20);
+    assert!(provers.len() == 2 && !provers.contains(&prover), "{provers:?}");
+    fixture.deliver_proof(20_200, provers[0], 20);
+    assert_eq!(fixture.assign_provers(60_000, 21).len(), 1);
+}
+
+#[test]
+fn v3_proof_of_a_later_batch_shortens_the_wait_for_an_earlier_one() {
+    let mut fixture = Fixture::new(&[8; 4], 0);
+    fixture.assign_provers(0, 1);
+    let prover = fixture.assign_provers(10, 2)[0];
+    fixture.deliver_proof(110, prover, 2);
     assert_eq!(
-        attempts.map(|(time_ms, height)| fixture.assign_provers(time_ms, height).len()),
-        [1, 6, 6]
+        [149, 150].map(|time_ms| fixture.assign_provers(time_ms, 1).is_empty()),
+        [true, false]
     );
-    (0..48).for_each(|index| fixture.scheduler.record_verified_proof(ValidatorIndex(index)));
-    assert_eq!(fixture.assign_provers(300, 3).len(), 1);
 }
 
 #[test]
