@@ -4,7 +4,7 @@
 //! replayed from the nearest checkpoint or cached table.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
@@ -22,11 +22,14 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_PAGE_LINKS: usize = 8192;
 const MAX_PAGE_COST: usize = 4_000_000;
 /// A small member has one entry in a batch of thousands, so decoding batches is most of its cost.
-const MAX_READ_THREADS: usize = 4;
+const MAX_READ_THREADS: usize = 16;
 const MAX_BATCHES_PER_THREAD: usize = 16;
 /// A page with fewer links is not shortened to a checkpoint.
 const MIN_SHORTENED_LINKS: usize = 64;
 const CACHED_TABLE_COUNT: usize = 64;
+
+static CORE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 #[derive(Clone, Copy, Debug)]
 pub struct LaneQuery {
@@ -91,7 +94,9 @@ impl Storage {
                 }
                 if prefetched.len() == 0 {
                     // Reading ahead by half of what was read bounds the waste when the page fills.
-                    let count = (index / 2).clamp(1, MAX_READ_THREADS * MAX_BATCHES_PER_THREAD);
+                    // A link has at least one entry.
+                    let count = (index / 2).min(query.entry_limit.saturating_sub(entry_count));
+                    let count = count.clamp(1, MAX_READ_THREADS * MAX_BATCHES_PER_THREAD);
                     let read_link = |height| {
                         let finalized = self.read_batch(height)?;
                         let (timestamp_ms, entries) =
@@ -207,14 +212,16 @@ impl Storage {
     }
 }
 
-/// The threads inherit the caller's priority, which a shared pool's would not.
+/// Uses at most half of the cores. The threads inherit the caller's priority, which a shared pool's
+/// would not.
 fn map_in_parallel<T: Send>(
     heights: &[Height],
     read: impl Fn(Height) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     let read_all =
         |heights: &[Height]| heights.iter().copied().map(&read).collect::<Result<Vec<_>>>();
-    let mut chunks = heights.chunks(heights.len().div_ceil(MAX_READ_THREADS));
+    let thread_count = CORE_COUNT.div_ceil(2).min(MAX_READ_THREADS);
+    let mut chunks = heights.chunks(heights.len().div_ceil(thread_count));
     let first_chunk = chunks.next().unwrap_or_default();
     std::thread::scope(|scope| {
         let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| read_all(chunk))).collect();
