@@ -10,7 +10,8 @@ one key space. Each of these answers came from local state.
 | --- | --- | --- |
 | How does a gateway know that its cache is complete? | It reads the ordered height from the status of a quorum, and waits until its cache has reached each. One round serves all who wait, and rounds are 1 ms per validator apart | A sample of 16: with a third faulty and another third cut off, 11 of them miss every correct voter about half of the time. A batch with a later timestamp: it needs 2 s for clock drift, and makes batches on an idle ledger. One validator's newest height, which was the bug |
 | Who waits for that? | Each caller, after the sender has refused its call | The sender: it would block the token's queue, and a retry that joins during a round would get an answer older than its question |
-| When is a daily limit final? | When the ledger's sum alone excludes the call. A request that was signed on a lower sum conflicts on the guard key. In a day's first 2 minutes the answer waits, since another gateway may hold the call under the day before. In its last 2 minutes the answer is `request_expired`: a model-made check paid a refused call through a gateway whose clock was 30 s ahead | Counting calls that are only planned. Recording each refusal on the ledger: a request needs an operation, and the guide lets a caller correct a refused call under its key |
+| When is a daily limit final? | When the ledger's sum alone excludes the call. A request that was signed on a lower sum conflicts on the guard key. In a day's last 2 minutes the answer is `request_expired`: a model-made check paid a refused call through a gateway whose clock was 30 s ahead | Counting calls that are only planned. Recording each refusal on the ledger: a request needs an operation, and the guide lets a caller correct a refused call under its key |
+| Which day does a call count against? | That of the gateway's clock, with an expiry between 120 s after the day's start and its end. A request executes only in the 120 s before its expiry, so the ledger's timestamp is on that day. This also removed the wait for refusals in a day's first 2 minutes | The clock alone: a gateway 25 s ahead paid 4 under a limit of 3 on one day of the ledger, and three days' limits could meet on one. The day of the last verified header: an idle ledger has only an old one, and the call would need a new annotation for each signature |
 | Readiness | Any one validator has reported a quorum within 3 s | A quorum's reports each second: 160,000 calls a second at 400 members. The age of the last batch: an idle ledger has none |
 | A wrong clock | No request is signed until a validator's clock agrees, and new calls get 503 | Using the validators' time: a liar would then choose the day of a limit |
 | A key without a time, after pruning | Refused if the cache has missed any history | Refusing only within 30 days, which paid older keys again. Keeping every key on every validator for ever |

@@ -1,7 +1,6 @@
 //! Decides whether a call is sent, and confirms each answer that is not the ledger's record.
 
 use std::collections::hash_map::Entry;
-use std::ops::Range;
 use std::time::Duration;
 
 use silverbrook_client::get_unix_time_ms;
@@ -49,9 +48,9 @@ impl State {
             earlier.as_ref().map_or(0, AcceptedCall::get_latest_expiry_ms);
         let accepted_ms = earlier.map(|call| call.accepted_ms);
         let accepted = AcceptedCall {
+            expiry_ms: self.compute_call_expiry_ms(&submission),
             submission,
             accepted_ms: accepted_ms.unwrap_or_else(get_unix_time_ms),
-            expiry_ms: self.client.compute_expiry_ms(self.config.expiry),
         };
         let view = *self.view.borrow();
         let spent = self.read_spent_amount(accepted.submission.limit.map(|(budget, _)| budget))?;
@@ -74,6 +73,16 @@ impl State {
         }
         send_call(entry.insert(call.clone()).clone());
         Ok(CallHandle::new(CallState::Pending(call.clone()), Some(call.submission())))
+    }
+
+    /// A request executes only in the `MAX_EXPIRY_MS` before its expiry. So a call that spends from a
+    /// budget executes on that budget's day by the ledger's time, whatever the local clock shows.
+    fn compute_call_expiry_ms(&self, submission: &Submission) -> u64 {
+        let expiry_ms = self.client.compute_expiry_ms(self.config.expiry);
+        let Some((budget, _)) = submission.limit else { return expiry_ms };
+        let (clock, day_ms) = (self.client.epochs().get_clock(), budget.get_period_ms());
+        let earliest_ms = clock.to_timestamp_ms(day_ms.start) + MAX_EXPIRY_MS;
+        expiry_ms.max(earliest_ms).min(clock.to_timestamp_ms(day_ms.end) - 1)
     }
 
     /// The answer for a call that must not be signed, if its key is unused at `checked`.
@@ -139,21 +148,20 @@ impl State {
     async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
         while let CallState::Pending(call) = &state {
             let Submission { key, limit, .. } = *call.submission();
-            let period_ms = match (call.wait_for_resolution().await, limit) {
+            let final_until_ms = match (call.wait_for_resolution().await, limit) {
                 (Some(Resolution::Saved(_)), _) => break,
                 (Some(Resolution::LimitExceeded { .. }), Some((budget, limit)))
                     if sum_amounts(call.as_ref()) <= limit =>
                 {
-                    get_refusal_period_ms(budget)
+                    // A writer whose clock is ahead may hold the call under the next day's budget.
+                    budget.get_period_ms().end - MAX_EXPIRY_MS
                 }
-                _ => 0..u64::MAX,
+                _ => u64::MAX,
             };
-            let delay_ms = period_ms.start.saturating_sub(get_unix_time_ms());
-            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             self.quorum.wait_for_confirmation().await;
             state = match self.find_known_call(key)? {
                 Some(newer) => newer,
-                None if get_unix_time_ms() >= period_ms.end => {
+                None if get_unix_time_ms() >= final_until_ms => {
                     CallState::Resolved(Resolution::Expired)
                 }
                 None => break,
@@ -186,13 +194,6 @@ impl State {
         self.window.record_sent(accepted.submission.call.operations.len());
         PendingCall::new(accepted)
     }
-}
-
-/// When an exhausted `budget` makes a refusal final. Earlier, another writer may hold the call under
-/// the previous day's budget. Later, one whose clock is ahead may hold it under the next day's.
-fn get_refusal_period_ms(budget: Budget) -> Range<u64> {
-    let day_ms = budget.get_period_ms();
-    day_ms.start + MAX_EXPIRY_MS..day_ms.end - MAX_EXPIRY_MS
 }
 
 #[cfg(test)]

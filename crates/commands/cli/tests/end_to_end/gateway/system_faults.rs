@@ -89,10 +89,7 @@ fn daily_limit_is_not_final_while_another_gateway_may_be_in_the_next_day() {
         workspace.expect_json(0, "token add --tokens tokens.toml --name desk --max-daily-amount 3");
     // Sets all clocks to 23:58:01 UTC tomorrow.
     let offset_s = 2 * 86_400 - 119 - jiff::Timestamp::now().as_second() % 86_400;
-    let wrapper = format!(
-        "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+{offset_s} \
-         FAKETIME_DONT_FAKE_MONOTONIC=1"
-    );
+    let wrapper = wrap_clock(offset_s);
     let _validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
     let binary = BINARY.as_str();
     let command = format!("{wrapper} {binary} {COMMAND} {CREATE} --tokens tokens.toml");
@@ -104,4 +101,44 @@ fn daily_limit_is_not_final_while_another_gateway_may_be_in_the_next_day() {
     assert_eq!(result["results"][0]["status"], "applied", "{result}");
     let refusal = send_once(caller.create_post("/v1/transfers", "second", create_body(0, 1, 2)));
     assert_eq!(refusal["code"], "request_expired");
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn daily_limit_holds_on_each_day_of_the_ledger_although_the_gateways_clocks_differ() {
+    const DAY_S: i64 = 86_400;
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let token =
+        workspace.expect_json(0, "token add --tokens tokens.toml --name desk --max-daily-amount 3");
+    // Sets the validators' clocks to 23:59:40 UTC tomorrow.
+    let offset_s = 2 * DAY_S - 20 - jiff::Timestamp::now().as_second() % DAY_S;
+    let _validators = start_wrapped_validators(&workspace, &devnet, |_| wrap_clock(offset_s));
+    let mut days = Vec::new();
+    for lead_s in [0, 25] {
+        let command = format!(
+            "{} {} {COMMAND} {CREATE} --tokens tokens.toml",
+            wrap_clock(offset_s + lead_s),
+            BINARY.as_str()
+        );
+        let process = workspace.start_process(command.split(' '));
+        let mut caller = connect_caller(&workspace, &process);
+        caller.token = token["token"].as_str().unwrap().to_owned();
+        caller.wait_until_ready();
+        let result = caller.post_transfers(&format!("lead-{lead_s}"), create_body(0, 1, 2));
+        match result["timestamp_ms"].as_i64() {
+            Some(timestamp_ms) => days.push(timestamp_ms / 1000 / DAY_S),
+            // On a slow machine, both calls follow midnight.
+            None => assert!(result["code"] == "limit_exceeded" && days.len() == 1, "{result}"),
+        }
+    }
+    assert!(days.is_sorted_by(|earlier, later| earlier < later), "{days:?}");
+}
+
+/// The prefix of a command whose clock is `offset_s` ahead.
+fn wrap_clock(offset_s: i64) -> String {
+    format!(
+        "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+{offset_s} \
+         FAKETIME_DONT_FAKE_MONOTONIC=1"
+    )
 }
