@@ -54,9 +54,22 @@ UUIDv7 keys refused that were created after the prune. A key's time now bounds t
 
 ## Not detected
 
-- A gateway call for an invoice that a file pays before it or at the same time, and `transfer --key` at the same time. An idempotency key
-  declares a payment of its own, and its lane shares no key with the rows.
+- A gateway call for an invoice that a file has paid. See below.
 - A keyed payment with a numeric reference or none, and then a row for it without a reference.
+
+## A key and a row for one invoice
+
+The two are in different lanes, so no guard key excludes one by the other.
+
+| Order | Result | Why |
+| --- | --- | --- |
+| A key, then a row; or a row, then `transfer --key` | Refused | The command has the feed in its index |
+| A row, then a gateway call | Both pay | A key is an explicit identity, and a program has nobody to choose a flag. Programs also repeat a reference under new keys, as partial fills do |
+| In flight together | Both pay. The later command names the other payment and exits with 1 | It indexes the feed after its receipt, so it sees whatever was saved before. Over 200 seeds, each double payment was reported, and nothing else |
+
+Rejected without building: one key window for both lanes, with a reference's guard key on keyed calls. That changes a rule of validity, each
+writer would have to follow both lanes before it raises `checked_height`, and a gateway's calls with one reference would exclude each other.
+A reservation in the lane of rows needs a request with an operation, which every statement's reader would see in the feed.
 
 ## Cost
 

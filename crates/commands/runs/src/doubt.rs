@@ -15,7 +15,7 @@ use crate::{Index, Intent, LedgerTime, PaymentFile, RunName, RunSummary, SavedCa
 /// In the flags of a [`Choice`], this stands for a name that the user has not used before.
 pub const NEW_NAME: &str = "NEW-NAME";
 const PRUNING_FLAG: &str = "--ignore-pruned-keys";
-const MAX_LISTED_ROWS: usize = 20;
+pub(crate) const MAX_LISTED_ROWS: usize = 20;
 const MAX_LISTED_RUNS: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
@@ -363,7 +363,7 @@ fn describe_run(run: &RunSummary) -> String {
     format!("the run {name} paid {row_count} rows with a total of {amount}, the last on {time}")
 }
 
-fn describe_transfer(index: &Index, saved: &SavedTransfer) -> Result<String> {
+pub(crate) fn describe_transfer(index: &Index, saved: &SavedTransfer) -> Result<String> {
     let source = match saved.source {
         Source::Run(id) => format!("the run {}", index.read_run(id)?.summary.name),
         Source::Command => "`transfer`".to_owned(),

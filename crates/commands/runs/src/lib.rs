@@ -11,6 +11,7 @@
 
 mod call;
 mod client_ledger;
+mod concurrent;
 mod doubt;
 mod error;
 mod file;
@@ -28,6 +29,7 @@ mod similarity;
 
 pub use call::{CallEnd, CallOptions, check_keyed_call, compute_call_key, finish_call, pay_call};
 pub use client_ledger::ClientLedger;
+pub use concurrent::ConcurrentPayments;
 pub use doubt::{Choice, Doubt, Meaning, NEW_NAME, format_flags, format_time};
 pub use error::RunError;
 pub use file::{PaymentFile, PaymentRow, REJECTED_COLUMNS, explain_rejection};

@@ -50,6 +50,8 @@ pub struct RunResult {
     pub height: Height,
     pub rows: Vec<RowState>,
     pub end: RunEnd,
+    /// The first plan has seen the ledger through this height.
+    pub(crate) start_height: Height,
     /// For each payment.
     pub(crate) keys: Vec<KeyDigest>,
 }
@@ -136,7 +138,7 @@ pub async fn pay_run(
 ) -> Result<RunResult> {
     let name = options.intent.name.clone().unwrap_or(RunId(options.nonce).into());
     let (rows, keys, end) = (Vec::new(), Vec::new(), RunEnd::Finished);
-    let result = RunResult { name, height: Height(0), rows, end, keys };
+    let result = RunResult { name, height: Height(0), rows, end, start_height: Height(0), keys };
     let (latencies, deadline) = (HashMap::new(), Instant::now() + options.timeout);
     let mut payment = RunPayment {
         ledger,
@@ -178,6 +180,9 @@ impl<L: Ledger> RunPayment<'_, L> {
     async fn plan_and_send(&mut self, report_progress: impl Fn(usize)) -> Result<Option<RunEnd>> {
         let Self { ledger, index, file, options, .. } = *self;
         let checked = index.synchronize_payments(ledger).await?;
+        if self.start_ms.is_none() {
+            self.result.start_height = checked.height;
+        }
         let (name, start_ms) =
             (self.result.name.clone(), *self.start_ms.get_or_insert(checked.timestamp_ms));
         let (plan, checkpoint) = index.read_snapshot(|| {

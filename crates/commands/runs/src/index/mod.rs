@@ -150,6 +150,16 @@ impl Index {
         self.visit_values(query, (fingerprint.0, namespace as u8), visit)
     }
 
+    /// Visits the transfers above the height `after`, in ledger order.
+    pub(crate) fn visit_transfers_above(
+        &self,
+        after: Height,
+        visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let query = "SELECT value FROM transfers WHERE position >= ? ORDER BY position";
+        self.visit_values(query, [compute_position(after.next(), 0)], visit)
+    }
+
     /// Gives all reads of `read` one state of the index.
     pub(crate) fn read_snapshot<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
         self.run_transaction(TransactionBehavior::Deferred, read)

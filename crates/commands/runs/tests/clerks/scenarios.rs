@@ -1,7 +1,11 @@
 //! Which commands need no flag, and what a refusal says.
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use silverbrook_runs::*;
-use tokio::time::Instant;
+use silverbrook_types::Height;
+use tokio::time::{Instant, sleep};
 
 use crate::PlantedBug;
 use crate::job::Row;
@@ -30,6 +34,9 @@ async fn submit_rows(
     let result = ledger.run_beside(pay_run(ledger, index, &file, &options, drop)).await;
     let result = result.map_err(|error| error.to_string())?;
     finish_run(ledger, index, &result).await.unwrap();
+    if let Some(concurrent) = ConcurrentPayments::find_for_run(index, &file, &result).unwrap() {
+        return Err(concurrent.to_string());
+    }
     let payers = result.rows.iter().filter_map(|row| row.get_payer());
     Ok(payers.filter(|payer| matches!(payer, Payer::ThisCommand { .. })).count())
 }
@@ -116,6 +123,38 @@ async fn concurrent_file_and_transfer_pay_an_invoice_once() {
         transfer_count += usize::from(transfer.is_ok());
     }
     assert!((5..=35).contains(&transfer_count), "{transfer_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_and_keyed_transfer_never_both_succeed_for_one_invoice() {
+    let call =
+        create_call(&Row { credit: (3, 5), reference: "INV-9".to_owned(), ..Row::default() });
+    let mut results = HashSet::new();
+    for seed in 0..200 {
+        let ledger = MockLedger::new(seed, None);
+        let (file_host, transfer_host) = (create_index(), create_index());
+        let transfer = async {
+            sleep(Duration::from_millis(seed % 20 * 50)).await;
+            let intent = Intent::default();
+            let check = check_keyed_call(&ledger, &transfer_host, &call, &intent).await;
+            check.map_err(|error| error.to_string())?;
+            sleep(Duration::from_millis(seed / 20 * 100)).await;
+            ledger.execute_call(call.clone());
+            transfer_host.synchronize_payments(&ledger).await.unwrap();
+            let found = ConcurrentPayments::find_for_call(&transfer_host, &call, true, Height(0));
+            found.unwrap().map_or(Ok(()), |concurrent| Err(concurrent.to_string()))
+        };
+        let run = submit_rows(&ledger, &file_host, "", "0,4,1,INV-9,\n1,3,5,inv 9,");
+        let (run, transfer) = tokio::join!(run, transfer);
+        let errors = [run.err(), transfer.err()];
+        let is_reported = errors.each_ref().map(|error| {
+            error.as_ref().is_some_and(|error| error.contains("at the same time, for 1 of"))
+        });
+        assert_eq!(is_reported.contains(&true), ledger.get_balance(3) == 10, "{seed}: {errors:?}");
+        results.insert(is_reported);
+    }
+    assert!(results.contains(&[false, false]) && results.contains(&[false, true]), "{results:?}");
+    assert!(results.iter().any(|&[is_reported_by_run, _]| is_reported_by_run), "{results:?}");
 }
 
 #[tokio::test(start_paused = true)]

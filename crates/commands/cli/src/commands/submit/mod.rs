@@ -6,10 +6,11 @@ mod report;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_runs::{
-    Intent, PaymentFile, RunEnd, RunName, RunOptions, RunResult, finish_run, format_flags, pay_run,
+    ConcurrentPayments, Intent, PaymentFile, RunEnd, RunName, RunOptions, RunResult, finish_run,
+    format_flags, pay_run,
 };
 use silverbrook_types::MemberIndex;
 
@@ -103,12 +104,16 @@ impl Arguments {
             return Ok(());
         }
         // The exit code reports the payment: a failure here would invite a second one.
-        if let Err(error) = finish_run(&context.ledger, &context.index, &result).await {
-            tracing::warn!("after the result: {error}");
-        }
+        let concurrent = (finish_run(&context.ledger, &context.index, &result).await)
+            .and_then(|()| ConcurrentPayments::find_for_run(&context.index, &file, &result))
+            .inspect_err(|error| tracing::warn!("after the result: {error}"));
+        let mut failures = Vec::new();
         if failure_count > 0 {
-            bail!(self.describe_failure(&context, &result, failure_count).await);
+            failures.push(self.describe_failure(&context, &result, failure_count).await);
         }
+        failures
+            .extend(concurrent.ok().flatten().filter(|_| !self.repeat).map(|it| it.to_string()));
+        ensure!(failures.is_empty(), failures.join("\n"));
         Ok(())
     }
 

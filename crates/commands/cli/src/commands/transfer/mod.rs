@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 use silverbrook_api::Cursor;
 use silverbrook_client::{DEFAULT_EXPIRY, ProofFile, RequestSigner, get_unix_time_ms};
 use silverbrook_runs::{
-    CallEnd, CallOptions, Doubt, Intent, Ledger, RunError, SavedCall, check_keyed_call,
-    compute_call_key, explain_rejection, finish_call, pay_call,
+    CallEnd, CallOptions, ConcurrentPayments, Doubt, Intent, Ledger, RunError, SavedCall,
+    check_keyed_call, compute_call_key, explain_rejection, finish_call, pay_call,
 };
 use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{
@@ -119,6 +119,7 @@ impl SubmissionArguments {
         };
         let (pending_file, interrupted) =
             find_paid_command(session, ledger, &call, self.timeout).await?.unzip();
+        let start_height = ledger.client().get_verified_height();
         let mut result = json!({
             "status": "unknown", "height": null, "index": null, "member": signer.member(), "request_id": null,
         });
@@ -148,9 +149,15 @@ impl SubmissionArguments {
         );
 
         // The exit code reports the transfer: a failure below would invite a second payment.
-        if let Err(error) = finish_call(ledger, index, &call, &end).await {
-            tracing::warn!("after the result: {error}");
-        }
+        let concurrent = finish_call(ledger, index, &call, &end).await.and_then(|()| match &end {
+            CallEnd::Saved(saved) if saved.is_applied() && !self.repeat => {
+                ConcurrentPayments::find_for_call(index, &call, self.key.is_some(), start_height)
+            }
+            _ => Ok(None),
+        });
+        let concurrent =
+            concurrent.inspect_err(|error| tracing::warn!("after the result: {error}"));
+        let failure = failure.or(concurrent.ok().flatten().map(|found| found.to_string()));
         if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
             pending_file.into_iter().for_each(PendingFile::remove);
             if let Some(file) = receipt_file
