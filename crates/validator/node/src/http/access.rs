@@ -170,7 +170,8 @@ impl Api {
         }
         if !access.is_admitted(token.key) {
             return Err(create_refusal(format!(
-                "the key {} is not a member's; ask this validator's operator to add it to \
+                "the key {} is not a member's. If it was revoked or replaced, use the key from \
+                 `rotate-key`; otherwise ask this validator's operator to add it to \
                  [access.readers] in node.toml",
                 token.key
             )));
