@@ -136,6 +136,8 @@ pub enum StatementFormat {
 pub struct StatementPage {
     #[schema(value_type = u32, format = Int64)]
     pub account: AccountId,
+    #[schema(value_type = u16)]
+    pub owner: MemberIndex,
     #[schema(value_type = u64)]
     pub from_height: Height,
     #[schema(value_type = u64)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use silverbrook_api::{AccountTable, Certified, paths};
+use silverbrook_api::{AccountRecord, AccountTable, Certified, ErrorCode, Problem, paths};
 use silverbrook_state::{AccountProof, State};
 use silverbrook_types::{Account, AccountId, FinalityCertificate, FinalityHeader, Height};
 
@@ -148,6 +148,16 @@ impl VerifiedAccount {
     /// `None` if the account is proved not to exist at this height.
     pub fn account(&self) -> Option<Account> {
         self.account
+    }
+
+    /// Fails if the account does not exist.
+    pub fn to_record(&self) -> Result<AccountRecord, ClientError> {
+        let (account, height) = (self.id, self.header().height);
+        let Some(Account { owner, balance }) = self.account else {
+            let detail = format!("account {account} does not exist at height {height}");
+            return Err(ClientError::Refused(Problem::new(ErrorCode::UnknownAccount, detail)));
+        };
+        Ok(AccountRecord { account, owner, balance, height })
     }
 
     pub fn certificate(&self) -> &FinalityCertificate {

@@ -136,11 +136,15 @@ pub async fn get_account(
     let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
     let history = gateway.history.clone().with_timeout(timeout);
     history.require_height(query.min_height, query.wait_ms).await.map_err(describe_client_error)?;
+    let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
+    if point != LedgerPoint::Latest {
+        let read = gateway.history.read_past_account(account, point);
+        return read.await.map(Json).map_err(describe_client_error);
+    }
     let read = gateway.client.get_account(account, query.min_height, timeout);
     let current = read.await.map_err(describe_client_error)?;
     gateway.submitter.record_height(current.header().height).await;
-    let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
-    gateway.history.rewind_account(&current, point).await.map(Json).map_err(describe_client_error)
+    current.to_record().map(Json).map_err(describe_client_error)
 }
 
 /// List the member's accounts with their verified balances

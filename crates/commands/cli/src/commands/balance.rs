@@ -34,26 +34,30 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let client = session.select_client(self.validator)?;
-        let (ReadArguments { min_height, timeout }, mut point) =
-            (self.read, self.point.find_point()?);
+        let ReadArguments { min_height, timeout } = self.read;
         let reader = session.open_history(self.validator, timeout)?;
-        // Only the table of all accounts proves a past balance. Otherwise it rests on what a statement does.
-        let verified =
-            if point != LedgerPoint::Latest && (self.proof.is_some() || self.validator.is_some()) {
-                let past = std::mem::replace(&mut point, LedgerPoint::Latest);
-                reader.read_accounts(past).await?.prove_account(self.account)?
-            } else {
-                client.get_account(self.account, min_height, timeout).await?
-            };
+        let verified = match self.point.find_point()? {
+            LedgerPoint::Latest => client.get_account(self.account, min_height, timeout).await?,
+            // Only the table of all accounts proves a past balance.
+            point if self.proof.is_some() || self.validator.is_some() => {
+                reader.read_accounts(point).await?.prove_account(self.account)?
+            }
+            point => {
+                reader.require_height(min_height, Some(timeout.as_millis() as u64)).await?;
+                return print_record(reader.read_past_account(self.account, point).await?);
+            }
+        };
         if let Some(path) = &self.proof {
             let proof = ProofFile::from_account(client.epochs(), &verified);
             OutputFile::create(path, |bytes| ProofFile::holds_balance(bytes, self.account))?
                 .commit_bytes(&proof.encode())?;
         }
-        let AccountRecord { account, owner, balance, height } =
-            reader.rewind_account(&verified, point).await?;
-        print_json(
-            &json!({ "account": account, "balance": balance, "height": height, "owner": owner }),
-        )
+        print_record(verified.to_record()?)
     }
+}
+
+fn print_record(
+    AccountRecord { account, owner, balance, height }: AccountRecord,
+) -> anyhow::Result<()> {
+    print_json(&json!({ "account": account, "balance": balance, "height": height, "owner": owner }))
 }

@@ -1,17 +1,13 @@
 //! Past heights: finding them by time or date, and reading their balances.
 
-use silverbrook_api::{
-    AccountRecord, Certified, ErrorCode, Problem, StatementQuery, TimeQuery, paths,
-};
-use silverbrook_types::{Account, FinalityCertificate, Height};
+use silverbrook_api::{AccountRecord, Certified, ErrorCode, StatementQuery, TimeQuery, paths};
+use silverbrook_types::{AccountId, FinalityCertificate, Height};
 
 use super::{HistoryReader, LedgerPoint, Period, append_query};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::read::{TABLE_HEDGE_DELAY, verify_table};
 use crate::transport::MAX_SMALL_BODY_BYTES;
-use crate::{
-    Client, ClientError, ProofError, VerifiedAccount, VerifiedAccountTable, get_unix_time_ms,
-};
+use crate::{Client, ClientError, ProofError, VerifiedAccountTable, get_unix_time_ms};
 
 /// The heights of a [`Period`], both inclusive.
 #[derive(Clone, Copy, Debug)]
@@ -98,24 +94,16 @@ impl HistoryReader {
         self.client.call_with_failover(schedule, &LastError::default(), call).await
     }
 
-    /// The account of `current` at `point`. Its balance is 0 before it was opened.
-    pub async fn rewind_account(
+    /// The balance is 0 before the account was opened. It rests on what a statement does.
+    pub async fn read_past_account(
         &self,
-        current: &VerifiedAccount,
+        account: AccountId,
         point: LedgerPoint,
     ) -> Result<AccountRecord, ClientError> {
-        let (account, height) = (current.id(), current.header().height);
-        let Some(Account { owner, balance }) = current.account() else {
-            let detail = format!("account {account} does not exist at height {height}");
-            return Err(ClientError::Refused(Problem::new(ErrorCode::UnknownAccount, detail)));
-        };
-        if point == LedgerPoint::Latest {
-            return Ok(AccountRecord { account, owner, balance, height });
-        }
         let height = self.find_height(point).await?;
         let (from_height, to_height) = (Some(height.next()), Some(height));
         let query = StatementQuery { from_height, to_height, ..StatementQuery::default() };
-        let balance = self.read_statement(account, query).await?.closing_balance;
-        Ok(AccountRecord { account, owner, balance, height })
+        let page = self.read_statement(account, query).await?;
+        Ok(AccountRecord { account, owner: page.owner, balance: page.closing_balance, height })
     }
 }

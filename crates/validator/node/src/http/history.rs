@@ -8,7 +8,7 @@ use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, HeadersQuery,
+    AccountRecord, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, HeadersQuery,
     MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord, StatementPage,
     StatementQuery, TransferFields, paths,
 };
@@ -84,8 +84,13 @@ async fn read_statement_page(
     let kept = api.handles.storage.find_pruned_end().and_then(|end| query.skip_pruned(end));
     let from_height = kept.unwrap_or(query).from_height.unwrap_or_default();
     let min_height = query.to_height.unwrap_or(from_height.previous());
-    api.wait_for_state(ReadQuery { min_height, wait_ms: query.wait_ms }).await?;
-    let record = read_account(&api.handles, account)?;
+    let record = match find_applied_account(&api, account, query.to_height).await? {
+        Some(record) => record,
+        None => {
+            api.wait_for_state(ReadQuery { min_height, wait_ms: query.wait_ms }).await?;
+            read_account(&api.handles, account)?
+        }
+    };
     let to_height = query.to_height.unwrap_or(record.height);
     let read = api.run_blocking(move |handles| {
         let (cursor, limit) = (query.cursor, query.limit.unwrap_or(DEFAULT_PAGE_ENTRIES));
@@ -95,6 +100,7 @@ async fn read_statement_page(
         let members = &handles.identity.epochs.get_latest().descriptor.members;
         Ok(StatementPage {
             account,
+            owner: record.owner,
             from_height,
             to_height,
             opening_balance: page.opening_balance,
@@ -106,6 +112,19 @@ async fn read_statement_page(
         })
     });
     read.await
+}
+
+/// Any state from `to_height` on anchors a statement, so a past one need not wait for the batches
+/// that the read store has deferred.
+async fn find_applied_account(
+    api: &Api,
+    account: AccountId,
+    to_height: Option<Height>,
+) -> Result<Option<AccountRecord>, ApiError> {
+    let Some(to_height) = to_height else { return Ok(None) };
+    api.get_ready_height()?;
+    api.handles.read_store.wait_until_unlocked().await;
+    Ok(read_account(&api.handles, account).ok().filter(|record| record.height >= to_height))
 }
 
 /// Read a member's outgoing and incoming transfers from a cursor
