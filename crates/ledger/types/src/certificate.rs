@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlsSignature, Committee, Signable, ValidatorIndex, VerificationError, Verified};
+use crate::limits::MAX_MEMBERS;
+use crate::{
+    BlsSignature, Committee, Signable, ValidatorIndex, VerificationError, Verified, read_vector,
+};
 
 /// A statement that validators vote on.
 pub trait Certifiable: Signable + Clone + Eq {
@@ -38,7 +41,7 @@ pub struct Vote<T> {
 
 /// A bitmap of validators, least significant bit first, without trailing zero bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignerSet(Vec<u8>);
+pub struct SignerSet(#[borsh(deserialize_with = "deserialize_bitmap")] Vec<u8>);
 
 impl<T: Certifiable> Certificate<T> {
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, VerificationError> {
@@ -66,6 +69,10 @@ impl<T: Certifiable> Certificate<T> {
     pub(crate) fn without_signers(statement: T) -> Verified<Self> {
         Verified(Self { statement, signers: SignerSet::default(), signature: Default::default() })
     }
+}
+
+fn deserialize_bitmap(reader: &mut impl std::io::Read) -> std::io::Result<Vec<u8>> {
+    read_vector(reader, "length of a signer set", MAX_MEMBERS.div_ceil(8))
 }
 
 impl SignerSet {

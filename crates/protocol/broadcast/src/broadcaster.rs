@@ -11,6 +11,7 @@ use silverbrook_types::{Committee, Height, Signed, SignerSet, ValidatorIndex, Va
 
 use crate::coding::{Code, hash_shard};
 use crate::engine::SmallCodeEngine;
+use crate::payload::{IncomingPayload, OutgoingPayload, Parts};
 use crate::relay_rotation::RelayRotation;
 use crate::{BroadcastMessage, Shard, ShardHeader, Topic};
 
@@ -25,7 +26,7 @@ const MIN_SAMPLED_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BroadcastOutput {
     Send { to: Vec<ValidatorIndex>, message: BroadcastMessage },
-    Deliver { origin: ValidatorIndex, topic: Topic, payload: Arc<Vec<u8>> },
+    Deliver { origin: ValidatorIndex, topic: Topic, payload: IncomingPayload },
     Misbehaved { validator: ValidatorIndex, error: BroadcastError },
 }
 
@@ -105,30 +106,32 @@ impl Broadcaster {
         }
     }
 
-    /// Sends `payload` to every other validator. Relays are sampled from `relay_candidates`, the
-    /// connected and unbanned peers, and from the other peers only if those are too few.
-    pub fn broadcast(&mut self, topic: Topic, payload: &[u8], relay_candidates: &[ValidatorIndex]) {
+    /// Chooses how `payload` reaches every other validator. Relays are sampled from
+    /// `relay_candidates`, the connected and unbanned peers, and from the other peers only if those
+    /// are too few.
+    pub fn route_payload(
+        &mut self,
+        topic: Topic,
+        payload: Vec<u8>,
+        relay_candidates: &[ValidatorIndex],
+    ) -> OutgoingPayload {
         let peers = self.list_peers_except(self.index);
-        let Some(code) = self
-            .get_code(topic, payload.len())
-            .filter(|_| payload.len() * peers.len() > MAX_DIRECT_BYTES)
-        else {
-            let message = BroadcastMessage::Direct { topic, payload: payload.to_vec() };
-            return self.outputs.push_back(BroadcastOutput::Send { to: peers, message });
+        let is_large = payload.len() * peers.len() > MAX_DIRECT_BYTES;
+        let code = self.get_code(topic, payload.len()).filter(|_| is_large);
+        let recipients = match code {
+            Some(Code { shard_count, .. }) => {
+                self.rotation.choose_relays(&mut self.rng, peers, relay_candidates, shard_count)
+            }
+            None => peers,
         };
-        let relays =
-            self.rotation.choose_relays(&mut self.rng, peers, relay_candidates, code.shard_count);
+        OutgoingPayload { topic, payload, recipients, code }
+    }
 
-        let (shards, tree) = code.encode_payload(payload);
-        let payload_length = payload.len() as u32;
-        let header = ShardHeader { topic, payload_length, root: tree.root(), relays };
-        let header = Signed::new(header, self.committee.domain(), self.index, &*self.signer);
-        for (index, data) in shards.into_iter().map(Arc::new).enumerate() {
-            let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
-            self.outputs.push_back(BroadcastOutput::Send {
-                to: vec![header.value.relays[index]],
-                message: BroadcastMessage::Shard(shard),
-            });
+    /// Routes `payload`, codes it on this thread, and outputs its messages.
+    pub fn broadcast(&mut self, topic: Topic, payload: &[u8], relay_candidates: &[ValidatorIndex]) {
+        let outgoing = self.route_payload(topic, payload.to_vec(), relay_candidates);
+        for (to, message) in outgoing.create_messages(&self.committee, self.index, &*self.signer) {
+            self.outputs.push_back(BroadcastOutput::Send { to, message });
         }
     }
 
@@ -144,7 +147,7 @@ impl Broadcaster {
     pub fn handle_message(&mut self, from: ValidatorIndex, message: BroadcastMessage) {
         let result = match message {
             BroadcastMessage::Direct { topic, payload } => check_length(topic, payload.len())
-                .map(|()| self.deliver_once(from, topic, payload.into())),
+                .map(|()| self.deliver_once(from, topic, Parts::Whole(payload.into()))),
             BroadcastMessage::Shard(shard) => self.handle_shard(from, shard),
         };
         self.report_error(from, result);
@@ -210,12 +213,13 @@ impl Broadcaster {
             .extend(result.err().map(|error| BroadcastOutput::Misbehaved { validator, error }));
     }
 
-    fn deliver_once(&mut self, origin: ValidatorIndex, topic: Topic, payload: Arc<Vec<u8>>) {
+    fn deliver_once(&mut self, origin: ValidatorIndex, topic: Topic, parts: Parts) {
         let instance = self.instances.entry(topic).or_default();
         if let Some(coded) = &instance.coded {
             self.buffers.remove(&coded.buffer_id);
         }
         if !std::mem::replace(&mut instance.is_delivered, true) {
+            let payload = IncomingPayload(parts);
             self.outputs.push_back(BroadcastOutput::Deliver { origin, topic, payload });
         }
     }
@@ -329,12 +333,8 @@ impl Broadcaster {
         }
         let (origin, ShardHeader { topic, payload_length, root, .. }) =
             (shard.header.signer, shard.header.value);
-        // Shards of no one payload may decode to any result, so also to that of another validator.
-        let decode = || code.decode_payload(buffer.shards, payload_length as usize).map(Arc::new);
-        match memoize(topic.height.0, &(topic, payload_length, root), decode) {
-            Some(payload) => self.deliver_once(origin, topic, payload),
-            None => self.report_error(origin, Err(BroadcastError::Encoding)),
-        }
+        let (length, shards) = (payload_length as usize, buffer.shards);
+        self.deliver_once(origin, topic, Parts::Shards { root, length, code, shards });
     }
 
     /// The list starts after this validator. A relay's interface sends the copies in that order, so

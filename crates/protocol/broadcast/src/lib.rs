@@ -14,8 +14,10 @@ mod broadcaster;
 mod coding;
 mod engine;
 mod message;
+mod payload;
 mod relay_rotation;
 
 pub use broadcaster::{BroadcastError, BroadcastOutput, Broadcaster};
 pub use coding::hash_shard;
 pub use message::{BroadcastMessage, PayloadKind, Redundancy, Shard, ShardHeader, Topic};
+pub use payload::{IncomingPayload, OutgoingPayload};

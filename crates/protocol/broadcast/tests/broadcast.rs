@@ -77,7 +77,8 @@ impl Cluster {
                         queue.extend(std::iter::from_fn(|| Some((peer, node.poll_output()?))));
                     }
                 }
-                BroadcastOutput::Deliver { payload, .. } => {
+                BroadcastOutput::Deliver { topic, payload, .. } => {
+                    let payload = payload.decode(topic).unwrap();
                     assert!(self.delivered.insert(from.as_usize(), payload.to_vec()).is_none());
                 }
                 BroadcastOutput::Misbehaved { validator, .. } => self.blamed.push(validator),

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use silverbrook_broadcast::{
-    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, PayloadKind, Topic,
+    BroadcastError, BroadcastMessage, BroadcastOutput, Broadcaster, IncomingPayload, PayloadKind,
+    Topic,
 };
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_memo::memoize;
@@ -15,9 +16,11 @@ use silverbrook_mempool::sum_costs;
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_UNFINALIZED_BATCHES};
 use silverbrook_types::{
-    BatchError, BatchId, ChainBatch, Height, Recipients, SignedProof, Term, ValidatorIndex,
+    BatchError, BatchId, ChainBatch, Height, MemberRegistry, Recipients, SignedProof, Term,
+    ValidatorIndex,
 };
 
+use crate::job::Task;
 use crate::loss_detector::LossDetector;
 use crate::outbox::Outbox;
 use crate::puller::Puller;
@@ -45,6 +48,7 @@ pub struct Dissemination {
     rng: StdRng,
 }
 
+#[derive(Clone, Debug)]
 pub enum DisseminationEvent {
     /// `term` is present if that term's leader broadcast the batch. Its form is checked.
     Batch {
@@ -62,7 +66,7 @@ pub enum DisseminationEvent {
 }
 
 /// The fault of the validator that sent or signed the payload.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum PayloadError {
     #[error("malformed payload: {0}")]
     Encoding(#[from] Arc<std::io::Error>),
@@ -115,17 +119,17 @@ impl Dissemination {
             self.broadcaster.discard_message(from, &message);
         }
         while let Some(output) = self.broadcaster.poll_output() {
-            let (validator, result) = match output {
+            match output {
                 BroadcastOutput::Send { to, message } => {
-                    self.relay_shard(view, to, message, outbox);
-                    continue;
+                    self.relay_shard(view, to, message, outbox)
                 }
                 BroadcastOutput::Deliver { origin, topic, payload } => {
-                    (origin, decode_delivery(view, origin, topic, &payload))
+                    outbox.start_job(Task::Decode { origin, topic, payload })
                 }
-                BroadcastOutput::Misbehaved { validator, error } => (validator, Err(error.into())),
-            };
-            self.push_event(validator, result);
+                BroadcastOutput::Misbehaved { validator, error } => {
+                    self.push_event(validator, Err(error.into()))
+                }
+            }
         }
         is_expected
     }
@@ -249,8 +253,20 @@ pub fn collect_branch(view: &View, tip: BatchId, base_height: Height) -> Vec<Arc
     branch.take(MAX_UNFINALIZED_BATCHES as usize).cloned().collect()
 }
 
-fn decode_delivery(
-    view: &View,
+/// Restores what `leader` has broadcast under `topic`, and checks its form. Runs on a worker.
+pub fn decode_delivery(
+    members: &MemberRegistry,
+    leader: ValidatorIndex,
+    topic: Topic,
+    payload: IncomingPayload,
+) -> DisseminationEvent {
+    (payload.decode(topic).map_err(PayloadError::from))
+        .and_then(|payload| parse_payload(members, leader, topic, &payload))
+        .unwrap_or_else(|error| DisseminationEvent::Misbehaved { validator: leader, error })
+}
+
+fn parse_payload(
+    members: &MemberRegistry,
     leader: ValidatorIndex,
     Topic { term, height: expected, kind, .. }: Topic,
     payload: &Arc<Vec<u8>>,
@@ -260,7 +276,7 @@ fn decode_delivery(
         (proof.value.transition.height, DisseminationEvent::Proof { leader, proof })
     } else {
         let batch: Arc<ChainBatch> = decode_payload(expected, payload)?;
-        batch.batch.check_form(&view.context.members)?;
+        batch.batch.check_form(members)?;
         (batch.height, DisseminationEvent::Batch { batch, term: Some(term) })
     };
     (actual == expected).then_some(event).ok_or(PayloadError::Height { actual, expected })

@@ -63,9 +63,9 @@ pub(crate) struct Handles {
 /// Where the replica's outputs go.
 pub(crate) struct Workers {
     pub writer: StorageWriter,
-    pub jobs: ThreadPool,
-    /// The leader's queue bounds how many are in flight.
-    pub request_checks: crossbeam_channel::Sender<WorkerTask>,
+    /// The replica bounds the jobs of each kind that are in flight.
+    pub long_jobs: ThreadPool,
+    pub short_jobs: crossbeam_channel::Sender<WorkerTask>,
     pub prover: ProverHandle,
     pub state_sync: StateSyncHandle,
     /// Its blocking pool runs the rare disk accesses.
@@ -277,7 +277,7 @@ impl<'a> Driver<'a> {
                 Output::Store { sequence, record } => self.store_record(sequence, record),
                 Output::Job(job) => {
                     let (handles, context) = (handles.clone(), self.context.clone());
-                    let is_request_check = job.is_request_check();
+                    let is_long = job.is_long();
                     let run_job = move || {
                         let (name, start) = (job.get_name(), Instant::now());
                         let result = Box::new(job.run(&context));
@@ -287,10 +287,10 @@ impl<'a> Driver<'a> {
                         }
                         handles.driver.send(Input::JobResult { generation, result });
                     };
-                    if is_request_check {
-                        self.workers.request_checks.send(Box::new(run_job)).ok();
+                    if is_long {
+                        self.workers.long_jobs.spawn_fifo(run_job);
                     } else {
-                        self.workers.jobs.spawn_fifo(run_job);
+                        self.workers.short_jobs.send(Box::new(run_job)).ok();
                     }
                 }
                 Output::Prove(task) => self.workers.prover.send(ProverCommand::Prove(task)),

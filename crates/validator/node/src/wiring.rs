@@ -166,15 +166,12 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         aggregation: aggregation.clone(),
         started_at,
     });
-    let request_checks = supervisor.spawn_workers(
-        "request_check",
-        Priority::Voting,
-        config.threads.get_job_count(),
-    )?;
+    let short_jobs =
+        supervisor.spawn_workers("short_job", Priority::Voting, config.threads.get_job_count())?;
     let workers = Workers {
         writer,
-        jobs,
-        request_checks,
+        long_jobs: jobs,
+        short_jobs,
         prover,
         state_sync,
         runtime: resources.peer_runtime,

@@ -1,0 +1,75 @@
+//! The coding of one payload, as values that the caller can run on another thread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use silverbrook_memo::memoize;
+use silverbrook_types::{Committee, Digest, Signed, ValidatorIndex, ValidatorSigner};
+
+use crate::coding::Code;
+use crate::{BroadcastError, BroadcastMessage, Shard, ShardHeader, Topic};
+
+/// A payload with its recipients, before it is coded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutgoingPayload {
+    pub(crate) topic: Topic,
+    pub(crate) payload: Vec<u8>,
+    /// With a code, the relay of each shard.
+    pub(crate) recipients: Vec<ValidatorIndex>,
+    pub(crate) code: Option<Code>,
+}
+
+/// A payload that has arrived, before it is decoded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IncomingPayload(pub(crate) Parts);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Parts {
+    Whole(Arc<Vec<u8>>),
+    /// `code.original_count` shards that are verified against `root`.
+    Shards {
+        root: Digest,
+        length: usize,
+        code: Code,
+        shards: BTreeMap<usize, Arc<Vec<u8>>>,
+    },
+}
+
+impl OutgoingPayload {
+    /// The messages that `origin` sends, each with its recipients.
+    pub fn create_messages(
+        self,
+        committee: &Committee,
+        origin: ValidatorIndex,
+        signer: &dyn ValidatorSigner,
+    ) -> Vec<(Vec<ValidatorIndex>, BroadcastMessage)> {
+        let Self { topic, payload, recipients, code } = self;
+        let Some(code) = code else {
+            return vec![(recipients, BroadcastMessage::Direct { topic, payload })];
+        };
+        let (shards, tree) = code.encode_payload(&payload);
+        let payload_length = payload.len() as u32;
+        let header = ShardHeader { topic, payload_length, root: tree.root(), relays: recipients };
+        let header = Signed::new(header, committee.domain(), origin, signer);
+        let create_message = |(index, data)| {
+            let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
+            (vec![header.value.relays[index]], BroadcastMessage::Shard(shard))
+        };
+        shards.into_iter().map(Arc::new).enumerate().map(create_message).collect()
+    }
+}
+
+impl IncomingPayload {
+    /// An error is the fault of the origin of `topic`.
+    pub fn decode(self, topic: Topic) -> Result<Arc<Vec<u8>>, BroadcastError> {
+        match self.0 {
+            Parts::Whole(payload) => Ok(payload),
+            // Shards of no one payload may decode to any result, so also to that of another validator.
+            Parts::Shards { root, length, code, shards } => {
+                let decode = || code.decode_payload(shards, length).map(Arc::new);
+                memoize(topic.height.0, &(topic, length, root), decode)
+                    .ok_or(BroadcastError::Encoding)
+            }
+        }
+    }
+}
