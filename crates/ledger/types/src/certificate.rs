@@ -82,6 +82,13 @@ impl SignerSet {
         self.0[byte_index] |= 1 << (validator.0 % 8);
     }
 
+    pub fn remove(&mut self, validator: ValidatorIndex) {
+        if let Some(byte) = self.0.get_mut(validator.as_usize() / 8) {
+            *byte &= !(1 << (validator.0 % 8));
+        }
+        while self.0.pop_if(|byte| *byte == 0).is_some() {}
+    }
+
     pub fn contains(&self, validator: ValidatorIndex) -> bool {
         self.0.get(validator.as_usize() / 8).is_some_and(|byte| byte >> (validator.0 % 8) & 1 == 1)
     }

@@ -9,11 +9,12 @@ use silverbrook_memo::memoize;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Height, Signed, SignerSet, ValidatorIndex, ValidatorSigner};
 
+use crate::audience::{Receiver, divide_receivers};
 use crate::coding::{Code, hash_shard};
 use crate::engine::SmallCodeEngine;
-use crate::payload::{IncomingPayload, OutgoingPayload, Parts};
+use crate::payload::{IncomingPayload, OutgoingPayload, Parts, Route};
 use crate::relay_rotation::RelayRotation;
-use crate::{BroadcastMessage, Shard, ShardHeader, Topic};
+use crate::{BroadcastMessage, Redundancy, Shard, ShardHeader, Topic};
 
 /// A payload goes directly if its copies sum to at most this: 17 ms at 1 Gbit/s, about one hop.
 const MAX_DIRECT_BYTES: usize = 2 << 20;
@@ -35,7 +36,7 @@ pub enum BroadcastOutput {
 pub enum BroadcastError {
     #[error("a payload of {actual} bytes exceeds its topic's limit of {limit}")]
     PayloadLength { actual: usize, limit: usize },
-    #[error("the sender is not the relay or the origin of shard {0}")]
+    #[error("the sender is not the relay or the origin of shard {0} for this validator")]
     NotRelay(u32),
     #[error("the shard header does not list {0} different peers of its origin in order")]
     Relays(usize),
@@ -106,30 +107,40 @@ impl Broadcaster {
         }
     }
 
-    /// Chooses how `payload` reaches every other validator. Relays are sampled from
-    /// `relay_candidates`, the connected and unbanned peers, and from the other peers only if those
-    /// are too few.
+    /// Chooses how `payload` reaches every other validator, each of which `describe_peer` describes.
     pub fn route_payload(
         &mut self,
         topic: Topic,
         payload: Vec<u8>,
-        relay_candidates: &[ValidatorIndex],
+        describe_peer: impl Fn(ValidatorIndex) -> Receiver,
     ) -> OutgoingPayload {
         let peers = self.list_peers_except(self.index);
         let is_large = payload.len() * peers.len() > MAX_DIRECT_BYTES;
-        let code = self.get_code(topic, payload.len()).filter(|_| is_large);
-        let recipients = match code {
-            Some(Code { shard_count, .. }) => {
-                self.rotation.choose_relays(&mut self.rng, peers, relay_candidates, shard_count)
-            }
-            None => peers,
+        let Some(code) = self.get_code(topic, payload.len()).filter(|_| is_large) else {
+            return OutgoingPayload { topic, payload, route: Route::Direct(peers) };
         };
-        OutgoingPayload { topic, payload, recipients, code }
+        let mut receivers: Vec<_> = peers.into_iter().map(describe_peer).collect();
+        // Full redundancy needs relays from the whole committee, because the faulty may fill a site.
+        let audiences = match topic.redundancy {
+            Redundancy::Full => vec![&receivers[..]],
+            Redundancy::Low => {
+                let coded_bytes = code.shard_count * code.get_shard_length(payload.len());
+                divide_receivers(&mut receivers, code.shard_count, coded_bytes)
+            }
+        };
+        let choose_relays = |audience: &&[Receiver]| {
+            let relays = self.rotation.choose_relays(&mut self.rng, audience, code.shard_count);
+            (audience.iter().map(|receiver| receiver.index).collect(), relays)
+        };
+        let route = Route::Coded(code, audiences.iter().map(choose_relays).collect());
+        OutgoingPayload { topic, payload, route }
     }
 
-    /// Routes `payload`, codes it on this thread, and outputs its messages.
-    pub fn broadcast(&mut self, topic: Topic, payload: &[u8], relay_candidates: &[ValidatorIndex]) {
-        let outgoing = self.route_payload(topic, payload.to_vec(), relay_candidates);
+    /// Routes `payload` as in one site, codes it on this thread, and outputs its messages.
+    pub fn broadcast(&mut self, topic: Topic, payload: &[u8], usable_peers: &[ValidatorIndex]) {
+        let describe_peer =
+            |index| Receiver { index, site: 0, is_usable: usable_peers.contains(&index) };
+        let outgoing = self.route_payload(topic, payload.to_vec(), describe_peer);
         for (to, message) in outgoing.create_messages(&self.committee, self.index, &*self.signer) {
             self.outputs.push_back(BroadcastOutput::Send { to, message });
         }
@@ -246,7 +257,8 @@ impl Broadcaster {
         if must_relay {
             *has_relayed = true;
             let message = BroadcastMessage::Shard(shard.clone());
-            let to = self.list_peers_except(origin);
+            let mut to = self.list_peers_except(origin);
+            to.retain(|&peer| shard.header.value.audience.contains(peer));
             self.outputs.push_back(BroadcastOutput::Send { to, message });
         }
         if must_store {
@@ -266,12 +278,15 @@ impl Broadcaster {
         check_data(code, shard)
     }
 
-    /// A shard goes from its origin to its relay, and from there to all but the origin.
+    /// A shard goes from its origin to its relay, and from there to its audience. The header of another
+    /// audience must not open the instance, which would then refuse this one's shards.
     fn check_sender(&self, from: ValidatorIndex, shard: &Shard) -> Result<Code, BroadcastError> {
         let origin = shard.header.signer;
         let expected_relay = if from == origin { self.index } else { from };
         let relay = shard.header.value.relays.get(shard.path.index as usize);
-        let is_expected = origin != self.index && relay == Some(&expected_relay);
+        let is_expected = origin != self.index
+            && relay == Some(&expected_relay)
+            && shard.header.value.audience.contains(self.index);
         self.get_code(shard.header.value.topic, shard.header.value.payload_length as usize)
             .filter(|_| is_expected)
             .ok_or(BroadcastError::NotRelay(shard.path.index))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::limits::{MAX_MESSAGE_BYTES, MAX_PROOF_BYTES};
 use silverbrook_types::merkle::MerklePath;
-use silverbrook_types::{Digest, Height, Signable, Signed, Term, ValidatorIndex};
+use silverbrook_types::{Digest, Height, Signable, Signed, SignerSet, Term, ValidatorIndex};
 
 /// What a payload is. The leader of `term` broadcasts at most one payload per topic.
 #[derive(
@@ -63,6 +63,8 @@ pub struct ShardHeader {
     pub topic: Topic,
     pub payload_length: u32,
     pub root: Digest,
+    /// The validators to which the relays send, which include them.
+    pub audience: SignerSet,
     /// One relay per shard, in increasing order.
     pub relays: Vec<ValidatorIndex>,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silverbrook_memo::memoize;
-use silverbrook_types::{Committee, Digest, Signed, ValidatorIndex, ValidatorSigner};
+use silverbrook_types::{Committee, Digest, Signed, SignerSet, ValidatorIndex, ValidatorSigner};
 
 use crate::coding::Code;
 use crate::{BroadcastError, BroadcastMessage, Shard, ShardHeader, Topic};
@@ -14,9 +14,14 @@ use crate::{BroadcastError, BroadcastMessage, Shard, ShardHeader, Topic};
 pub struct OutgoingPayload {
     pub(crate) topic: Topic,
     pub(crate) payload: Vec<u8>,
-    /// With a code, the relay of each shard.
-    pub(crate) recipients: Vec<ValidatorIndex>,
-    pub(crate) code: Option<Code>,
+    pub(crate) route: Route,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Direct(Vec<ValidatorIndex>),
+    /// Each audience with its relay of each shard.
+    Coded(Code, Vec<(SignerSet, Vec<ValidatorIndex>)>),
 }
 
 /// A payload that has arrived, before it is decoded.
@@ -43,19 +48,23 @@ impl OutgoingPayload {
         origin: ValidatorIndex,
         signer: &dyn ValidatorSigner,
     ) -> Vec<(Vec<ValidatorIndex>, BroadcastMessage)> {
-        let Self { topic, payload, recipients, code } = self;
-        let Some(code) = code else {
-            return vec![(recipients, BroadcastMessage::Direct { topic, payload })];
+        let Self { topic, payload, route } = self;
+        let (code, audiences) = match route {
+            Route::Direct(to) => return vec![(to, BroadcastMessage::Direct { topic, payload })],
+            Route::Coded(code, audiences) => (code, audiences),
         };
         let (shards, tree) = code.encode_payload(&payload);
-        let payload_length = payload.len() as u32;
-        let header = ShardHeader { topic, payload_length, root: tree.root(), relays: recipients };
-        let header = Signed::new(header, committee.domain(), origin, signer);
-        let create_message = |(index, data)| {
-            let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
-            (vec![header.value.relays[index]], BroadcastMessage::Shard(shard))
-        };
-        shards.into_iter().map(Arc::new).enumerate().map(create_message).collect()
+        let shards: Vec<_> = shards.into_iter().map(Arc::new).collect();
+        let (payload_length, root, mut messages) = (payload.len() as u32, tree.root(), Vec::new());
+        for (audience, relays) in audiences {
+            let header = ShardHeader { topic, payload_length, root, audience, relays };
+            let header = Signed::new(header, committee.domain(), origin, signer);
+            for (index, data) in shards.iter().cloned().enumerate() {
+                let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
+                messages.push((vec![header.value.relays[index]], BroadcastMessage::Shard(shard)));
+            }
+        }
+        messages
     }
 }
 

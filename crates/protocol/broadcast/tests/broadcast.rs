@@ -139,6 +139,37 @@ fn low_redundancy_tolerates_a_quarter_of_the_relays_and_shows_a_loss_beyond_that
     }
 }
 
+/// The shards of a payload for 100 validators in four sites, with each one's index modulo 4 as its site.
+fn encode_for_sites(cluster: &mut Cluster) -> Vec<BroadcastOutput> {
+    let topic = Topic { redundancy: Redundancy::Low, ..TOPIC };
+    let describe_peer =
+        |index: ValidatorIndex| Receiver { index, site: u32::from(index.0 % 4), is_usable: true };
+    let outgoing = cluster.nodes[0].route_payload(topic, create_payload(150_000), describe_peer);
+    let messages = outgoing.create_messages(&cluster.committee, ORIGIN, &*cluster.keys[0]);
+    messages.into_iter().map(|(to, message)| BroadcastOutput::Send { to, message }).collect()
+}
+
+#[test]
+fn each_site_is_served_by_its_own_relays() {
+    let mut cluster = Cluster { is_silent: |index| index % 4 != 1, ..Cluster::new(100) };
+    let outputs = encode_for_sites(&mut cluster);
+    assert_eq!(outputs.len(), 4 * 16);
+    cluster.run(ORIGIN, outputs);
+    assert!(cluster.delivered.keys().copied().eq((1..100).step_by(4)));
+    assert_eq!(cluster.blamed, []);
+}
+
+#[test]
+fn shard_of_another_audience_blames_its_relay_and_does_not_block_delivery() {
+    let mut cluster = Cluster::new(100);
+    let outputs = encode_for_sites(&mut cluster);
+    let shard = get_shard(outputs[0].clone());
+    let relay = get_relay(&shard);
+    cluster.run(relay, vec![send_shard(ValidatorIndex(1), shard)]);
+    cluster.run(ORIGIN, outputs);
+    assert_eq!((cluster.blamed, cluster.delivered.len()), (vec![relay], 99));
+}
+
 #[test]
 fn relays_come_from_the_candidates_and_depend_only_on_the_seed() {
     let candidates: Vec<_> = (30..100).map(ValidatorIndex).collect();

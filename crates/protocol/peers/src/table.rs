@@ -1,4 +1,4 @@
-//! Each validator's link state, ban, pause and capacity hint.
+//! Each validator's link state, ban, pause, capacity hint and site.
 
 use silverbrook_types::{AvailablePeers, ValidatorIndex};
 
@@ -26,6 +26,7 @@ struct PeerRecord {
     last_ban_duration_ms: u64,
     paused_until_ms: Option<u64>,
     capacity_hint: u16,
+    site: u32,
 }
 
 impl PeerTable {
@@ -70,6 +71,15 @@ impl PeerTable {
     /// The number of prover threads that `validator` claims, or 0 if unknown. It may be false.
     pub fn get_capacity_hint(&self, validator: ValidatorIndex) -> u16 {
         self.get_record(validator).capacity_hint
+    }
+
+    /// The last site label that `validator` has published. It may be false.
+    pub fn get_site(&self, validator: ValidatorIndex) -> u32 {
+        self.get_record(validator).site
+    }
+
+    pub fn set_site(&mut self, validator: ValidatorIndex, site: u32) {
+        self.update_record(validator, |record| record.site = site);
     }
 
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {

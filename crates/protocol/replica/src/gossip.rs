@@ -19,6 +19,8 @@ pub const GOSSIP_INTERVAL_MS: u64 = 100;
 const MAX_REPLY_CERTIFICATES: usize = 12;
 /// With a third of the peers silent, so many probes in a row go unanswered about once in two hours.
 const ISOLATION_PROBE_COUNT: u32 = 10;
+/// A peer that answers a probe within this time is in the same site.
+const MAX_SITE_ROUND_TRIP_MS: u64 = 10;
 
 pub struct Gossip {
     profiles: ProfileTable,
@@ -31,8 +33,10 @@ pub struct Gossip {
     unanswered_count: u32,
     /// Limits the certificates that each peer gets to those of an honest rate of exchanges.
     repair_timers: BTreeMap<ValidatorIndex, Throttle>,
-    /// The leader that was last told this validator's profile, and that profile.
-    published: Option<(ValidatorIndex, Profile)>,
+    /// The lowest random label in this validator's site, as far as probes have spread it.
+    site: u32,
+    /// The leader that was last told this validator's profile and site, and those.
+    published: Option<(ValidatorIndex, (Profile, u32))>,
     publication_timer: Throttle,
     /// Rule V1: a private number from 0 to 1, and whether it is below the standby probability.
     standby_draw: f64,
@@ -55,6 +59,7 @@ impl Gossip {
             publication_timer: Throttle::default(),
             standby_draw: rng.random(),
             is_in_prover_pool: false,
+            site: rng.random(),
             rng,
         }
     }
@@ -64,6 +69,7 @@ impl Gossip {
         (self.standby_draw, self.timely_reply_ms) =
             (previous.standby_draw, previous.timely_reply_ms);
         self.profiles.continue_from(&previous.profiles);
+        self.site = previous.site;
     }
 
     pub fn profiles(&self) -> &ProfileTable {
@@ -119,6 +125,9 @@ impl Gossip {
                 let Some(probe_ms) = self.probe_times_ms.remove(&from) else { return };
                 self.unanswered_count = 0;
                 self.profiles.set_round_trip_ms(from, view.now.since(probe_ms));
+                if view.now.since(probe_ms) <= MAX_SITE_ROUND_TRIP_MS {
+                    self.site = self.site.min(status.site);
+                }
                 if view.now.since(probe_ms) <= view.settings.leader_timeout_ms / 4 {
                     self.timely_reply_ms = view.now.monotonic_ms;
                 }
@@ -149,7 +158,7 @@ impl Gossip {
                 self.send_status(view, peer, StatusKind::Probe, outbox);
             }
         }
-        let (leader, profile) = (view.get_leader(), self.profiles.own());
+        let (leader, profile) = (view.get_leader(), (self.profiles.own(), self.site));
         let is_due = self.publication_timer.try_acquire(view.now, 2 * RETRY_INTERVAL_MS);
         if self.published.is_none_or(|last| last.0 != leader || is_due && last.1 != profile) {
             self.published = Some((leader, profile));
@@ -170,6 +179,7 @@ impl Gossip {
             finalized_height: view.finality.tip().height,
             proved_height: view.finality.get_proved_height(),
             profile: self.profiles.own(),
+            site: self.site,
         });
         outbox.send(to, Message::Status { status, kind });
     }

@@ -83,6 +83,8 @@ pub struct PeerStatus {
     pub finalized_height: Height,
     pub proved_height: Height,
     pub profile: Profile,
+    /// The lowest label that the sender has drawn or heard from a nearby peer (rule B1).
+    pub site: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
