@@ -9,6 +9,7 @@
 
 use std::ffi::c_long;
 use std::hint::black_box;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
@@ -17,8 +18,9 @@ use rayon::prelude::*;
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
 pub(crate) const PURGE_DELAY_OPTION: mi_option_t = 15;
-/// Every validator allocates the same buffers for each batch, and should not fault them in again.
-const IDLE_PURGE_DELAY_MS: c_long = 60_000;
+/// Every validator allocates the same buffers for each batch. A purge returns all that are free at that
+/// moment, and they are faulted in again at once, so it is rare and at another time on each validator.
+const IDLE_PURGE_DELAY_MS: Range<c_long> = 600_000..1_200_000;
 /// Finite, because memory freed while purging is disabled is never scheduled for it.
 const RETAINING_PURGE_DELAY_MS: c_long = 24 * 3600 * 1000;
 /// mimalloc takes blocks from chunks of 32 MiB, and reuses a partly mapped chunk like a mapped one.
@@ -52,10 +54,6 @@ pub(crate) fn release_idle_memory(idle_timeout: Duration) {
     let mut last_use = LAST_USE.lock();
     if last_use.take_if(|time| time.elapsed() >= idle_timeout).is_some() {
         set_retention(false);
-        #[expect(unsafe_code, reason = "mi_collect is thread-safe and frees only unused memory")]
-        unsafe {
-            mi_collect(true);
-        }
     }
 }
 
@@ -92,11 +90,18 @@ pub(crate) fn prefault_memory(byte_count: usize, is_cancelled: impl Fn() -> bool
     black_box(blocks);
 }
 
+/// Also purges now. That cancels a purge that was scheduled under the previous delay, which would
+/// otherwise take a prover's working memory in the middle of a proof.
 fn set_retention(is_retaining: bool) {
-    let delay_ms = if is_retaining { RETAINING_PURGE_DELAY_MS } else { IDLE_PURGE_DELAY_MS };
+    let idle_delay_ms = rand::random_range(IDLE_PURGE_DELAY_MS);
+    let delay_ms = if is_retaining { RETAINING_PURGE_DELAY_MS } else { idle_delay_ms };
     #[expect(unsafe_code, reason = "the call stores one word, and mimalloc accepts any delay")]
     unsafe {
         mi_option_set(PURGE_DELAY_OPTION, delay_ms);
+    }
+    #[expect(unsafe_code, reason = "mi_collect is thread-safe and frees only unused memory")]
+    unsafe {
+        mi_collect(true);
     }
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_retaining) {
         tracing::warn!(%error, is_retaining, "prctl(PR_SET_THP_DISABLE) failed");
