@@ -53,6 +53,12 @@ pub(crate) fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError>
     })
 }
 
+/// A random value from three quarters of `max_limit` up to it. All validators see the same batches, so
+/// with equal limits they would start the same background work at once, and slow every vote of a quorum.
+pub(crate) fn draw_limit(max_limit: usize) -> usize {
+    rand::random_range(max_limit * 3 / 4..=max_limit)
+}
+
 /// Runs `task` at once, and again `interval` after each run. A failure does not stop the validator.
 fn spawn_periodic_task(
     handles: &Handles,

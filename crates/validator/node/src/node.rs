@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use silverbrook_http_server::fit_connection_limit;
 use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig};
-use silverbrook_storage::{Options, Storage};
+use silverbrook_storage::Storage;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -104,7 +104,7 @@ impl Node {
         let (supervisor, threads) = (Supervisor::new(), config.threads);
         let genesis_root = epochs.genesis_root();
 
-        let options = Options { proof_margin: config.storage.proof_margin, ..Options::default() };
+        let options = config.storage.create_options();
         let (storage, mut recovered) = Storage::open(&config.data_dir, genesis_root, options)?;
         let membership = Arc::new(Membership::load(epochs.clone(), &storage)?);
         let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;

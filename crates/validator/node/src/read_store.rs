@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::finalized::{FinalizedEvent, FinalizedHead};
 use crate::identity::{Identity, read_genesis_accounts};
+use crate::maintenance::draw_limit;
 use crate::metrics::Metrics;
 use crate::supervisor::{Priority, Supervisor};
 use crate::{NodeConfig, NodeError};
@@ -26,6 +27,8 @@ use crate::{NodeConfig, NodeError};
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// Below the lag that the status reports as a fault.
 const MAX_DEFERRED_BATCHES: usize = 16;
+/// The first snapshot is due up to this much earlier, so that validators write theirs at different times.
+const MAX_SNAPSHOT_OFFSET_OPERATIONS: u64 = 1_000_000;
 /// For readers, an update is followed by a pause of this many times its duration. That bounds its
 /// CPU time, and the time for which it locks them out, to a third.
 const PAUSE_FACTOR: u32 = 2;
@@ -60,6 +63,7 @@ pub(crate) struct ReadStore {
 struct DeferredBatches {
     batches: Vec<Arc<FinalizedBatch>>,
     deadline: Option<Instant>,
+    max_batch_count: usize,
     /// The end of the pause after the last update.
     pause_end: Option<Instant>,
 }
@@ -196,7 +200,8 @@ impl CertifiedState {
             .map_err(|error| NodeError::State { height, reason: error.to_string() })?;
         check_root(&state, &certificate.statement)?;
         let snapshot_header = certificate.statement;
-        Ok(Self { state, certificate, snapshot_header, operations_since_snapshot: 0 })
+        let operations_since_snapshot = rand::random_range(0..MAX_SNAPSHOT_OFFSET_OPERATIONS);
+        Ok(Self { state, certificate, snapshot_header, operations_since_snapshot })
     }
 
     /// Applies consecutive `batches`, and hashes the tree once.
@@ -266,7 +271,7 @@ pub(crate) fn run_applier(
                 if batch.header().height == height.next() =>
             {
                 deferred.push_batch(batch);
-                if deferred.batches.len() >= MAX_DEFERRED_BATCHES && events.is_empty() {
+                if deferred.batches.len() >= deferred.max_batch_count && events.is_empty() {
                     deferred.apply_batches(handles)?;
                 }
             }
@@ -285,7 +290,10 @@ pub(crate) fn run_applier(
 
 impl DeferredBatches {
     fn push_batch(&mut self, batch: Arc<FinalizedBatch>) {
-        self.deadline.get_or_insert_with(|| Instant::now() + MAX_DEFERRAL);
+        if self.batches.is_empty() {
+            self.deadline = Some(Instant::now() + MAX_DEFERRAL);
+            self.max_batch_count = draw_limit(MAX_DEFERRED_BATCHES);
+        }
         self.batches.push(batch);
     }
 

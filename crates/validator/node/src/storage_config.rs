@@ -8,6 +8,8 @@ use silverbrook_storage::{DEFAULT_MIN_HISTORY_DAYS, Options, PrunePolicy};
 
 use crate::NodeError;
 use crate::clock::get_unix_ms;
+use crate::maintenance::draw_limit;
+use crate::supervisor::Priority;
 
 /// Covers the default retention of idempotency keys, of which the history is the record.
 const KEY_HISTORY_DAYS: u16 = 35;
@@ -31,6 +33,16 @@ pub struct StorageConfig {
 }
 
 impl StorageConfig {
+    pub(crate) fn create_options(&self) -> Options {
+        let defaults = Options::default();
+        Options {
+            proof_margin: self.proof_margin,
+            index_buffer_entries: draw_limit(defaults.index_buffer_entries),
+            prepare_worker: || Priority::Indexing.apply_to_thread(),
+            ..defaults
+        }
+    }
+
     /// The policy of scheduled pruning, at the current time.
     pub fn create_prune_policy(&self) -> PrunePolicy {
         PrunePolicy {

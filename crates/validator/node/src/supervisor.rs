@@ -18,6 +18,7 @@ use crate::NodeError;
 pub(crate) enum Priority {
     Voting = 0,
     Serving = 3,
+    Indexing = 8,
     Proving = 10,
     Aggregating = 19,
 }
@@ -197,7 +198,7 @@ pub(crate) fn build_runtime(
 
 impl Priority {
     /// Niceness is per thread only on Linux. Elsewhere it would slow the whole process.
-    fn apply_to_thread(self) {
+    pub fn apply_to_thread(self) {
         if cfg!(target_os = "linux")
             && let Err(error) = rustix::process::nice(self as i32)
         {

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use serde::Serialize;
 use silverbrook_types::{
-    Account, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Record, SignedProof, encode,
+    Account, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Outcome, Record,
+    SignedProof, encode,
 };
 
 use crate::backup::check_not_backup;
@@ -41,6 +42,8 @@ pub struct Options {
     pub voting_log_bytes: u64,
     /// The number of index entries, of 24 bytes each, that are buffered before they are written.
     pub index_buffer_entries: usize,
+    /// Runs first on each thread that maintains the index, for example to lower its priority.
+    pub prepare_worker: fn(),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -91,6 +94,7 @@ impl Default for Options {
             proof_segment_bytes: 16 << 20,
             voting_log_bytes: 16 << 20,
             index_buffer_entries: 1 << 18,
+            prepare_worker: || {},
         }
     }
 }
@@ -302,7 +306,10 @@ impl Storage {
                 return Err(StorageError::NonConsecutive { actual, expected });
             }
             batches.push((height, encode_batch(batch)?));
-            self.store.history.owners.write().record_opened(&batch.batch, &batch.outcomes);
+            // The indexer holds the read lock for a whole batch, and receipts must not wait for that.
+            if batch.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Opened(_))) {
+                self.store.history.owners.write().record_opened(&batch.batch, &batch.outcomes);
+            }
         }
         // Proofs go first, so that a height that survives a crash has its proof.
         let proofs = records.iter().map(|(batch, proof)| (batch.header().height.0, encode(proof)));

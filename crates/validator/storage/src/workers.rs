@@ -40,6 +40,7 @@ impl Workers {
     ) -> Result<()> {
         let (is_stopping, shared) = (self.is_stopping.clone(), store.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            (shared.options.prepare_worker)();
             let mut delay = interval;
             loop {
                 thread::park_timeout(delay);

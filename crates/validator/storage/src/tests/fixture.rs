@@ -150,6 +150,7 @@ impl Ledger {
             proof_segment_bytes: 1000,
             voting_log_bytes: 1500,
             index_buffer_entries: 300,
+            ..Options::default()
         };
         let (storage, recovered) = Storage::open(directory, self.get_root(), options)?;
         storage.record_owners(&self.states[0]);
