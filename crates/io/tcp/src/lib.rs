@@ -73,7 +73,31 @@ async fn race_attempts<T, F: Future<Output = io::Result<T>>>(
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    #[cfg(target_os = "linux")]
+    limit_loss_delay(&socket);
     Ok(socket)
+}
+
+/// Shortens what a lost packet costs, where the kernel allows it. Accepted sockets inherit both options.
+///
+/// Under CUBIC, a loss of 0.5% leaves a window of about 25 kB, so a proof takes six round trips. BBR
+/// keeps its window, also while a link is idle. Most messages are one packet, whose loss only a
+/// timeout reveals, by default after 200 ms.
+#[cfg(target_os = "linux")]
+fn limit_loss_delay(socket: &TcpSocket) {
+    use std::os::fd::AsRawFd;
+
+    /// In `linux/tcp.h` since 6.15.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Above the 40 ms by which a peer may delay its acknowledgement.
+    const MIN_RETRANSMISSION_TIMEOUT_US: libc::c_int = 50_000;
+    socket2::SockRef::from(socket).set_tcp_congestion(b"bbr").ok();
+    let value = std::ptr::from_ref(&MIN_RETRANSMISSION_TIMEOUT_US).cast();
+    let length = size_of::<libc::c_int>() as libc::socklen_t;
+    #[expect(unsafe_code, reason = "the socket is open, and `value` points to `length` bytes")]
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length);
+    }
 }
 
 async fn connect_to_address(address: SocketAddr) -> io::Result<TcpStream> {
