@@ -15,7 +15,12 @@ use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{Client, ClientError, ProofError};
 
 /// A correct validator needs seconds to send millions of accounts, and the client to hash them.
-pub(crate) const TABLE_HEDGE_DELAY: Duration = Duration::from_secs(15);
+const TABLE_HEDGE_DELAY: Duration = Duration::from_secs(15);
+
+/// For a read of all accounts. One validator that never answers must not use up `timeout`.
+pub(crate) fn create_table_schedule(timeout: Duration) -> Schedule<'static> {
+    Schedule::new(timeout, TABLE_HEDGE_DELAY.min(timeout / 4))
+}
 const ENCODED_ACCOUNT_BYTES: usize = 10;
 
 /// An account's content, or its absence, in a certified state.
@@ -68,8 +73,7 @@ impl Client {
         min_height: Height,
         timeout: Duration,
     ) -> Result<VerifiedAccountTable, ClientError> {
-        let (max_bytes, schedule) =
-            (self.get_max_table_bytes(), Schedule::new(timeout, TABLE_HEDGE_DELAY));
+        let (max_bytes, schedule) = (self.get_max_table_bytes(), create_table_schedule(timeout));
         self.read_certified(paths::ACCOUNTS, min_height, max_bytes, schedule, verify_table).await
     }
 

@@ -5,7 +5,7 @@ use silverbrook_types::{AccountId, FinalityCertificate, Height};
 
 use super::{HistoryReader, LedgerPoint, Period, append_query};
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
-use crate::read::{TABLE_HEDGE_DELAY, verify_table};
+use crate::read::{create_table_schedule, verify_table};
 use crate::transport::MAX_SMALL_BODY_BYTES;
 use crate::{Client, ClientError, ProofError, VerifiedAccountTable, get_unix_time_ms};
 
@@ -90,7 +90,7 @@ impl HistoryReader {
             }
             Ok(Some(verify_table(value, client.verify_certificate(certificate).await?).await?))
         };
-        let schedule = Schedule::new(self.timeout, TABLE_HEDGE_DELAY);
+        let schedule = create_table_schedule(self.timeout);
         self.client.call_with_failover(schedule, &LastError::default(), call).await
     }
 

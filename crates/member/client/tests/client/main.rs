@@ -63,8 +63,16 @@ async fn one_honest_validator_is_enough_to_submit() {
 #[tokio::test]
 async fn paused_validator_is_replaced_by_a_responsive_one_without_a_hedge() {
     let (_ledger, client, _) = start_ledger([Paused, Paused, Honest, Paused]).await;
-    // A read of all accounts is hedged only after 15 s.
-    let table = client.get_all_accounts(Height(0), Duration::from_secs(14)).await.unwrap();
+    // With this timeout, a read of all accounts is hedged only after 15 s.
+    let read = client.get_all_accounts(Height(0), Duration::from_secs(60));
+    let table = tokio::time::timeout(Duration::from_secs(14), read).await.unwrap().unwrap();
+    assert_eq!(table.accounts().len(), 8);
+}
+
+#[tokio::test]
+async fn silent_validator_does_not_use_up_the_timeout_of_a_read_of_all_accounts() {
+    let (_ledger, client, _) = start_ledger([Silent, Honest, Honest, Honest]).await;
+    let table = client.get_all_accounts(Height(0), Duration::from_secs(12)).await.unwrap();
     assert_eq!(table.accounts().len(), 8);
 }
 
