@@ -1,13 +1,14 @@
 //! Divides the receivers of a payload among sets of relays (rule B1).
 //!
-//! An *audience* is served by relays of its own. If it is one site, the second hop crosses no wide-area
-//! link, and each relay sends a quarter of the copies. The origin pays with one set of shards for each.
+//! Each part is served by relays of its own. If it is one site, a shard crosses one wide-area link on
+//! its way there, and each relay sends a quarter of the copies. The origin sends only to the relays of
+//! its own part, and those pass each shard on to the other parts' relays.
+
+use std::cmp::Reverse;
 
 use silverbrook_types::ValidatorIndex;
 
-const MAX_AUDIENCE_COUNT: usize = 4;
-/// The shards of one payload that an origin sends to several audiences: 10 ms at 1 Gbit/s.
-const MAX_ORIGIN_BYTES: usize = 1_250_000;
+pub(crate) const MAX_PART_COUNT: usize = 4;
 
 /// A receiver as the origin knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,21 +20,25 @@ pub struct Receiver {
     pub is_usable: bool,
 }
 
-/// Returns as many audiences as the origin can afford, each with at least `shard_count` usable
-/// receivers, or else one. `coded_bytes` is the length of one set of shards.
+/// Returns as many parts as have `shard_count` usable receivers each, or else one. The first has the
+/// most receivers in `origin_site`.
 pub(crate) fn divide_receivers(
     receivers: &mut [Receiver],
+    origin_site: u32,
     shard_count: usize,
-    coded_bytes: usize,
 ) -> Vec<&[Receiver]> {
     receivers.sort_by_key(|receiver| receiver.site);
     let receivers = &*receivers;
-    let has_relays = |audience: &&[Receiver]| {
-        audience.iter().filter(|receiver| receiver.is_usable).count() >= shard_count
+    let has_relays = |part: &&[Receiver]| {
+        part.iter().filter(|receiver| receiver.is_usable).count() >= shard_count
     };
-    let max_count = (MAX_ORIGIN_BYTES / coded_bytes).min(MAX_AUDIENCE_COUNT);
-    let mut divisions = (2..=max_count).rev().map(|count| cut_at_sites(receivers, count));
-    divisions.find(|audiences| audiences.iter().all(has_relays)).unwrap_or_else(|| vec![receivers])
+    let mut divisions = (2..=MAX_PART_COUNT).rev().map(|count| cut_at_sites(receivers, count));
+    let division = divisions.find(|parts| parts.iter().all(has_relays));
+    let mut parts = division.unwrap_or_else(|| vec![receivers]);
+    parts.sort_by_cached_key(|part| {
+        Reverse(part.iter().filter(|receiver| receiver.site == origin_site).count())
+    });
+    parts
 }
 
 /// Cuts `receivers` into `count` parts of about equal length, between two sites where that is near.
@@ -56,8 +61,8 @@ fn cut_at_sites(receivers: &[Receiver], count: usize) -> Vec<&[Receiver]> {
 mod tests {
     use super::*;
 
-    /// The audiences' sizes for 16 shards. Only the first `usable_count` of each site are usable.
-    fn list_sizes(site_sizes: &[u16], usable_count: u16, coded_bytes: usize) -> Vec<usize> {
+    /// The parts' sizes for 16 shards from site 1. Only the first `usable_count` of each site are usable.
+    fn list_sizes(site_sizes: &[u16], usable_count: u16) -> Vec<usize> {
         let mut receivers = Vec::new();
         for (site, &size) in (0..).zip(site_sizes) {
             receivers.extend((0..size).map(|position| Receiver {
@@ -67,22 +72,19 @@ mod tests {
             }));
         }
         receivers.sort_by_key(|receiver| receiver.index);
-        let audiences = divide_receivers(&mut receivers, 16, coded_bytes);
-        audiences.iter().map(|audience| audience.len()).collect()
+        divide_receivers(&mut receivers, 1, 16).iter().map(|part| part.len()).collect()
     }
 
     #[test]
-    fn b1_audiences_are_the_sites_unless_those_are_very_unequal() {
-        assert_eq!(list_sizes(&[90, 115, 99, 95], 400, 200_000), [90, 115, 99, 95]);
-        assert_eq!(list_sizes(&[400], 400, 200_000), [100; 4]);
-        assert_eq!(list_sizes(&[10, 340, 50], 400, 200_000), [100; 4]);
+    fn b1_parts_are_the_sites_unless_those_are_very_unequal() {
+        assert_eq!(list_sizes(&[90, 115, 99, 95], 400), [115, 90, 99, 95]);
+        assert_eq!(list_sizes(&[400], 400), [100; 4]);
+        assert_eq!(list_sizes(&[10, 340, 50], 400), [100; 4]);
     }
 
     #[test]
-    fn b1_large_payloads_and_few_relays_get_fewer_audiences() {
-        assert_eq!(list_sizes(&[100; 4], 400, 600_000), [200; 2]);
-        assert_eq!(list_sizes(&[100; 4], 400, 2_000_000), [400]);
-        assert_eq!(list_sizes(&[100; 4], 8, 200_000), [200; 2]);
-        assert_eq!(list_sizes(&[2; 4], 400, 200_000), [8]);
+    fn b1_each_part_has_a_usable_relay_for_every_shard() {
+        assert_eq!(list_sizes(&[100; 4], 8), [200; 2]);
+        assert_eq!(list_sizes(&[2; 4], 400), [8]);
     }
 }

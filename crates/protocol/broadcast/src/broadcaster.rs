@@ -9,12 +9,12 @@ use silverbrook_memo::memoize;
 use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use silverbrook_types::{Committee, Height, Signed, SignerSet, ValidatorIndex, ValidatorSigner};
 
-use crate::audience::{Receiver, divide_receivers};
+use crate::audience::{MAX_PART_COUNT, Receiver, divide_receivers};
 use crate::coding::{Code, hash_shard};
 use crate::engine::SmallCodeEngine;
 use crate::payload::{IncomingPayload, OutgoingPayload, Parts, Route};
 use crate::relay_rotation::RelayRotation;
-use crate::{BroadcastMessage, Redundancy, Shard, ShardHeader, Topic};
+use crate::{Audience, BroadcastMessage, Redundancy, Shard, ShardHeader, Topic};
 
 /// A payload goes directly if its copies sum to at most this: 17 ms at 1 Gbit/s, about one hop.
 const MAX_DIRECT_BYTES: usize = 2 << 20;
@@ -119,20 +119,22 @@ impl Broadcaster {
         let Some(code) = self.get_code(topic, payload.len()).filter(|_| is_large) else {
             return OutgoingPayload { topic, payload, route: Route::Direct(peers) };
         };
-        let mut receivers: Vec<_> = peers.into_iter().map(describe_peer).collect();
-        // Full redundancy needs relays from the whole committee, because the faulty may fill a site.
-        let audiences = match topic.redundancy {
+        let mut receivers: Vec<_> = peers.into_iter().map(&describe_peer).collect();
+        let parts = match topic.redundancy {
+            // It needs relays from the whole committee, because the faulty may fill a site.
             Redundancy::Full => vec![&receivers[..]],
             Redundancy::Low => {
-                let coded_bytes = code.shard_count * code.get_shard_length(payload.len());
-                divide_receivers(&mut receivers, code.shard_count, coded_bytes)
+                divide_receivers(&mut receivers, describe_peer(self.index).site, code.shard_count)
             }
         };
-        let choose_relays = |audience: &&[Receiver]| {
-            let relays = self.rotation.choose_relays(&mut self.rng, audience, code.shard_count);
-            (audience.iter().map(|receiver| receiver.index).collect(), relays)
-        };
-        let route = Route::Coded(code, audiences.iter().map(choose_relays).collect());
+        let mut choose_relays =
+            |part| self.rotation.choose_relays(&mut self.rng, part, code.shard_count);
+        let relays = choose_relays(parts[0]);
+        let audiences = parts[1..].iter().map(|&part| Audience {
+            members: part.iter().map(|receiver| receiver.index).collect(),
+            relays: choose_relays(part),
+        });
+        let route = Route::Coded { code, relays, audiences: audiences.collect() };
         OutgoingPayload { topic, payload, route }
     }
 
@@ -247,7 +249,7 @@ impl Broadcaster {
             return self.sample_shard(code, &shard);
         };
         let (buffer_id, shard_index) = (*buffer_id, shard.path.index as usize);
-        let must_relay = from == origin && !*has_relayed;
+        let must_relay = !*has_relayed && shard.is_relayed_by(self.index);
         let buffer = self.buffers.get(&buffer_id);
         let must_store = buffer.is_some_and(|buffer| !buffer.shards.contains_key(&shard_index));
         if !must_relay && !must_store {
@@ -258,7 +260,9 @@ impl Broadcaster {
             *has_relayed = true;
             let message = BroadcastMessage::Shard(shard.clone());
             let mut to = self.list_peers_except(origin);
-            to.retain(|&peer| shard.header.value.audience.contains(peer));
+            to.retain(|&peer| shard.find_sender(peer) == Some(self.index));
+            // Other relays come first, because their audiences wait for them.
+            to.sort_by_key(|&peer| !shard.is_relayed_by(peer));
             self.outputs.push_back(BroadcastOutput::Send { to, message });
         }
         if must_store {
@@ -278,28 +282,25 @@ impl Broadcaster {
         check_data(code, shard)
     }
 
-    /// A shard goes from its origin to its relay, and from there to its audience. The header of another
-    /// audience must not open the instance, which would then refuse this one's shards.
     fn check_sender(&self, from: ValidatorIndex, shard: &Shard) -> Result<Code, BroadcastError> {
-        let origin = shard.header.signer;
-        let expected_relay = if from == origin { self.index } else { from };
-        let relay = shard.header.value.relays.get(shard.path.index as usize);
-        let is_expected = origin != self.index
-            && relay == Some(&expected_relay)
-            && shard.header.value.audience.contains(self.index);
+        let is_expected =
+            shard.header.signer != self.index && shard.find_sender(self.index) == Some(from);
         self.get_code(shard.header.value.topic, shard.header.value.payload_length as usize)
             .filter(|_| is_expected)
             .ok_or(BroadcastError::NotRelay(shard.path.index))
     }
 
     fn check_header(&self, code: Code, header: &Signed<ShardHeader>) -> Result<(), BroadcastError> {
-        let ShardHeader { topic, payload_length, relays, .. } = &header.value;
+        let ShardHeader { topic, payload_length, audiences, .. } = &header.value;
         check_length(*topic, *payload_length as usize)?;
-        let is_peer = |relay: &ValidatorIndex| self.committee.contains(*relay);
-        if relays.len() != code.shard_count
-            || !relays.is_sorted_by(|left, right| left < right)
-            || !relays.iter().all(|relay| is_peer(relay) && *relay != header.signer)
-        {
+        let is_valid = |relays: &Vec<ValidatorIndex>| {
+            relays.len() == code.shard_count
+                && relays.is_sorted_by(|left, right| left < right)
+                && relays
+                    .iter()
+                    .all(|&relay| self.committee.contains(relay) && relay != header.signer)
+        };
+        if audiences.len() >= MAX_PART_COUNT || !header.value.iterate_relay_lists().all(is_valid) {
             return Err(BroadcastError::Relays(code.shard_count));
         }
         header.verify_signature(&self.committee).map_err(|_| BroadcastError::Signature)

@@ -1,7 +1,7 @@
-//! Two-hop erasure-coded broadcast, as a state machine without I/O.
+//! Erasure-coded broadcast, as a state machine without I/O.
 //!
 //! The origin signs a Merkle root over Reed-Solomon shards and gives each relay one shard, which
-//! the relay sends to its audience. Small payloads go directly. Delivery is best effort: the caller
+//! the relay sends to its own site and to one relay in each other site. Small payloads go directly. Delivery is best effort: the caller
 //! pulls what does not arrive.
 //!
 //! Each topic has one origin. Invariants, for each topic: a validator relays at most one shard and
@@ -21,5 +21,5 @@ mod relay_rotation;
 pub use audience::Receiver;
 pub use broadcaster::{BroadcastError, BroadcastOutput, Broadcaster};
 pub use coding::hash_shard;
-pub use message::{BroadcastMessage, PayloadKind, Redundancy, Shard, ShardHeader, Topic};
+pub use message::{Audience, BroadcastMessage, PayloadKind, Redundancy, Shard, ShardHeader, Topic};
 pub use payload::{IncomingPayload, OutgoingPayload};

@@ -63,10 +63,45 @@ pub struct ShardHeader {
     pub topic: Topic,
     pub payload_length: u32,
     pub root: Digest,
-    /// The validators to which the relays send, which include them.
-    pub audience: SignerSet,
     /// One relay per shard, in increasing order.
     pub relays: Vec<ValidatorIndex>,
+    /// The validators that get each shard through a second relay.
+    pub audiences: Vec<Audience>,
+}
+
+/// Validators with relays of their own, usually those of one site.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Audience {
+    pub members: SignerSet,
+    /// One relay per shard, in increasing order.
+    pub relays: Vec<ValidatorIndex>,
+}
+
+impl Shard {
+    pub(crate) fn is_relayed_by(&self, validator: ValidatorIndex) -> bool {
+        let mut relay_lists = self.header.value.iterate_relay_lists();
+        relay_lists.any(|relays| relays.get(self.path.index as usize) == Some(&validator))
+    }
+
+    /// The only validator from which `receiver` may get this shard. `None` if the header lacks its relay.
+    pub(crate) fn find_sender(&self, receiver: ValidatorIndex) -> Option<ValidatorIndex> {
+        let (header, index) = (&self.header.value, self.path.index as usize);
+        let first_relay = *header.relays.get(index)?;
+        match header.audiences.iter().find(|audience| audience.members.contains(receiver)) {
+            _ if receiver == first_relay => Some(self.header.signer),
+            Some(audience) if *audience.relays.get(index)? != receiver => {
+                Some(audience.relays[index])
+            }
+            _ => Some(first_relay),
+        }
+    }
+}
+
+impl ShardHeader {
+    /// The first relays, and then those of each audience.
+    pub(crate) fn iterate_relay_lists(&self) -> impl Iterator<Item = &Vec<ValidatorIndex>> {
+        std::iter::once(&self.relays).chain(self.audiences.iter().map(|audience| &audience.relays))
+    }
 }
 
 impl Signable for ShardHeader {

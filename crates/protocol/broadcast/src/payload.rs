@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silverbrook_memo::memoize;
-use silverbrook_types::{Committee, Digest, Signed, SignerSet, ValidatorIndex, ValidatorSigner};
+use silverbrook_types::{Committee, Digest, Signed, ValidatorIndex, ValidatorSigner};
 
 use crate::coding::Code;
-use crate::{BroadcastError, BroadcastMessage, Shard, ShardHeader, Topic};
+use crate::{Audience, BroadcastError, BroadcastMessage, Shard, ShardHeader, Topic};
 
 /// A payload with its recipients, before it is coded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,8 +20,7 @@ pub struct OutgoingPayload {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
     Direct(Vec<ValidatorIndex>),
-    /// Each audience with its relay of each shard.
-    Coded(Code, Vec<(SignerSet, Vec<ValidatorIndex>)>),
+    Coded { code: Code, relays: Vec<ValidatorIndex>, audiences: Vec<Audience> },
 }
 
 /// A payload that has arrived, before it is decoded.
@@ -49,22 +48,19 @@ impl OutgoingPayload {
         signer: &dyn ValidatorSigner,
     ) -> Vec<(Vec<ValidatorIndex>, BroadcastMessage)> {
         let Self { topic, payload, route } = self;
-        let (code, audiences) = match route {
+        let (code, relays, audiences) = match route {
             Route::Direct(to) => return vec![(to, BroadcastMessage::Direct { topic, payload })],
-            Route::Coded(code, audiences) => (code, audiences),
+            Route::Coded { code, relays, audiences } => (code, relays, audiences),
         };
         let (shards, tree) = code.encode_payload(&payload);
-        let shards: Vec<_> = shards.into_iter().map(Arc::new).collect();
-        let (payload_length, root, mut messages) = (payload.len() as u32, tree.root(), Vec::new());
-        for (audience, relays) in audiences {
-            let header = ShardHeader { topic, payload_length, root, audience, relays };
-            let header = Signed::new(header, committee.domain(), origin, signer);
-            for (index, data) in shards.iter().cloned().enumerate() {
-                let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
-                messages.push((vec![header.value.relays[index]], BroadcastMessage::Shard(shard)));
-            }
-        }
-        messages
+        let (payload_length, root) = (payload.len() as u32, tree.root());
+        let header = ShardHeader { topic, payload_length, root, relays, audiences };
+        let header = Signed::new(header, committee.domain(), origin, signer);
+        let create_message = |(index, data)| {
+            let shard = Shard { header: header.clone(), path: tree.get_path(index), data };
+            (vec![header.value.relays[index]], BroadcastMessage::Shard(shard))
+        };
+        shards.into_iter().map(Arc::new).enumerate().map(create_message).collect()
     }
 }
 

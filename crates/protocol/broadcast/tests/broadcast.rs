@@ -34,6 +34,8 @@ struct Cluster {
     is_silent: fn(usize) -> bool,
     delivered: BTreeMap<usize, Vec<u8>>,
     blamed: Vec<ValidatorIndex>,
+    /// The sender and the receiver of each message.
+    links: Vec<(ValidatorIndex, ValidatorIndex)>,
 }
 
 impl Cluster {
@@ -48,8 +50,8 @@ impl Cluster {
             Broadcaster::new(committee.clone(), index, keys[index.as_usize()].clone(), 7)
         };
         let nodes = committee.validators().map(create_node).collect();
-        let (delivered, blamed) = Default::default();
-        Self { committee, keys, nodes, is_silent: |_| false, delivered, blamed }
+        let (delivered, blamed, links) = Default::default();
+        Self { committee, keys, nodes, is_silent: |_| false, delivered, blamed, links }
     }
 
     /// Returns what `origin` sends for `payload`, without delivering it.
@@ -71,6 +73,7 @@ impl Cluster {
                 BroadcastOutput::Send { to, message } => {
                     for peer in to.into_iter().filter(|peer| !(self.is_silent)(peer.as_usize())) {
                         assert_ne!(peer, from);
+                        self.links.push((from, peer));
                         let node = &mut self.nodes[peer.as_usize()];
                         node.record_sender(from, message.topic());
                         node.handle_message(from, message.clone());
@@ -150,22 +153,31 @@ fn encode_for_sites(cluster: &mut Cluster) -> Vec<BroadcastOutput> {
 }
 
 #[test]
-fn each_site_is_served_by_its_own_relays() {
-    let mut cluster = Cluster { is_silent: |index| index % 4 != 1, ..Cluster::new(100) };
+fn each_shard_leaves_the_origin_once_and_enters_each_other_site_once() {
+    let mut cluster = Cluster::new(100);
     let outputs = encode_for_sites(&mut cluster);
-    assert_eq!(outputs.len(), 4 * 16);
+    assert_eq!(outputs.len(), 16);
     cluster.run(ORIGIN, outputs);
-    assert!(cluster.delivered.keys().copied().eq((1..100).step_by(4)));
-    assert_eq!(cluster.blamed, []);
+    assert_eq!((cluster.delivered.len(), &cluster.blamed[..]), (99, &[][..]));
+    let crossings = cluster.links.iter().filter(|(from, to)| from.0 % 4 != to.0 % 4);
+    assert_eq!((crossings.count(), cluster.links.len()), (3 * 16, 99 * 16));
 }
 
 #[test]
-fn shard_of_another_audience_blames_its_relay_and_does_not_block_delivery() {
+fn silent_site_does_not_affect_the_others() {
+    let mut cluster = Cluster { is_silent: |index| index % 4 == 1, ..Cluster::new(100) };
+    let outputs = encode_for_sites(&mut cluster);
+    cluster.run(ORIGIN, outputs);
+    assert_eq!((cluster.delivered.len(), cluster.blamed), (74, vec![]));
+}
+
+#[test]
+fn relay_that_bypasses_the_relay_of_an_audience_is_blamed() {
     let mut cluster = Cluster::new(100);
     let outputs = encode_for_sites(&mut cluster);
     let shard = get_shard(outputs[0].clone());
-    let relay = get_relay(&shard);
-    cluster.run(relay, vec![send_shard(ValidatorIndex(1), shard)]);
+    let (relay, member) = (get_relay(&shard), shard.header.value.audiences[0].relays[1]);
+    cluster.run(relay, vec![send_shard(member, shard)]);
     cluster.run(ORIGIN, outputs);
     assert_eq!((cluster.blamed, cluster.delivered.len()), (vec![relay], 99));
 }

@@ -90,6 +90,10 @@ impl Gossip {
         self.unanswered_count > ISOLATION_PROBE_COUNT
     }
 
+    pub fn site(&self) -> u32 {
+        self.site
+    }
+
     pub fn is_in_prover_pool(&self) -> bool {
         self.is_in_prover_pool
     }
