@@ -22,8 +22,8 @@ const MAX_MERGE_INPUTS: usize = 32;
 const MIN_MERGE_GROWTH: u64 = 6;
 /// Bounds the time and the temporary space of one merge.
 const MAX_RUN_BYTES: u64 = 4 << 30;
-/// Bounds the writer's own buffer.
-const WRITE_STEP_ENTRIES: usize = 1 << 14;
+/// What one step takes from one input, so that a flush does not copy the whole buffer twice.
+const MAX_STEP_ENTRIES: usize = 512;
 
 struct MergeInput<'a> {
     part: &'a Arc<Part>,
@@ -109,7 +109,7 @@ impl Index {
         let mut writer = RunWriter::create(&self.directory, heights, first_timestamp_ms)?;
         let mut inputs = parts.iter().map(MergeInput::new).collect_vec();
         let mut block = Vec::new();
-        // Each step sorts all entries up to the lowest end of a loaded page. A stable sort merges
+        // Each step sorts all entries up to the lowest end of an input's step. A stable sort merges
         // presorted slices without branches, which is faster than a heap of single entries.
         loop {
             if is_stopping.load(Ordering::Relaxed) {
@@ -118,14 +118,14 @@ impl Index {
             for input in &mut inputs {
                 input.load_page().map_err(|error| self.handle_read_error(input.part, error))?;
             }
-            let ends = inputs.iter().filter_map(MergeInput::get_loaded_end);
+            let ends = inputs.iter().filter_map(MergeInput::get_step_end);
             let end = ends.min();
             block.clear();
             inputs.iter_mut().for_each(|input| block.extend_from_slice(input.take_entries(end)));
             block.retain(|entry| entry.height >= first_height);
             // The inputs are in the order of their heights.
             block.sort_by_key(|entry| entry.key);
-            block.chunks(WRITE_STEP_ENTRIES).try_for_each(|entries| writer.append(entries))?;
+            writer.append(&block)?;
             if end.is_none() {
                 break;
             }
@@ -165,9 +165,11 @@ impl<'a> MergeInput<'a> {
         Ok(())
     }
 
-    /// The position of the last loaded entry, or `None` if no page follows it.
-    fn get_loaded_end(&self) -> Option<(u64, u64)> {
-        self.entries.last().filter(|_| !self.pages.is_empty()).map(Entry::get_position)
+    /// The position up to which the next step may take entries, or `None` if it may take all.
+    fn get_step_end(&self) -> Option<(u64, u64)> {
+        let last_loaded = self.entries.last().filter(|_| !self.pages.is_empty());
+        let last = self.entries.get(self.taken_count + MAX_STEP_ENTRIES).or(last_loaded);
+        last.map(Entry::get_position)
     }
 
     /// Takes the loaded entries up to and including `end`, or all of them.
