@@ -67,7 +67,7 @@ fn spawn_periodic_task(
     task: impl Fn(&Supervisor) -> Result<(), StorageError> + Send + 'static,
 ) -> Result<(), NodeError> {
     let (shared, metrics) = (handles.supervisor.clone(), handles.metrics.clone());
-    handles.supervisor.spawn_thread(name, Priority::Serving, move || {
+    handles.supervisor.spawn_thread(name, Priority::Background, move || {
         while !shared.is_stopping() {
             match task(&shared) {
                 Ok(()) | Err(StorageError::Interrupted) => {}

@@ -38,7 +38,7 @@ impl StorageConfig {
         Options {
             proof_margin: self.proof_margin,
             index_buffer_entries: draw_limit(defaults.index_buffer_entries),
-            prepare_worker: || Priority::Indexing.apply_to_thread(),
+            prepare_worker: || Priority::Background.apply_to_thread(),
             ..defaults
         }
     }

@@ -18,7 +18,7 @@ use crate::NodeError;
 pub(crate) enum Priority {
     Voting = 0,
     Serving = 3,
-    Indexing = 8,
+    Background = 5,
     Proving = 10,
     Aggregating = 19,
 }
@@ -204,6 +204,32 @@ impl Priority {
         {
             tracing::warn!(%error, "cannot lower the priority of a thread");
         }
+        #[cfg(target_os = "linux")]
+        if self as i32 >= Self::Background as i32 {
+            lengthen_time_slice();
+        }
+    }
+}
+
+/// Whatever its niceness, a running thread finishes its slice of 2 to 3 ms before one that wakes up
+/// runs. From Linux 6.12 on, a thread with a shorter slice preempts it at once. Earlier kernels ignore this.
+#[cfg(target_os = "linux")]
+fn lengthen_time_slice() {
+    const SLICE_NS: u64 = 10_000_000;
+    let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: niceness,
+        sched_priority: 0,
+        sched_runtime: SLICE_NS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    #[expect(unsafe_code, reason = "the call reads `attributes`, and changes only this thread")]
+    unsafe {
+        libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
     }
 }
 

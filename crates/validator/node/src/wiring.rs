@@ -104,7 +104,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     });
     let (events, runtime) = (finalized_events.subscribe(), api_runtime.clone());
     let apply = move || run_applier(&handles, events, &runtime);
-    supervisor.spawn_thread("applier", Priority::Serving, apply)?;
+    supervisor.spawn_thread("applier", Priority::Background, apply)?;
 
     start_maintenance(&Arc::new(maintenance::Handles {
         driver: driver.clone(),
