@@ -9,9 +9,9 @@ use crate::report::MAX_WATCHES_PER_REPORTER;
 use crate::{Deadlines, RequestHistory, compute_cost};
 
 const SCAN_INTERVAL_MS: u64 = 20;
-/// The ledger is busy while it orders this multiple of all fair shares, or this cost per second.
-const BUSY_SHARE_FACTOR: u64 = 2;
+/// The leader is busy while it orders the sum of all fair shares, or this cost per second.
 const MAX_BUSY_COST_PER_SECOND: u64 = 24_000;
+const BUSY_PERIOD_MS: u64 = 500;
 /// A run of unfair treatment ends after this many deadlines without any.
 const RUN_GAP_DEADLINES: u64 = 2;
 
@@ -23,8 +23,8 @@ pub struct Reporter {
     /// clock at which rule R5 should have replaced it.
     reported_keys: HashMap<RequestKey, u64>,
     is_unheard: bool,
-    /// The ordered cost per second of the leader's clock: in all, and of each member.
-    total_rate: DecayingSum<1000>,
+    /// What was ordered lately, on the leader's clock: in all, and per second of each member.
+    total_cost: DecayingSum<BUSY_PERIOD_MS>,
     member_rates: HashMap<MemberIndex, DecayingSum<1000>>,
     /// The first and last times of the latest run of unfair treatment, on the leader's clock.
     unfair_run_ms: Option<(u64, u64)>,
@@ -44,7 +44,7 @@ pub struct HeldRequest<'a> {
 
 impl Reporter {
     pub fn new(own_member: MemberIndex) -> Self {
-        let (scan_timer, report_timer, reported_keys, total_rate, member_rates) =
+        let (scan_timer, report_timer, reported_keys, total_cost, member_rates) =
             Default::default();
         Self {
             own_member,
@@ -52,7 +52,7 @@ impl Reporter {
             report_timer,
             reported_keys,
             is_unheard: false,
-            total_rate,
+            total_cost,
             member_rates,
             unfair_run_ms: None,
         }
@@ -67,7 +67,7 @@ impl Reporter {
         let time = deadlines.clock.read_time(now);
         for SignedRequest { request, .. } in &batch.requests {
             let cost = compute_cost(request);
-            self.total_rate.add_cost(time, cost);
+            self.total_cost.add_cost(time, cost);
             self.member_rates.entry(request.key.member).or_default().add_cost(time, cost);
         }
     }
@@ -106,8 +106,8 @@ impl Reporter {
             .take_while(|&held| is_overdue(&HeldRequest { is_ordered: false, ..held }, 0));
         let mut passed_over = old.filter(|held| is_overdue(held, 0));
         let time = deadlines.clock.read_time(now);
-        let busy_rate = (BUSY_SHARE_FACTOR * deadlines.total_share).min(MAX_BUSY_COST_PER_SECOND);
-        let is_busy = self.total_rate.get_sum(time) as u64 >= busy_rate;
+        let busy_rate = deadlines.total_share.min(MAX_BUSY_COST_PER_SECOND);
+        let is_busy = self.total_cost.get_sum(time) as u64 >= busy_rate * BUSY_PERIOD_MS / 1000;
         // A member's backlog at other validators may be ahead of the request, so its rate counts too.
         let is_unfair = |held: HeldRequest| {
             let request = &held.signed.request;
