@@ -72,24 +72,17 @@ fn sixteen_validators_pass_the_gates_through_a_burst_a_stall_and_crashes() {
 }
 
 #[test]
-fn sixteen_validators_pass_the_gates_with_junk_proofs_and_a_flood() {
-    check_gates(&MAIN_ATTACKS[..2], &create_small_ledger(), scale_count(1));
-}
-
-#[test]
-#[ignore = "known failure: colluding exceeds P8's 3.5 s with 4.2 s"]
 fn sixteen_validators_pass_the_gates_with_junk_proofs_a_flood_and_collusion() {
     check_gates(&MAIN_ATTACKS, &create_small_ledger(), scale_count(1));
 }
 
 #[test]
-#[ignore = "known failure: selective and starve exceed P8's 3.5 s with 4.1 and 6.3 s"]
+#[ignore = "known failure: a sleeper that falls silent 19 s after the onset causes a backlog (G3)"]
 fn sixteen_validators_pass_the_gates_with_every_adversary() {
     check_gates(&list_attacks(), &create_small_ledger(), scale_count(1));
 }
 
 #[test]
-#[ignore = "known failure: colluding exceeds P8's 3.5 s with 4.1 s"]
 fn sixteen_validators_pass_the_gates_on_circuit_1() {
     let options =
         CaseOptions { circuit: Circuit::V1, large_machines: Some(16), ..create_small_ledger() };
