@@ -21,10 +21,14 @@ pub enum NodeError {
     #[error(transparent)]
     StaleKeys(#[from] silverbrook_selector::StaleKeysError),
     #[error(
-        "cannot use {}: no validator in epoch {epoch} has these keys; they were rotated, the member \
-         was removed or has not been added yet, or they belong to another ledger", key_file.display()
+        "cannot use {}: no validator in epoch {epoch} has these keys; {}", key_file.display(),
+        if *is_final {
+            "they were rotated, the member was removed or has not been added yet, or they belong to another ledger"
+        } else {
+            "a later epoch may have them, but no peer has answered"
+        }
     )]
-    NotValidator { key_file: PathBuf, epoch: Epoch },
+    NotValidator { key_file: PathBuf, epoch: Epoch, is_final: bool },
     #[error(
         "epoch {epoch} has rules version {actual}, but this release ends at version {max}; install a later release"
     )]

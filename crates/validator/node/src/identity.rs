@@ -6,7 +6,7 @@ use std::sync::Arc;
 use silverbrook_key_file::KeyKind;
 use silverbrook_selector::CircuitSelector;
 use silverbrook_types::{
-    Account, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
+    Account, Epoch, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
     decode_accounts_file,
 };
 
@@ -42,6 +42,13 @@ impl Identity {
         let record = epoch.descriptor.get_member(self.index.into());
         record.is_ok_and(|record| record.validator_key == Some(self.keys.get_public_key()))
     }
+}
+
+/// Whether `keys`, which the latest epoch lacks, were a validator's in an earlier one.
+pub(crate) fn is_retired(epochs: &EpochHistory, keys: &ValidatorKeys) -> bool {
+    let public_key = keys.get_public_key();
+    let mut states = (0..).map_while(|epoch| epochs.get_epoch(Epoch(epoch)).ok());
+    states.any(|state| state.descriptor.iterate_validators().any(|(_, key)| *key == public_key))
 }
 
 /// Epoch 0.

@@ -17,7 +17,7 @@ use crate::clock::get_replica_time;
 use crate::epochs::{Membership, ReplicaFactory, fetch_epochs_until};
 use crate::finalized::get_finalized_head;
 use crate::http::AccessControl;
-use crate::identity::{Identity, read_genesis, read_validator_keys};
+use crate::identity::{Identity, is_retired, read_genesis, read_validator_keys};
 use crate::metrics::Metrics;
 use crate::proof_system::{StarkProofSystem, check_packing_width, select_circuits};
 use crate::read_store::CertifiedState;
@@ -109,11 +109,12 @@ impl Node {
         let membership = Arc::new(Membership::load(epochs.clone(), &storage)?);
         let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;
         let find_identity = || Identity::find(&circuits, &keys);
-        api_runtime
+        let has_answer = api_runtime
             .block_on(fetch_epochs_until(&membership, &config, || find_identity().is_some()));
         let identity = Arc::new(find_identity().ok_or_else(|| NodeError::NotValidator {
             key_file: config.key_file.clone(),
             epoch: epochs.get_latest().epoch(),
+            is_final: has_answer || keys.iter().all(|keys| is_retired(&epochs, keys)),
         })?);
         membership.publish_addresses(&identity, &config.advertise);
         let access = Arc::new(AccessControl::new(&config, &identity)?);

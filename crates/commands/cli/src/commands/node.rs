@@ -40,7 +40,7 @@ impl Arguments {
                 | NodeError::DiscardedHeight { .. }
                 | NodeError::File { .. }
                 | NodeError::Genesis(_)
-                | NodeError::NotValidator { .. }
+                | NodeError::NotValidator { is_final: true, .. }
                 | NodeError::RulesVersion { .. }
                 | NodeError::ProofParameters { .. }),
             ) => Err(InputError(error.to_string()).into()),

@@ -145,12 +145,13 @@ pub(super) async fn poll_peers(handles: Arc<Handles>) -> Result<(), NodeError> {
     }
 }
 
-/// Before the links start: asks peers until `is_done` holds, or enough have shown nothing new.
+/// Before the links start: asks peers until `is_done` holds, or enough have shown nothing new. Returns
+/// whether any has answered.
 pub(crate) async fn fetch_epochs_until(
     membership: &Arc<Membership>,
     config: &NodeConfig,
     is_done: impl Fn() -> bool,
-) {
+) -> bool {
     let (deadline, mut queries, mut answer_count) =
         (Instant::now() + STARTUP_TIMEOUT, JoinSet::new(), 0);
     while !is_done() && answer_count < STARTUP_ANSWER_COUNT && Instant::now() < deadline {
@@ -163,6 +164,7 @@ pub(crate) async fn fetch_epochs_until(
         let results = std::iter::from_fn(|| queries.try_join_next());
         answer_count += results.filter(|result| matches!(result, Ok(Some(_)))).count();
     }
+    answer_count > 0
 }
 
 /// For a stopped validator: appends the seals that its configured peers have beyond `epochs`.

@@ -148,7 +148,12 @@ fn key_is_reported_as_unknown_only_after_a_quorum_confirmed_the_epoch() {
         create_profile(&workspace, &devnet, name, 0)
     });
     submit_transfer(&workspace, 0, "");
+    rotate_key(&workspace, 3, "validator");
     devnet.kill_validators(&[0, 1, 2, 3]);
+    // Exit code 2 would keep a service manager from starting the validator again.
+    let data_directory = devnet.get_field(3, "data_dir").to_owned();
+    std::fs::remove_dir_all(data_directory).unwrap();
+    workspace.expect_error(1, "node --config net/validator-3/node.toml", "no peer has answered");
 
     let start_unready_gateway = |profile: &str, data_directory: &str| {
         let process = workspace.start_command(&format!(
@@ -170,5 +175,5 @@ fn key_is_reported_as_unknown_only_after_a_quorum_confirmed_the_epoch() {
     caller.wait_until_ready();
     assert_eq!(caller.post_json("/v1/transfers", "key", &body)["results"][0]["status"], "applied");
     assert_eq!(retired_gateway.wait_for_exit(), Some(2));
-    assert!(retired_gateway.read_log().contains("no member has this transfer key in epoch 2"));
+    assert!(retired_gateway.read_log().contains("no member has this transfer key in epoch 3"));
 }
