@@ -112,7 +112,9 @@ impl FileArguments {
 impl ApproveArguments {
     async fn run(self) -> anyhow::Result<()> {
         let (change, session) = self.file.open_change()?;
-        let latest = session.as_ref().map(Session::fetch_latest_epoch);
+        // The validators are stopped for a restart, so the profile's epoch may be an old one.
+        let current_session = session.as_ref().filter(|_| change.proposal.find_restart().is_none());
+        let latest = current_session.map(Session::fetch_latest_epoch);
         eprintln!(
             "{}",
             describe_change(&change, latest.as_ref().map(|latest| &*latest.descriptor))
