@@ -1,10 +1,19 @@
-//! Every checker holds through seals, with each kind of fault.
+//! Every checker holds through seals, with each kind of fault. `FUZZ_FACTOR` multiplies the seeds of the profiles.
+
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use silverbrook_adversary::Kind;
+use silverbrook_broadcast::{BroadcastMessage, PayloadKind, Redundancy, Topic};
+use silverbrook_consensus::{Certificates, ConsensusMessage, ProposalMessage};
+use silverbrook_fuzz::scale_count;
+use silverbrook_replica::Message;
+use silverbrook_simulator::mocks::{MockSigner, create_committee};
 use silverbrook_simulator::{
-    DELAY_BOUND_MS, Fault, Profile, Report, Scenario, TERM_DELAY_BOUND_MS, run_scenario,
+    DELAY_BOUND_MS, Fault, Profile, Report, START_UNIX_MS, Scenario, TERM_DELAY_BOUND_MS,
+    run_scenario,
 };
+use silverbrook_types::*;
 
 /// Slightly longer than the shortest epoch, and prime to the periods of faults and timers.
 const CHANGE_INTERVAL_MS: usize = 1370;
@@ -28,7 +37,7 @@ fn run_with_changes(
 }
 
 fn run_profile(profile: Profile) {
-    let runs: Vec<_> = (0..16).flat_map(|seed| [(seed, 4), (seed, 7)]).collect();
+    let runs: Vec<_> = (0..scale_count(16)).flat_map(|seed| [(seed, 4), (seed, 7)]).collect();
     let reports = runs.par_iter().map(|&(seed, count)| {
         run_with_seals(profile.generate_scenario(seed, count), CHANGE_INTERVAL_MS)
     });
@@ -76,7 +85,7 @@ fn run_with_committee_changes(profile: Profile, seeds: impl IntoIterator<Item = 
 
 #[test]
 fn promises_hold_through_committee_changes_with_crashes_partitions_and_lost_disks() {
-    run_with_committee_changes(Profile::Combined, 0..8);
+    run_with_committee_changes(Profile::Combined, 0..scale_count(8));
 }
 
 #[test]
@@ -84,14 +93,20 @@ fn rebuilt_replica_mutes_no_peer_for_late_history_responses() {
     run_with_committee_changes(Profile::Combined, [18, 46]);
 }
 
+/// Exactly a quorum runs, and one of them has missed the QC that commits the seal.
+#[test]
+fn new_leader_commits_a_seal_again_for_a_restarted_validator() {
+    run_with_committee_changes(Profile::Byzantine, [40]);
+}
+
 #[test]
 fn promises_hold_through_committee_changes_with_twins() {
-    run_with_committee_changes(Profile::Twins, 0..8);
+    run_with_committee_changes(Profile::Twins, 0..scale_count(8));
 }
 
 #[test]
 fn promises_hold_through_committee_changes_with_adversaries() {
-    run_with_committee_changes(Profile::Byzantine, 0..8);
+    run_with_committee_changes(Profile::Byzantine, 0..scale_count(8));
 }
 
 #[test]
@@ -125,7 +140,7 @@ fn handover_replaces_no_leader_and_delays_no_request_by_a_second() {
 }
 
 fn check_handovers(max_latency_ms: u64) {
-    (0..8).into_par_iter().for_each(|seed| {
+    (0..scale_count(8)).into_par_iter().for_each(|seed| {
         let report = run_with_seals(Scenario::new(seed, 16).with_scaled_load(), CHANGE_INTERVAL_MS);
         assert!(report.seal_count >= 3 && report.state_sync_count == 0, "seed {seed}: {report}");
         assert!(report.complaint_counts.is_empty(), "seed {seed}: {report}");
@@ -196,5 +211,62 @@ fn promises_hold_through_time_repairs_with_seals_and_adversaries() {
         let scenario = create_time_repairs(seed, 100_000).with_adversaries(kind, 1000);
         let report = run_with_seals(scenario, CHANGE_INTERVAL_MS);
         assert!(report.seal_count >= 12, "{kind:?}, seed {seed}: {report}");
+    });
+}
+
+/// The first leader never starts, so all that it sends is one seal and the block that orders it.
+#[test]
+fn seal_gets_votes_only_if_it_names_its_own_leader() {
+    let count_votes = |seed, named_term: usize| {
+        let mut scenario = Scenario::new(seed, 7);
+        let workload = &mut scenario.workload;
+        (workload.idle_ms, workload.measure_from_ms, workload.end_ms) = (0..560, 450, 560);
+        let (committee, leaders) =
+            (create_committee(seed, 7, Arc::default()), scenario.list_leaders());
+        scenario.faults.push((0, Fault::Crash(leaders[0])));
+        let proposal = ChangeProposal {
+            authority: Authority::Quorum,
+            sequence: 0,
+            expiry_ms: u64::MAX,
+            actions: Vec::new(),
+        };
+        let seal = Seal {
+            leader: ValidatorIndex(leaders[named_term] as u16),
+            changes: vec![ApprovedChange { proposal, approvals: Vec::new() }],
+            ..Seal::default()
+        };
+        let batch = ChainBatch::new(
+            committee.start_header().get_batch_ref(),
+            START_UNIX_MS,
+            Batch::from_seal(seal).into(),
+        );
+        let quorum = QuorumCertificate::genesis(&committee).into_inner();
+        let block =
+            Block { round: Round(1), term: Term(0), parent: quorum.statement, tip: batch.id };
+        let signer = MockSigner { index: ValidatorIndex(leaders[0] as u16), meter: Arc::default() };
+        let proposal = Signed::new(block, committee.domain(), signer.index, &signer);
+        let certificates = Certificates { quorum, timeout: None, term: None };
+        let proposal = Message::Consensus(ConsensusMessage::Proposal(ProposalMessage {
+            proposal,
+            certificates,
+        }));
+        let (kind, redundancy) = (PayloadKind::Batch, Redundancy::Low);
+        let topic = Topic { term: Term(0), height: batch.height, kind, redundancy };
+        let broadcast =
+            Message::Broadcast(BroadcastMessage::Direct { topic, payload: encode(&batch) });
+        for &to in &leaders[1..] {
+            for message in [broadcast.clone(), proposal.clone()] {
+                let (from, message) = (leaders[0], Box::new(message));
+                scenario.faults.push((450, Fault::InjectMessage { from, to, message }));
+            }
+        }
+        run_scenario(&scenario)
+            .unwrap()
+            .messages
+            .get("ordering_vote")
+            .map_or(0, |&(count, _)| count)
+    };
+    (0..4).for_each(|seed| {
+        assert_eq!([0, 1].map(|named_term| count_votes(seed, named_term)), [6, 0])
     });
 }
