@@ -1,6 +1,8 @@
 //! The incremental tree against a rebuild, account proofs, and refusal of invalid input.
 
 use proptest::prelude::*;
+use silverbrook_stark::hash::{Digest, encode_state_root};
+use silverbrook_state::layout::{ACCOUNT_ROOT_LEVEL, Slot, encode_leaf, hash_pair};
 use silverbrook_state::{AccountProof, LazyState, State, StateError, compute_state_root};
 use silverbrook_types::limits::{MAX_ACCOUNTS, MAX_MEMBERS, MAX_SUPPLY};
 use silverbrook_types::{
@@ -61,6 +63,41 @@ proptest! {
         state.revert(undo);
         prop_assert_eq!(state.root(), original.root());
         prop_assert_eq!(state.accounts(), original.accounts());
+    }
+}
+
+/// Hashes every node of the subtree of `height` whose first slot is `accounts[0]`.
+fn hash_accounts(accounts: &[Account], height: usize) -> Digest {
+    if height == 0 {
+        let get_slot = |index: usize| accounts.get(index).map(|&it| Slot::from_account(it));
+        return encode_leaf([0, 1].map(|index| get_slot(index).unwrap_or_default()));
+    }
+    if accounts.is_empty() {
+        return hash_pair([hash_accounts(&[], height - 1); 2]);
+    }
+    let (left, right) = accounts.split_at(accounts.len().min(1 << height));
+    hash_pair([left, right].map(|half| hash_accounts(half, height - 1)))
+}
+
+/// The batches are large enough to be rehashed in several tasks, and the opens cross their borders.
+#[test]
+fn root_of_a_large_batch_and_of_its_revert_equals_the_definition() {
+    let check_root = |state: &State| {
+        let expected = encode_state_root(hash_accounts(state.accounts(), ACCOUNT_ROOT_LEVEL));
+        assert_eq!(state.account_root(), expected.0, "{state:?}");
+    };
+    for account_count in [4_093, 8_192, 12_345] {
+        let accounts = create_state(account_count).accounts().to_vec();
+        let mut state = State::new(accounts, vec![0, 5_000]).unwrap();
+        check_root(&state);
+        let opens = (account_count..).take(5_000).map(|id| (OPEN, Outcome::Opened(AccountId(id))));
+        let transfers =
+            (1..account_count).step_by(7).map(|to| (create_transfer(0, to, 1), Outcome::Applied));
+        let (operations, outcomes): (Vec<_>, Vec<_>) = opens.chain(transfers).unzip();
+        let undo = state.apply_outcomes(&operations, &outcomes).unwrap();
+        check_root(&state);
+        state.revert(undo);
+        check_root(&state);
     }
 }
 
