@@ -1,7 +1,14 @@
 //! Native Poseidon2 hashing, for one input ([`Val`]) or one input per SIMD lane ([`PackedVal`]).
 
+#[cfg(all(target_feature = "avx2", not(target_feature = "avx512f")))]
+mod avx2;
 #[cfg(target_feature = "avx512ifma")]
 mod ifma;
+#[cfg(any(
+    target_feature = "avx512ifma",
+    all(target_feature = "avx2", not(target_feature = "avx512f"))
+))]
+mod pairs;
 #[cfg(target_feature = "avx512ifma")]
 mod wide;
 
@@ -39,7 +46,10 @@ pub struct NonCanonicalLimb {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Poseidon2;
 
-#[cfg(not(target_feature = "avx512ifma"))]
+#[cfg(not(any(
+    target_feature = "avx512ifma",
+    all(target_feature = "avx2", not(target_feature = "avx512f"))
+)))]
 impl<T: Clone> Permutation<T> for Poseidon2
 where
     Poseidon2KoalaBear<WIDTH>: Permutation<T>,

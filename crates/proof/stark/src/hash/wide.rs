@@ -21,15 +21,12 @@ use p3_monty_31::PackedMontyField31AVX512;
 use p3_symmetric::Permutation;
 
 use super::ifma::{Factor, Lanes, Offset, P, RADIX_BITS};
+use super::pairs::{PAIRS, list_pair_factors};
 use super::{Poseidon2, WIDTH};
 use crate::config::{PackedVal, Val};
 
 /// Half of the lanes of a packed state.
 type State = [Lanes; WIDTH];
-
-/// The elements whose entries on the internal layer's diagonal are `d` and `-d`, for `d` = 1/2,
-/// 3, 4, 2^-8, 1/8 and 2^-24. Elements 0, 1, 2 and 14 have -2, 1, 2 and -1/16.
-const PAIRS: [[usize; 6]; 2] = [[3, 4, 5, 9, 10, 11], [6, 7, 8, 12, 13, 15]];
 
 /// Each unreduced mean is reduced once in this many updates.
 const REDUCTION_INTERVAL: usize = 5;
@@ -77,7 +74,6 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
     });
     let entry = radix.square() / scale;
     let invert = |exponent| Val::ONE.div_2exp_u64(exponent);
-    let diagonal = [invert(1), Val::new(3), Val::new(4), invert(8), invert(3), invert(24)];
     Constants {
         input,
         initial,
@@ -88,7 +84,7 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
         terminal: array::from_fn(|round| list_offsets(FINAL_CONSTANTS.get(round + 1), radix)),
         entry: Factor::new(entry),
         half_entry: Factor::new(entry.halve()),
-        pairs: diagonal.map(|factor| PairFactors {
+        pairs: list_pair_factors().map(|factor| PairFactors {
             entry: Factor::new(entry * factor.double().inverse()),
             square: Factor::new(factor.square() * radix),
             exit: Factor::new(factor * radix),
