@@ -4,21 +4,18 @@ use std::array;
 use std::ops::Range;
 
 use p3_field::{
-    Algebra, BasedVectorSpace, PackedFieldExtension, PrimeCharacteristicRing,
-    batch_multiplicative_inverse,
+    BasedVectorSpace, PackedFieldExtension, PrimeCharacteristicRing, batch_multiplicative_inverse,
 };
 
 use super::column::{BLOCK_LENGTH, Column};
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
+use crate::product_sum::{MAX_GROUP_LENGTH, ProductSum};
 
 /// A linear combination of base field vectors with extension field weights.
 pub struct LinearCombination {
     /// For each group of weights, coefficient `k` of every weight. The last group is zero-padded.
-    groups: Vec<[[Val; GROUP_SIZE]; EXTENSION_DEGREE]>,
+    groups: Vec<[[Val; MAX_GROUP_LENGTH]; EXTENSION_DEGREE]>,
 }
-
-/// Products whose sum fits in 64 bits, so that they share one modular reduction.
-const GROUP_SIZE: usize = 4;
 
 impl LinearCombination {
     pub fn new(weights: &[Challenge]) -> Self {
@@ -28,12 +25,12 @@ impl LinearCombination {
             };
             array::from_fn(|index| array::from_fn(|member| get_coefficient(member, index)))
         };
-        Self { groups: weights.chunks(GROUP_SIZE).map(split_group).collect() }
+        Self { groups: weights.chunks(MAX_GROUP_LENGTH).map(split_group).collect() }
     }
 
     /// Combines `values`, which has one vector per weight.
     pub fn apply(&self, values: &[PackedVal]) -> PackedChallenge {
-        let mut sums = [PackedVal::ZERO; EXTENSION_DEGREE];
+        let mut sums = [ProductSum::ZERO; EXTENSION_DEGREE];
         let (full, rest) = values.as_chunks();
         for (values, group) in full.iter().zip(&self.groups) {
             add_group(&mut sums, values, group);
@@ -42,7 +39,7 @@ impl LinearCombination {
             let values = array::from_fn(|member| rest[member.min(rest.len() - 1)]);
             add_group(&mut sums, &values, &self.groups[full.len()]);
         }
-        PackedChallenge::from_basis_coefficients_fn(|index| sums[index])
+        PackedChallenge::from_basis_coefficients_fn(|index| sums[index].reduce())
     }
 
     /// Combines `columns`, one per weight, at `BLOCK_LENGTH` or fewer consecutive vectors.
@@ -51,26 +48,28 @@ impl LinearCombination {
         columns: &[Column],
         range: Range<usize>,
     ) -> impl Iterator<Item = PackedChallenge> {
-        let mut sums = [[PackedVal::ZERO; EXTENSION_DEGREE]; BLOCK_LENGTH];
-        for (columns, group) in columns.chunks(GROUP_SIZE).zip(&self.groups) {
+        let mut sums = [[ProductSum::ZERO; EXTENSION_DEGREE]; BLOCK_LENGTH];
+        for (columns, group) in columns.chunks(MAX_GROUP_LENGTH).zip(&self.groups) {
             let [a, b, c, d] =
                 array::from_fn(|member| &columns[member.min(columns.len() - 1)][range.clone()]);
             for (offset, sums) in sums[..range.len()].iter_mut().enumerate() {
                 add_group(sums, &[a[offset], b[offset], c[offset], d[offset]], group);
             }
         }
-        sums.into_iter().map(|sums| PackedChallenge::from_basis_coefficients_fn(|k| sums[k]))
+        sums.into_iter()
+            .take(range.len())
+            .map(|sums| PackedChallenge::from_basis_coefficients_fn(|k| sums[k].reduce()))
     }
 }
 
 #[inline(always)]
 fn add_group(
-    sums: &mut [PackedVal; EXTENSION_DEGREE],
-    values: &[PackedVal; GROUP_SIZE],
-    weights: &[[Val; GROUP_SIZE]; EXTENSION_DEGREE],
+    sums: &mut [ProductSum; EXTENSION_DEGREE],
+    values: &[PackedVal; MAX_GROUP_LENGTH],
+    weights: &[[Val; MAX_GROUP_LENGTH]; EXTENSION_DEGREE],
 ) {
     for (sum, weights) in sums.iter_mut().zip(weights) {
-        *sum += PackedVal::mixed_dot_product(values, weights);
+        sum.add_multiples(*values, *weights);
     }
 }
 

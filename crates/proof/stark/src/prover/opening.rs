@@ -13,6 +13,7 @@ use super::domain::{Domain, Extension};
 use crate::config::{Challenge, EXTENSION_DEGREE, PackedChallenge, PackedVal, Val};
 use crate::lanes::prefetch;
 use crate::preemption::wait_for_urgent_proofs;
+use crate::product_sum::ProductSum;
 
 /// Vectors per task. The weights of one block stay in the L1 cache while all columns use them.
 const WEIGHT_BLOCK_LENGTH: usize = 64;
@@ -137,12 +138,12 @@ fn sum_products(
     weights: [&[PackedVal]; EXTENSION_DEGREE],
     upcoming: &[PackedVal],
 ) -> PackedChallenge {
-    let mut sums = [PackedVal::ZERO; EXTENSION_DEGREE];
+    let mut sums = [ProductSum::ZERO; EXTENSION_DEGREE];
     for (index, values) in values.as_chunks::<4>().0.iter().enumerate() {
         upcoming.iter().skip(4 * index).take(4).for_each(prefetch);
         for (sum, weights) in sums.iter_mut().zip(weights) {
-            *sum += PackedVal::dot_product(values, &weights.as_chunks().0[index]);
+            sum.add_products(*values, weights.as_chunks().0[index]);
         }
     }
-    PackedChallenge::from_basis_coefficients_fn(|index| sums[index])
+    PackedChallenge::from_basis_coefficients_fn(|index| sums[index].reduce())
 }
