@@ -10,6 +10,7 @@ mod codec;
 mod columns;
 pub mod config;
 mod error;
+pub mod grinding;
 pub mod hash;
 pub mod lanes;
 pub mod mmcs;
@@ -20,6 +21,7 @@ pub mod program;
 mod prover;
 mod security;
 mod shape;
+pub mod spinning_pool;
 mod table;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -1,10 +1,10 @@
 //! Fills the operation and leaf tables by replaying the batch on the witness's leaves.
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32, batch_multiplicative_inverse};
-use rayon::prelude::*;
 use silverbrook_executor::Leaf;
 use silverbrook_stark::Val;
 use silverbrook_stark::lanes::prefetch_slice;
+use silverbrook_stark::spinning_pool::{collect_elements, map_items};
 use silverbrook_state::layout::{LIMB_BITS, LIMB_COUNT, SLOTS_PER_LEAF, split_limbs};
 use silverbrook_tables::operations_digest::{OperationFields, encode_outcome};
 use silverbrook_tables::{
@@ -28,15 +28,18 @@ pub fn fill_tables(
     leaf_rows: &mut [LeafColumns<Val>],
 ) {
     let operations: Vec<_> = operations.take(rows.len()).collect();
-    let tasks = leaf_rows.par_iter_mut().zip(leaves).with_min_len(TASK_ROW_COUNT);
-    tasks.for_each(|(row, leaf)| load_leaf(row, leaf));
+    let tasks = leaf_rows.chunks_mut(TASK_ROW_COUNT).zip(leaves.chunks(TASK_ROW_COUNT));
+    map_items(tasks, |(rows, leaves)| {
+        rows.iter_mut().zip(leaves).for_each(|(row, leaf)| load_leaf(row, leaf))
+    });
     let leaf_indices: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
     let find_leaf_row = |address: Val| {
         let index = address.as_canonical_u32() / SLOTS_PER_LEAF as u32;
         leaf_indices.binary_search(&index).expect("the witness has a leaf for every address")
     };
-    let tasks = operations.par_iter().with_min_len(TASK_ROW_COUNT);
-    let accessed_rows: Vec<_> = tasks.map(|fields| fields.addresses.map(find_leaf_row)).collect();
+    let accessed_rows = collect_elements(operations.len(), TASK_ROW_COUNT, |index| {
+        operations[index].addresses.map(find_leaf_row)
+    });
 
     let last_index = rows.len() - 1;
     let mut account_count = Val::from_u32(account_count);
@@ -58,7 +61,7 @@ pub fn fill_tables(
         group += Val::ONE - row.is_linked;
         earlier_passed = if row.is_linked.is_one() { row.has_passed } else { Val::ONE };
     }
-    rows.par_chunks_mut(TASK_ROW_COUNT).for_each(invert_hints);
+    map_items(rows.chunks_mut(TASK_ROW_COUNT), invert_hints);
 }
 
 /// What an operation does to one slot.
@@ -171,7 +174,8 @@ fn fill_flags(row: &mut Row) {
     row.has_passed = row.earlier_passed * row.is_authorized * (Val::ONE - row.from.get_overflow());
 }
 
-/// Inverts the non-zero values that [`fill_flags`] left in the inverse columns.
+/// Inverts the non-zero values that [`fill_flags`] left in the inverse columns. For over 1,024 of
+/// them the library would call Rayon, which a task of a spinning pool must not.
 fn invert_hints(rows: &mut [Row]) {
     let cells = rows.iter_mut().flat_map(|row| {
         [

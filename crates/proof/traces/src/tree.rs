@@ -3,9 +3,9 @@
 use std::array;
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
-use rayon::prelude::*;
 use silverbrook_stark::hash::Digest;
 use silverbrook_stark::lanes::prefetch_slice;
+use silverbrook_stark::spinning_pool::{collect_elements, map_items};
 use silverbrook_stark::{Trace, Val};
 use silverbrook_state::layout::{
     COUNT_NODE_INDEX, COUNT_NODE_LEVEL, STATE_ROOT_LEVEL, encode_account_count, hash_pair,
@@ -65,6 +65,18 @@ pub fn generate_nodes<'a>(
     (nodes, Roots { state, operations })
 }
 
+impl Nodes {
+    /// Collects the nodes that `get_node` returns for the positions below `count`, in parallel.
+    fn collect(
+        count: usize,
+        get_node: impl Fn(usize) -> Option<(u32, [Digest; 2])> + Sync,
+    ) -> Self {
+        let nodes = collect_elements(count, 4 * TASK_ROW_COUNT, get_node);
+        let (indices, digests) = nodes.into_iter().flatten().unzip();
+        Self { indices, digests }
+    }
+}
+
 struct RowWriter<'a> {
     unused_rows: &'a mut [NodeColumns<Val>],
 }
@@ -85,11 +97,11 @@ impl<'a> RowWriter<'a> {
         leaf_rows: &[LeafColumns<Val>],
         mut siblings: &[Digest],
     ) -> [Digest; 2] {
-        let (indices, digests) = (leaf_rows.par_iter().with_min_len(4 * TASK_ROW_COUNT))
-            .filter(|row| row.is_active.is_one())
-            .map(|row| (row.index.as_canonical_u32(), row.encode_leaves()))
-            .unzip();
-        let (mut nodes, depth) = self.write_subtrees(Nodes { indices, digests }, 0, &mut siblings);
+        let leaves = Nodes::collect(leaf_rows.len(), |index| {
+            let row = &leaf_rows[index];
+            row.is_active.is_one().then(|| (row.index.as_canonical_u32(), row.encode_leaves()))
+        });
+        let (mut nodes, depth) = self.write_subtrees(leaves, 0, &mut siblings);
         let mut siblings = siblings.iter();
         for level in depth..STATE_ROOT_LEVEL {
             if level == COUNT_NODE_LEVEL {
@@ -106,12 +118,11 @@ impl<'a> RowWriter<'a> {
         row_count: usize,
         get_fields: impl Fn(usize) -> OperationFields<Val> + Sync,
     ) -> [Digest; 2] {
-        let (indices, digests) = ((0..row_count / 2).into_par_iter().with_min_len(TASK_ROW_COUNT))
-            .map(|index| (index as u32, get_fields(2 * index), get_fields(2 * index + 1)))
-            .filter(|(_, even, _)| (even.is_transfer + even.is_open + even.is_set_quota).is_one())
-            .map(|(index, even, odd)| (index, [even.encode_leaf(false), odd.encode_leaf(true)]))
-            .unzip();
-        let leaves = Nodes { indices, digests };
+        let leaves = Nodes::collect(row_count / 2, |index| {
+            let (even, odd) = (get_fields(2 * index), get_fields(2 * index + 1));
+            let is_active = (even.is_transfer + even.is_open + even.is_set_quota).is_one();
+            is_active.then(|| (index as u32, [even.encode_leaf(false), odd.encode_leaf(true)]))
+        });
         let (mut nodes, depth) = self.write_subtrees(leaves, OPERATION_LEAF_LEVEL, &mut &[][..]);
         for level in depth + 1..=OPERATION_TREE_DEPTH {
             let mut parents = find_parents(&nodes, || None);
@@ -152,7 +163,7 @@ impl<'a> RowWriter<'a> {
                 subtree.siblings.push(siblings.split_off(..count).unwrap_or_default());
             }
         }
-        subtrees.par_iter_mut().with_max_len(1).for_each(|subtree| {
+        map_items(&mut subtrees, |subtree| {
             for (level, siblings) in (leaf_level + 1..).zip(&subtree.siblings) {
                 let mut siblings = siblings.iter();
                 let parents = find_parents(&subtree.nodes, || siblings.next());
@@ -173,8 +184,8 @@ impl<'a> RowWriter<'a> {
     fn write_level(&mut self, level: usize, parents: &[Parent]) -> Nodes {
         let rows = self.take_rows(parents.len());
         let mut digests = vec![[Digest::default(); 2]; parents.len()];
-        let tasks = rows.par_chunks_mut(TASK_ROW_COUNT).zip(parents.par_chunks(TASK_ROW_COUNT));
-        tasks.zip(digests.par_chunks_mut(TASK_ROW_COUNT)).for_each(|((rows, parents), digests)| {
+        let tasks = rows.chunks_mut(TASK_ROW_COUNT).zip(parents.chunks(TASK_ROW_COUNT));
+        map_items(tasks.zip(digests.chunks_mut(TASK_ROW_COUNT)), |((rows, parents), digests)| {
             prefetch_slice(rows);
             for (row, parent) in rows.iter_mut().zip(parents) {
                 row.is_active = Val::ONE;

@@ -4,11 +4,10 @@
 use std::ops::Range;
 
 use p3_field::PackedValue;
-use parking_lot::Mutex;
 use silverbrook_stark::lanes::{pack_rows, prefetch_slice};
+use silverbrook_stark::spinning_pool::{map_items, map_tasks};
 use silverbrook_stark::{PackedVal, Val};
 
-use super::spinning_pool::map_tasks;
 use super::vector::BaseVector;
 
 /// A shorter task does not repay handing it to another thread.
@@ -127,11 +126,10 @@ impl<T: Copy + Send + Sync> Matrix<T> {
             self.blocks[index >> self.log_block_length].extend_from_slice(&last_row);
         }
         (self.length, self.log_block_length) = (length, self.log_block_length - 1);
-        let blocks: Vec<_> = self.blocks.iter_mut().map(Mutex::new).collect();
-        map_tasks(blocks.len(), |task| {
-            let (mut cells, first) = (blocks[task].lock(), task << self.log_block_length);
+        map_items(self.blocks.iter_mut().enumerate(), |(block, cells)| {
+            let first = block << self.log_block_length;
             let cell_count = cells.len() / 2;
-            let result = merge_pairs(first..first + cell_count / self.width, &mut cells);
+            let result = merge_pairs(first..first + cell_count / self.width, cells);
             cells.truncate(cell_count);
             result
         })

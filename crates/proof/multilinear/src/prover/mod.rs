@@ -8,7 +8,6 @@ mod opening;
 mod product;
 mod quadratic;
 mod round_inputs;
-mod spinning_pool;
 mod sum;
 mod sumcheck;
 mod table;
@@ -18,8 +17,8 @@ mod vector;
 mod whir;
 mod writer;
 
-use rayon::prelude::*;
 use silverbrook_stark::commitment::{CommittedMatrices, Encoder};
+use silverbrook_stark::spinning_pool::run_with_spinning_pool;
 use silverbrook_stark::{Challenge, Trace, Val};
 
 use self::matrix::Matrix;
@@ -70,26 +69,22 @@ impl<'a> ProvingKey<'a> {
         let expected = self.key.tables.iter().map(|it| (it.width, it.width << it.log_height));
         itertools::assert_equal(traces.iter().map(|it| (it.width, it.values.len())), expected);
         assert_eq!(public_values.len(), self.key.public_value_count, "wrong public value count");
-        // Entering the pool once makes each of the many short parallel steps cheaper to start.
-        rayon::scope(|_| self.run_protocol(traces, public_values))
+        run_with_spinning_pool(|| self.run_protocol(traces, public_values))
     }
 
     fn run_protocol(&self, traces: &[Trace], public_values: &[Val]) -> Vec<u8> {
         let inputs = self.pack_traces(traces);
         let writer = &mut ProofWriter::new(self.key, public_values);
         let committed = self.commit_tables(writer, &inputs);
-        let openings = spinning_pool::run_with_spinning_pool(|| {
-            let bus = bus::prove_buses(writer, self.key, &inputs, public_values);
-            let mut openings = self.prove_tables(writer, &inputs, public_values, &bus);
-            openings.extend(self.prove_hashes(writer, &inputs, &openings));
-            openings
-        });
+        let bus = bus::prove_buses(writer, self.key, &inputs, public_values);
+        let mut openings = self.prove_tables(writer, &inputs, public_values, &bus);
+        openings.extend(self.prove_hashes(writer, &inputs, &openings));
         self.prove_openings(writer, &inputs, committed, &openings);
         writer.encode_proof()
     }
 
     fn pack_traces(&self, traces: &[Trace]) -> Vec<Matrix<BaseVector>> {
-        self.key.tables.par_iter().zip(traces).map(|(table, it)| pack_inputs(table, it)).collect()
+        self.key.tables.iter().zip(traces).map(|(table, it)| pack_inputs(table, it)).collect()
     }
 
     fn stack_tables<'b>(&self, inputs: &'b Inputs) -> Vec<StackedTable<'b>> {
@@ -99,9 +94,12 @@ impl<'a> ProvingKey<'a> {
 
     fn commit_tables(&self, writer: &mut ProofWriter, inputs: &Inputs) -> CommittedMatrices {
         let tables = self.stack_tables(inputs);
-        let committed = self.encoders[0].commit_columns(tables.par_iter().flat_map(|table| {
-            (0..table.column_count).into_par_iter().with_max_len(1).map(|i| table.copy_column(i))
-        }));
+        let columns: Vec<_> = tables
+            .iter()
+            .flat_map(|table| (0..table.column_count).map(move |index| (table, index)))
+            .collect();
+        let copy_column = |column: usize| columns[column].0.copy_column(columns[column].1);
+        let committed = self.encoders[0].commit_columns(columns.len(), copy_column);
         writer.send_words(&committed.tree.get_root());
         committed
     }

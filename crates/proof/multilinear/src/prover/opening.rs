@@ -1,8 +1,8 @@
 //! The first oracle, and the prover's side of `verifier::opening`.
 
 use p3_field::PrimeCharacteristicRing;
-use rayon::prelude::*;
 use silverbrook_stark::lanes::prefetch;
+use silverbrook_stark::spinning_pool::collect_elements;
 use silverbrook_stark::{Challenge, PackedVal};
 
 use super::matrix::{Matrix, run_tasks};
@@ -52,6 +52,14 @@ impl<'a> StackedTable<'a> {
         registers
     }
 
+    /// Returns one group of the sum of this table's oracle columns, each times its element of `weights`.
+    fn combine_columns(&self, group: usize, weights: &[Multiplier]) -> ExtensionVector {
+        Vector::combine(&weights[..self.column_count], |column| {
+            prefetch(self.get_cell(column, group + 1));
+            *self.get_cell(column, group)
+        })
+    }
+
     #[inline(always)]
     fn get_cell(&self, column: usize, group: usize) -> &BaseVector {
         let table_column = ((column << self.log_oracle_length) + group) >> self.log_table_length;
@@ -82,7 +90,7 @@ pub fn evaluate_columns(
         }
         sums.iter().map(|sum| sum.reduce().sum_lanes()).collect()
     });
-    (0..width).map(|column| sum_elements(sums.iter().map(|it: &Vec<_>| it[column]))).collect()
+    add_lists(&sums)
 }
 
 /// Returns the combination of the first oracle's columns, and the weights of each claim on it.
@@ -91,55 +99,58 @@ pub fn combine_openings(
     tables: &[StackedTable],
     variable_count: usize,
     openings: &[Opening<Challenge>],
-) -> (Vec<ExtensionVector>, Vec<Vec<ExtensionVector>>) {
+) -> (Vec<ExtensionVector>, Vec<WeightVector>) {
     let selector = writer.sample_point(variable_count - MIN_VARIABLE_COUNT);
-    let column_challenge = writer.sample_challenge();
-    let combine_columns = |table: &StackedTable| {
-        let weights = Multiplier::from_each(&list_powers(column_challenge, table.column_count));
-        collect_groups(variable_count, |group| {
-            Vector::combine(&weights, |i| {
-                prefetch(table.get_cell(i, group + 1));
-                *table.get_cell(i, group)
-            })
-        })
-    };
-    let tabulate = |it: &Opening<_>| tabulate_weights(&it.get_weights(&selector), variable_count);
-    let (messages, weights): (Vec<_>, Vec<_>) = rayon::join(
-        || tables.par_iter().map(combine_columns).collect(),
-        || openings.par_iter().map(tabulate).collect(),
-    );
-    let cross_terms = openings.par_iter().zip(&weights).flat_map(|(opening, weights)| {
-        let others = messages.par_iter().enumerate().filter(|it| it.0 != opening.table_index);
-        others.map(|(_, message)| ExtensionVector::compute_inner_product(weights, message))
-    });
-    writer.send_elements(&cross_terms.collect::<Vec<_>>());
+    let max_column_count = tables.iter().map(|table| table.column_count).fold(0, usize::max);
+    let column_weights =
+        Multiplier::from_each(&list_powers(writer.sample_challenge(), max_column_count));
+    let create_weights =
+        |it: &Opening<_>| WeightVector::new(&it.get_weights(&selector), variable_count);
+    let weights: Vec<_> = openings.iter().map(create_weights).collect();
+    // Each opening's weights are applied to the combination of each other table.
+    let mut cross_terms = Vec::from_iter(itertools::iproduct!(0..openings.len(), 0..tables.len()));
+    cross_terms.retain(|&(opening, table)| openings[opening].table_index != table);
+    let group_count = (1 << variable_count) / GROUP_SIZE;
+    let (messages, sums) =
+        Matrix::generate_blocks(tables.len(), group_count, 1500, |groups, cells| {
+            let (mut sums, mut factors) = (vec![ExtensionSum::ZERO; cross_terms.len()], Vec::new());
+            for group in groups {
+                let start = cells.len();
+                cells.extend(
+                    tables.iter().map(|table| table.combine_columns(group, &column_weights)),
+                );
+                factors.clear();
+                factors.extend(weights.iter().map(|weights| weights.compute_group(group)));
+                for (sum, &(opening, table)) in sums.iter_mut().zip(&cross_terms) {
+                    sum.add_product(&cells[start + table], &factors[opening]);
+                }
+            }
+            sums.iter().map(|sum| sum.reduce().sum_lanes()).collect()
+        });
+    writer.send_elements(&add_lists(&sums));
 
     let table_weights =
         Multiplier::from_each(&list_powers(writer.sample_challenge(), tables.len()));
-    let combine_tables = |group: usize| Vector::combine(&table_weights, |i| messages[i][group]);
+    let combine_tables =
+        |group: usize| Vector::combine(&table_weights, |i| messages.get_row(group)[i]);
     (collect_groups(variable_count, combine_tables), weights)
 }
 
 /// Returns a vector of `2^variable_count` elements, computed in parallel by groups.
 pub fn collect_groups(
     variable_count: usize,
-    compute_group: impl Fn(usize) -> ExtensionVector + Send + Sync,
+    compute_group: impl Fn(usize) -> ExtensionVector + Sync,
 ) -> Vec<ExtensionVector> {
-    let groups = (0..(1 << variable_count) / GROUP_SIZE).into_par_iter();
-    groups.with_min_len(32).map(compute_group).collect()
+    collect_elements((1 << variable_count) / GROUP_SIZE, 64, compute_group)
 }
 
-/// Returns the `2^variable_count` elements that `weights` describes.
-pub fn tabulate_weights(
-    weights: &Weights<Challenge>,
-    variable_count: usize,
-) -> Vec<ExtensionVector> {
-    let weights = WeightVector::new(weights, variable_count);
-    collect_groups(variable_count, |group| weights.compute_group(group))
+/// Returns the element-wise sum of `lists`, which is not empty.
+fn add_lists(lists: &[Vec<Challenge>]) -> Vec<Challenge> {
+    (0..lists[0].len()).map(|index| sum_elements(lists.iter().map(|list| list[index]))).collect()
 }
 
 /// Computes any group of the vector that a [`Weights`] describes.
-struct WeightVector {
+pub struct WeightVector {
     lanes: ExtensionVector,
     scales: ProductTable,
     /// For [`Weights::Successor`]: lane 0, which is the last lane of the previous group in its block,
@@ -148,7 +159,7 @@ struct WeightVector {
 }
 
 impl WeightVector {
-    fn new(weights: &Weights<Challenge>, variable_count: usize) -> Self {
+    pub fn new(weights: &Weights<Challenge>, variable_count: usize) -> Self {
         let factors: Vec<[Challenge; 2]> = match weights {
             Weights::Point(point) | Weights::Successor { point, .. } => {
                 list_equality_factors(point)
@@ -166,7 +177,7 @@ impl WeightVector {
         Self { lanes, scales: ProductTable::new(group_factors), carried }
     }
 
-    fn compute_group(&self, group: usize) -> ExtensionVector {
+    pub fn compute_group(&self, group: usize) -> ExtensionVector {
         let weights = self.lanes.scale(&self.scales.get_multiplier(group));
         let Some((first_lane, mask)) = &self.carried else { return weights };
         let previous = group & !mask | group.wrapping_sub(1) & mask;

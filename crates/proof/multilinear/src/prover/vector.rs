@@ -213,13 +213,6 @@ impl ExtensionVector {
     pub fn multiply(self, factor: &Multiplier<BaseVector>) -> Self {
         Self(fill_array!(BaseVector::ZERO, |row| BaseVector::sum_products(&self.0, &factor.0[row])))
     }
-
-    /// Returns the inner product over all lanes.
-    pub fn compute_inner_product(left: &[Self], right: &[Self]) -> Challenge {
-        let mut sum = ExtensionSum::ZERO;
-        left.iter().zip(right).for_each(|(left, right)| sum.add_product(left, right));
-        sum.reduce().sum_lanes()
-    }
 }
 
 impl Vector for ExtensionVector {

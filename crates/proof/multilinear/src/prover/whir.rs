@@ -1,14 +1,14 @@
 //! The prover's side of `verifier::whir`.
 
 use p3_field::{BasedVectorSpace, PrimeCharacteristicRing};
-use rayon::prelude::*;
 use silverbrook_stark::commitment::{CommittedMatrices, Encoder};
 use silverbrook_stark::config::EXTENSION_DEGREE;
 use silverbrook_stark::product_sum::MAX_GROUP_LENGTH;
+use silverbrook_stark::spinning_pool::collect_elements;
 use silverbrook_stark::{Challenge, Val};
 
 use super::matrix::run_tasks;
-use super::opening::{collect_groups, list_power_factors, tabulate_weights};
+use super::opening::{WeightVector, collect_groups, list_power_factors};
 use super::product::expand_product;
 use super::sum::ExtensionSum;
 use super::vector::{BaseVector, ExtensionVector, GROUP_SIZE, Multiplier, Vector};
@@ -28,15 +28,15 @@ pub fn prove_claims(
     encoders: &[Encoder],
     mut committed: CommittedMatrices,
     mut message: Vec<ExtensionVector>,
-    mut claim_weights: Vec<Vec<ExtensionVector>>,
+    mut claim_weights: Vec<WeightVector>,
 ) {
     let mut weights = Vec::new();
     for ([oracle, next_oracle], encoder) in oracles.array_windows().zip(&encoders[1..]) {
         let next_committed = commit_message(next_oracle, encoder, &message);
         writer.send_words(&next_committed.tree.get_root());
         let sample =
-            tabulate_weights(&Weights::Powers(writer.sample_challenge()), oracle.log_length);
-        writer.send_elements(&[ExtensionVector::compute_inner_product(&sample, &message)]);
+            WeightVector::new(&Weights::Powers(writer.sample_challenge()), oracle.log_length);
+        writer.send_elements(&[compute_inner_product(&sample, &message)]);
         claim_weights.push(sample);
         weights = add_claims(writer, oracle, &committed, &weights, &claim_weights);
         (committed, claim_weights) = (next_committed, Vec::new());
@@ -51,7 +51,7 @@ pub fn prove_claims(
             let fold = |it: &[ExtensionVector]| {
                 collect_groups(variable_count, |i| it[i].interpolate(it[half + i], &point))
             };
-            (message, weights) = rayon::join(|| fold(&message), || fold(&weights));
+            (message, weights) = (fold(&message), fold(&weights));
         }
     }
 
@@ -75,9 +75,17 @@ fn commit_message(
     message: &[ExtensionVector],
 ) -> CommittedMatrices {
     let length = (1 << oracle.log_length) / GROUP_SIZE;
-    encoder.commit_columns((0..oracle.width).into_par_iter().map(|column| {
+    encoder.commit_columns(oracle.width, |column| {
         let values = &message[column / EXTENSION_DEGREE * length..][..length];
         values.iter().flat_map(|value| value.0[column % EXTENSION_DEGREE].0).collect()
+    })
+}
+
+fn compute_inner_product(weights: &WeightVector, message: &[ExtensionVector]) -> Challenge {
+    sum_elements(run_tasks(message.len(), 80, |groups| {
+        let mut sum = ExtensionSum::ZERO;
+        groups.for_each(|group| sum.add_product(&message[group], &weights.compute_group(group)));
+        sum.reduce().sum_lanes()
     }))
 }
 
@@ -88,7 +96,7 @@ fn add_claims(
     oracle: &Oracle,
     committed: &CommittedMatrices,
     weights: &[ExtensionVector],
-    claim_weights: &[Vec<ExtensionVector>],
+    claim_weights: &[WeightVector],
 ) -> Vec<ExtensionVector> {
     let locate_row = oracle.create_point_map::<Challenge>();
     let indices = writer.answer_queries(oracle, committed);
@@ -97,7 +105,8 @@ fn add_claims(
     let (claim_factors, query_factors) = factors.split_at(claim_weights.len());
     // A query's weights are one vector, times one scalar per run of groups and one per group of a run.
     let log_run_length = (oracle.log_length - GROUP_VARIABLE_COUNT).min(LOG_RUN_LENGTH);
-    let tabulate_query = |(index, factor): (usize, &Multiplier)| {
+    let tabulate_query = |query: usize| {
+        let (index, factor) = (indices[query], &query_factors[query]);
         let bits = (0..oracle.get_depth()).map(|bit| Challenge::from_bool(index >> bit & 1 == 1));
         let point: Val = locate_row(&bits.collect::<Vec<_>>()).as_basis_coefficients_slice()[0];
         let factors = list_power_factors(point, oracle.log_length);
@@ -107,9 +116,9 @@ fn add_claims(
         let vector = BaseVector::from_fn(|lane| lanes[lane]).scale(factor);
         (vector, expand_product(low), expand_product(high))
     };
-    let queries: Vec<_> = indices.into_iter().zip(query_factors).map(tabulate_query).collect();
-    let mut result = vec![ExtensionVector::ZERO; (1 << oracle.log_length) / GROUP_SIZE];
-    result.par_chunks_mut(1 << log_run_length).enumerate().for_each(|(run, outputs)| {
+    let queries = collect_elements(indices.len(), 8, tabulate_query);
+    let run_count = 1 << (oracle.log_length - GROUP_VARIABLE_COUNT - log_run_length);
+    let runs = collect_elements(run_count, 1, |run| {
         let mut sums = [ExtensionSum::ZERO; 1 << LOG_RUN_LENGTH];
         for queries in queries.chunks(MAX_GROUP_LENGTH) {
             let (mut vectors, mut scalars) =
@@ -117,20 +126,23 @@ fn add_claims(
             for (index, (vector, low, high)) in queries.iter().enumerate() {
                 (vectors[index], scalars[index]) = (*vector * high[run], low);
             }
-            for (offset, sum) in sums[..outputs.len()].iter_mut().enumerate() {
+            for (offset, sum) in sums[..1 << log_run_length].iter_mut().enumerate() {
                 sum.add_base_products(&scalars.map(|low| low[offset].into()), &vectors);
             }
         }
-        for (group, (output, sum)) in
-            (run << log_run_length..).zip(outputs.iter_mut().zip(&mut sums))
-        {
+        let mut outputs = [ExtensionVector::ZERO; 1 << LOG_RUN_LENGTH];
+        let groups = run << log_run_length..(run + 1) << log_run_length;
+        for (group, (output, sum)) in groups.zip(outputs.iter_mut().zip(&mut sums)) {
             for (weights, factor) in claim_weights.iter().zip(claim_factors) {
-                sum.add_scaled(&weights[group], factor);
+                sum.add_scaled(&weights.compute_group(group), factor);
             }
             *output = sum.reduce() + weights.get(group).copied().unwrap_or(ExtensionVector::ZERO);
         }
+        outputs
     });
-    result
+    let mut groups = runs.into_flattened();
+    groups.truncate(run_count << log_run_length);
+    groups
 }
 
 /// Returns the coefficients of `X` and `X^2` in the sum of the products of `left` and `right`, each

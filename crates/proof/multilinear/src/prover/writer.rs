@@ -1,9 +1,11 @@
 //! The prover's counterpart of `Channel`.
 
-use p3_challenger::{CanObserve, CanSampleBits, FieldChallenger, GrindingChallenger};
+use p3_challenger::{CanObserve, CanSampleBits, FieldChallenger};
 use p3_field::BasedVectorSpace;
 use silverbrook_stark::commitment::CommittedMatrices;
 use silverbrook_stark::config::{Challenger, create_challenger};
+use silverbrook_stark::grinding::find_proof_of_work;
+use silverbrook_stark::spinning_pool::collect_elements;
 use silverbrook_stark::{Challenge, Val};
 
 use crate::encoding::encode_words;
@@ -41,10 +43,11 @@ impl ProofWriter {
 
     /// Returns the leaf indices of the queries.
     pub fn answer_queries(&mut self, oracle: &Oracle, matrix: &CommittedMatrices) -> Vec<usize> {
-        self.words.push(self.challenger.grind(oracle.grinding_bits));
+        self.words.push(find_proof_of_work(&mut self.challenger, oracle.grinding_bits));
         let sample_index = |_| self.challenger.sample_bits(oracle.get_depth());
         let indices: Vec<usize> = (0..oracle.query_count).map(sample_index).collect();
-        self.words.extend(indices.iter().flat_map(|&index| matrix.get_rows(index)).flatten());
+        let rows = collect_elements(indices.len(), 8, |query| matrix.get_rows(indices[query]));
+        self.words.extend(rows.into_iter().flatten().flatten());
         self.words.extend(matrix.tree.open(&indices).sibling_hashes.into_flattened());
         indices
     }

@@ -3,12 +3,12 @@
 //! The domain is a subgroup. Below rate 1/4, each of the tree's four parts joins several cosets.
 
 use p3_field::{PrimeCharacteristicRing, TwoAdicField};
-use rayon::prelude::*;
 
 use super::column::Column;
 use super::domain::{COSET_COUNT, Twiddles, group_by_coset, interleave_coefficients};
 pub use super::tree::CommittedMatrices;
 use crate::config::{LOG_BLOWUP, PackedVal, Val};
+use crate::spinning_pool::map_tasks;
 
 pub struct Encoder {
     parts: [Vec<Twiddles>; COSET_COUNT],
@@ -29,22 +29,22 @@ impl Encoder {
         }
     }
 
-    /// Each of `columns` holds the coefficients of one polynomial, in bit-reversed order.
+    /// `get_column` returns the coefficients of one polynomial, in bit-reversed order.
     pub fn commit_columns(
         &self,
-        columns: impl ParallelIterator<Item = Vec<PackedVal>>,
+        column_count: usize,
+        get_column: impl Fn(usize) -> Vec<PackedVal> + Sync,
     ) -> CommittedMatrices {
-        let encode_column = |mut coefficients: Vec<PackedVal>| {
+        let encode_column = |column: usize| {
+            let mut coefficients = get_column(column);
             interleave_coefficients(&mut coefficients);
             self.parts.each_ref().map(|cosets| {
-                let mut values = Column::new(cosets.len() * coefficients.len());
-                for (coset, values) in cosets.iter().zip(values.chunks_mut(coefficients.len())) {
-                    coset.evaluate(&coefficients, values);
-                }
-                values
+                let mut values = Vec::with_capacity(cosets.len() * coefficients.len());
+                cosets.iter().for_each(|coset| coset.evaluate(&coefficients, &mut values));
+                Column::from(values)
             })
         };
-        CommittedMatrices::new(vec![group_by_coset(columns.map(encode_column).collect())])
+        CommittedMatrices::new(vec![group_by_coset(map_tasks(column_count, encode_column))])
     }
 }
 

@@ -104,8 +104,9 @@ impl Domain {
             inverse.interpolate(&mut column, scale.into());
             cosets.par_iter_mut().zip(&self.cosets).for_each(|(output, coset)| {
                 if output.is_empty() {
-                    *output = Column::new(column.len());
-                    coset.forward.evaluate(&column, output);
+                    let mut values = Vec::with_capacity(column.len());
+                    coset.forward.evaluate(&column, &mut values);
+                    *output = values.into();
                 }
             });
             cosets
@@ -170,18 +171,16 @@ impl Twiddles {
         }
     }
 
-    /// Decimation in time: the steps of `interpolate` in reverse.
-    pub fn evaluate(&self, coefficients: &[PackedVal], values: &mut [PackedVal]) {
+    /// Decimation in time: the steps of `interpolate` in reverse. Appends the evaluations to `output`.
+    pub fn evaluate(&self, coefficients: &[PackedVal], output: &mut Vec<PackedVal>) {
         wait_for_urgent_proofs();
-        if values.len() > LEAF_LENGTH {
-            let length = values.len() / 4;
-            for (input, output) in coefficients.chunks(length).zip(values.chunks_mut(length)) {
-                self.evaluate(input, output);
-            }
-            return self.apply_two_levels::<false>(values, length);
+        let start = output.len();
+        if coefficients.len() > LEAF_LENGTH {
+            let length = coefficients.len() / 4;
+            coefficients.chunks(length).for_each(|quarter| self.evaluate(quarter, output));
+            return self.apply_two_levels::<false>(&mut output[start..], length);
         }
-        for (input, output) in coefficients.as_chunks::<4>().0.iter().zip(values.as_chunks_mut().0)
-        {
+        for input in coefficients.as_chunks::<4>().0 {
             let [mut a, mut b, mut c, mut d] = *input;
             for level in 0..LOG_LANE_COUNT {
                 let factor = self.within_vector[level];
@@ -190,8 +189,9 @@ impl Twiddles {
                 (a, b) = a.interleave(b, 1 << level);
                 (c, d) = c.interleave(d, 1 << level);
             }
-            *output = [a, b, c, d];
+            output.extend([a, b, c, d]);
         }
+        let values = &mut output[start..];
         let mut distance = 1 << (values.len().ilog2() % 2);
         if distance == 2 {
             self.apply_first_level::<false>(values);

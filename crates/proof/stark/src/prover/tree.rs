@@ -5,11 +5,11 @@
 
 use std::array;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
 use p3_symmetric::Permutation;
 use p3_util::reverse_bits_len;
-use rayon::prelude::*;
 
 use super::column::BLOCK_LENGTH;
 use super::domain::{COSET_COUNT, Extension};
@@ -18,6 +18,7 @@ use crate::hash::{Digest, Poseidon2, RATE, WIDTH, compress_packed, permute_many,
 use crate::lanes::{LANE_COUNT, prefetch};
 use crate::mmcs::Siblings;
 use crate::preemption::wait_for_urgent_proofs;
+use crate::spinning_pool::map_tasks;
 
 /// The columns of each coset of one matrix.
 pub type MatrixView<'a> = [Vec<&'a [PackedVal]>; COSET_COUNT];
@@ -33,7 +34,14 @@ struct Level {
     /// Vectors per coset.
     length: usize,
     /// Blocks of at most `BLOCK_LENGTH` vectors, coset after coset.
-    blocks: Vec<OnceLock<Vec<Digest<PackedVal>>>>,
+    blocks: Vec<Block>,
+}
+
+#[derive(Default)]
+struct Block {
+    digests: OnceLock<Vec<Digest<PackedVal>>>,
+    /// Set by the first of two child blocks to be hashed.
+    has_child: AtomicBool,
 }
 
 /// Extended matrices and their tree.
@@ -74,8 +82,11 @@ impl Tree {
         };
         let columns: Vec<_> = lengths.clone().map(select_columns).collect();
         let packed_levels: Vec<_> = lengths.map(Level::new).collect();
-        (0..COSET_COUNT).into_par_iter().with_max_len(1).for_each(|coset| {
-            hash_subtree(&packed_levels, &columns, coset, 0);
+        // In bit-reversed order, consecutive tasks complete a subtree.
+        let block_count = leaf_length.div_ceil(BLOCK_LENGTH);
+        map_tasks(COSET_COUNT * block_count, |task| {
+            let block = reverse_bits_len(task % block_count, block_count.ilog2() as usize);
+            hash_path(&packed_levels, &columns, task / block_count, block * BLOCK_LENGTH);
         });
 
         let mut tree = Self { packed_levels, top_levels: Vec::new() };
@@ -133,16 +144,16 @@ impl Tree {
 impl Level {
     fn new(length: usize) -> Self {
         let block_count = COSET_COUNT * length.div_ceil(BLOCK_LENGTH);
-        Self { length, blocks: vec![OnceLock::new(); block_count] }
+        Self { length, blocks: (0..block_count).map(|_| Block::default()).collect() }
     }
 
-    fn get_block(&self, coset: usize, vector: usize) -> &OnceLock<Vec<Digest<PackedVal>>> {
+    fn get_block(&self, coset: usize, vector: usize) -> &Block {
         &self.blocks[coset * self.length.div_ceil(BLOCK_LENGTH) + vector / BLOCK_LENGTH]
     }
 
     /// Returns the digests from index `vector` to the end of its block.
     fn get_digests(&self, coset: usize, vector: usize) -> &[Digest<PackedVal>] {
-        let block = self.get_block(coset, vector).get();
+        let block = self.get_block(coset, vector).digests.get();
         &block.expect("a block is hashed before it is read")[vector % BLOCK_LENGTH..]
     }
 }
@@ -157,40 +168,32 @@ fn get_depth(vector_count: usize) -> usize {
     (vector_count * LANE_COUNT).ilog2() as usize
 }
 
-/// Hashes the block of the last of `levels` that starts at vector `start`, and all blocks below it.
-/// A node is the hash of its row, the compression of its children, or the compression of both.
-///
-/// A block waits only for its own children, so no thread idles at the end of a level.
-fn hash_subtree(levels: &[Level], columns: &[MatrixView], coset: usize, start: usize) {
-    let (level, lower_levels) = levels.split_last().expect("a tree has at least one level");
-    let (row_columns, block_length) =
-        (&columns[lower_levels.len()][coset], BLOCK_LENGTH.min(level.length));
-    let digests = match lower_levels.last() {
-        None => hash_rows(row_columns, start, block_length),
-        Some(children) => {
-            let hash_children = || {
-                let hash_child = |start| hash_subtree(lower_levels, columns, coset, start);
-                if children.length > BLOCK_LENGTH {
-                    rayon::join(|| hash_child(start), || hash_child(start + level.length));
-                } else {
-                    hash_child(0);
-                }
-                let left = &children.get_digests(coset, start)[..block_length];
-                compress_each(left, children.get_digests(coset, start + level.length))
-            };
-            if row_columns.is_empty() {
-                hash_children()
-            } else {
-                let (row_hashes, nodes) =
-                    rayon::join(|| hash_rows(row_columns, start, block_length), hash_children);
-                compress_each(&nodes, &row_hashes)
-            }
+/// Hashes the leaf block that starts at vector `start`, and then each ancestor whose other child is
+/// hashed, so that no thread waits. A node is the hash of its row, the compression of its children,
+/// or the compression of both.
+fn hash_path(levels: &[Level], columns: &[MatrixView], coset: usize, start: usize) {
+    let mut children: Option<&Level> = None;
+    for (level, columns) in levels.iter().zip(columns) {
+        let (start, block_length) = (start % level.length, BLOCK_LENGTH.min(level.length));
+        let (block, row_columns) = (level.get_block(coset, start), &columns[coset]);
+        let has_two_children = children.is_some_and(|it| it.length > BLOCK_LENGTH);
+        if has_two_children && !block.has_child.swap(true, Ordering::AcqRel) {
+            return;
         }
-    };
-    level.get_block(coset, start).get_or_init(|| digests);
+        let nodes = children.map(|children| {
+            let left = &children.get_digests(coset, start)[..block_length];
+            compress_each(left, children.get_digests(coset, start + level.length))
+        });
+        let digests = match nodes {
+            None => hash_rows(row_columns, start, block_length),
+            Some(nodes) if row_columns.is_empty() => nodes,
+            Some(nodes) => compress_each(&nodes, &hash_rows(row_columns, start, block_length)),
+        };
+        block.digests.get_or_init(|| digests);
+        children = Some(level);
+    }
 }
 
-#[inline(never)]
 fn compress_each(
     left: &[Digest<PackedVal>],
     right: &[Digest<PackedVal>],
@@ -200,8 +203,6 @@ fn compress_each(
 }
 
 /// Returns the hashes of vectors `start..start + length` of `columns`.
-// Inlined, the states would take 16 kB in every frame of the recursion.
-#[inline(never)]
 fn hash_rows(columns: &[&[PackedVal]], start: usize, length: usize) -> Vec<Digest<PackedVal>> {
     let mut states = [[PackedVal::ZERO; WIDTH]; BLOCK_LENGTH];
     let states = &mut states[..length];

@@ -89,9 +89,8 @@ impl MemoryTraces {
         let ((tree, roots), [operations, leaves, range]) = rayon::join(
             || tree::generate_table(self.class, operation_rows, leaf_rows, siblings),
             || {
-                let cells =
-                    operation_rows.iter().flat_map(OperationColumns::get_range_checked_cells);
-                let range = generate_range_trace(self.class, cells);
+                let list_cells = OperationColumns::get_range_checked_cells;
+                let range = generate_range_trace(self.class, operation_rows, list_cells);
                 [&self.operations, &self.leaves, &range].map(PackedTrace::from_rows)
             },
         );

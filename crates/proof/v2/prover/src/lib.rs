@@ -5,12 +5,12 @@
 use std::sync::OnceLock;
 
 use p3_field::{Field, PrimeCharacteristicRing};
-use rayon::prelude::*;
 use silverbrook_circuit2::tables::{BatchTable, OperationRow};
 use silverbrook_circuit2::{PublicValues, get_verifying_key, list_rows, select_class};
 use silverbrook_executor::{Leaf, Witness};
 use silverbrook_multilinear::ProvingKey;
 use silverbrook_stark::hash::encode_state_root;
+use silverbrook_stark::spinning_pool::{map_items, run_with_spinning_pool};
 use silverbrook_stark::{Trace, Val};
 use silverbrook_tables::operations_digest::OperationFields;
 use silverbrook_tables::{
@@ -28,7 +28,8 @@ const VALID_WITNESS: &str = "the executor checked the height and gave each opera
 /// # Panics
 /// May panic if `witness` was changed after the executor returned it.
 pub fn prove_batch(witness: &Witness) -> Vec<u8> {
-    rayon::scope(|_| MemoryTraces::generate(witness).complete_traces(witness).prove_traces())
+    let generate_traces = || MemoryTraces::generate(witness).complete_traces(witness);
+    run_with_spinning_pool(generate_traces).prove_traces()
 }
 
 /// The operation and leaf tables. With the siblings, they determine the other two.
@@ -79,7 +80,7 @@ impl MemoryTraces {
             cells
         });
         let rows = OperationRow::from_rows_mut(&mut operations.values);
-        rows.par_chunks_mut(1024).for_each(|rows| {
+        map_items(rows.chunks_mut(512), |rows| {
             let mut inverse = Val::ZERO;
             rows.iter_mut().for_each(|row| fill_quota_flags(row, &mut inverse));
         });
@@ -96,16 +97,12 @@ impl MemoryTraces {
         let Self { class, operations, leaves } = self;
         let rows = OperationRow::from_rows(&operations.values);
         let member_count = Val::from_usize(witness.member_count);
-        let generate_tree = || {
-            let get_row = |index: usize| (&rows[index].common, rows[index].is_set_quota);
-            let leaf_rows = LeafColumns::from_rows(&leaves.values);
-            generate_nodes(class, get_row, leaf_rows, &witness.siblings)
-        };
-        let checked_cells = rows.iter().flat_map(|row| {
+        let get_row = |index: usize| (&rows[index].common, rows[index].is_set_quota);
+        let leaf_rows = LeafColumns::from_rows(&leaves.values);
+        let (tree, roots) = generate_nodes(class, get_row, leaf_rows, &witness.siblings);
+        let range = generate_range_trace(class, rows, |row| {
             row.common.get_range_checked_cells().chain([row.count_later_members(member_count)])
         });
-        let ((tree, roots), range) =
-            rayon::join(generate_tree, || generate_range_trace(class, checked_cells));
 
         let [previous_root, new_root] = roots.state.map(encode_state_root);
         let transition = Transition { previous_root, new_root, ..witness.transition };

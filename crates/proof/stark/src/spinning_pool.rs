@@ -1,6 +1,7 @@
 //! Runs hundreds of short parallel steps and rarely puts a thread to sleep between them.
 //!
-//! A sumcheck round takes tens of microseconds, which is less than Rayon needs to wake its threads.
+//! A sumcheck round takes tens of microseconds. Rayon needs longer to wake its threads, above all in a
+//! virtual machine.
 //! Here they poll for the next step instead. Each starts on the same share of every step, so it
 //! mostly reads rows from its own cache.
 //!
@@ -21,8 +22,17 @@ use rayon::prelude::*;
 const SPIN_TIMEOUT: Duration = Duration::from_micros(300);
 
 thread_local! {
-    /// The spinning pool that this thread leads.
-    static POOL: RefCell<Option<Arc<SpinningThreadPool>>> = const { RefCell::new(None) };
+    static ROLE: RefCell<Role> = const { RefCell::new(Role::None) };
+}
+
+/// A thread's part in a spinning pool.
+#[derive(Clone)]
+enum Role {
+    None,
+    /// Between two steps.
+    Leader(Arc<SpinningThreadPool>),
+    /// A helper, or the leader during a step.
+    Worker,
 }
 
 #[derive(Default)]
@@ -65,37 +75,77 @@ unsafe impl Sync for TaskPointer {}
 /// Runs `lead` with the current pool's other threads as helpers of its calls to [`map_tasks`].
 ///
 /// `lead` must not call Rayon: the helpers hold their threads until it returns.
-pub fn run_with_spinning_pool<R>(lead: impl FnOnce() -> R) -> R {
+pub fn run_with_spinning_pool<R: Send>(lead: impl FnOnce() -> R + Send) -> R {
     let pool = Arc::new(SpinningThreadPool::default());
-    rayon::in_place_scope(|scope| {
+    rayon::scope(|scope| {
         for thread_index in 1..rayon::current_num_threads() {
             let pool = &pool;
-            scope.spawn(move |_| pool.run_helper(thread_index));
+            scope.spawn(move |_| run_in_role(Role::Worker, || pool.run_helper(thread_index)));
         }
-        POOL.set(Some(pool.clone()));
-        let result = catch_unwind(AssertUnwindSafe(lead));
-        POOL.set(None);
+        let leader = Role::Leader(pool.clone());
+        let result = run_in_role(leader, || catch_unwind(AssertUnwindSafe(lead)));
         pool.publish_step(None);
         result.unwrap_or_else(|panic| resume_unwind(panic))
     })
 }
 
 /// Returns `run_task` of each index below `task_count`. The tasks run on the spinning pool that this thread
-/// leads, or else on the current Rayon pool.
+/// leads, on this thread within a task of such a pool, or else on the current Rayon pool.
 pub fn map_tasks<R: Send>(task_count: usize, run_task: impl Fn(usize) -> R + Sync) -> Vec<R> {
-    let Some(pool) = POOL.with_borrow(Option::clone) else {
-        return (0..task_count).into_par_iter().with_max_len(1).map(&run_task).collect();
+    let pool = match ROLE.with_borrow(Role::clone) {
+        Role::None => {
+            return (0..task_count).into_par_iter().with_max_len(1).map(&run_task).collect();
+        }
+        Role::Leader(pool) if task_count > 1 => pool,
+        _ => return (0..task_count).map(run_task).collect(),
     };
-    if task_count <= 1 {
-        return (0..task_count).map(run_task).collect();
-    }
     let results: Vec<_> = (0..task_count).map(|_| Mutex::new(None)).collect();
-    pool.run_step(task_count, &|task| {
+    let store_result = |task| {
         let result = catch_unwind(AssertUnwindSafe(|| run_task(task)));
         *results[task].lock() = Some(result);
-    });
+    };
+    run_in_role(Role::Worker, || pool.run_step(task_count, &store_result));
     let results = results.into_iter().flat_map(Mutex::into_inner);
     results.map(|result| result.unwrap_or_else(|panic| resume_unwind(panic))).collect()
+}
+
+/// [`map_tasks`] with one task per item, such as a mutable chunk of a slice.
+pub fn map_items<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    run_task: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
+    map_tasks(items.len(), |task| run_task(items[task].lock().take().expect("a task runs once")))
+}
+
+/// Returns `get_element` of each index below `length`. Each task of [`map_tasks`] computes
+/// `task_length` elements, and is the first to write their memory.
+pub fn collect_elements<T: Send>(
+    length: usize,
+    task_length: usize,
+    get_element: impl Fn(usize) -> T + Sync,
+) -> Vec<T> {
+    let mut elements = Vec::with_capacity(length);
+    let chunks = elements.spare_capacity_mut()[..length].chunks_mut(task_length);
+    map_items(chunks.enumerate(), |(task, chunk)| {
+        for (offset, element) in chunk.iter_mut().enumerate() {
+            element.write(get_element(task * task_length + offset));
+        }
+    });
+    // SAFETY: `map_items` returned without a panic, so it wrote all `length` elements.
+    #[allow(unsafe_code)]
+    unsafe {
+        elements.set_len(length);
+    }
+    elements
+}
+
+/// `run` must not unwind.
+fn run_in_role<R>(role: Role, run: impl FnOnce() -> R) -> R {
+    let previous = ROLE.replace(role);
+    let result = run();
+    ROLE.set(previous);
+    result
 }
 
 impl SpinningThreadPool {
@@ -206,6 +256,16 @@ mod tests {
         };
         create_pool()
             .install(|| (0..16).into_par_iter().for_each(|_| run_with_spinning_pool(run_steps)));
+    }
+
+    #[test]
+    fn nested_steps_compute_every_element_with_and_without_a_spinning_pool() {
+        let collect_rows =
+            || collect_elements(50, 3, |row| collect_elements(row, 7, |it| row * it));
+        let expected =
+            Vec::from_iter((0..50).map(|row| Vec::from_iter((0..row).map(|it| row * it))));
+        assert_eq!(create_pool().install(collect_rows), expected);
+        assert_eq!(create_pool().install(|| run_with_spinning_pool(collect_rows)), expected);
     }
 
     #[test]
