@@ -36,7 +36,7 @@ triples the disk use, and byte offsets of requests in the index, with reads that
 
 All figures are from `measure_lanes`, on one thread of a 32-core machine at a load average of 16 to 120.
 
-## A small member's feed
+### In the storage layer
 
 On an idle machine, with 100 million transfers, this was the only read over its target: 10,072 entries took 1.91 to 2.01 s against
 1 s (`measure_history`, the successor of `measure_lanes`; three alternating runs).
@@ -48,3 +48,27 @@ On an idle machine, with 100 million transfers, this was the only read over its 
 
 A decoder that skips other members' operations would save CPU instead of adding threads, but would be a second reader of the batch
 encoding. It was not built.
+
+Beside a writer of 30,000 a second, that feed took 1.03 to 1.27 s, and one with 8 in 10,000 transfers 3.9 to 5.1 s. To repeat it:
+`cargo run --release -p silverbrook-storage --example measure_history -- DIRECTORY 100000000`.
+
+## On a devnet with 100 million transfers
+
+`scripts/bench-month-end` on an idle 32-core EPYC. The history was written in seven parts with different seeds, at 62,500 and 75,000 a
+second, so its 13,189 batches are 2.5 times as large as at 30,000 a second. That makes each entry of a feed costlier. Each pair ran alternately, three times.
+
+| Change | Figure | Before | After |
+| --- | --- | --- | --- |
+| Decode a page's batches on half of the cores, up to 16, instead of on 4 | A feed of 6,700 entries beside the load | 0.64 to 1.02 s | 0.43 to 0.86 s |
+| | The same on the idle ledger | 0.61 to 0.82 s | 0.40 to 0.47 s |
+| | Rise of the load's p99 | 6, 6 and 3% | 5, 5 and 3% |
+| Anchor a past statement in the applied state, and take a past balance's owner from its page. 1 to 6 million transfers | The first `balance --at-time` after the load ends | 81, 83 and 70 ms | 37, 48 and 62 ms |
+| | The slowest one beside the load | 88, 55 and 53 ms | 48, 35 and 36 ms |
+
+The guess was that the feed would be the only miss. But the first past balance after the load took 78 to 112 ms with 100 million transfers, and
+61 to 84 ms with a tenth, although the storage layer needs 9 ms. A validator without readers defers hashing for up to a second, and both the
+proof of the current account and the statement waited for that. A month-end read is usually such a first read. The manual's table is from before that
+second change.
+
+Four times the threads gave 1.5 times the speed, because a page has 1,000 entries and the pages are read in series. The cost per entry is still that of
+decoding a batch, so a member with 10,000 entries would miss 1 s in its worst read.
