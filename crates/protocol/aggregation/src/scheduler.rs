@@ -299,7 +299,7 @@ impl Scheduler {
                 WorkerState::Claimed { claim_time_ms, .. } => now_ms - claim_time_ms,
                 _ => 0,
             };
-            let slack_ms = self.timing.get_claim_slack_ms(now_ms, self.estimate_steps(task.span));
+            let slack_ms = self.timing.get_max_pause_ms(now_ms, self.estimate_steps(task.span));
             let max_pause_ms = slack_ms.saturating_sub(claim_age_ms);
             let is_urgent = self.get_lag_ms(now_ms) >= self.timing.get_urgent_lag_ms(now_ms);
             let job = Job {

@@ -94,9 +94,12 @@ impl Timing {
         NETWORK_ALLOWANCE_MS + 3 * step_count * self.get_step_ms(now_ms)
     }
 
-    /// The part of a claim's timeout that proving does not need.
-    pub fn get_claim_slack_ms(&self, now_ms: u64, step_count: u64) -> u64 {
-        self.get_claim_timeout_ms(now_ms, step_count) - step_count * self.get_step_ms(now_ms)
+    /// The part of an idle peer's claim timeout that proving does not need. Pauses lengthen the measured
+    /// step, so that shortens the next pause: a prover that is never idle would otherwise pause ever longer.
+    pub fn get_max_pause_ms(&self, now_ms: u64, step_count: u64) -> u64 {
+        let (step_ms, assumed_ms) = (self.get_step_ms(now_ms), self.get_assumed_step_ms());
+        let slack_ms = NETWORK_ALLOWANCE_MS + 2 * step_count * step_ms.min(assumed_ms);
+        slack_ms.saturating_sub(2 * step_ms.saturating_sub(assumed_ms))
     }
 
     /// The lag from which this validator hedges. Validators as fast as this one stay below it.
@@ -112,9 +115,12 @@ impl Timing {
         step_count * self.get_step_ms(now_ms) * 3 / 2 + stagger_ms
     }
 
+    fn get_assumed_step_ms(&self) -> u64 {
+        STEP_THREAD_MS / u64::from(self.thread_count.clamp(1, MAX_EFFECTIVE_THREADS))
+    }
+
     fn get_step_ms(&self, now_ms: u64) -> u64 {
-        let thread_count = self.thread_count.clamp(1, MAX_EFFECTIVE_THREADS);
-        let assumed_ms = STEP_THREAD_MS / u64::from(thread_count);
+        let assumed_ms = self.get_assumed_step_ms();
         let Some(measured_ms) = self.measured_step_ms else { return assumed_ms };
         let halving_count =
             self.get_idle_ms(now_ms) / (MEASUREMENT_HALF_LIFE_STEPS * measured_ms).max(1);
@@ -145,4 +151,23 @@ impl TaskTimers {
 /// An extension stays the same task while its end grows, so its key is the aggregate that it extends.
 fn get_task_key(task: &Task) -> Span {
     task.inputs.first().copied().filter(|input| input.is_aggregate()).unwrap_or(task.span)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    #[test]
+    fn job_beside_constant_batch_proofs_pauses_for_about_one_step() {
+        let (mut timing, mut now_ms) = (Timing::new(8, &mut StdRng::seed_from_u64(0)), 0);
+        for _ in 0..20 {
+            let start_ms = now_ms;
+            now_ms += timing.get_max_pause_ms(now_ms, 1) + 1_000;
+            timing.record_job(now_ms, start_ms, 1);
+        }
+        assert!((900..=1_100).contains(&timing.get_max_pause_ms(now_ms, 1)));
+    }
 }
