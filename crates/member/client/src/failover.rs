@@ -42,9 +42,9 @@ pub(crate) struct Schedule<'a> {
     /// submissions then hedge at once. An earlier receipt cannot be due to the hedge, so the whole
     /// ledger was late, and moving on would send a third of all members to a faulty validator.
     pub(crate) skip_delay: Option<Duration>,
-    /// For a submission: `slow_threshold` does not elapse while this entry is queued.
+    /// For a submission: the first hedge and the move of the route wait while this entry is queued.
     pub(crate) backlog_entry: Option<&'a BacklogEntry>,
-    /// The first hedge does not wait for `backlog_entry` either.
+    /// The first hedge does not wait for `backlog_entry`.
     pub(crate) is_probe: bool,
 }
 
@@ -192,8 +192,7 @@ impl Client {
                     queued_entry = queued_entry.filter(|entry| entry.is_queued());
                     let pause = queued_entry.map_or(Duration::ZERO, |_| BACKLOG_POLL_INTERVAL);
                     skip_at = skip_at.map(|instant| instant + pause);
-                    let awaits_probe = schedule.is_probe && hedge_count == 0;
-                    if !awaits_probe && !attempts.0.is_empty() {
+                    if hedge_count == 0 && !schedule.is_probe && !attempts.0.is_empty() {
                         launch_at += pause;
                     }
                 }
