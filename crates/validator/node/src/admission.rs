@@ -124,9 +124,8 @@ fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission 
         return look_up_request(handles, summary);
     }
     let since_ms = now_ms.saturating_sub(CONFLICT_WINDOW_MS);
-    // The caller has registered a waiter, which hears of every batch after this head.
-    let head = *handles.finalized_head.borrow();
-    if handles.request_filter.read().is_absent(summary.key, since_ms, head) {
+    // The caller has registered a waiter, which hears of every batch that the filter has yet to get.
+    if handles.request_filter.read().is_absent(summary.key, since_ms) {
         return Admission::Undecided;
     }
     match handles.storage.find_request(summary.key, since_ms, |_| true) {

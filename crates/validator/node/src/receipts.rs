@@ -157,7 +157,10 @@ pub(crate) async fn run_notifier(
                 receipts.key_conflicts.wake_waiters(&batch);
             }
             Err(broadcast::error::RecvError::Closed) => return Ok(()),
-            _ => receipts.release_waiters(),
+            _ => {
+                request_filter.write().record_gap();
+                receipts.release_waiters();
+            }
         }
     }
 }

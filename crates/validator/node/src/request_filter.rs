@@ -64,7 +64,7 @@ impl RequestFilter {
         if head.height <= self.head.height {
             return;
         }
-        if head.height != self.head.height.next() {
+        if head.height != self.head.height.next() || self.covered_after_ms == u64::MAX {
             self.covered_after_ms = head.timestamp_ms;
         }
         let Generation { ref filter, key_count, start_ms } = self.current;
@@ -80,10 +80,14 @@ impl RequestFilter {
         self.head = head;
     }
 
-    /// Whether it is certain that no batch from the time `since_ms` up to `head` holds `key`.
-    pub fn is_absent(&self, key: RequestKey, since_ms: u64, head: FinalizedHead) -> bool {
-        self.head.height >= head.height
-            && since_ms > self.covered_after_ms
+    /// Heights after the last inserted one are finalized, and will not be inserted.
+    pub fn record_gap(&mut self) {
+        self.covered_after_ms = u64::MAX;
+    }
+
+    /// Whether it is certain that no batch from the time `since_ms` up to the last inserted one holds `key`.
+    pub fn is_absent(&self, key: RequestKey, since_ms: u64) -> bool {
+        since_ms > self.covered_after_ms
             && !self.current.filter.contains(&key)
             && !self.previous.iter().any(|(generation, _)| generation.filter.contains(&key))
     }
@@ -133,10 +137,10 @@ mod tests {
             let head = create_head(height);
             for earlier in 1..=height {
                 let since_ms = create_head(earlier).timestamp_ms;
-                assert!(!filter.is_absent(create_key(earlier), since_ms, head));
+                assert!(!filter.is_absent(create_key(earlier), since_ms));
             }
             let since_ms = head.timestamp_ms.saturating_sub(RETENTION_MS).max(1);
-            assert!(filter.is_absent(create_key(0), since_ms, head));
+            assert!(filter.is_absent(create_key(0), since_ms));
         }
     }
 
@@ -149,8 +153,7 @@ mod tests {
         };
         let mut filter = RequestFilter::new(FinalizedHead::default(), 600_000);
         (1..=60).for_each(|height| filter.insert_batch(create_head(height), create_keys()));
-        let look_up_count =
-            create_keys().filter(|&key| !filter.is_absent(key, 1, create_head(60))).count();
+        let look_up_count = create_keys().filter(|&key| !filter.is_absent(key, 1)).count();
         assert!(look_up_count < 1000, "{look_up_count} false positives");
     }
 
@@ -158,10 +161,13 @@ mod tests {
     fn heights_that_the_filter_missed_need_a_look_up() {
         let mut filter = RequestFilter::new(create_head(2), RETENTION_MS);
         insert_height(&mut filter, 3);
-        assert!(!filter.is_absent(create_key(2), 2000, create_head(3)), "before the start");
-        assert!(!filter.is_absent(create_key(4), 3000, create_head(4)), "not yet inserted");
+        assert!(!filter.is_absent(create_key(2), 2000), "before the start");
         insert_height(&mut filter, 5);
-        assert!(!filter.is_absent(create_key(4), 3000, create_head(5)), "skipped");
-        assert!(filter.is_absent(create_key(4), 5001, create_head(5)));
+        assert!(!filter.is_absent(create_key(4), 3000), "skipped");
+        assert!(filter.is_absent(create_key(4), 5001));
+        filter.record_gap();
+        assert!(!filter.is_absent(create_key(6), 5001), "never inserted");
+        insert_height(&mut filter, 7);
+        assert!(filter.is_absent(create_key(6), 7001));
     }
 }
