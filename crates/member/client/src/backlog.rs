@@ -6,13 +6,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use tokio::time::Instant;
 
 /// Operation counts since the route was created.
 #[derive(Default)]
 pub(crate) struct Backlog {
     sent_count: AtomicU64,
     completed_count: AtomicU64,
+    completed_at: Mutex<Option<Instant>>,
 }
 
 /// Dropping it completes the request.
@@ -38,10 +41,17 @@ impl BacklogEntry {
     pub fn is_queued(&self) -> bool {
         self.count_operations_ahead() >= MAX_REQUEST_OPERATIONS as u64
     }
+
+    /// No earlier than the time at which this request left the queue, or else the present.
+    pub fn estimate_dequeued_at(&self) -> Instant {
+        let completed_at = self.backlog.completed_at.lock().filter(|_| !self.is_queued());
+        completed_at.unwrap_or_else(Instant::now)
+    }
 }
 
 impl Drop for BacklogEntry {
     fn drop(&mut self) {
+        *self.backlog.completed_at.lock() = Some(Instant::now());
         self.backlog.completed_count.fetch_add(self.operation_count, Ordering::Relaxed);
     }
 }

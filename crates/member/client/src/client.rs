@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::certificates::{CertificateCache, SharedCertificate};
 use crate::epochs::Refresh;
+use crate::failover::MAX_HEDGING_CALLS;
 use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub(crate) finality_delay: Mutex<Duration>,
     pub(crate) linger: Mutex<LingerEstimator>,
     pub(crate) resolution_permits: Semaphore,
+    pub(crate) hedge_permits: Semaphore,
     /// When other validators were last asked for their heights. Held while they are asked.
     pub(crate) heights_sampled_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -81,6 +83,7 @@ impl Client {
             finality_delay: Mutex::default(),
             linger: Mutex::new(LingerEstimator::new(committee.size())),
             resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
+            hedge_permits: Semaphore::new(MAX_HEDGING_CALLS),
             heights_sampled_at: tokio::sync::Mutex::default(),
             keyring: RwLock::default(),
             addresses: Mutex::default(),

@@ -21,10 +21,10 @@ pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// Later hedges are spaced further apart, up to this, because a stalled ledger gains nothing from them.
 const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// The calls of a client that hedge at once. More would take the CPU that it needs for the responses.
+pub(crate) const MAX_HEDGING_CALLS: usize = 2_048;
 /// A validator that has not responded this long after another did is suspended.
 const SILENCE_GRACE_PERIOD: Duration = Duration::from_millis(750);
-/// How often a request that waits behind its member's backlog checks whether it still does.
-const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Bound on the delay before calling a suspended validator when no other is left.
@@ -124,7 +124,28 @@ impl Client {
         let mut substitute = None;
         let mut failures = Failures::default();
         let mut queued_entry = schedule.backlog_entry.filter(|entry| entry.is_queued());
+        // The first hedge and the move of the route are timed from this.
+        let mut timed_from = start;
+        let mut hedge_permit = None;
         loop {
+            if Instant::now() >= timed_from + schedule.slow_threshold
+                && let Some(entry) = queued_entry
+            {
+                queued_entry.take_if(|entry| !entry.is_queued());
+                let pause = entry.estimate_dequeued_at().saturating_duration_since(timed_from);
+                timed_from += pause;
+                skip_at = skip_at.map(|instant| instant + pause);
+                if hedge_count == 0 && !schedule.is_probe && !attempts.0.is_empty() {
+                    launch_at = launch_at.max(timed_from + schedule.slow_threshold);
+                }
+            }
+            if Instant::now() >= launch_at && !attempts.0.is_empty() && substitute.is_none() {
+                hedge_permit =
+                    hedge_permit.or_else(|| self.shared.hedge_permits.try_acquire().ok());
+                if hedge_permit.is_none() {
+                    launch_at = Instant::now() + add_jitter(schedule.slow_threshold);
+                }
+            }
             if Instant::now() >= launch_at {
                 hedge_count += u32::from(!attempts.0.is_empty() && substitute.is_none());
                 if attempts.0.len() == MAX_CONCURRENT_ATTEMPTS {
@@ -188,21 +209,16 @@ impl Client {
                     return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                 }
                 () = sleep_until(launch_at) => {}
-                () = sleep(BACKLOG_POLL_INTERVAL), if queued_entry.is_some() => {
-                    queued_entry = queued_entry.filter(|entry| entry.is_queued());
-                    let pause = queued_entry.map_or(Duration::ZERO, |_| BACKLOG_POLL_INTERVAL);
-                    skip_at = skip_at.map(|instant| instant + pause);
-                    if hedge_count == 0 && !schedule.is_probe && !attempts.0.is_empty() {
-                        launch_at += pause;
-                    }
-                }
                 Some(responsive) = async move {
                     let (validator, started_at) = watched?;
                     Some(self.find_substitute(validator, started_at).await)
                 } => (watched, substitute, launch_at) = (None, Some(responsive), Instant::now()),
                 () = sleep_until(skip_at.unwrap_or(start)), if skip_at.is_some() => {
-                    skip_at = None;
-                    if let Some((oldest, _)) = attempts.0.first() {
+                    // A queued request's timers are first moved on.
+                    if queued_entry.is_none()
+                        && skip_at.take().is_some()
+                        && let Some((oldest, _)) = attempts.0.first()
+                    {
                         route.skip_validator(*oldest, suspensions);
                     }
                 }
