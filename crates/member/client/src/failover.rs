@@ -127,6 +127,10 @@ impl Client {
         // The first hedge and the move of the route are timed from this.
         let mut timed_from = start;
         let mut hedge_permit = None;
+        let has_route_moved = |attempts: &Attempts<_>| {
+            let first_choice = route.select_validator(suspensions, |_| false);
+            first_choice.is_some_and(|validator| !attempts.contains(validator))
+        };
         loop {
             if Instant::now() >= timed_from + schedule.slow_threshold
                 && let Some(entry) = queued_entry
@@ -135,7 +139,7 @@ impl Client {
                 let pause = entry.estimate_dequeued_at().saturating_duration_since(timed_from);
                 timed_from += pause;
                 skip_at = skip_at.map(|instant| instant + pause);
-                if hedge_count == 0 && !schedule.is_probe && !attempts.0.is_empty() {
+                if hedge_count == 0 && !schedule.is_probe && !has_route_moved(&attempts) {
                     launch_at = launch_at.max(timed_from + schedule.slow_threshold);
                 }
             }
@@ -224,8 +228,7 @@ impl Client {
                 }
                 // An older call has found the validator slow, so this one need not wait as long.
                 () = route.skips.notified(), if schedule.skip_delay.is_some() && hedge_count == 0 => {
-                    let first_choice = route.select_validator(suspensions, |_| false);
-                    if first_choice.is_some_and(|validator| !attempts.contains(validator)) {
+                    if has_route_moved(&attempts) {
                         launch_at = Instant::now();
                     }
                 }

@@ -217,12 +217,17 @@ async fn batcher_that_sheds_load_refuses_once_half_a_window_is_unsent() {
     assert_eq!(accepted_count * 1024, SendWindow::new(&client).get_size() / 2);
 }
 
-/// Submits `request_count` full requests together. Returns how many reached each validator.
+/// Submits `request_count` full requests in order. Returns how many reached each validator.
 async fn submit_backlog(behaviour: Behaviour, request_count: usize) -> [usize; 4] {
     let (ledger, client, signer) = start_ledger([behaviour, Honest, Honest, Honest]).await;
-    let submissions = (0..request_count).map(|_| {
+    let submissions = (0..request_count).map(async |index| {
+        // HTTP/2 reorders requests that are sent together.
+        while (0..4).map(|validator| ledger.count_submissions(validator)).sum::<usize>() < index {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
         let operations = vec![create_transfer(1, false); 1024];
-        client.submit_request(signer.sign_request(operations, DEFAULT_EXPIRY).unwrap(), TIMEOUT)
+        let request = signer.sign_request(operations, DEFAULT_EXPIRY).unwrap();
+        client.submit_request(request, TIMEOUT).await
     });
     join_all(submissions).await.into_iter().for_each(|completion| _ = expect_saved(completion));
     std::array::from_fn(|index| ledger.count_submissions(index))
@@ -234,8 +239,9 @@ async fn backlog_that_drains_is_not_copied_to_other_validators() {
 }
 
 #[tokio::test]
-async fn backlog_at_a_silent_validator_moves_to_another() {
-    assert!(submit_backlog(Silent, 20).await[1..].iter().sum::<usize>() >= 20);
+async fn backlog_at_a_silent_validator_moves_to_another_at_once() {
+    // One hedge delay for each request would exceed `TIMEOUT`.
+    assert!(submit_backlog(Silent, 100).await[1..].iter().sum::<usize>() >= 100);
 }
 
 #[tokio::test]
