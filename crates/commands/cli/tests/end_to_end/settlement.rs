@@ -219,3 +219,32 @@ fn rerun_of_an_interrupted_transfer_on_another_host_pays_once_and_a_later_one_pa
     workspace.expect_json(0, transfer);
     assert_eq!(get_balance(&workspace), 8 * 7);
 }
+
+#[test]
+fn file_and_keyed_transfer_of_one_invoice_never_both_exit_with_0() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    for index in 0..8 {
+        workspace.write_file("rows.csv", format!("from,to,amount,reference\n0,1,1,INV-{index}\n"));
+        let (balance, workspace) = (get_balance(&workspace), &workspace);
+        let commands = [
+            format!("{SUBMIT} rows.csv --key run-{index}"),
+            format!(
+                "transfer --cluster net --from 0 --to 1 --amount 1 --reference INV-{index} \
+                 --key key-{index}"
+            ),
+        ];
+        let mut codes = std::thread::scope(|scope| {
+            let threads =
+                commands.map(|command| scope.spawn(move || workspace.run_command(&command)));
+            threads.map(|thread| thread.join().unwrap().code)
+        });
+        codes.sort_unstable();
+        let paid_count = get_balance(workspace) - balance;
+        assert!(
+            matches!((paid_count, codes), (1, [0, 2]) | (2, [0 | 1, 1])),
+            "{paid_count}: {codes:?}"
+        );
+    }
+}
