@@ -12,7 +12,7 @@ use crate::interface::Outbox;
 use crate::range_server::PeerBudgets;
 use crate::range_store::RETRY_DELAY_MS;
 use crate::tree::Backlog;
-use crate::{Message, Position, Span};
+use crate::{Message, Position, RangeProof, Span};
 
 /// With one new subscription per `RETRY_DELAY_MS`, a validator has eight sources.
 const SUBSCRIPTION_DURATION_MS: u64 = 8 * RETRY_DELAY_MS;
@@ -29,6 +29,8 @@ pub(crate) struct Gossip {
     budgets: PeerBudgets,
     next_subscription_ms: u64,
     next_request_ms: u64,
+    /// A response that ends beyond this validator's head, and so cannot be verified yet.
+    early_response: Option<(ValidatorIndex, RangeProof)>,
 }
 
 struct Source {
@@ -51,6 +53,7 @@ impl Gossip {
             ),
             next_subscription_ms: 0,
             next_request_ms: 0,
+            early_response: None,
         }
     }
 
@@ -73,6 +76,18 @@ impl Gossip {
         self.requested_peers.remove(&peer)
     }
 
+    pub fn has_early_response(&self) -> bool {
+        self.early_response.is_some()
+    }
+
+    pub fn hold_early_response(&mut self, peer: ValidatorIndex, proof: RangeProof) {
+        self.early_response = Some((peer, proof));
+    }
+
+    pub fn take_early_response(&mut self, head: Position) -> Option<(ValidatorIndex, RangeProof)> {
+        self.early_response.take_if(|(_, proof)| proof.span.end <= head)
+    }
+
     /// `peer` has delivered a valid aggregate that was longer than this validator's.
     pub fn record_delivery(&mut self, peer: ValidatorIndex, end: Position) {
         if let Some(source) = self.sources.get_mut(&peer) {
@@ -87,10 +102,11 @@ impl Gossip {
     }
 
     /// Sends at most one subscription and one request per `RETRY_DELAY_MS`, and none without a backlog.
+    /// The requested aggregate ends at `max_end` at the latest.
     pub fn handle_tick(
         &mut self,
         now_ms: u64,
-        Backlog { aggregate_end, head, .. }: Backlog,
+        (Backlog { aggregate_end, head, .. }, max_end): (Backlog, Position),
         peers: &PeerTable,
         rng: &mut impl Rng,
         outbox: &mut Outbox,
@@ -112,7 +128,7 @@ impl Gossip {
         }
         let sources = self.sources.iter_mut().filter(|(_, source)| {
             source.expected_end.is_none()
-                && (aggregate_end + 1..=head).contains(&source.announced_end)
+                && (aggregate_end + 1..=max_end).contains(&source.announced_end)
         });
         let best = sources.max_by_key(|(_, source)| (source.announced_end, rng.next_u32()));
         if let Some((&peer, source)) = best {

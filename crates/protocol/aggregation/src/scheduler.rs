@@ -27,6 +27,9 @@ const START_DELAY_MS: u64 = 500;
 /// A validator further behind than this neither proves nor slows ordering: it is catching up, and
 /// its peers have aggregated its backlog.
 const MAX_POSITIONS_BEHIND: u64 = 64;
+/// From this lag, such a validator fetches an aggregate that it can verify only later. If it stays
+/// further behind than its peers' aggregates, it would otherwise never get one.
+const EARLY_REQUEST_LAG_MS: u64 = 10_000;
 
 /// Times are monotonic milliseconds.
 pub struct Scheduler {
@@ -49,7 +52,7 @@ pub struct Scheduler {
     leaf_length: u64,
     /// By genesis unit.
     unit_step_counts: Vec<u64>,
-    is_catching_up: bool,
+    certified_head: Position,
     rng: StdRng,
     outbox: Outbox,
 }
@@ -100,7 +103,7 @@ impl Scheduler {
             requested_position: head,
             leaf_length: LEAF_LENGTH,
             unit_step_counts: Vec::new(),
-            is_catching_up: false,
+            certified_head: head,
             rng,
             outbox: Outbox::default(),
             peers,
@@ -121,7 +124,7 @@ impl Scheduler {
 
     /// Every batch up to `head` is finalized and readable, and peers have certified `certified_head`.
     pub fn handle_head(&mut self, now_ms: u64, head: Position, certified_head: Position) {
-        self.is_catching_up = certified_head > head + MAX_POSITIONS_BEHIND;
+        self.certified_head = certified_head;
         self.lag.record_head(now_ms, head);
         self.lag.record_aggregate(self.get_aggregate_end());
     }
@@ -169,6 +172,9 @@ impl Scheduler {
     ) {
         if from.as_usize() >= self.peers.validator_count() || self.peers.is_banned(from) {
             return;
+        }
+        if let Some((sender, proof)) = self.gossip.take_early_response(self.lag.head()) {
+            self.verify_response(now_ms, sender, proof, verifier);
         }
         let backlog = self.get_backlog();
         match message {
@@ -234,9 +240,10 @@ impl Scheduler {
                 && now_ms < claim.time_ms + self.get_claim_timeout_ms(now_ms, span)
         });
         self.claims = claims;
-        self.gossip.handle_tick(now_ms, backlog, &self.peers, &mut self.rng, &mut self.outbox);
+        let bounds = (backlog, self.get_max_response_end(now_ms));
+        self.gossip.handle_tick(now_ms, bounds, &self.peers, &mut self.rng, &mut self.outbox);
         self.server.send_responses(now_ms, &mut self.outbox);
-        if self.is_catching_up {
+        if self.is_catching_up() {
             self.throttle.record_backlog(now_ms, 0, 0);
             return self.outbox.take_outputs();
         }
@@ -327,8 +334,36 @@ impl Scheduler {
         } else {
             self.ranges.admit_response(from, proof.span)
         };
-        let useful_ends = self.get_aggregate_end() + 1..=self.lag.head();
-        if was_requested && useful_ends.contains(&proof.span.end) {
+        if !was_requested || proof.span.end > self.get_max_response_end(now_ms) {
+            return;
+        }
+        if proof.span.end <= self.lag.head() {
+            self.verify_response(now_ms, from, proof, verifier);
+        } else if proof.span.is_aggregate() {
+            self.gossip.hold_early_response(from, proof);
+        }
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.certified_head > self.lag.head() + MAX_POSITIONS_BEHIND
+    }
+
+    fn get_max_response_end(&self, now_ms: u64) -> Position {
+        let accepts_early = self.is_catching_up()
+            && self.get_lag_ms(now_ms) >= EARLY_REQUEST_LAG_MS
+            && !self.gossip.has_early_response();
+        if accepts_early { self.certified_head } else { self.lag.head() }
+    }
+
+    /// `proof` was requested, and ends at a finalized position.
+    fn verify_response(
+        &mut self,
+        now_ms: u64,
+        from: ValidatorIndex,
+        proof: RangeProof,
+        verifier: &impl Verifier,
+    ) {
+        if proof.span.end > self.get_aggregate_end() {
             match verifier.verify_range(&proof) {
                 Verdict::Valid => {
                     if proof.span.is_aggregate() {

@@ -112,3 +112,23 @@ fn job_that_pauses_for_its_limit_ends_within_its_claim() {
     }
     panic!("no job started");
 }
+
+#[test]
+fn validator_that_trails_its_peers_aggregates_keeps_a_bounded_lag() {
+    // At 20 batches a second, the peer's aggregate is 8 s old, and this validator is 15 s behind.
+    let mut scheduler = create_scheduler();
+    for now_ms in (0..300_000).step_by(100) {
+        let head = LEAF.end + now_ms / 50;
+        scheduler.handle_head(now_ms, head, head + 300);
+        let span = Span::from_origin(head + 140);
+        scheduler.handle_message(now_ms, PEER, Message::Announcement(span), &EncodingVerifier);
+        for output in scheduler.run_tick(now_ms) {
+            if let Output::Send { message: Message::Request(_), .. } = output {
+                let response = Message::Response(create_proof(span));
+                scheduler.handle_message(now_ms, PEER, response, &EncodingVerifier);
+            }
+        }
+        assert!(scheduler.get_aggregate_end() <= head);
+        assert!(scheduler.get_lag_ms(now_ms) <= THROTTLE_LAG_MS, "at {now_ms} ms");
+    }
+}
