@@ -25,6 +25,7 @@ time. The current rules and figures are in [docs/](../docs).
 
 - [The proof system of circuit 2](circuit-2.md)
 - [Tuning circuit 2 in the validator](circuit-2-tuning.md)
+- [The sumcheck prover's kernels and threads](sumcheck-speed.md)
 - [CPU time and overload on one machine](one-machine-cpu.md)
 - [Circuit 2 in the validator](circuit-selection.md)
 - [Recursion for circuit 2](recursion-2.md)
