@@ -1,4 +1,4 @@
-# Freezing format version 1
+# Freezing the formats
 
 ## Problem
 
@@ -36,3 +36,20 @@ The resume test also passed with the clock set 400 days and 30 years ahead, by l
   It is refused at its first read, and `ledger` guards the directory as a whole.
 - fjall creates its journal as a sparse file of 64 MiB, and needs its empty directories. A second start truncates the first, and
   placeholder files keep the second in Git.
+
+## Version 3
+
+Version 3 adds seals, and some of them would spoil a ledger that a test must resume.
+
+| Option | Result |
+| --- | --- |
+| One ledger with every action | A published address would outlive its port, and redirect the resumed validators. One ledger also cannot both start on circuit 2 and switch to it |
+| A second ledger that is only read | Chosen: 0.6 MB. The first keeps three seals, and is resumed with and without the commands' caches, so the runs' headers on the ledger are read too |
+
+- A named token lasts at most two years, and a change seven. The writer moves both expiries before anything signs them.
+- The earlier unfinalized fixtures needed a proved and an unproved height at one kill. Circuit 2 proves a small batch before the next is cut, and 8 minutes
+  of kills gave no suitable one. A proved height has every kind of record, so version 3 asks only for that: 13 kills.
+- I expected a repeated `transfer` without a key to be refused, as in version 2's fixture. That one was interrupted. A finished one is paid again by design.
+- Not pinned by a fixture: evidence with a seal chain, an applied change of rules or repair of time, `pruned-gaps`, and the gateway's sums over several days.
+
+Git's history has only additions under `fixtures/v1*` and `fixtures/v2*`, and `v1*` equals the preview's commit.

@@ -45,8 +45,8 @@ fn read_fixture(name: &str) -> Vec<u8> {
     std::fs::read(get_fixture_path(name)).unwrap()
 }
 
-fn read_bundle() -> silverbrook_audit::Bundle {
-    silverbrook_audit::Bundle::decode(&read_fixture("v2/audit.bundle")).unwrap()
+fn read_bundle(fixture: &str) -> silverbrook_audit::Bundle {
+    silverbrook_audit::Bundle::decode(&read_fixture(&format!("{fixture}/audit.bundle"))).unwrap()
 }
 
 fn list_csv_files() -> Seeds {
@@ -87,7 +87,7 @@ fn list_peer_messages() -> Seeds {
 
 fn list_seal_encodings(change: &ApprovedChange) -> Seeds {
     let seal = Arc::new(Seal { epoch: Epoch(1), changes: vec![change.clone()], ..Seal::default() });
-    let mut certificate = read_bundle().certificate.unwrap();
+    let mut certificate = read_bundle("v2").certificate.unwrap();
     certificate.statement.epoch = seal.epoch;
     certificate.statement.history_root = Some(Digest([7; 32]));
     let batch = Batch { requests: Vec::new(), seal: Some(seal.clone()) };
@@ -103,50 +103,93 @@ fn list_seal_encodings(change: &ApprovedChange) -> Seeds {
 
 fn list_stored_values() -> Seeds {
     let names = ["trade.receipt", "balance.proof", "net/accounts.bin"];
-    let names = names.iter().flat_map(|name| [format!("v1/{name}"), format!("v2/{name}")]);
+    let names = names.iter().flat_map(|name| [1, 2, 3].map(|version| format!("v{version}/{name}")));
     let mut seeds: Seeds = names.map(|name| read_fixture(&name)).collect();
-    let mut bundle = read_bundle();
+    let mut bundle = read_bundle("v2");
     bundle.aggregate.proof.truncate(8);
     let accounts = decode_accounts_file(&read_fixture("v2/net/accounts.bin")).unwrap();
     seeds.extend([
         read_fixture("v2/call.receipt"),
+        read_fixture("v3/absence.statement"),
+        read_fixture("v3/history.path"),
+        read_fixture("v3-changes/last.receipt"),
         bundle.encode(),
-        encode(&bundle.descriptor),
         encode(&Record::Safety(Box::default())),
         encode(&SnapshotChunk { account_count: accounts.len() as u32, quotas: vec![1], accounts }),
     ]);
-    let epochs = EpochHistory::new(bundle.descriptor).unwrap();
-    for finalized in ArchiveReader::open(&get_fixture_path("v2/history.archive"), &epochs).unwrap()
-    {
+    seeds.extend(["v2", "v3", "v3-changes"].into_iter().flat_map(list_history_values));
+    seeds
+}
+
+fn list_history_values(fixture: &str) -> Seeds {
+    let (mut seeds, descriptor) = (Seeds::new(), read_bundle(fixture).descriptor);
+    seeds.push(encode(&descriptor));
+    let (epochs, path) =
+        (EpochHistory::new(descriptor).unwrap(), get_fixture_path(fixture).join("history.archive"));
+    for finalized in ArchiveReader::open(&path, &epochs).unwrap() {
         let finalized = finalized.unwrap();
         if finalized.outcomes.len() < 100 {
             seeds.extend(list_compact_encodings(&finalized.batch, &finalized.outcomes));
             seeds.extend(finalized.batch.requests.iter().map(encode));
+            seeds.extend(finalized.history.iter().map(encode));
+            seeds.extend(
+                finalized.checkpoint.iter().flat_map(|state| list_lane_values(&state.table)),
+            );
             seeds.push(encode(&finalized));
         }
     }
     seeds
 }
 
-fn list_batch_proofs() -> Seeds {
-    let mut ledger = silverbrook_recursion2::testing::TestLedger::new(50, MEMBER_COUNT);
-    let opening = MemberOperation { member: MemberIndex(1), operation: Operation::OpenAccount };
-    let operations = [create_transfer(0, 1, 1), create_transfer(0, 99, 1), opening];
-    let genesis_root = ledger.descriptor.compute_root();
-    let (witness, _) =
-        execute_batch(&mut ledger.state, genesis_root, Height(1), &operations).unwrap();
-    let statement = witness.get_statement();
-    let encode_seed = |(circuit_index, member_count): (u8, u16)| {
-        let claim = BatchClaim {
-            circuit_index,
-            transition: statement.transition,
-            member_count,
-            operations: operations.iter().map(|signed| (signed.member, signed.operation)).collect(),
-            outcomes: statement.outcomes.to_vec(),
-        };
-        [encode(&claim), CIRCUITS[usize::from(circuit_index)].prove_batch(&witness)].concat()
+fn list_lane_values(table: &LaneTable) -> [Vec<u8>; 2] {
+    let chain = ChainIndex::from_feed(MemberIndex(0));
+    let links =
+        vec![LaneLink::<FeedTransfer> { height: Height(1), timestamp_ms: 1, entries: Vec::new() }];
+    let page = LanePage {
+        start: table.get_head(chain),
+        links,
+        proof: table.get_proof(chain),
+        is_caught_up: true,
     };
-    [(0, 0), (1, MEMBER_COUNT)].map(encode_seed).into()
+    [encode(table), encode(&page)]
+}
+
+fn list_batch_proofs() -> Seeds {
+    let opening = MemberOperation { member: MemberIndex(1), operation: Operation::OpenAccount };
+    let quota_change = QuotaChange { member: MemberIndex(2), quota: 9 };
+    let encode_seed =
+        |(circuit_index, member_count, quota_changes, transfer_count): (u8, u16, Vec<_>, _)| {
+            let mut ledger = silverbrook_recursion2::testing::TestLedger::new(50, MEMBER_COUNT);
+            let mut operations = vec![create_transfer(0, 1, 1); transfer_count];
+            operations.extend([create_transfer(0, 99, 1), opening]);
+            let (genesis_root, input) = (
+                ledger.descriptor.compute_root(),
+                BatchInput { new_member_count: 0, quota_changes, operations },
+            );
+            let (witness, _) =
+                execute_batch(&mut ledger.state, genesis_root, Height(1), input).unwrap();
+            let statement = witness.get_statement();
+            let claim = BatchClaim {
+                circuit_index,
+                transition: statement.transition,
+                member_count,
+                quota_changes: statement.quota_changes.to_vec(),
+                operations: statement
+                    .operations
+                    .iter()
+                    .map(|signed| (signed.member, signed.operation))
+                    .collect(),
+                outcomes: statement.outcomes.to_vec(),
+            };
+            [encode(&claim), CIRCUITS[usize::from(circuit_index)].prove_batch(&witness)].concat()
+        };
+    let seeds = [
+        (0, 0, vec![], 1),
+        (1, MEMBER_COUNT, vec![], 1),
+        (1, MEMBER_COUNT, vec![quota_change], 1),
+        (1, MEMBER_COUNT, vec![], 3000),
+    ];
+    seeds.map(encode_seed).into()
 }
 
 fn list_range_proofs() -> Seeds {

@@ -18,6 +18,7 @@ pub struct BatchClaim {
     pub circuit_index: u8,
     pub transition: Transition,
     pub member_count: u16,
+    pub quota_changes: Vec<QuotaChange>,
     pub operations: Vec<(MemberIndex, Operation)>,
     pub outcomes: Vec<Outcome>,
 }
@@ -38,7 +39,7 @@ pub fn check_decoders(input: &[u8]) -> bool {
         decode_canonical::<LanePage<KeyedRequest>>,
         decode_canonical::<LanePage<FeedTransfer>>,
         decode_canonical::<LaneTable>,
-        decode_canonical::<AbsenceStatement>,
+        decode_canonical::<Signed<AbsenceStatement>>,
         decode_canonical::<FinalizedBatch>,
         decode_canonical::<HistoryEntry>,
         decode_compact_batch,
@@ -80,7 +81,7 @@ pub fn verify_batch_proof(mut input: &[u8]) -> bool {
     let statement = BatchStatement {
         transition: claim.transition,
         member_count: claim.member_count.into(),
-        quota_changes: &[],
+        quota_changes: &claim.quota_changes,
         operations: &operations,
         outcomes: &claim.outcomes,
     };

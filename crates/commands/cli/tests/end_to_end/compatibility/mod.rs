@@ -1,5 +1,6 @@
 //! The files that earlier releases wrote, in `fixtures/`, still open and mean the same.
 
+mod changes;
 mod create;
 mod history;
 mod keys;
@@ -15,9 +16,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
-use silverbrook_circuit::verify_batch;
+use silverbrook_selector::CircuitSelector;
 use silverbrook_storage::{Options, Storage};
-use silverbrook_types::{BatchProof, Committee, GenesisDescriptor, Height};
+use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
 use walkdir::WalkDir;
 
 use crate::gateway::{COMMAND, RESTART, start_gateway};
@@ -45,10 +46,10 @@ impl Fixtures {
     }
 
     fn copy_each_version() -> impl Iterator<Item = Self> {
-        [1, 2].into_iter().map(Self::copy_version)
+        [1, 2, 3].into_iter().map(Self::copy_version)
     }
 
-    fn copy_version(version: u16) -> Self {
+    fn copy_version(version: impl Display) -> Self {
         let workspace = Workspace::new();
         copy_tree(&get_fixture_directory(version), &workspace.get_path(""));
         let expected: Value = serde_json::from_str(&workspace.read_file("expected.json")).unwrap();
@@ -95,12 +96,14 @@ fn copy_tree(source: &Path, target: &Path) {
     }
 }
 
-fn open_storage(workspace: &Workspace, options: Options) -> (Committee, Storage) {
+fn open_storage(workspace: &Workspace, options: Options) -> (EpochHistory, Storage) {
     let genesis: GenesisDescriptor =
         serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
     let directory = workspace.get_path("net/validator-0/data");
     let (storage, _) = Storage::open(&directory, genesis.compute_root(), options).unwrap();
-    (Committee::new(&genesis).unwrap(), storage)
+    let epochs = EpochHistory::new(genesis).unwrap();
+    storage.load_epochs(&epochs).unwrap();
+    (epochs, storage)
 }
 
 /// Returns the first line of `audit --follow` that reports a bundle.
@@ -132,7 +135,7 @@ fn assert_contains(actual: &Value, expected: &Value) {
 
 #[test]
 fn genesis_receipt_balance_proof_bundle_and_archive_verify_offline() {
-    for (fixtures, command_count) in Fixtures::copy_each_version().zip([5, 6]) {
+    for (fixtures, command_count) in Fixtures::copy_each_version().zip([5, 6, 7]) {
         assert_eq!(fixtures.expected["offline"].as_object().unwrap().len(), command_count);
         fixtures.repeat_commands("offline");
     }
@@ -155,24 +158,27 @@ fn evidence_of_each_kind_verifies_offline_and_names_its_offender() {
 fn voting_log_snapshot_aggregate_and_batch_proofs_are_read_intact() {
     check_data_directory(Fixtures::copy_version(1), 3);
     check_data_directory(Fixtures::copy_version(2), 1);
+    check_data_directory(Fixtures::copy_version(3), 1);
 }
 
 fn check_data_directory(Fixtures { workspace, expected, .. }: Fixtures, proof_count: usize) {
     let height = Height(expected["height"].as_u64().unwrap());
-    let (committee, storage) = open_storage(&workspace, Options::default());
+    let (epochs, storage) = open_storage(&workspace, Options::default());
     let recovered = storage.recover().unwrap();
     let safety = recovered.state.safety.unwrap();
     assert!(!safety.is_recovering);
-    safety.high_certificate.unwrap().verify(&committee).unwrap();
+    safety.high_certificate.unwrap().verify(&epochs.get_latest().committee).unwrap();
     assert_eq!(recovered.snapshot.unwrap().height, Height(1));
     assert_eq!((storage.get_finalized_height(), storage.list_gaps()), (height, Vec::new()));
     assert_eq!(storage.read_aggregate().unwrap().unwrap().0, height);
     for height in (1..=height.0).rev().take(proof_count).map(Height) {
         let signed = storage.read_proof(height).unwrap().unwrap();
-        signed.verify_signature(&committee).unwrap();
-        let BatchProof { transition, outcomes, stark, .. } = &signed.value;
-        let operations = storage.read_batch(height).unwrap().batch.collect_operations();
-        verify_batch(transition, &operations, outcomes, stark).unwrap();
+        let (epoch, finalized) = (epochs.get_epoch_at(height), storage.read_batch(height).unwrap());
+        signed.verify_signature(&epoch.committee).unwrap();
+        CircuitSelector::new(&epochs)
+            .unwrap()
+            .verify_batch(epoch.epoch(), &finalized.batch, &signed.value)
+            .unwrap();
     }
 }
 

@@ -1,4 +1,4 @@
-//! The payments that release 2 finished or left interrupted, in `fixtures/v2`, are each paid once.
+//! The finished and interrupted payments of `fixtures/v2` and `fixtures/v3` are each paid once.
 
 use serde_json::{Value, json};
 
@@ -8,11 +8,49 @@ use crate::harness::{Workspace, lock_machine};
 
 pub const KEYED_TRANSFER: &str =
     "transfer --cluster net --from 0 --to 1 --amount 40 --reference INV-0042 --key invoice-42";
-/// Killed after its request was ordered, as are the next two.
+/// In `fixtures/v2`, killed after its request was ordered, as are the next two.
 pub const PENDING_TRANSFER: &str = "transfer --cluster net --from 0 --to 2 --amount 500";
-pub const REPEATED_SUBMIT: &str = "submit --cluster net --transfers repeated.csv --repeat";
+const REPEATED_SUBMIT: &str = "submit --cluster net --transfers repeated.csv --repeat";
 /// 1,024 of its 1,030 rows are paid.
 pub const HALF_PAID_SUBMIT: &str = "submit --cluster net --transfers half-paid.csv";
+
+/// The runs of `fixtures/v3`. The last has 6 rows more than it had when it was paid.
+pub const NAMED_RUNS: [&str; 4] = [
+    "submit --cluster net --transfers payments.csv --key outcomes",
+    "submit --cluster net --transfers repeated.csv --key once",
+    "submit --cluster net --transfers repeated.csv --key twice --repeat",
+    "submit --cluster net --transfers half-paid.csv --key half-paid",
+];
+pub const LIST_RUNS: &str = "runs --cluster net --member 0 --timeout 300";
+/// Once everything in either version is paid.
+const FINAL_BALANCES: &str = "0,8999999999999978128\n1,21352\n2,613\n3,0\n4,7\n";
+
+#[test]
+fn ledger_of_version_3_resumes_and_repeats_no_payment_with_or_without_its_caches() {
+    for has_caches in [true, false] {
+        let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
+        let workspace = &fixtures.workspace;
+        if !has_caches {
+            for name in ["net/key-cache", "net/payment-index", "data/key-cache"] {
+                std::fs::remove_dir_all(workspace.get_path(name)).unwrap();
+            }
+        }
+        let devnet = fixtures.resume_ledger();
+        assert_contains(&workspace.expect_json(0, LIST_RUNS)["runs"], &fixtures.expected["runs"]);
+        repeat_keyed_calls(&fixtures);
+        for (command, (code, paid_count)) in NAMED_RUNS.iter().zip([(1, 0), (0, 0), (0, 0), (0, 6)])
+        {
+            assert_eq!(workspace.expect_json(code, command)["paid_now"], paid_count, "{command}");
+        }
+        let apply = "change apply change.json --cluster net --approvals approvals --timeout 300";
+        assert_eq!(workspace.expect_json(0, apply)["epoch"], 4);
+        workspace.expect_json(
+            0,
+            "change propose --cluster net --add-member member.json --output change.json",
+        );
+        check_continuation(&fixtures, &devnet, FINAL_BALANCES);
+    }
+}
 
 #[test]
 fn ledger_of_release_2_resumes_and_pays_each_interrupted_command_once() {
@@ -20,12 +58,7 @@ fn ledger_of_release_2_resumes_and_pays_each_interrupted_command_once() {
     let Fixtures { workspace, expected, .. } = &fixtures;
     let devnet = fixtures.resume_ledger();
 
-    let mut keyed = expected["payments"]["keyed"].clone();
-    keyed["saved_earlier"] = true.into();
-    assert_contains(&workspace.expect_json(0, KEYED_TRANSFER), &keyed);
-    assert_contains(&post_desk_transfer(workspace, RESTART), &expected["payments"]["call"]);
-    let (_gateway, caller) = start_gateway(workspace, RESTART);
-    assert_contains(&caller.post_json("/v1/accounts", "open", ""), &expected["opened"]);
+    repeat_keyed_calls(&fixtures);
     let retry_command = |code, command: &str| {
         let flags = workspace.expect_advice(command, "retry");
         workspace.expect_json(code, &format!("{} {flags}", command.trim_end_matches(" --repeat")))
@@ -37,7 +70,16 @@ fn ledger_of_release_2_resumes_and_pays_each_interrupted_command_once() {
     {
         assert_eq!(retry_command(code, command)["paid_now"], paid_count, "{command}");
     }
-    check_continuation(&fixtures, &devnet, "0,8999999999999978128\n1,21352\n2,613\n3,0\n4,7\n");
+    check_continuation(&fixtures, &devnet, FINAL_BALANCES);
+}
+
+fn repeat_keyed_calls(Fixtures { workspace, expected, .. }: &Fixtures) {
+    let mut keyed = expected["payments"]["keyed"].clone();
+    keyed["saved_earlier"] = true.into();
+    assert_contains(&workspace.expect_json(0, KEYED_TRANSFER), &keyed);
+    assert_contains(&post_desk_transfer(workspace, RESTART), &expected["payments"]["call"]);
+    let (_gateway, caller) = start_gateway(workspace, RESTART);
+    assert_contains(&caller.post_json("/v1/accounts", "open", ""), &expected["opened"]);
 }
 
 /// Starts a gateway, and sends a keyed transfer with the named token `desk`.

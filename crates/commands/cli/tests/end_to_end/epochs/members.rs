@@ -186,7 +186,7 @@ fn seal_switches_the_rules_once_a_quorum_has_upgraded() {
 
 /// Writes the configuration of validator `target` as that of `source`, with published addresses on
 /// `port` and the next. Returns the API's URL.
-fn move_validator(workspace: &Workspace, source: usize, target: usize, port: u16) -> String {
+pub fn move_validator(workspace: &Workspace, source: usize, target: usize, port: u16) -> String {
     let mut config: toml::Table =
         workspace.read_file(&format!("net/validator-{source}/node.toml")).parse().unwrap();
     let [api_address, peer_address] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));

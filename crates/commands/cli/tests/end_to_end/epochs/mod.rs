@@ -3,15 +3,15 @@
 mod circuit;
 mod faults;
 mod keys;
-mod members;
-mod restart;
+pub mod members;
+pub mod restart;
 mod system_faults;
 
 use serde_json::Value;
 
 use crate::harness::{Devnet, Process, Workspace, wait_until};
 
-const CLUSTER: &str = "--cluster net --timeout 300";
+pub const CLUSTER: &str = "--cluster net --timeout 300";
 
 /// Open-loop load from all members, of which every transfer must be saved once.
 struct Load {
@@ -36,19 +36,19 @@ impl Load {
     }
 }
 
-fn rotate_key(workspace: &Workspace, member: usize, key: &str) -> Value {
+pub fn rotate_key(workspace: &Workspace, member: usize, key: &str) -> Value {
     workspace.expect_json(0, &format!("rotate-key {CLUSTER} --member {member} --key {key}"))
 }
 
 /// Proposes `actions`, and applies them with the approvals of the devnet's members.
-fn apply_change(workspace: &Workspace, actions: &str) -> Value {
+pub fn apply_change(workspace: &Workspace, actions: &str) -> Value {
     workspace
         .expect_json(0, &format!("change propose --cluster net --output change.json {actions}"));
     workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"))
 }
 
 /// Returns the height of a new transfer by the owner of `from`.
-fn submit_transfer(workspace: &Workspace, from: u32, extra_arguments: &str) -> u64 {
+pub fn submit_transfer(workspace: &Workspace, from: u32, extra_arguments: &str) -> u64 {
     let transfer = format!("--from {from} --to 7 --amount 1 --reference {}", rand::random::<u64>());
     let result = workspace
         .expect_json(0, format!("transfer {CLUSTER} {transfer} {extra_arguments}").trim_end());

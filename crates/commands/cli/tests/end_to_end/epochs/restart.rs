@@ -27,7 +27,7 @@ fn wait_for_height(workspace: &Workspace, index: usize, height: u64) -> serde_js
 }
 
 /// Proposes a restart from the greatest height, which validators 0 to 2 approve.
-pub(super) fn approve_highest_restart(workspace: &Workspace) {
+pub fn approve_highest_restart(workspace: &Workspace) {
     let read_proposed_height = |&index: &usize| {
         workspace.expect_json(0, &format_proposal(index));
         let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
@@ -38,7 +38,7 @@ pub(super) fn approve_highest_restart(workspace: &Workspace) {
 }
 
 /// Returns whether the validator has an intact voting record afterwards.
-pub(super) fn install_restart(workspace: &Workspace, index: usize) -> bool {
+pub fn install_restart(workspace: &Workspace, index: usize) -> bool {
     let config = format_config_path(index);
     let output = workspace.run_command(&format!(
         "change apply restart.json --config {config} --approvals 0.json 1.json 2.json"

@@ -25,6 +25,11 @@ fn ledger_of_release_2_killed_under_load_keeps_its_unfinalized_heights() {
     resume_unfinalized_ledger(2);
 }
 
+#[test]
+fn ledger_of_version_3_killed_under_load_keeps_its_unfinalized_heights() {
+    resume_unfinalized_ledger(3);
+}
+
 /// The first quorum includes the validator that is furthest behind, and is killed once more.
 fn resume_unfinalized_ledger(version: u16) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());

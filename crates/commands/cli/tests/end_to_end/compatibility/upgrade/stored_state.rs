@@ -57,7 +57,8 @@ impl StoredStates {
     }
 
     /// Whether every stage occurs, with a placeholder between two batches. Format `version` 2 has no
-    /// placeholders, and its highest certificate shows only the latest commit.
+    /// placeholders, and its highest certificate shows only the latest commit. Circuit 2 proves a
+    /// small batch before the next is cut, and a proved height has every kind of record.
     pub fn has_every_stage(&self, version: u16) -> bool {
         let stages = self.list_stages();
         let mut windows = stages.iter().dedup().tuple_windows();
@@ -67,7 +68,8 @@ impl StoredStates {
                 .map(|stage| stages.contains(&stage));
         match version {
             1 => has_proved && has_certified && has_committed && has_placeholder,
-            _ => has_proved && (has_certified || has_committed),
+            2 => has_proved && (has_certified || has_committed),
+            _ => has_proved,
         }
     }
 

@@ -1,30 +1,30 @@
 //! Writes the fixtures of a release. `fixtures/README.md` has the command.
 
+mod changes;
+
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rustix::process::Signal;
 use serde_json::{Map, Value, json};
 use silverbrook_cli_support::keys::KeyKind;
 use silverbrook_node::Evidence;
 use silverbrook_state::State;
 use silverbrook_storage::Options;
 use silverbrook_types::{
-    BatchProof, Block, Height, QuorumCertificate, Round, Signed, SigningDomain, Term,
-    ValidatorIndex, ValidatorKeys, encode,
+    AbsenceStatement, BatchProof, Block, Digest, Epoch, Height, QuorumCertificate, Round, Signed,
+    SigningDomain, Term, ValidatorIndex, ValidatorKeys, encode,
 };
 use walkdir::WalkDir;
 
 use super::payments::{
-    HALF_PAID_SUBMIT, KEYED_TRANSFER, PENDING_TRANSFER, REPEATED_SUBMIT, post_desk_transfer,
+    KEYED_TRANSFER, LIST_RUNS, NAMED_RUNS, PENDING_TRANSFER, post_desk_transfer,
 };
 use super::{
-    PLACEHOLDER_NAME, SUBMIT, URL_PREFIX, copy_tree, follow_ledger, get_fixture_directory,
-    open_storage,
+    PLACEHOLDER_NAME, URL_PREFIX, copy_tree, follow_ledger, get_fixture_directory, open_storage,
 };
+use crate::epochs::{apply_change, rotate_key};
 use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::{Workspace, wait_until};
 
@@ -42,36 +42,45 @@ const PAYMENTS: &str = "from,to,amount,reference,linked
 ";
 const SETTINGS: &str = "--accounts-file accounts.csv --account-quota 10 --seed public-test-keys";
 pub const WARNING: &str = "# TEST ONLY: the keys of this ledger are public.\n";
-const FILE_NAMES: [&str; 22] = [
+const FILE_NAMES: [&str; 29] = [
+    "absence.statement",
     "accounts.csv",
+    "approvals",
     "audit-state.json",
     "audit.bundle",
     "backup",
     "balance.proof",
+    "call.receipt",
+    "change.json",
     "contributions",
     "data",
+    "desk.token",
     "evidence",
     "expected.json",
+    "half-paid.csv",
     "history.archive",
+    "history.path",
+    "member.json",
     "net",
     "payments.csv",
-    "call.receipt",
-    "desk.token",
-    "half-paid.csv",
+    "profile.toml",
+    "reader.key",
+    "reader.token",
+    "receipts.csv",
     "repeated.csv",
+    "token",
     "tokens.toml",
     "tokens.toml.log",
-    "profile.toml",
-    "receipts.csv",
-    "token",
     "trade.receipt",
 ];
 
 #[test]
 #[ignore = "writes into the repository; run it once for each new format version"]
 fn create_fixtures() {
-    let target = get_fixture_directory(std::env::var("FIXTURE_VERSION").unwrap());
+    let version = std::env::var("FIXTURE_VERSION").unwrap();
+    let target = get_fixture_directory(&version);
     assert!(!target.exists(), "{} exists, and a released fixture never changes", target.display());
+    changes::create_changes_fixture(&get_fixture_directory(format!("{version}-changes")));
     let workspace = Workspace::new();
     write_member_files(&workspace);
     let payments = start_payments(&workspace);
@@ -91,6 +100,7 @@ fn create_fixtures() {
             format!("verify {root} trade.receipt"),
             format!("verify {root} call.receipt"),
             format!("verify {root} balance.proof"),
+            format!("verify {root} trade.receipt --bundle audit.bundle --path history.path"),
             format!("audit {root} --bundle audit.bundle"),
             format!("history verify {root} --genesis-file net/genesis.json --archive history.archive"),
         ],
@@ -103,7 +113,10 @@ fn create_fixtures() {
 /// Copies the files and directories `names` to the new directory `target`.
 pub fn save_fixtures(workspace: &Workspace, names: &[&str], target: &Path) {
     fs::create_dir(target).unwrap();
-    names.iter().for_each(|name| copy_tree(&workspace.get_path(name), &target.join(name)));
+    for name in names {
+        fs::create_dir_all(target.join(name).parent().unwrap()).unwrap();
+        copy_tree(&workspace.get_path(name), &target.join(name));
+    }
     let local_path = workspace.get_path("").display().to_string();
     for entry in WalkDir::new(target).into_iter().map(Result::unwrap).collect_vec() {
         if entry.file_type().is_file() {
@@ -115,42 +128,68 @@ pub fn save_fixtures(workspace: &Workspace, names: &[&str], target: &Path) {
     }
 }
 
-/// Pays in every way, and interrupts three commands. Returns the results of the keyed payments.
+/// Pays in every way, across three seals. Returns the results of the keyed payments.
 fn start_payments(workspace: &Workspace) -> Value {
     workspace.write_file("payments.csv", PAYMENTS);
     let devnet = workspace.start_devnet(&format!("{SETTINGS} --prover-threads 1"));
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 250 --link 0:2:3";
     workspace.expect_json(0, &format!("{transfer} --reference 7001 --receipt trade.receipt"));
-    workspace.expect_json(1, &format!("{SUBMIT} --allow-partial --receipts receipts.csv"));
+    workspace.expect_json(1, &format!("{} --allow-partial --receipts receipts.csv", NAMED_RUNS[0]));
+    rotate_key(workspace, 1, "transfer");
+    rotate_key(workspace, 2, "validator");
+    apply_change(workspace, "--set-quota 1=5");
     let keyed = workspace.expect_json(0, &format!("{KEYED_TRANSFER} --receipt call.receipt"));
 
     let add = "token add --tokens tokens.toml --name desk --accounts 0 --max-daily-amount 30";
     workspace.write_file("desk.token", workspace.expect_json(0, add)["token"].as_str().unwrap());
+    // No command issues a token that lasts as long as a fixture.
+    let tokens = workspace.read_file("tokens.toml");
+    workspace.write_file("tokens.toml", tokens.replace("expires = \"20", "expires = \"30"));
     let call = post_desk_transfer(workspace, CREATE);
 
     workspace.write_file("repeated.csv", "from,to,amount\n0,1,10000\n");
-    workspace.expect_json(0, REPEATED_SUBMIT.strip_suffix(" --repeat").unwrap());
-    let rows: String = (0..1030).map(|row| format!("0,1,1,R{row}\n")).collect();
-    workspace.write_file("half-paid.csv", format!("from,to,amount,reference\n{rows}"));
-    for command in [REPEATED_SUBMIT, HALF_PAID_SUBMIT, PENDING_TRANSFER] {
-        interrupt_command(workspace, devnet.get_field(0, "api_url"), command);
+    let write_rows = |row_count| {
+        let rows: String = (0..row_count).map(|row| format!("0,1,1,R{row},row-{row}\n")).collect();
+        workspace.write_file("half-paid.csv", format!("from,to,amount,reference,id\n{rows}"));
+    };
+    write_rows(1024);
+    for command in NAMED_RUNS[1..].iter().chain([&PENDING_TRANSFER]) {
+        workspace.expect_json(0, command);
     }
-    assert_eq!(workspace.get_path("net/pending").read_dir().unwrap().count(), 2);
+    write_rows(1030);
+
+    let (root, url) =
+        (devnet.get_genesis_root(), devnet.get_field(0, "api_url").replace("http:", "https:"));
+    workspace.expect_json(
+        0,
+        &format!("access init-reader --dir reader --url {url} --genesis-root {root}"),
+    );
+    let token = workspace.expect_json(0, "access token --profile reader/profile.toml");
+    workspace.write_file("reader.token", token["token"].as_str().unwrap());
+    workspace.write_file("reader.key", workspace.read_file("reader/reader.key"));
     json!({ "keyed": keyed, "call": call })
 }
 
-/// Kills `command` once its first request is ordered, and waits until that is finalized.
-fn interrupt_command(workspace: &Workspace, url: &str, command: &str) {
-    let get_height = |stage: &str| {
-        let status = Command::new("curl").arg(format!("{url}/v1/status")).output().unwrap().stdout;
-        serde_json::from_slice::<Value>(&status).unwrap()["heights"][stage].as_u64().unwrap()
-    };
-    let height = get_height("finalized") + 1;
-    let mut process = workspace.start_command(command);
-    assert!((0..10_000).any(|_| get_height("ordered") >= height), "{}", process.read_log());
-    process.send_signal(Signal::KILL);
-    assert_eq!(process.wait_for_exit(), None);
-    wait_until("the request is finalized", || get_height("finalized") == height);
+/// Writes an approved change that is not applied, and the file of a member that asks to join.
+fn write_pending_change(workspace: &Workspace, genesis_root: &str) {
+    workspace.expect_json(0, "change propose --cluster net --set-quota 2=7 --output change.json");
+    let mut change: Value = workspace.read_file("change.json").parse().unwrap();
+    // No command proposes a change that lasts as long as a fixture.
+    change["proposal"]["expiry_ms"] = (1u64 << 44).into();
+    workspace.write_file("change.json", format!("{change:#}\n"));
+    fs::create_dir(workspace.get_path("approvals")).unwrap();
+    for index in 0..3 {
+        let key = format!("--admin-key net/validator-{index}/admin.key");
+        workspace.expect_json(
+            0,
+            &format!("change approve change.json {key} --output approvals/{index}.json"),
+        );
+    }
+    workspace.expect_json(
+        0,
+        &format!("change join --dir newcomer --name Newcomer --genesis-root {genesis_root}"),
+    );
+    workspace.write_file("member.json", workspace.read_file("newcomer/member.json"));
 }
 
 /// Finalizes one more batch and aggregates all, and returns the results to expect from them.
@@ -172,6 +211,9 @@ fn run_ledger(workspace: &Workspace) -> Value {
     }
     workspace.expect_json(0, &format!("export-proof --url {url} {read} --output audit.bundle"));
     follow_ledger(workspace, genesis_root, url);
+    let verify =
+        format!("verify --genesis-root {genesis_root} trade.receipt --bundle audit.bundle");
+    workspace.expect_json(0, &format!("{verify} --url {url} --save-path history.path"));
     let export = "history export --config net/validator-0/node.toml --output history.archive";
     workspace.expect_json(0, export);
     let receipt =
@@ -181,10 +223,12 @@ fn run_ledger(workspace: &Workspace) -> Value {
         format!("request {source} --member 0 --id {}", receipt["request_id"].as_str().unwrap()),
         format!("statement {source} --account 2 --to-height {height}"),
     ];
+    write_pending_change(workspace, genesis_root);
     json!({
         "genesis_root": genesis_root,
         "height": height,
         "opened": opened,
+        "runs": workspace.expect_json(0, LIST_RUNS)["runs"],
         "online": record_commands(workspace, online),
     })
 }
@@ -210,14 +254,15 @@ fn write_snapshot_and_index(workspace: &Workspace) {
     });
 }
 
-/// Signs one piece of each kind as validator 3, and moves the files out of the data directory.
+/// Signs a statement of absence and evidence of each kind as validator 3, outside the data directory.
 fn write_evidence(workspace: &Workspace) {
-    let (committee, storage) = open_storage(workspace, Options::default());
+    let (epochs, storage) = open_storage(workspace, Options::default());
+    let committee = &epochs.get_epoch(Epoch(0)).unwrap().committee;
     let (root, offender) = (committee.genesis_root(), ValidatorIndex(3));
     let seed = KeyKind::Validator.read_file(&workspace.get_path("net/validator-3/validator.key"));
     let keys = ValidatorKeys::from_seed(&seed.unwrap());
     let finalized = storage.read_batch(Height(1)).unwrap();
-    let parent = QuorumCertificate::genesis(&committee).statement;
+    let parent = QuorumCertificate::genesis(committee).statement;
     let sign_proposal = |tip| {
         Signed::new(
             Block { round: Round(1), term: Term(3), parent, tip },
@@ -234,6 +279,11 @@ fn write_evidence(workspace: &Workspace) {
         Arc::new(Signed::new(truncated, SigningDomain::from_genesis(root), offender, &keys));
     let unsound_proof = Evidence::UnsoundProof { batch: finalized.batch.clone(), proof };
 
+    let absence =
+        AbsenceStatement { request_digest: Digest([1; 32]), height: Height(2), timestamp_ms: 3 };
+    let absence = Signed::new(absence, SigningDomain::from_genesis(root), offender, &keys);
+    workspace.write_file("absence.statement", encode(&absence));
+
     fs::create_dir(workspace.get_path("evidence")).unwrap();
     for (kind, evidence) in [("equivocation", equivocation), ("unsound_proof", unsound_proof)] {
         storage.write_evidence(offender, &encode(&evidence)).unwrap();
@@ -243,7 +293,7 @@ fn write_evidence(workspace: &Workspace) {
     }
 }
 
-/// Removes what names this machine or its core count, and all batch proofs but one.
+/// Removes what names this machine or its core count, and the batch proofs of the first start.
 fn remove_unneeded_files(workspace: &Workspace) {
     fs::remove_file(workspace.get_path("net/cluster.json")).unwrap();
     let segments = workspace.get_path("net/validator-0/data/proofs").read_dir().unwrap();
@@ -270,7 +320,7 @@ fn write_member_files(workspace: &Workspace) {
     for index in 0..4 {
         let directory = format!("member-{index}");
         fs::create_dir(workspace.get_path(&directory)).unwrap();
-        for name in ["validator.key", "transfer.key"] {
+        for name in ["validator.key", "transfer.key", "admin.key"] {
             let source = workspace.get_path(&format!("net/validator-{index}/{name}"));
             fs::copy(source, workspace.get_path(&directory).join(name)).unwrap();
         }
