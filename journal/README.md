@@ -59,7 +59,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [Storage: two logs, and segments that may overlap](storage.md)
 - [The history index](history-index.md)
 - [Backups, retention and output files](backups-and-retention.md)
-- [Freezing format version 1](format-freeze.md)
+- [Freezing the formats](format-freeze.md)
 - [Upgrading a ledger that release 1 left unfinalized](release-1-upgrade.md)
 
 ## Clients and commands
@@ -96,6 +96,8 @@ time. The current rules and figures are in [docs/](../docs).
 - [The promise check](promise-check.md)
 - [The payments check](payments-check.md)
 - [Coverage-guided fuzzing](fuzzing.md)
+- [The wall time of CI](ci-time.md)
+- [Audit of deleted and changed tests](test-audit.md)
 - [Review of the constraints](constraint-review.md)
 - [Review of the recursion of circuit 2](recursion-2-review.md)
 - [Review of library assumptions and style](library-review.md)
