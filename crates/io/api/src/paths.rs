@@ -41,7 +41,7 @@ pub const HISTORY_PATH: &str = "/v1/history-path";
 pub const EPOCHS: &str = "/v1/epochs";
 /// `POST` a Borsh `ApprovedChange`, with `WaitQuery`. Returns nothing, once an epoch ends or the wait does.
 pub const CHANGES: &str = "/v1/changes";
-/// `GET`. Returns the name and standing of each member, as JSON.
+/// `GET`. Returns the name and status of each member, as JSON.
 pub const MEMBERS: &str = "/v1/members";
 /// `GET`. Returns the JSON `GenesisDescriptor`.
 pub const GENESIS: &str = "/v1/genesis";

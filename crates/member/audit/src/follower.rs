@@ -160,7 +160,7 @@ mod tests {
         (0..=3000).map(create_header).collect()
     }
 
-    /// Serves `(url, branch, height)` in turn. The URL `"liar"` serves the headers of branch 0.
+    /// Serves `(url, branch, height)` in turn. The URL `"faulty"` serves the headers of branch 0.
     async fn follow_bundles(
         bundles: &[(&str, usize, usize)],
     ) -> Result<(), FollowError<Infallible>> {
@@ -172,7 +172,7 @@ mod tests {
                 digest: chains[branch][height].compute_digest(),
             };
             let fetch_headers = async |source: &str, from: Height, count| {
-                let served = if source == url && url != "liar" { branch } else { 0 };
+                let served = if source == url && url != "faulty" { branch } else { 0 };
                 Ok(chains[served][from.0 as usize..][..count as usize].to_vec())
             };
             follower.accept_header(url, header, fetch_headers).await?;
@@ -199,7 +199,7 @@ mod tests {
 
     #[tokio::test]
     async fn headers_of_another_branch_do_not_link_a_fork() {
-        let error = follow_bundles(&[("a", 0, 200), ("liar", 1, 300)]).await.unwrap_err();
+        let error = follow_bundles(&[("a", 0, 200), ("faulty", 1, 300)]).await.unwrap_err();
         assert!(error.to_string().contains("false header for height 300"));
     }
 

@@ -93,7 +93,8 @@ impl KeyWindow {
     pub fn finalize_height(&mut self, height: Height) {
         self.finalized_height = height;
         let min_height = self.find_min_checked_height(height);
-        while let Some(first) = self.batches.pop_front_if(|it| it.batch.height <= min_height) {
+        while let Some(first) = self.batches.pop_front_if(|entry| entry.batch.height <= min_height)
+        {
             self.remove_keys(&first.batch);
         }
     }
@@ -146,10 +147,10 @@ impl KeyWindow {
 
     /// The last height before the window of the chain up to `last_height`.
     fn find_min_checked_height(&self, last_height: Height) -> Height {
-        let batch_count = self.batches.partition_point(|it| it.batch.height <= last_height);
+        let batch_count = self.batches.partition_point(|entry| entry.batch.height <= last_height);
         let Some(last) = self.batches.range(..batch_count).next_back() else { return Height(0) };
         let start_ms = last.batch.timestamp_ms.saturating_sub(KEY_WINDOW_MS);
-        let first_index = self.batches.partition_point(|it| it.batch.timestamp_ms < start_ms);
+        let first_index = self.batches.partition_point(|entry| entry.batch.timestamp_ms < start_ms);
         self.batches.get(first_index).unwrap_or(last).batch.height.previous()
     }
 

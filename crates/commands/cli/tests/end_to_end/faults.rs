@@ -51,7 +51,7 @@ fn promises_hold_with_a_validator_that_is_never_ready() {
 #[test]
 fn evidence_of_junk_proofs_verifies_offline_and_only_for_its_own_ledger() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    // Only an assigned proof is verified. So the cheater claims the most threads, and does not
+    // Only an assigned proof is verified. So the faulty validator claims the most threads, and does not
     // flood, which would pause its links.
     let generate = "devnet --generate-only --dir net --validators 4 --accounts 8 \
                     --prover-pool-size 4 --prover-threads 1 --set replica.leader_timeout_ms=1000";

@@ -83,7 +83,8 @@ fn settlement_run_stops_first_and_its_corrections_pay_only_the_unpaid_rows() {
         .expect_json(0, &format!("request --cluster net --member 0 {position} --receipt receipt"));
     let receipt = workspace
         .expect_json(0, &format!("verify --genesis-root {} receipt", devnet.get_genesis_root()));
-    let references = receipt["operations"].as_array().unwrap().iter().map(|it| &it["reference"]);
+    let references =
+        receipt["operations"].as_array().unwrap().iter().map(|operation| &operation["reference"]);
     assert_eq!(references.collect_vec(), ["0004711"]);
 
     workspace

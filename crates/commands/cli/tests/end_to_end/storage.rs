@@ -62,8 +62,8 @@ fn validator_paused_until_no_peer_has_its_batch_proofs_syncs_without_a_restart()
 #[test]
 fn wiped_validator_refuses_false_snapshots_bundles_and_history() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    // Among four, a wiped validator and a liar leave too few honest reports for a rejoin.
-    // The liars turn only at their restart: once banned, they would get no aggregate to falsify.
+    // Among four, a wiped validator and a faulty one leave too few honest reports for a rejoin.
+    // The faulty ones misbehave only at their restart: once banned, they would get no aggregate to falsify.
     let mut devnet = workspace.start_devnet_of_size(7, "--accounts 8");
     let height = workspace.expect_json(0, TRANSFER)["height"].clone();
     for index in 1..7 {

@@ -1,5 +1,5 @@
 //! A proof is padding followed by a digest of its statement. Only [`ProofOracle`] computes that
-//! digest, and only for the result of executing the batch, so the stand-in is sound.
+//! digest, and only for the result of executing the batch, so the mock is sound.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -204,7 +204,7 @@ fn key_has_one_result_in_any_spelling_through_any_gateway_or_command() {
         (100, json!(404))
     );
 
-    let ids = results.iter().map(|it| it["request_id"].as_str().unwrap()).collect_vec();
+    let ids = results.iter().map(|result| result["request_id"].as_str().unwrap()).collect_vec();
     let shared_id = ids[..50].iter().duplicates().next().expect("no two calls shared a request");
     let key = ids.iter().position(|id| id == shared_id).unwrap();
     workspace.write_file("receipt", other.get_bytes(&format!("/v1/submissions/{key}/receipt")));

@@ -24,8 +24,8 @@ fn parse_line(output: &str, index: usize) -> Value {
 #[test]
 fn every_source_gives_the_same_history() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let liar = if cfg!(feature = "adversary") { " --byzantine lying-reads:1" } else { "" };
-    let devnet = workspace.start_devnet(&format!("--accounts 8{liar}"));
+    let adversary = if cfg!(feature = "adversary") { " --byzantine lying-reads:1" } else { "" };
+    let devnet = workspace.start_devnet(&format!("--accounts 8{adversary}"));
     let (_gateway, caller) = start_gateway(&workspace, CREATE);
     let save = |command: &str| {
         let result = workspace.expect_json(0, &format!("{command} --cluster net --timeout 300"));

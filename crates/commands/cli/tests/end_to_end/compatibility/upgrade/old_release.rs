@@ -46,8 +46,9 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
         let mut stored = StoredStates::default();
         wait_for_height(&run.workspace, 1);
         run.sleep_randomly(1000);
-        let rows: String =
-            PAYMENT_REFERENCES.map(|it| format!("{},15,1,{it}\n", it % 4 * 4)).collect();
+        let rows: String = PAYMENT_REFERENCES
+            .map(|reference| format!("{},15,1,{reference}\n", reference % 4 * 4))
+            .collect();
         run.workspace.write_file("payments.csv", format!("from,to,amount,reference\n{rows}"));
         let mut submit = start_old_release(&run.workspace, SUBMIT);
         if seed % 2 == 0 {
@@ -84,7 +85,11 @@ fn ledgers_of_an_earlier_release_survive_kills_and_upgrades_in_random_order() {
         }
         check_ledger(&run.workspace, run.validators, &stored, Stage::Committed);
         let transfers = read_results(&run.workspace, "transfers.csv", "reference");
-        assert!(PAYMENT_REFERENCES.into_iter().all(|it| transfers.contains_key(&it.to_string())));
+        assert!(
+            PAYMENT_REFERENCES
+                .into_iter()
+                .all(|reference| transfers.contains_key(&reference.to_string()))
+        );
         println!("seed {seed}: passed with {} transfers", transfers.len());
     }
 }
@@ -136,7 +141,7 @@ impl Run {
         let size = format!("--validators {VALIDATOR_COUNT}");
         let devnet =
             start_command(&format!("devnet --dir net {size} --base-port {port} {SETTINGS}"));
-        wait_until("the devnet is ready", || devnet.read_log().lines().any(|it| it == "ready"));
+        wait_until("the devnet is ready", || devnet.read_log().lines().any(|line| line == "ready"));
         drop(devnet);
         let validators =
             (0..VALIDATOR_COUNT).map(|index| start_command(&format_node_command(index))).collect();
