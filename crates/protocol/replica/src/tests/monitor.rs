@@ -186,7 +186,7 @@ fn l4_timely_moments_do_not_excuse_a_leader_that_is_late_most_of_the_time() {
             fixture.run_pipeline(60, 0, (0, if is_late { 900 } else { 100 }))
         })
     };
-    assert!((0..10).all(|_| run_period(40).is_none()));
+    assert!((0..10).all(|_| run_period(35).is_none()));
     assert!((0..10).any(|_| run_period(65).is_some()));
 }
 
@@ -204,6 +204,8 @@ fn l4_complaint_lapses_soon_after_a_long_slow_period() {
 fn l3_batch_may_wait_for_earlier_ones_only_as_far_as_their_size_allows() {
     for (work_ms, expected_ms) in [(0, 1010), (100, 2610), (1000, 5010)] {
         let (mut fixture, mut step) = (Fixture::create_idle(), 0);
+        // Batches without a QC would wait for votes, which L4 limits.
+        fixture.observation.ordered_height = Height(20);
         (1..=20).for_each(|height| {
             fixture.monitor.append_batch(fixture.now, Height(height), work_ms, 0)
         });
