@@ -47,7 +47,7 @@ impl ConsensusMessage {
             Self::Proposal(message) => {
                 CertificateRefs { timeout: None, ..(&message.certificates).into() }
             }
-            Self::Vote(_) => none,
+            Self::Vote(_) | Self::Resignation(_) => none,
             Self::Sync(certificates) | Self::TimeoutRequest(certificates) => certificates.into(),
             Self::Timeout { high_certificate, .. } => {
                 CertificateRefs { quorum: Some(high_certificate), ..none }

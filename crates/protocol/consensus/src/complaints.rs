@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    Aggregation, AnyVoteSet, Complaint, ComplaintSubject, Digest, Recipients, Term,
-    TermCertificate, Throttle, Time, ValidatorIndex, Verified, Vote, VoteCollector,
+    Aggregation, AnyVoteSet, Complaint, ComplaintSubject, Digest, Recipients, Signable, Term,
+    TermCertificate, Throttle, Time, ValidatorIndex, VerificationError, Verified, Vote,
+    VoteCollector,
 };
 
 use crate::follower::Follower;
@@ -72,8 +73,7 @@ impl Consensus {
         } else if !is_new_slot {
             return false;
         }
-        let offsets = 1..=self.complaints.recipient_count as u64;
-        let successors = offsets.map(|offset| self.get_leader(offset)).collect();
+        let successors = self.list_successors(self.complaints.recipient_count);
         self.send_complaint_vote(Recipients::Listed(successors), complaint.subject);
         previous_count == 0
     }
@@ -104,12 +104,39 @@ impl Consensus {
         if term != self.get_term() {
             return;
         }
-        self.complaints.has_leader_resigned |=
-            voter == self.get_leader(0) && matches!(subject, ComplaintSubject::TimeSlot(_));
+        if voter == self.get_leader(0) && self.handle_resignation(vote.clone()).is_err() {
+            // The link authenticates the leader, although no other validator would accept this vote.
+            self.complaints.has_leader_resigned = true;
+        }
         if let Some(votes) = self.complaints.find_collector(subject) {
             let set = votes.add_vote(&self.committee, voter, vote);
             self.request_aggregation(set.map(AnyVoteSet::Complaint));
         }
+    }
+
+    /// A faulty leader may resign to fewer validators than can replace it. So each passes the first
+    /// resignation of a term on to the next leaders, and those pass it on to everyone.
+    pub(crate) fn handle_resignation(
+        &mut self,
+        vote: Vote<Complaint>,
+    ) -> Result<(), VerificationError> {
+        let Complaint { term, subject } = vote.statement;
+        let is_current =
+            term == self.get_term() && matches!(subject, ComplaintSubject::TimeSlot(_));
+        if !is_current || self.complaints.has_leader_resigned {
+            return Ok(());
+        }
+        let digest = vote.statement.get_signing_digest(self.committee.domain());
+        let signers = [(digest, vec![self.get_leader(0)])];
+        if !self.committee.scheme().verify_votes(&signers, &vote.signature) {
+            return Err(VerificationError::Signature(Complaint::NAMESPACE));
+        }
+        self.complaints.has_leader_resigned = true;
+        let successors = self.list_successors(FAN_OUT);
+        let is_successor = successors.contains(&self.index);
+        let to = if is_successor { Recipients::Peers } else { Recipients::Listed(successors) };
+        self.send(to, ConsensusMessage::Resignation(vote));
+        Ok(())
     }
 
     pub(crate) fn handle_complaint_aggregation(&mut self, aggregation: Aggregation<Complaint>) {
@@ -133,6 +160,10 @@ impl Consensus {
         self.complaints.continue_from(&previous, previous.resumed_term);
         self.leader = Leader::default();
         self.follower = Follower::default();
+    }
+
+    fn list_successors(&self, count: usize) -> Vec<ValidatorIndex> {
+        (1..=count as u64).map(|offset| self.get_leader(offset)).collect()
     }
 
     fn send_complaint_vote(&mut self, to: Recipients, subject: ComplaintSubject) {

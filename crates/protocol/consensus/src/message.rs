@@ -21,6 +21,8 @@ pub enum ConsensusMessage {
         vote: Vote<Complaint>,
         term_certificate: Option<TermCertificate>,
     },
+    /// A leader's complaint about its own term, which the sender has verified.
+    Resignation(Vote<Complaint>),
 }
 
 /// A proposal with the certificates that justify its round and term.

@@ -159,6 +159,7 @@ impl Message {
             Self::Consensus(ConsensusMessage::Vote(_)) => "ordering_vote",
             Self::Consensus(ConsensusMessage::Timeout { .. }) => "timeout",
             Self::Consensus(ConsensusMessage::Complaint { .. }) => "complaint",
+            Self::Consensus(ConsensusMessage::Resignation(_)) => "resignation",
             Self::Consensus(ConsensusMessage::Proposal(_)) => "proposal",
             Self::Consensus(ConsensusMessage::Sync(_)) => "ordering_certificate",
             Self::Consensus(ConsensusMessage::TimeoutRequest(_)) => "timeout_request",

@@ -12,7 +12,7 @@ use silverbrook_simulator::{Fault, Profile, Scenario, run_scenario};
 use silverbrook_types::{ChainBatch, SignedProof};
 
 /// The number of values of `Message::get_name`.
-const MESSAGE_KIND_COUNT: usize = 31;
+const MESSAGE_KIND_COUNT: usize = 32;
 const CASE_COUNT: u64 = 10_000;
 
 #[test]

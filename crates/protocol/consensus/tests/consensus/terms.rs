@@ -1,7 +1,7 @@
-use silverbrook_consensus::Consensus;
+use silverbrook_consensus::{Consensus, ConsensusMessage};
 use silverbrook_types::*;
 
-use crate::cluster::{Cluster, TIPS};
+use crate::cluster::{Cluster, TIPS, create_keys};
 
 #[test]
 fn s3_new_leader_learns_a_locked_block_from_the_timeouts() {
@@ -63,4 +63,39 @@ fn complaint_of_the_leader_is_its_resignation() {
     let mut cluster = Cluster::new();
     cluster.send_complaints(&[0]);
     assert_eq!(cluster.map_nodes(Consensus::has_leader_resigned), [true; 4]);
+}
+
+fn sign_complaint(cluster: &Cluster, node: usize, statement: Complaint) -> Vote<Complaint> {
+    let digest = statement.get_signing_digest(cluster.committee.domain());
+    Vote { statement, signature: create_keys(cluster.nodes[node].index).sign_vote(digest) }
+}
+
+#[test]
+fn resignation_to_one_validator_reaches_all() {
+    let mut cluster = Cluster::new();
+    let (leader, now) = (cluster.nodes[0].index, cluster.now);
+    let vote = sign_complaint(&cluster, 0, Complaint::new(Term(0), now.unix_ms));
+    let message = ConsensusMessage::Complaint { vote, term_certificate: None };
+    cluster.nodes[3].consensus.handle_message(now, leader, message).unwrap();
+    cluster.deliver_messages();
+    assert_eq!(cluster.map_nodes(Consensus::has_leader_resigned), [true; 4]);
+}
+
+#[test]
+fn only_the_leaders_complaint_about_a_time_slot_of_its_term_is_a_resignation() {
+    let mut cluster = Cluster::new();
+    let (sender, now) = (cluster.nodes[1].index, cluster.now);
+    let current = Complaint::new(Term(0), now.unix_ms);
+    let subject = ComplaintSubject::Report { digest: Digest([1; 32]), slot: 1 };
+    for (signer, statement, is_error) in [
+        (1, current, true),
+        (0, Complaint { term: Term(4), ..current }, false),
+        (0, Complaint { subject, ..current }, false),
+    ] {
+        let message = ConsensusMessage::Resignation(sign_complaint(&cluster, signer, statement));
+        let result = cluster.nodes[3].consensus.handle_message(now, sender, message);
+        assert_eq!(result.is_err(), is_error, "{statement:?}");
+        cluster.deliver_messages();
+        assert_eq!(cluster.map_nodes(Consensus::has_leader_resigned), [false; 4]);
+    }
 }
