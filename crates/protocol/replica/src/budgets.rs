@@ -25,6 +25,8 @@ const TOTAL_FRAMES_PER_SECOND: u64 = 8000;
 /// The forwards, reports and notices that are free. The last two are fewer than the first.
 const TOTAL_REQUEST_FRAMES_PER_SECOND: u64 = 2 * 1000 * TOTAL_FORWARDS_PER_MS as u64;
 const FRAME_BURST_SECONDS: u64 = 2;
+/// All faulty validators may turn their bursts on a new leader at once, so there they add up to only this.
+const TOTAL_LEADER_BURST_FRAMES: u64 = 6400;
 /// This many votes or finality certificates count as one frame.
 const VOTES_PER_FRAME: u64 = 16;
 /// A peer's share of bytes is that of a committee within these sizes. Its votes alone need the smallest share.
@@ -40,6 +42,7 @@ pub struct PeerBudgets {
     budgets: Vec<Budget>,
     shared_serve: TokenBucket,
     leader_weight: u64,
+    leader_frame_burst: u64,
 }
 
 #[derive(Clone)]
@@ -81,6 +84,7 @@ impl PeerBudgets {
                 SHARED_SERVE_BURST_BYTES,
             ),
             leader_weight: MAX_LEADER_WEIGHT.min(1 + committee.max_faulty() as u64),
+            leader_frame_burst: VOTES_PER_FRAME * TOTAL_LEADER_BURST_FRAMES / size,
         }
     }
 
@@ -123,6 +127,14 @@ impl PeerBudgets {
     pub fn try_acquire_request_frame(&mut self, now: Time, peer: ValidatorIndex) -> bool {
         let budget = self.budgets.get_mut(peer.as_usize());
         budget.is_some_and(|budget| budget.request_frames.try_acquire(now.monotonic_ms, 1))
+    }
+
+    /// A leader calls this before [`Self::charge_unsolicited`].
+    pub fn limit_frame_burst(&mut self, now: Time, peer: ValidatorIndex) {
+        if let Some(Budget { frames, .. }) = self.budgets.get_mut(peer.as_usize()) {
+            let token_count = frames.count_tokens(now.monotonic_ms);
+            frames.charge(now.monotonic_ms, token_count.saturating_sub(self.leader_frame_burst));
+        }
     }
 
     /// Charges `byte_count` that `peer` sent unasked. After an overdraft, returns how long its link

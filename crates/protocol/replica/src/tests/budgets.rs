@@ -83,6 +83,19 @@ fn b4_small_frames_have_a_budget_of_their_own() {
 }
 
 #[test]
+fn b4_leader_admits_a_shorter_burst_of_frames_at_the_same_rate() {
+    for (interval_ms, expected_index) in [(0, Some(16)), (50, None)] {
+        let mut budgets = create_budgets();
+        let is_paused = |index: u64| {
+            let now = create_time(index * interval_ms);
+            budgets.limit_frame_burst(now, HONEST);
+            budgets.charge_unsolicited(now, HONEST, (1, false)).is_some()
+        };
+        assert_eq!((0..1000).position(is_paused), expected_index);
+    }
+}
+
+#[test]
 fn b4_each_request_exempts_one_response_of_that_peer_up_to_a_bound() {
     let mut outbox = Outbox::new(&create_committee(400), ValidatorIndex(0), Height(0));
     (0..100).for_each(|_| outbox.send_request(vec![HONEST], Message::HistoryRequest(Height(1))));
