@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 use silverbrook_types::{
     Aggregation, Collected, Committee, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
-    VerificationError, Verified, Vote, VoteCollector, VoteSet,
+    Verified, Vote, VoteCollector, VoteSet,
 };
 
 pub struct CertificateStore {
@@ -77,17 +77,6 @@ impl CertificateStore {
     pub fn is_new(&self, certificate: &FinalityCertificate) -> bool {
         let height = certificate.statement.height;
         self.is_missing(height) || height > self.get_certified_height()
-    }
-
-    /// Verifies `certificate` only if it is needed. An error is its sender's fault.
-    pub fn add_certificate(
-        &mut self,
-        certificate: FinalityCertificate,
-    ) -> Result<(), VerificationError> {
-        if self.is_new(&certificate) {
-            self.insert_certificate(certificate.verify(&self.committee)?);
-        }
-        Ok(())
     }
 
     pub(crate) fn finalize_height(&mut self, certificate: Verified<FinalityCertificate>) {

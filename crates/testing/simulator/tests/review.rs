@@ -12,7 +12,9 @@ use silverbrook_broadcast::{
 };
 use silverbrook_consensus::{Certificates, ConsensusMessage};
 use silverbrook_replica::{Message, ProveTask};
-use silverbrook_simulator::mocks::{MockSigner, ProofOracle, create_committee, sign_request};
+use silverbrook_simulator::mocks::{
+    MockSigner, ProofOracle, certify_by_all, create_committee, sign_request,
+};
 use silverbrook_simulator::{DELAY_BOUND_MS, Fault, START_UNIX_MS, Scenario};
 use silverbrook_types::*;
 
@@ -296,6 +298,30 @@ fn h3_invalid_timeout_certificates_do_not_stall_the_ledger() {
 #[test]
 fn control_h3_invalid_timeout_certificates_of_one_group_stay_within_the_bound() {
     check_seeds(3, |seed| create_invalid_timeouts(seed, 1), is_within_bound);
+}
+
+/// A validator sends a peer a certificate with the signatures of another height, and then stops.
+#[test]
+fn f4_forged_certificate_is_refused_at_any_distance() {
+    for height in [limits::MAX_UNFINALIZED_BATCHES, 100 * limits::MAX_UNFINALIZED_BATCHES] {
+        let create_forgery = |seed| {
+            let mut scenario = create_scenario(seed, 4, 0, "");
+            // The ledger is idle, so the first `height` is within the window and not yet certified.
+            (scenario.workload.idle_ms, scenario.workload.end_ms) = (0..ONSET_MS, ONSET_MS + 2000);
+            let (committee, sender) = (get_committee(&scenario), scenario.adversaries[0].machine);
+            let header = FinalityCertificate::genesis(&committee).statement;
+            let mut forged =
+                certify_by_all(&committee, FinalityHeader { height: Height(2), ..header });
+            forged.statement.height = Height(height);
+            let message = Message::FinalityCertificate(forged);
+            inject_message(&mut scenario, ONSET_MS + 100, sender, (sender + 1) % 4, message);
+            scenario.faults.push((ONSET_MS + 101, Fault::Crash(sender)));
+            scenario
+        };
+        check_seeds(4, create_forgery, |scenario, report| {
+            report.banned_count == 1 && is_within_bound(scenario, report)
+        });
+    }
 }
 
 /// Each second, one faulty validator forwards 60 requests with one idempotency key and a

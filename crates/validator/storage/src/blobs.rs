@@ -49,7 +49,8 @@ impl Storage {
     }
 
     /// All evidence, by offender.
-    pub fn read_evidence(&self) -> Result<Vec<(ValidatorIndex, Vec<u8>)>> {
+    #[cfg(test)]
+    pub(crate) fn read_evidence(&self) -> Result<Vec<(ValidatorIndex, Vec<u8>)>> {
         let directory = self.store.root.get_child(EVIDENCE_NAME);
         let names = list_evidence_files(&directory)?;
         let read = |name: &String| tolerate_loss(read_value(&directory, name)).transpose();

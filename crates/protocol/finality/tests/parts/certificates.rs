@@ -65,22 +65,14 @@ fn b6_invalid_vote_starts_a_search_after_which_the_valid_ones_count() {
 }
 
 #[test]
-fn f4_forged_certificate_is_refused_at_any_distance() {
-    let mut store = create_store();
-    for height in [1, 100 * MAX_UNFINALIZED_BATCHES] {
-        let forged =
-            FinalityCertificate { statement: create_header(height), ..create_certificate(2) };
-        assert!(store.add_certificate(forged).is_err());
-    }
-    assert_eq!(store.get_certified_height(), Height(0));
-}
-
-#[test]
 fn f4_beyond_the_window_votes_are_dropped_and_certificates_only_raise_the_target() {
     let (mut store, distant) = (create_store(), MAX_UNFINALIZED_BATCHES + 1);
     assert!(!(0..4).any(|voter| add_vote(&mut store, voter, create_header(distant))));
     for height in [distant, MAX_UNFINALIZED_BATCHES, 1, 2] {
-        store.add_certificate(create_certificate(height)).unwrap();
+        let certificate = create_certificate(height);
+        assert!(store.is_new(&certificate));
+        store.insert_certificate(certificate.clone().verify(&create_committee()).unwrap());
+        assert!(!store.is_new(&certificate));
     }
     assert_eq!(store.get_certified_height(), Height(distant));
     assert!(

@@ -54,7 +54,9 @@ impl Fixture {
     }
 
     fn certify_header(&mut self, header: FinalityHeader) {
-        self.certificates.add_certificate(certify_by_all(&create_committee(), header)).unwrap();
+        let committee = create_committee();
+        let certificate = certify_by_all(&committee, header).verify(&committee).unwrap();
+        self.certificates.insert_certificate(certificate);
     }
 }
 

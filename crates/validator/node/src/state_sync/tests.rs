@@ -290,7 +290,7 @@ fn sync_works_wherever_the_snapshot_is() {
 }
 
 #[test]
-fn one_honest_peer_is_enough_among_liars_and_slow_peers() {
+fn one_honest_peer_is_enough_among_byzantine_and_slow_peers() {
     let source = Source::generate(250, None);
     let trickling: Behaviour = |_, mut response| {
         if let Response::Batches { batches, .. } = &mut response {
