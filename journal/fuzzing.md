@@ -5,15 +5,17 @@ runs the same checks under libFuzzer. It is a workspace member, so it shares `Ca
 
 ## Runs
 
-One process each, on a busy machine, with debug assertions and overflow checks and without a sanitizer. These are the last runs, of 20 minutes
-each. They continued from the corpora of the earlier runs, and found nothing.
+One process each for 30 minutes at commit b24de29, on Zen 5, with debug assertions and overflow checks and without a sanitizer. Each started from
+its seeds alone, and found nothing.
 
-| Target | Seeds | Inputs | Edges covered |
-| --- | --- | --- | --- |
-| `decoders`: each input goes to every decoder | 206, from the simulator and the fixtures | 15,009,641 | 6,466 |
-| `csv`: a payment file | 5 | 287,361 | 2,341 |
-| `batch-proofs`: the statement and the proof, under both circuits | 2 | 1,139,744 | 8,677 |
-| `range-proofs`: all three key sets | 4 | 730,876 | 5,289 |
+| Target | Seeds | Inputs | Edges of the seeds | Edges at the end |
+| --- | --- | --- | --- | --- |
+| `decoders`: each input goes to every decoder | 369, from the simulator and the fixtures | 24,093,070 | 3,474 | 6,193 |
+| `csv`: a payment file | 5 | 463,784 | 1,023 | 2,071 |
+| `batch-proofs`: the statement and the proof, under both circuits | 4 | 1,091,672 | 8,324 | 8,885 |
+| `range-proofs`: all three key sets | 4 | 1,043,697 | 5,014 | 5,305 |
+
+An earlier series kept its corpora from run to run, and reached 6,466 edges of the decoders and 2,341 of the CSV reader, in an older build.
 
 ## What the earlier runs found
 
@@ -31,7 +33,7 @@ now keep the length, at a log-uniform offset.
 ## Limits
 
 - Any change to a proof changes its later challenges, so fuzzing tests the parsing and the first checks. It says nothing about soundness.
-  The batch seeds have one size class and no quota change.
+  The batch seeds have one size class of circuit 1, and two of circuit 2.
 - The messages of state sync and the checksummed frames of storage are private to their crates, and have only the seeded tests.
-- Lane pages, statements of absence, history paths and health reports have no seed of their own.
-- The CSV target ran only 230 inputs a second, and its coverage was still rising, as was that of the decoders.
+- Pages of a key lane and health reports have no seed of their own.
+- The CSV target ran only 260 inputs a second, and its coverage was still rising, as was that of the decoders.
