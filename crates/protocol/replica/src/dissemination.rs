@@ -22,6 +22,7 @@ use silverbrook_types::{
 
 use crate::job::Task;
 use crate::loss_detector::LossDetector;
+use crate::missed_shards::MissedShards;
 use crate::outbox::Outbox;
 use crate::puller::Puller;
 use crate::view::View;
@@ -37,6 +38,7 @@ pub struct Dissemination {
     relay_budget: TokenBucket,
     /// The term of the last relayed shard.
     relayed_term: Term,
+    missed_shards: MissedShards,
     batch_puller: Puller,
     proof_puller: Puller,
     /// The parent of the last pulled batch.
@@ -86,6 +88,7 @@ impl Dissemination {
             broadcaster: Broadcaster::new(committee, index, signer, rng.random()),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_SECOND, RELAY_BYTES_PER_SECOND / 4),
             relayed_term: Term(0),
+            missed_shards: MissedShards::default(),
             batch_puller: Puller::default(),
             proof_puller: Puller::default(),
             pulled_parent: None,
@@ -159,6 +162,15 @@ impl Dissemination {
         self.claimed_proved_height = self.claimed_proved_height.max(height);
     }
 
+    /// The link to `peer` has opened.
+    pub fn relay_missed_shards(&mut self, view: &View, peer: ValidatorIndex, outbox: &mut Outbox) {
+        for shard in self.missed_shards.take_shards(view.now, peer) {
+            if is_current(view, shard.topic()) {
+                self.relay_shard(view, vec![peer], shard, outbox);
+            }
+        }
+    }
+
     pub fn start_term(&mut self, view: &View) {
         self.claimed_proved_height = Height(0);
         self.prune_topics(view);
@@ -223,6 +235,8 @@ impl Dissemination {
         message: BroadcastMessage,
         outbox: &mut Outbox,
     ) {
+        let unlinked = to.iter().copied().filter(|&peer| !view.peers.is_connected(peer)).collect();
+        self.missed_shards.insert_shard(view.now, unlinked, &message);
         to.retain(|&peer| view.peers.is_usable(peer));
         // The leader may have shown its term to this relay alone, and a shard of an unknown term is charged.
         let term = view.consensus.get_term();
