@@ -61,6 +61,8 @@ pub struct Report {
     /// Batches finalized, and proofs started, in the measured period.
     pub batch_count: u64,
     pub proof_count: u64,
+    /// Those of these proofs that a machine with 2 vCPUs started.
+    pub small_machine_proof_count: u64,
     /// The count and bytes of what honest validators sent in the measured period, by kind.
     pub messages: BTreeMap<&'static str, (u64, u64)>,
     /// The first frame of each kind, as a corpus for fuzzing.

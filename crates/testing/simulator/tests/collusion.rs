@@ -270,7 +270,6 @@ fn replacing_queued_requests_at_most_doubles_the_memory() {
 }
 
 #[test]
-#[ignore = "known failure: 2.29 proofs a batch in 1 of 8 seeds, where V3 adds a second prover from the start"]
 fn unsolicited_proofs_do_not_displace_those_that_the_leader_asked_for() {
     let create_scenario = |seed| {
         let mut scenario =

@@ -98,7 +98,6 @@ fn four_hundred_validators_with_small_leaders_pass_the_gates() {
 }
 
 #[test]
-#[ignore = "known failure: 3 of 4 seeds take 2,004 to 2,424 ms"]
 fn backlog_of_a_stall_of_three_seconds_drains_in_two() {
     let options = CaseOptions { duration: 15, ..create_small_ledger() };
     check_runs(&[Case::Stall], scale_count(4), |case, seed| {
@@ -218,13 +217,11 @@ fn load_is_stable_five_seconds_after_a_pause_or_burst_of_two_seconds() {
 }
 
 #[test]
-#[ignore = "known failure: after packet loss, p99 is 937 ms, against 606 ms before it"]
 fn load_that_is_stable_before_a_trigger_of_two_seconds_is_stable_five_seconds_after_it() {
     check_stability(Circuit::V2, &[Trigger::Pause, Trigger::Loss, Trigger::Burst]);
 }
 
 #[test]
-#[ignore = "known failure: p99 is 1.5 s before the burst, expected at most 1 s"]
 fn load_on_circuit_1_is_stable_five_seconds_after_a_burst_of_two_seconds() {
     check_stability(Circuit::V1, &[Trigger::Burst]);
 }

@@ -8,15 +8,17 @@ use super::prover_record::{PoolState, ProverRecord};
 
 /// A suitable prover needs at most this multiple of the time of the best one that has delivered.
 const MAX_TIME_FACTOR: u64 = 2;
-/// With fewer suitable provers than this, the others are measured too, and batches are smaller.
+/// With fewer suitable provers than this, batches are smaller. With half, the others are measured too.
 pub const FULL_PROVER_COUNT: usize = 8;
 /// Without a trusted prover, an attempt takes one in this many idle ones, up to `MAX_ATTEMPT_WIDTH`.
 const IDLE_PROVERS_PER_ASSIGNMENT: usize = 8;
 const MAX_ATTEMPT_WIDTH: usize = 16;
 /// Beside a trusted prover, it takes one in this many of those that might be better.
 const CHALLENGERS_PER_ASSIGNMENT: usize = 32;
-/// The proofs that earn trust after a failure. Otherwise one does.
-pub const REDUNDANT_TRUST_PROOF_COUNT: u32 = 4;
+/// The proofs that earn trust while batches get a second prover. Otherwise one does.
+const REDUNDANT_TRUST_PROOF_COUNT: u32 = 4;
+/// While they do, a batch whose first choice is not trusted gets this many provers, if they are idle.
+const UNTRUSTED_WIDTH: usize = 3;
 
 type Candidate<'a> = (ValidatorIndex, &'a ProverRecord);
 
@@ -26,7 +28,7 @@ pub struct RankingInput {
     pub pool: PoolState,
     pub work_ms: u64,
     pub waste_interval_ms: u64,
-    /// Whether a prover has failed recently.
+    /// Whether batches get a second prover, even if none is late.
     pub is_redundant: bool,
 }
 
@@ -42,8 +44,17 @@ pub struct ProverRanking<'a> {
 }
 
 impl<'a> ProverRanking<'a> {
-    pub fn new(input: RankingInput, usable: impl Iterator<Item = Candidate<'a>>) -> Self {
+    pub fn new(
+        mut input: RankingInput,
+        usable: impl Iterator<Item = Candidate<'a>> + Clone,
+    ) -> Self {
         let RankingInput { now, pool, work_ms, .. } = input;
+        // A late first choice without a record may have accomplices. Load only delays its answer.
+        input.is_redundant |= usable.clone().any(|(_, prover)| {
+            prover.is_late(now)
+                && prover.assignment.is_some_and(|running| running.is_primary)
+                && prover.proof_count < REDUNDANT_TRUST_PROOF_COUNT
+        });
         // A late prover must not keep the others from being suitable.
         let mut ranked: Vec<_> = (usable.filter(|(_, prover)| !prover.is_late(now)))
             .map(|(index, prover)| (prover.predict_ms(pool, work_ms), index, prover))
@@ -85,9 +96,12 @@ impl<'a> ProverRanking<'a> {
     pub fn find_primary(&self) -> Option<Candidate<'a>> {
         let get_class = |(_, prover): &Candidate| match self.is_trusted(prover) {
             true => usize::from(!self.is_measured(prover)),
-            false => 2,
+            false => 2 + usize::from(prover.proof_count == 0),
         };
-        self.suitable.iter().copied().min_by_key(get_class)
+        let needs_record =
+            self.input.is_redundant && self.busy_count > 0 && self.count_idle() < UNTRUSTED_WIDTH;
+        let best = self.suitable.iter().copied().min_by_key(get_class);
+        best.filter(|(_, prover)| prover.proof_count > 0 || !needs_record)
     }
 
     /// The first choice, followed by the redundant provers.
@@ -95,9 +109,10 @@ impl<'a> ProverRanking<'a> {
         let Some(primary) = self.find_primary() else { return Vec::new() };
         // Redundancy uses only spare capacity, and leaves a prover room for a retry (rule V4).
         let has_spare = self.count_idle() > 2 && (is_retry || self.count_idle() > self.busy_count);
+        let is_risky = self.input.is_redundant && !self.is_trusted(primary.1);
         let is_spare = |&(index, prover): &Candidate| {
             let has_debt = prover.waste.get_debt_ms(self.input.now) > 0;
-            has_spare && index != primary.0 && (is_retry || !has_debt)
+            (has_spare || is_risky) && index != primary.0 && (is_retry || !has_debt)
         };
         let spare: Vec<_> = self.suitable.iter().copied().filter(is_spare).collect();
         let needs_backup = is_retry || self.input.is_redundant;
@@ -109,7 +124,8 @@ impl<'a> ProverRanking<'a> {
         let others = if is_spread {
             self.spread_attempt(spare, needs_backup)
         } else if needs_backup && !self.is_trusted(primary.1) {
-            spare.into_iter().take(get_width(self.count_idle()) - 1).collect()
+            let min_width = if is_risky { UNTRUSTED_WIDTH } else { 1 };
+            spare.into_iter().take(get_width(self.count_idle()).max(min_width) - 1).collect()
         } else if is_retry || has_backlog {
             Vec::new()
         } else {
@@ -131,7 +147,7 @@ impl<'a> ProverRanking<'a> {
         spare.retain(|(_, prover)| {
             !self.is_measured(prover) || predict_ms(prover) < predict_ms(primary.1)
         });
-        if self.count_suitable() < FULL_PROVER_COUNT {
+        if self.count_suitable() <= FULL_PROVER_COUNT / 2 {
             spare.extend(self.reserve.iter().filter(|(_, prover)| !self.is_measured(prover)));
         }
         spare.sort_by_key(|(_, prover)| prover.assigned_ms);

@@ -139,6 +139,7 @@ impl ProverRecord {
 
     /// Ends the assignment, and measures the prover by it.
     pub fn record_answer(&mut self, now: Time, pool: PoolState) {
+        self.detect_failure(now);
         self.timeout_count = 0;
         self.unverified_slowdown = self.end_assignment(now, pool);
     }
@@ -153,19 +154,9 @@ impl ProverRecord {
         }
     }
 
-    /// Ends the prover's trust if it is late with an overtaken assignment, and returns that assignment.
-    pub fn detect_failure(&mut self, now: Time) -> Option<Assignment> {
-        let assignment = self.assignment.as_mut()?;
-        let has_failed =
-            now.monotonic_ms >= assignment.late_ms && std::mem::take(&mut assignment.is_overtaken);
-        has_failed.then(|| {
-            (self.proof_count, self.timeout_count) = (0, self.timeout_count.max(1));
-            *assignment
-        })
-    }
-
     /// Gives up an assignment that has no answer.
-    pub fn expire_assignment(&mut self, now: Time, pool: PoolState, min_timeout_ms: u64) {
+    pub fn check_assignment(&mut self, now: Time, pool: PoolState, min_timeout_ms: u64) {
+        self.detect_failure(now);
         let timeout_ms = TIMEOUT_BACKOFF_FACTOR
             .saturating_pow(self.timeout_count)
             .saturating_mul(min_timeout_ms);
@@ -176,6 +167,13 @@ impl ProverRecord {
             }
             (self.assignment, self.proof_count) = (None, 0);
             self.timeout_count += 1;
+        }
+    }
+
+    /// A prover that is late with an overtaken assignment loses its record.
+    fn detect_failure(&mut self, now: Time) {
+        if self.is_late(now) && self.assignment.is_some_and(|running| running.is_overtaken) {
+            (self.proof_count, self.timeout_count) = (0, self.timeout_count.max(1));
         }
     }
 

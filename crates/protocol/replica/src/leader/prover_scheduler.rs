@@ -8,9 +8,7 @@ use silverbrook_types::{
     AvailablePeers, BatchId, BatchRef, Committee, Height, Time, ValidatorIndex,
 };
 
-use super::prover_ranking::{
-    FULL_PROVER_COUNT, ProverRanking, REDUNDANT_TRUST_PROOF_COUNT, RankingInput,
-};
+use super::prover_ranking::{FULL_PROVER_COUNT, ProverRanking, RankingInput};
 use super::prover_record::{Assignment, PoolState, ProverRecord};
 use crate::settings::Profile;
 
@@ -18,7 +16,7 @@ use crate::settings::Profile;
 const MAX_RETRIED_COUNT: usize = 2;
 /// Smaller batches would spend most of a slow prover's time on the fixed cost.
 const MIN_WORK_LIMIT_MS: u64 = 60;
-/// Batches get a second prover for this long after a failure.
+/// Batches get a second prover for this long after an invalid proof or a change of leader.
 const REDUNDANCY_PERIOD_MS: u64 = 30_000;
 
 pub struct ProverScheduler {
@@ -38,7 +36,7 @@ pub struct SchedulerLimits<'a> {
     pub leader_timeout_ms: u64,
     /// Rule V4.
     pub waste_interval_ms: u64,
-    /// Whether a full batch is waiting to be cut.
+    /// Whether a full batch is waiting to be cut, or votes are slow.
     pub has_backlog: bool,
     /// A prover may hold the proofs up to this height already.
     pub inherited_height: Height,
@@ -83,7 +81,12 @@ impl ProverScheduler {
     /// `signer` has signed a proof of an earlier term. What ended that term may affect provers too.
     pub fn inherit_trust(&mut self, now: Time, signer: ValidatorIndex) {
         self.provers.entry(signer).and_modify(|prover| prover.proof_count += 1);
-        self.record_failure(now);
+        self.start_redundancy(now);
+    }
+
+    /// The largest claim, as far as it counts.
+    pub fn find_max_thread_count(&self) -> u16 {
+        self.provers.values().map(|prover| prover.thread_count).max().unwrap_or(0)
     }
 
     /// The provers that have delivered in this term, each with the threads that it claims.
@@ -96,7 +99,7 @@ impl ProverScheduler {
     pub fn record_delivery(&mut self, now: Time, sender: ValidatorIndex, id: BatchId) {
         let Some(assignment) = self.get_assignment(sender, id) else { return };
         self.hasten_retries(now, sender, assignment);
-        self.record_answer(now, sender);
+        self.provers.entry(sender).or_default().record_answer(now, self.pool);
         for (index, retry_ms) in self.attempts.get_mut(&id).into_iter().flatten() {
             if *index == sender {
                 *retry_ms = now.monotonic_ms + self.min_timeout_ms;
@@ -114,7 +117,7 @@ impl ProverScheduler {
         let is_expected =
             self.get_assignment(sender, id).is_some_and(|running| running.is_withdrawn);
         if is_expected {
-            self.record_answer(now, sender);
+            self.provers.entry(sender).or_default().record_answer(now, self.pool);
         }
         is_expected
     }
@@ -131,7 +134,7 @@ impl ProverScheduler {
         // The batch no longer waits for `sender`, whose proof does not count as unused either.
         self.attempts.entry(id).and_modify(|attempt| attempt.retain(|(index, _)| *index != sender));
         if !is_valid {
-            self.record_failure(now);
+            self.start_redundancy(now);
         }
     }
 
@@ -183,7 +186,9 @@ impl ProverScheduler {
             }
             let is_retry = earlier.is_some_and(|attempt| !attempt.is_empty());
             if is_retry {
-                self.record_lateness(now, limits, batch.id);
+                // The previous leader may have arranged who signed its proofs.
+                let unverified = self.provers.values_mut().filter(|prover| !prover.is_verified());
+                unverified.for_each(|prover| prover.proof_count = 0);
             }
             self.check_assignments(now, limits);
             let has_backlog = limits.has_backlog || position + 1 < unproved.len();
@@ -263,35 +268,13 @@ impl ProverScheduler {
         }
     }
 
-    /// The provers of `id` are late. Load may be the cause, but until that is known, a short record does not suffice: a faulty
-    /// prover can earn one, and the previous leader may have arranged who signed its proofs.
-    fn record_lateness(&mut self, now: Time, limits: SchedulerLimits, id: BatchId) {
-        let unverified = self.provers.values_mut().filter(|prover| !prover.is_verified());
-        unverified.for_each(|prover| prover.proof_count = 0);
-        let has_short_record = |&(index, _): &(_, u64)| {
-            limits.peers.contains(index)
-                && self.provers[&index].proof_count < REDUNDANT_TRUST_PROOF_COUNT
-        };
-        if self.attempts.get(&id).and_then(|attempt| attempt.first()).is_some_and(has_short_record)
-        {
-            self.redundant_until_ms =
-                self.redundant_until_ms.max(now.monotonic_ms + limits.leader_timeout_ms);
-        }
-    }
-
     fn check_assignments(&mut self, now: Time, limits: SchedulerLimits) {
-        let mut has_primary_failed = false;
         for (&index, prover) in &mut self.provers {
-            has_primary_failed |=
-                prover.detect_failure(now).is_some_and(|failed| failed.is_primary);
-            prover.expire_assignment(now, self.pool, self.min_timeout_ms);
+            prover.check_assignment(now, self.pool, self.min_timeout_ms);
             // It may be behind when it returns.
             if !limits.peers.contains(index) {
                 prover.proof_count = prover.proof_count.min(1);
             }
-        }
-        if has_primary_failed {
-            self.record_failure(now);
         }
     }
 
@@ -307,16 +290,7 @@ impl ProverScheduler {
         self.provers.get(&prover)?.assignment.filter(|assignment| assignment.id == id)
     }
 
-    fn record_answer(&mut self, now: Time, sender: ValidatorIndex) {
-        let prover = self.provers.entry(sender).or_default();
-        let failed = prover.detect_failure(now);
-        prover.record_answer(now, self.pool);
-        if failed.is_some_and(|failed| failed.is_primary) {
-            self.record_failure(now);
-        }
-    }
-
-    fn record_failure(&mut self, now: Time) {
+    fn start_redundancy(&mut self, now: Time) {
         self.redundant_until_ms = now.monotonic_ms + REDUNDANCY_PERIOD_MS;
     }
 }

@@ -1,13 +1,15 @@
+use std::ops::Range;
+
 use silverbrook_mempool::Deadlines;
-use silverbrook_types::Round;
 
 use super::*;
 use crate::leader::batch_pacer::{BatchPacer, PacerInput, Permit};
+use crate::leader::outage::OutageDetector;
 use crate::vote_pacer::VotePacer;
 
 const MAX_COUNT: usize = 16_384;
 
-fn create_input(unfinalized_count: u64, waiting_count: usize) -> PacerInput {
+fn create_input(waiting_count: usize) -> PacerInput {
     let deadlines = Deadlines {
         timeout_ms: 1000,
         allowance_ms: 400,
@@ -16,12 +18,18 @@ fn create_input(unfinalized_count: u64, waiting_count: usize) -> PacerInput {
         total_share: 64_000,
         clock: Default::default(),
     };
-    PacerInput { settings: SETTINGS, deadlines, unfinalized_count, waiting_count }
+    PacerInput {
+        settings: SETTINGS,
+        deadlines,
+        finalized_height: Height(0),
+        tip_height: Height(1000),
+        waiting_count,
+    }
 }
 
 /// The batches that the next second has, while `waiting_count` operations are always waiting.
 fn count_cuts(pacer: &mut BatchPacer, start_ms: u64, waiting_count: usize) -> usize {
-    let input = create_input(0, waiting_count);
+    let input = create_input(waiting_count);
     let is_cut = |&time_ms: &u64| {
         let is_due = matches!(pacer.get_permit(create_time(time_ms), input), Permit::Now { .. });
         is_due.then(|| pacer.record_cut(create_time(time_ms), input)).is_some()
@@ -29,39 +37,75 @@ fn count_cuts(pacer: &mut BatchPacer, start_ms: u64, waiting_count: usize) -> us
     (start_ms..start_ms + 1000).filter(is_cut).count()
 }
 
+/// Finalizes `heights` at `time_ms`, each `certification_ms` after its proof.
+fn finalize_batches(
+    pacer: &mut BatchPacer,
+    time_ms: u64,
+    heights: Range<u64>,
+    certification_ms: u64,
+) {
+    for height in heights.map(Height) {
+        pacer.record_batch(height, 5000, Some(5000));
+        pacer.record_proof(create_time(time_ms - certification_ms), height);
+        pacer.record_finality(create_time(time_ms), height);
+    }
+}
+
 #[test]
-fn o5_slow_rounds_delay_only_batches_that_can_grow() {
+fn o5_slow_votes_delay_only_batches_that_can_grow() {
     let mut pacer = BatchPacer::new(MAX_COUNT);
-    pacer.record_preferred_count(Some(5000));
+    finalize_batches(&mut pacer, 0, 1..2, 0);
     // Full batches start with a burst of 4, and then keep intervals of 45 and 30 ms.
     let cases = [(0, 4999), (2000, 5000), (4000, MAX_COUNT)];
     assert_eq!(cases.map(|(time_ms, count)| count_cuts(&mut pacer, time_ms, count)), [17, 26, 37]);
-    (0..=100).for_each(|round| pacer.observe_round(create_time(400 * round), Some(Round(round))));
+    finalize_batches(&mut pacer, 40_000, 2..40, 400);
     assert_eq!(
         cases.map(|(time_ms, count)| count_cuts(&mut pacer, 40_000 + time_ms, count)),
-        [6, 9, 37]
+        [9, 12, 37]
     );
 }
 
 #[test]
 fn o5_expensive_requests_lower_the_length_of_a_full_batch_only_briefly() {
     let mut pacer = BatchPacer::new(MAX_COUNT);
-    pacer.record_preferred_count(Some(500));
+    pacer.record_batch(Height(1), 500, Some(500));
     assert!(pacer.is_full(500));
-    (0..40).for_each(|_| pacer.record_preferred_count(None));
+    (2..42).for_each(|height| pacer.record_batch(Height(height), 500, None));
     assert!(!pacer.is_full(5000));
 }
 
 #[test]
-fn o5_window_follows_the_rate_of_finality() {
-    let mut pacer = BatchPacer::new(MAX_COUNT);
-    (0..12).for_each(|_| pacer.record_finality(create_time(0)));
-    for (time_ms, expected) in [(400, 12), (1000, 8)] {
-        let window = (0..64).find(|&count| {
-            pacer.get_permit(create_time(time_ms), create_input(count, MAX_COUNT))
-                == Permit::AfterFinality
+fn o5_window_follows_the_rate_of_finality_and_the_size_of_batches() {
+    let cases = [(400, MAX_COUNT, 12), (1000, MAX_COUNT, 8), (0, 5000, 16), (1000, 5000, 8)];
+    for (time_ms, operation_count, expected) in cases {
+        let mut pacer = BatchPacer::new(MAX_COUNT);
+        finalize_batches(&mut pacer, 0, 1..13, 0);
+        let window = (1..64).find(|count| {
+            pacer.record_batch(Height(12 + count), operation_count, Some(5000));
+            pacer.get_permit(create_time(time_ms), create_input(MAX_COUNT)) == Permit::AfterFinality
         });
         assert_eq!(window, Some(expected));
+    }
+}
+
+#[test]
+fn o5_batches_wait_for_the_links_after_an_outage_or_a_pause() {
+    let committee = create_committee(4);
+    // The time, the usable validators, and whether the leader may assign and cut.
+    let steps = [
+        (0, 3, [true, true]),
+        (100, 2, [false, false]),
+        (200, 3, [true, false]),
+        (210, 4, [true, true]),
+        (400, 3, [true, true]),
+        (3000, 4, [false, false]),
+        (3020, 4, [true, true]),
+    ];
+    let mut detector = OutageDetector::default();
+    for (time_ms, usable_count, expected) in steps {
+        let now = create_time(time_ms);
+        detector.observe_links(now, usable_count, &committee);
+        assert_eq!([detector.may_assign(now), detector.may_cut(now)], expected, "at {time_ms} ms");
     }
 }
 
