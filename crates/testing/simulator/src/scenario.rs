@@ -88,6 +88,9 @@ pub struct Workload {
     /// Whether a client fails over while an honest validator still holds its request. Such a retry
     /// hides a validator that has lost the request.
     pub retries_accepted_requests: bool,
+    /// Whether clients back off as the client library does. Otherwise they repeat every request at a
+    /// new validator once per `failover_ms`, so that their calls grow with the backlog.
+    pub has_backoff: bool,
     /// If present, every client uses this machine and no other.
     pub only_machine: Option<usize>,
 }
@@ -228,6 +231,7 @@ impl Scenario {
                 keyed_percent: 0,
                 greedy_member_count: 0,
                 retries_accepted_requests: true,
+                has_backoff: false,
                 only_machine: None,
             },
             prover: ProverModel::new(Circuit::V2),
