@@ -9,6 +9,7 @@ use silverbrook_types::{FinalityCertificate, Term};
 use super::*;
 use crate::leader::redundancy::RedundancyController;
 use crate::loss_detector::LossDetector;
+use crate::missed_shards::MissedShards;
 use crate::puller::{PULL_DELAY_MS, Puller};
 
 /// The time and the number of peers of each pull of one item in `period_ms`.
@@ -125,4 +126,24 @@ fn b1_validator_whose_index_exceeds_the_size_of_its_committee_reaches_all_peers(
         let message = BroadcastMessage::Direct { topic, payload: Vec::new() };
         assert_eq!(broadcaster.poll_output(), Some(BroadcastOutput::Send { to, message }));
     }
+}
+
+#[test]
+fn b2_slow_shards_lengthen_the_timeout_of_a_loss_up_to_a_limit() {
+    let after_one_gap = |now_ms: u64| Some((now_ms / 90).min(1));
+    assert_eq!(list_reports(Redundancy::Low, after_one_gap), [90 + 180]);
+    let after_two_gaps = |now_ms| Some(u64::from(now_ms >= 90) + u64::from(now_ms >= 260));
+    assert_eq!(list_reports(Redundancy::Low, after_two_gaps), [260 + 3 * PULL_DELAY_MS]);
+}
+
+#[test]
+fn b1_relay_keeps_a_recent_shard_once_for_each_peer_without_a_link() {
+    let redundancy = Redundancy::Low;
+    let topic = Topic { term: Term(0), height: Height(1), kind: PayloadKind::Batch, redundancy };
+    let shard = BroadcastMessage::Direct { topic, payload: Vec::new() };
+    let mut missed = MissedShards::default();
+    missed.insert_shard(create_time(0), vec![ValidatorIndex(1), ValidatorIndex(2)], &shard);
+    let shard_counts = [(100, 1), (100, 1), (100, 3), (501, 2)]
+        .map(|(now_ms, peer)| missed.take_shards(create_time(now_ms), ValidatorIndex(peer)).len());
+    assert_eq!(shard_counts, [1, 0, 0, 0]);
 }
