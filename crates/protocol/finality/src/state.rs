@@ -143,6 +143,12 @@ impl Finality {
         slots.filter_map(|slot| slot.proof.as_ref().map(VerifiedProof::signed))
     }
 
+    /// The verified proof of an unfinalized batch, even if an earlier batch still lacks one.
+    pub fn find_proof(&self, id: BatchId) -> Option<&Arc<SignedProof>> {
+        let slot = self.slots.iter().find(|slot| slot.batch.id == id)?;
+        slot.proof.as_ref().map(VerifiedProof::signed)
+    }
+
     /// The batches without a verified proof, with their work, lowest first.
     pub fn list_unproved(&self) -> Vec<(BatchRef, u64)> {
         let unproved = self.slots.iter().filter(|slot| slot.proof.is_none());
