@@ -5,8 +5,8 @@ use silverbrook_types::Time;
 
 use crate::puller::PULL_DELAY_MS;
 
-/// Faulty relays can lengthen the gaps between shards, so the timeout is at most this.
-const MAX_TIMEOUT_MS: u64 = 3 * PULL_DELAY_MS;
+/// Faulty relays can lengthen the gaps between shards, so one counts as at most `PULL_DELAY_MS`.
+const GAPS_PER_TIMEOUT: u64 = 3;
 
 #[derive(Default)]
 pub struct LossDetector {
@@ -29,10 +29,10 @@ impl LossDetector {
                 self.max_gap_ms = self.max_gap_ms.saturating_sub(1);
             }
             let gap_ms = self.since_ms.map_or(0, |since_ms| now.since(since_ms));
-            self.max_gap_ms = self.max_gap_ms.max(gap_ms).min(MAX_TIMEOUT_MS / 2);
+            self.max_gap_ms = self.max_gap_ms.max(gap_ms).min(PULL_DELAY_MS);
             self.since_ms = unfinished.map(|_| now.monotonic_ms);
         }
-        let timeout_ms = PULL_DELAY_MS.max(2 * self.max_gap_ms);
+        let timeout_ms = PULL_DELAY_MS.max(GAPS_PER_TIMEOUT * self.max_gap_ms);
         self.since_ms.take_if(|since_ms| now.since(*since_ms) >= timeout_ms).is_some()
     }
 }

@@ -222,7 +222,6 @@ fn load_that_is_stable_before_a_trigger_of_two_seconds_is_stable_five_seconds_af
 }
 
 #[test]
-#[ignore = "known failure: 5 s after the burst p99 is 2.5 s, against 0.8 s before it"]
 fn load_on_circuit_1_is_stable_five_seconds_after_a_burst_of_two_seconds() {
     check_stability(Circuit::V1, &[Trigger::Burst]);
 }

@@ -131,7 +131,7 @@ fn b1_validator_whose_index_exceeds_the_size_of_its_committee_reaches_all_peers(
 #[test]
 fn b2_slow_shards_lengthen_the_timeout_of_a_loss_up_to_a_limit() {
     let after_one_gap = |now_ms: u64| Some((now_ms / 90).min(1));
-    assert_eq!(list_reports(Redundancy::Low, after_one_gap), [90 + 180]);
+    assert_eq!(list_reports(Redundancy::Low, after_one_gap), [90 + 270]);
     let after_two_gaps = |now_ms| Some(u64::from(now_ms >= 90) + u64::from(now_ms >= 260));
     assert_eq!(list_reports(Redundancy::Low, after_two_gaps), [260 + 3 * PULL_DELAY_MS]);
 }
