@@ -135,9 +135,23 @@ fn small_leader_keeps_its_term_while_it_drains_a_backlog_of_small_requests() {
 }
 
 #[test]
-#[ignore = "known failure: the backlog stays, and 1 of 2 seeds replaces 2 honest leaders"]
+#[ignore = "known failure: the backlog stays on all of 8 seeds, which replace 4 honest leaders"]
 fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
     check_gates(&[Case::Stall], &create_small_requests(), scale_count(2));
+}
+
+/// Weaker than G3, which 1 of 8 seeds misses with 22 s.
+#[test]
+fn small_leader_keeps_its_term_and_drains_small_requests_if_clients_back_off() {
+    let options = CaseOptions { duration: 30, ..create_small_requests() };
+    check_runs(&[Case::Stall], scale_count(2), |case, seed| {
+        let mut scenario = case.create_scenario(&options, seed);
+        scenario.workload.has_backoff = true;
+        let result = case.measure_scenario(&options, &scenario);
+        let conditions =
+            vec![("G2", result.report.term == 0), ("drain", result.get_drain_ms().is_some())];
+        (result, conditions)
+    });
 }
 
 #[test]
