@@ -14,6 +14,8 @@ time. The current rules and figures are in [docs/](../docs).
 - [Proposing ahead of the round](pipelining.md)
 - [Leader terms beside Jolteon rounds](leader-terms.md)
 - [The leader names the provers](prover-assignment.md)
+- [Ranking provers and sizing batches](prover-scheduling.md)
+- [Recovery from a stall, packet loss and a retry storm](backlog-recovery.md)
 - [Broadcast of batches and proofs](broadcast.md)
 - [Staying fast with a third of the validators cheating](adversary-defences.md), replaced by [replica-redesign.md](replica-redesign.md)
 - [Epochs](epochs.md)
