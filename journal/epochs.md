@@ -14,8 +14,8 @@ A stolen transfer key could spend for ever, and nobody could join or leave. Abou
 | A validator's own new key | Swap it in the signer, both TLS servers and the token audience, or start the node again in its process | Start again. It is the path of a wiped disk and of a missed rotation too, and only that validator is absent meanwhile |
 | How a stale validator learns the chain | The state-sync lane, the HTTP API, or a plain exchange on the peer port | The peer port. It may share no key with any peer, and `node.toml` has no API URLs |
 | A request in flight at a rotation | Wait 60 s for its expiry, accept both keys for a while, or sign it again | Sign it again. The digest does not cover the signature and ids cross the seal, so it is the same request. A grace period would let a thief spend |
-| The first leader of an epoch | The sealing leader, or the next in a fixed order | A fixed order, shifted by the epoch. A leader that could keep its term would reset everyone's timers by sealing |
-| Replacing a lost admin key | A notice and seven days, or at once | At once. The same quorum can already freeze the member or certify any batch, so the delay would protect against nothing but would keep a stolen admin key alive |
+| The first leader of an epoch | The sealing leader, or the next in a fixed order | At first a fixed order, shifted by the epoch, because a leader that kept its term would reset everyone's timers by sealing. [Now the sealing leader](#the-leader-across-a-seal) |
+| Replacing a lost admin key | A notice and seven days, or at once | At first at once, since the same quorum can already freeze the member or certify any batch. [Now a notice](#notice-of-a-new-admin-key) |
 | Support for new rules | A condition of a vote, or a check by the tool | The tool. If validity depended on the binary, old validators would ban a new leader |
 | Readiness of new validators | Signed by observers before the seal, or a bound on the change | A bound: those who stay must be a quorum. It needs no observer mode |
 
@@ -54,9 +54,76 @@ The first guess, messages of a later epoch, was wrong. Those two seeds are kept 
 The node test of a complaint about a stopped leader watched one chosen validator. After a start, each waits its own delay before it complains, and any two
 complaints end the term. The test now needs two complaints from any of the three.
 
+## The leader across a seal
+
+On 100 real validators a transfer waited 2.83 s: the shifted order had made a newcomer that was still syncing the first leader. Every seal also cost the
+ledger a leader that knew its provers, a round trip of rejoin reports, and a timeout round.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the shift, and skip newcomers | It fixes that run only. Faulty members could still move the lead to themselves by rotating keys |
+| Let terms continue across the seal | A term certificate of the old committee would have to be verified in the new epoch, and the safety record would change |
+| The seal names its leader, and followers complain at once if they hold an open report | A faulty reporter could then remove an honest leader at each seal |
+| The seal names its leader, and followers keep their clocks and watches | Chosen |
+
+A validator votes for a seal only in a block of the leader that it names. That leader may still lose its term before the seal is finalized. Validators that
+hold the seal's QC then treat it as resigned in the new epoch, which costs one round of complaints. A validator that was active before the seal skips the
+rejoin reports, and its first round needs no timeout certificate.
+
+Simulated, with 16 validators at the scaled load and a seal every 1.37 s, the longest wait on 8 seeds fell from 1,186-1,425 ms to 1,000-1,174 ms, and was at
+most 1,256 ms on 32 seeds. Without seals it is 644 to 800 ms. A censoring leader that seals every second delays a request by at most 1,885 ms, against 1,865 ms without seals.
+
+The bound of 1 s is still missed. In one trace the last batch with requests was cut 109 ms before the seal, which took 429 ms to be finalized. A request that
+misses that batch waits for both, and then about 470 ms for its own. The model gives an empty seal the same 285 ms of proof as any batch. These were estimated from that trace, and not built:
+
+| Option | Gain | Obstacle |
+| --- | --- | --- |
+| Cut the seal without the batch interval | 30 ms | Its finality vote waits for its parent's certificate anyway |
+| Put requests in the seal's batch | 109 ms | Over a quarter of the seeds would still miss. The epoch chain would need the requests' digest |
+| Prove the next epoch's first batch while the seal is finalized | 220 ms | A second path through the leader, the scheduler and the prover, and the worst of 32 seeds would still miss |
+
+Ten times the usual seeds found a halt that needs no seal, only a chain that cannot grow. A restarted validator had missed the QC that committed the last batch.
+Each new leader knew of that commit, and so ran one round after its timeout certificate, which commits nothing. With exactly a quorum running, the last
+finality vote never came. A leader now runs the second round whenever its highest QC shows no commit and a batch is unfinalized.
+
+## Proof of expiry
+
+A client accepted `f + 1` statements of absence and a certificate past the expiry, once a query for newer seals had been answered or had timed out after 2 s.
+So `f + 1` retired keys could prove that an executed request had expired, to a client that had missed their seal and reached no other validator.
+
+| Option | Verdict |
+| --- | --- |
+| Require the query to succeed | Its answers are unauthenticated, since the server's key may be what has changed |
+| Require a certificate that is newer than the statements | It rests on the client's clock, and needs a batch on an idle ledger |
+| Require the statements of a quorum | Chosen. It takes as many keys as a false receipt, and removes the query and the certificate |
+
+The price is that `expired` needs a quorum of validators that have the history, where it needed a third. The removed query had also told a client of a time
+repair, so an early statement now makes it fetch the epochs.
+
+## Notice of a new admin key
+
+The first argument against a notice assumed a malicious quorum. The likely case is a deceived one, against which the member's own key is the defence.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What ends the notice? | A change that the new key approves | A second decision of the quorum, which needs 267 approvals again. The passing of time alone: a descriptor would no longer follow from the seals |
+| What may the old key do meanwhile? | Revoke the transfer key | Everything: a thief would spend for 7 days, or the member would be frozen for as long. Nothing: the member could not stop an impostor |
+| Who withdraws a notice? | The quorum | The old key, which a thief would use for ever |
+
+A thief can still revoke each transfer key that the quorum installs during those days.
+
+## An operator's run through the guide
+
+Model-made, on four validators that `init` had set up: lost and stolen keys, a lost host, a join, a freeze, a removal, and a restart from backups. It found two faults.
+A validator with a rotated key and an empty disk exited with code 2 while no peer was reachable, so systemd would not have started it again. And `change approve`
+described a restart with the number of approvals of an old epoch, from its profile's cache.
+
 ## Not built
 
-Receipts still carry the whole chain. Leaving out the seals that keep the committee needs each header to commit to the chain, and gives up the check of
-admin signatures that stops retired voting keys from inventing a committee.
+Receipts still carry the whole chain: 647 kB after 1,000 epochs.
 
-The handover is no faster. The seal's finality vote waits for its parent to be durable, which is what makes it safe to disband the committee.
+| Option | Obstacle |
+| --- | --- |
+| Leave out the seals that keep the committee | Validator keys rotate as often as transfer keys, so it saves about half. Each header would have to commit to the chain |
+| Carry only each signer's last approved key | It is bounded by the committee's size, but keys that were retired in different epochs would add up to a quorum |
+| Refer to a chain in another file | A receipt would no longer verify from the genesis root alone |

@@ -41,6 +41,17 @@ The cache does not record whether a stored call was sent, so the submitter must 
 | Delete the call, and report an unknown result | A retry that expires is reported as expired, while the first request can still execute |
 | Report an unknown result, and keep only the expiry (chosen) | It needs a stored field. An unused one holds it, so the layout is unchanged |
 
-Each attempt inherits the latest expiry of the earlier ones, and a call expires once a certified timestamp is above that. Submitting a key removes its old entry
-before the new one is written, so a crash in between loses that expiry, as does a lost cache. `request_expired` is also still the answer when a daily limit cannot be
+Each attempt inherits the latest expiry of the earlier ones, and a call expires once a certified timestamp is above that. A lost cache loses that expiry.
+That makes the gateway one more that does not know the attempt, which is why `request_expired` was never final. It is also still the answer when a daily limit cannot be
 checked because of pruned history. A key pays at most once in all these cases.
+
+## Review
+
+Model-made, by a model that had not written the repair. It read each use of a clock, and added restarts to the simulator: all clocks jump 6 s, 100 s or a day ahead,
+once or twice, with seals and four kinds of adversary. No checker failed.
+
+| Finding | Action |
+| --- | --- |
+| A retry removed the key's old entry before it wrote the new one, so a crash in between lost the earlier expiry | It now overwrites the entry |
+| A lost cache loses that expiry too. Waiting out the key window before each `request_expired` would need no stored expiry, but would add 10 s to each, and would not cover a gateway that still runs | None. The key window ends an attempt from before the restart 10 s of ledger time after the first new height, and a retry lives for 30 s of it |
+| The shortest epoch is 1 s of timestamps, which advance at half speed. With a seal every 1.4 s, timestamps reach the drift limit, and the longest simulated wait is 1.27 s instead of 0.32 s | None. It needs several seals in a row during a repair |
