@@ -86,6 +86,9 @@ Ten times the usual seeds found a halt that needs no seal, only a chain that can
 Each new leader knew of that commit, and so ran one round after its timeout certificate, which commits nothing. With exactly a quorum running, the last
 finality vote never came. A leader now runs the second round whenever its highest QC shows no commit and a batch is unfinalized.
 
+No test guards that rule now: since later changes of timing, its seed passes without it. A constructed test with a 9 s proof was wrong, because rule O4 does not order
+such a batch, so it stalled with the rule too. With cold provers instead, 192 runs with various crash times passed both with and without the rule.
+
 ## Proof of expiry
 
 A client accepted `f + 1` statements of absence and a certificate past the expiry, once a query for newer seals had been answered or had timed out after 2 s.
