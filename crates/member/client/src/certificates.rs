@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use silverbrook_types::{EpochHistory, FinalityCertificate, FinalityHeader, Height, Verified};
+use tokio::sync::{Mutex, watch};
 
 use crate::ProofError;
 
@@ -15,9 +15,9 @@ pub(crate) type SharedCertificate = Arc<Verified<FinalityCertificate>>;
 
 #[derive(Default)]
 pub(crate) struct CertificateCache {
-    verified: Mutex<BTreeMap<Height, SharedCertificate>>,
+    verified: watch::Sender<BTreeMap<Height, SharedCertificate>>,
     /// Held during a pairing check: the receipts of one batch arrive together, and need only one.
-    verification_lock: tokio::sync::Mutex<()>,
+    verification_lock: Mutex<()>,
     highest_height: AtomicU64,
 }
 
@@ -31,22 +31,28 @@ impl CertificateCache {
         if let Some(cached) = self.find_certificate(&certificate.statement) {
             return Ok(cached);
         }
-        let _guard = self.verification_lock.lock().await;
+        // A waiter leaves the lock's queue once its header is verified. If each took the lock in
+        // turn, the next height's receipts would queue behind them, and the convoy would never end.
+        let _guard = tokio::select! {
+            cached = self.wait_for_certificate(&certificate.statement) => return Ok(cached),
+            guard = self.verification_lock.lock() => guard,
+        };
         if let Some(cached) = self.find_certificate(&certificate.statement) {
             return Ok(cached);
         }
         let certificate = Arc::new(epochs.verify_certificate(certificate)?);
         let height = certificate.statement.height;
-        let mut verified = self.verified.lock();
-        if verified.contains_key(&height) {
+        if self.verified.borrow().contains_key(&height) {
             tracing::error!(%height, "two different headers have valid finality certificates");
             return Err(ProofError::Fork(height));
         }
         self.raise_height(height);
-        verified.insert(height, certificate.clone());
-        if verified.len() > MAX_CACHED_HEIGHTS {
-            verified.pop_first();
-        }
+        self.verified.send_modify(|verified| {
+            verified.insert(height, certificate.clone());
+            if verified.len() > MAX_CACHED_HEIGHTS {
+                verified.pop_first();
+            }
+        });
         Ok(certificate)
     }
 
@@ -58,9 +64,19 @@ impl CertificateCache {
         self.highest_height.fetch_max(height.0, Ordering::SeqCst);
     }
 
+    async fn wait_for_certificate(&self, header: &FinalityHeader) -> SharedCertificate {
+        let mut insertions = self.verified.subscribe();
+        loop {
+            if let Some(cached) = self.find_certificate(header) {
+                return cached;
+            }
+            insertions.changed().await.expect("`self` holds the sender");
+        }
+    }
+
     fn find_certificate(&self, header: &FinalityHeader) -> Option<SharedCertificate> {
         self.verified
-            .lock()
+            .borrow()
             .get(&header.height)
             .filter(|cached| cached.statement == *header)
             .cloned()
