@@ -84,6 +84,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [From one machine to 400 validators](400-validators.md)
 - [Sizing a devnet on one machine](single-machine-measurements.md)
 - [Overload, and traffic that nothing was tuned for](overload.md)
+- [Twice the capacity for five minutes](sustained-overload.md)
 - [The node at 500,000 transfers a second](high-rates.md)
 - [Comparison with HotStuff](hotstuff-comparison.md)
 

@@ -1,5 +1,7 @@
 # Overload, and traffic that nothing was tuned for
 
+This covers bursts. [sustained-overload.md](sustained-overload.md) has the later rules for a standing backlog, and load shedding.
+
 Machines: 8-vCPU virtual machines with AVX-512, whose speed varies by up to a factor of 2, joined by user-space tunnels.
 2 million accounts. Every figure is one run, and a replay agreed with each.
 

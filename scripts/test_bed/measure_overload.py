@@ -27,8 +27,12 @@ WINDOW_SECONDS = 20
 WARM_UP_SECONDS = 3
 
 parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-parser.add_argument("--first-rate", type=int, default=30_000, help="transfers a second in the first step")
-parser.add_argument("--duration", type=int, default=300, help="seconds of overload, a multiple of 20")
+parser.add_argument(
+    "--first-rate", type=int, default=30_000, help="transfers a second in the first step"
+)
+parser.add_argument(
+    "--duration", type=int, default=300, help="seconds of overload, a multiple of 20"
+)
 options, devnet_arguments = parser.parse_known_args()
 cleanup = ExitStack()
 directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
@@ -50,30 +54,48 @@ def sample_validators(maxima: Counter[str]) -> None:
         for name in ("term", "aggregation_lag_seconds", "pending_operations"):
             maxima[name] = max(maxima[name], round(float(metrics[f"silverbrook_{name}"])))
         status = Path(f"/proc/{validator['pid']}/status").read_text()
-        maxima["resident_mib"] = max(maxima["resident_mib"], int(status.split("VmRSS:")[1].split()[0]) >> 10)
+        maxima["resident_mib"] = max(
+            maxima["resident_mib"], int(status.split("VmRSS:")[1].split()[0]) >> 10
+        )
 
 
 def offer_load(rate: int, seconds: int) -> int:
     """Returns the transfers of members 0 to 2 that were saved a second."""
-    common = ["bench", f"--cluster={directory}", f"--duration={WARM_UP_SECONDS + seconds}", "--member-zipf=0"]
+    common = [
+        "bench",
+        f"--cluster={directory}",
+        f"--duration={WARM_UP_SECONDS + seconds}",
+        "--member-zipf=0",
+    ]
     timeline = directory / f"timeline-{rate}.csv"
     # `--rate` counts all four members.
-    heavy = start_command(*common, f"--rate={rate * 4 // 3}", "--members=0-2", "--shed-load", f"--timeline={timeline}")
+    heavy = start_command(
+        *common, f"--rate={rate * 4 // 3}", "--members=0-2", "--shed-load", f"--timeline={timeline}"
+    )
     light = start_command(*common, f"--rate={LIGHT_RATE * 4}", "--members=3-3")
     maxima: Counter[str] = Counter()
     while heavy.poll() is None or light.poll() is None:
         sample_validators(maxima)
         time.sleep(1)
-    heavy_report, light_report = (json.loads(process.communicate()[0]) for process in (heavy, light))
+    heavy_report, light_report = (
+        json.loads(process.communicate()[0]) for process in (heavy, light)
+    )
     with timeline.open() as file:
         saved = [int(row["saved"]) for row in csv.DictReader(file)][WARM_UP_SECONDS:][:seconds]
     starts = range(0, seconds, WINDOW_SECONDS)
-    disk_usage = subprocess.run(["du", "-sm", directory / "validator-0"], capture_output=True, check=False)
+    disk_usage = subprocess.run(
+        ["du", "-sm", directory / "validator-0"], capture_output=True, check=False
+    )
     result = {
         "offered": rate,
-        "saved_by_window": [sum(saved[start : start + WINDOW_SECONDS]) // WINDOW_SECONDS for start in starts],
+        "saved_by_window": [
+            sum(saved[start : start + WINDOW_SECONDS]) // WINDOW_SECONDS for start in starts
+        ],
         "light_p99_ms": light_report["p99_ms"],
-        **{name: heavy_report[name] for name in ("accepted_p99_ms", "max_send_delay_ms", "statuses")},
+        **{
+            name: heavy_report[name]
+            for name in ("accepted_p99_ms", "max_send_delay_ms", "statuses")
+        },
         "maxima": maxima,
         "disk_mib": int(disk_usage.stdout.split()[0]),
     }
