@@ -41,7 +41,11 @@ impl EpochCache {
         if std::mem::replace(&mut self.stored, current) != current {
             let contents = (self.epochs.list_all_seals(), addresses);
             let checksum = compute_checksum(self.epochs.genesis_root(), &contents);
-            if let Err(error) = write_file(&self.path, FORMAT.encode_file(&(checksum, contents))) {
+            let write_cache = || -> anyhow::Result<()> {
+                self.path.parent().map(std::fs::create_dir_all).transpose()?;
+                write_file(&self.path, FORMAT.encode_file(&(checksum, contents)))
+            };
+            if let Err(error) = write_cache() {
                 tracing::warn!("the next command will verify the epoch chain again: {error:#}");
             }
         }

@@ -74,9 +74,12 @@ fn audit_ledger(workspace: &Workspace, devnet: &Devnet, validator: usize) {
     for _ in 0..2 {
         workspace.expect_json(
             0,
-            &format!("audit {root} --url {url} --min-height {height} --timeout 300 --cache-dir ."),
+            &format!(
+                "audit {root} --url {url} --min-height {height} --timeout 300 --cache-dir cache"
+            ),
         );
     }
+    assert_eq!(std::fs::read_dir(workspace.get_path("cache")).unwrap().count(), 1);
     let config = format!("--config net/validator-{validator}/node.toml");
     workspace.expect_json(0, &format!("history export {config} --output archive"));
     let result = workspace.expect_json(
