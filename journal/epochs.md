@@ -73,8 +73,8 @@ rejoin reports, and its first round needs no timeout certificate.
 Simulated, with 16 validators at the scaled load and a seal every 1.37 s, the longest wait on 8 seeds fell from 1,186-1,425 ms to 1,000-1,174 ms, and was at
 most 1,256 ms on 32 seeds. Without seals it is 644 to 800 ms. A censoring leader that seals every second delays a request by at most 1,885 ms, against 1,865 ms without seals.
 
-The bound of 1 s is still missed. In one trace the last batch with requests was cut 109 ms before the seal, which took 429 ms to be finalized. A request that
-misses that batch waits for both, and then about 470 ms for its own. The model gives an empty seal the same 285 ms of proof as any batch. These were estimated from that trace, and not built:
+The bound of 1 s was still missed. In one trace the last batch with requests was cut 109 ms before the seal, which took 429 ms to be finalized. A request that
+misses that batch waits for both, and then about 470 ms for its own. The model gives an empty seal the same 285 ms of proof as any batch. These were estimated from that trace, and only the last was [built](#early-batches):
 
 | Option | Gain | Obstacle |
 | --- | --- | --- |
@@ -88,6 +88,26 @@ finality vote never came. A leader now runs the second round whenever its highes
 
 No test guards that rule now: since later changes of timing, its seed passes without it. A constructed test with a 9 s proof was wrong, because rule O4 does not order
 such a batch, so it stalled with the rule too. With cold provers instead, 192 runs with various crash times passed both with and without the rule.
+
+## Early batches
+
+One traced wait of 1,121 ms had 109 ms until the seal's cut, 335 ms for its proof, 132 ms for its certificate, 4 ms for the handover, and then 389 and 110 ms
+for the request's own proof and certificate. So the handover itself is free, and the cost is two proofs in series.
+
+| Design, in the scenario above | Seeds | Median and worst of the longest wait |
+| --- | --- | --- |
+| None | 16 | 1,082 and 1,185 ms |
+| One early batch, a batch interval after the seal | 48 | 1,000 and 1,241 ms |
+| One, once the seal's parent is proved | 48 | 888 and 1,000 ms |
+| One, once its grandparent is proved | 48 | 868 and 1,001 ms |
+| The same, and the seal does not wait for the batch interval | 48 | 841 and 1,060 ms |
+| Up to four, at the usual pace. Chosen. Its build also had later changes of pacing | 128 | 793 and 909 ms |
+| No seals | 64 | 685 and 854 ms |
+
+The guess that one batch would suffice was wrong: whenever the seal was slow, the pause only moved behind that batch.
+
+Early batches are in no chain, so no voting rule changes. A prover signs its proof again under the new epoch. It does so only for descendants of the finalized seal,
+and proves nothing after a seal that changes the rules: otherwise a faulty leader could obtain a signed false proof from an honest validator.
 
 ## Proof of expiry
 

@@ -177,6 +177,26 @@ impl Finality {
         Some(ProveTask { base_height: self.tip().height, base_root: self.tip().state_root, chain })
     }
 
+    /// `branch` is a batch and its ancestors, newest first. `None` unless it extends the chain's seal,
+    /// and that keeps the rules: under other rules the proof would be false, and its signer banned.
+    pub fn create_early_task<'a>(
+        &self,
+        branch: impl Iterator<Item = &'a Arc<ChainBatch>>,
+    ) -> Option<ProveTask> {
+        let last = &self.slots.back()?.batch;
+        last.batch.seal.as_ref().filter(|seal| seal.keeps_rules())?;
+        let early: Vec<_> = branch.take_while(|batch| batch.id != last.id).collect();
+        let mut task =
+            self.create_prove_task(early.last().filter(|first| first.parent == last.id)?.parent)?;
+        for batch in early.into_iter().rev() {
+            if batch.height != task.chain.last()?.height.next() || batch.batch.seal.is_some() {
+                return None;
+            }
+            task.chain.push(batch.clone());
+        }
+        Some(task)
+    }
+
     pub fn append_batch(&mut self, batch: Arc<ChainBatch>, work_ms: u64) {
         let (proof, result, history, first_vote_ms, vote_retry) = Default::default();
         let slot = PendingHeight {

@@ -129,22 +129,12 @@ fn promises_hold_with_a_crash_at_each_write_of_a_handover() {
 }
 
 #[test]
-fn handover_replaces_no_leader_and_delays_no_request_by_two_seconds() {
-    check_handovers(2000);
-}
-
-#[test]
-#[ignore = "known failure: the longest wait is 1,000 to 1,174 ms"]
 fn handover_replaces_no_leader_and_delays_no_request_by_a_second() {
-    check_handovers(1000);
-}
-
-fn check_handovers(max_latency_ms: u64) {
     (0..scale_count(8)).into_par_iter().for_each(|seed| {
         let report = run_with_seals(Scenario::new(seed, 16).with_scaled_load(), CHANGE_INTERVAL_MS);
         assert!(report.seal_count >= 3 && report.state_sync_count == 0, "seed {seed}: {report}");
         assert!(report.complaint_counts.is_empty(), "seed {seed}: {report}");
-        assert!(report.get_percentile_ms(100) < max_latency_ms, "seed {seed}: {report}");
+        assert!(report.get_percentile_ms(100) < 1000, "seed {seed}: {report}");
     });
 }
 

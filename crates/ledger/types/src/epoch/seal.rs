@@ -62,6 +62,29 @@ impl SealChain {
 }
 
 impl Seal {
+    pub fn iterate_actions(&self) -> impl Iterator<Item = &Action> {
+        self.changes.iter().flat_map(|change| &change.proposal.actions)
+    }
+
+    /// Whether the next epoch has the same circuit, rules version and settings.
+    pub fn keeps_rules(&self) -> bool {
+        self.iterate_actions().all(|action| match action {
+            Action::SetTransferKey { .. }
+            | Action::RevokeTransferKey { .. }
+            | Action::SetValidatorKey { .. }
+            | Action::SetAdminKey { .. }
+            | Action::CancelAdminKey { .. }
+            | Action::AddMember(_)
+            | Action::RemoveMember { .. }
+            | Action::SetFrozen { .. }
+            | Action::SetQuota(_) => true,
+            Action::SetSetting { .. }
+            | Action::SetRulesVersion { .. }
+            | Action::SwitchCircuit
+            | Action::Restart { .. } => false,
+        })
+    }
+
     /// What the proof of the seal's batch applies to the state, in order.
     pub fn list_quota_changes(&self) -> Vec<QuotaChange> {
         let changes = self.iterate_quorum_actions().filter_map(|action| match action {

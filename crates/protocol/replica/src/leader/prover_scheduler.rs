@@ -228,7 +228,7 @@ impl ProverScheduler {
     }
 
     /// The batch waits as long as the first of `chosen` may take.
-    fn start_attempt(
+    pub fn start_attempt(
         &mut self,
         now: Time,
         limits: SchedulerLimits,

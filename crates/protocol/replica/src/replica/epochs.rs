@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use silverbrook_types::{
-    ApprovedChange, Block, ChangeError, Epoch, RecoveredState, Time, ValidatorIndex,
+    ApprovedChange, Block, ChangeError, Epoch, RecoveredState, Signed, Time, ValidatorIndex,
 };
 
 use super::Replica;
@@ -126,6 +126,12 @@ impl Replica {
                 next.handle_link(now, peer, true);
             }
         }
+        while let Some(leader) = &mut next.leader
+            && let (view, members) = (next.shared.at(now), &self.shared.context.members)
+            && let Some(batch) = leader.resume_early_batch(&view, members, &mut next.outbox)
+        {
+            next.publish_batch(now, batch);
+        }
         for (from, message) in take(&mut self.early_messages).into_messages() {
             if is_continuing(&from) {
                 next.handle_message(now, from, message);
@@ -152,6 +158,12 @@ impl Replica {
     fn continue_term(&mut self, now: Time, previous: &mut Self) {
         swap(&mut self.monitor, &mut previous.monitor);
         swap(&mut self.assignments, &mut previous.assignments);
+        let Context { committee, index, signer, .. } = &self.shared.context;
+        let (batches, seal_id) = (&previous.shared.batches, committee.start_header().batch_id);
+        self.assignments.start_epoch(
+            |id| batches.iterate_branch(id).any(|batch| batch.parent == seal_id),
+            |proof| Signed::new(proof, committee.domain(), *index, &**signer),
+        );
         self.shared.settings = self.gossip.update_settings();
         self.shared.deadlines = self.monitor.get_deadlines(&self.shared.settings);
         if self.shared.get_leader() != previous.shared.get_leader() {

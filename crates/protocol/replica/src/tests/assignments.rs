@@ -69,6 +69,7 @@ fn v4_excess_assignments_cancel_the_highest() {
 #[test]
 fn v4_finished_proof_uses_no_capacity_and_stays_until_finality() {
     let mut assignments = create_assignments(&[1, 2, 3]);
+    count_starts(&mut assignments, 0, 300);
     assignments.insert_proof(create_proof(1));
     assert_eq!(assignments.insert_assignment(create_batch_ref(4)), None);
     assignments.start_term();
@@ -80,6 +81,7 @@ fn v4_finished_proof_uses_no_capacity_and_stays_until_finality() {
 #[test]
 fn v4_withdrawn_proof_is_sent_only_if_it_is_assigned_again() {
     let mut assignments = create_assignments(&[1, 2]);
+    count_starts(&mut assignments, 0, 300);
     (1..=2).for_each(|height| assignments.withdraw_assignment(create_batch_ref(height).id));
     assignments.insert_assignment(create_batch_ref(2));
     assert!(matches!(assignments.insert_proof(create_proof(1)), Message::Completion(_)));
@@ -104,4 +106,21 @@ fn o1_revert_cancels_proofs_of_the_old_branch_and_keeps_assignments_for_the_new_
     assignments.insert_assignment(create_batch_ref(3));
     assert_eq!(assignments.revert_above(Height(1)), [create_batch_ref(2).id]);
     assert_eq!(count_starts(&mut assignments, 1000, 300), 1);
+}
+
+#[test]
+fn s6_new_epoch_signs_only_proofs_that_extend_its_seal() {
+    let mut assignments = create_assignments(&[1, 2, 3]);
+    count_starts(&mut assignments, 0, 300);
+    (1..=2).for_each(|height| drop(assignments.insert_proof(create_proof(height))));
+    let (signer, template) = (ValidatorIndex(7), Arc::unwrap_or_clone(create_proof(1)));
+    assignments.start_epoch(
+        |id| id == create_batch_ref(1).id,
+        |value| Signed { value, signer, ..template.clone() },
+    );
+    let signers = [1, 2]
+        .map(|height| assignments.get_proof(create_batch_ref(height)).map(|proof| proof.signer));
+    assert_eq!(signers, [Some(signer), None]);
+    assignments.insert_assignment(create_batch_ref(3));
+    assert!(matches!(assignments.insert_proof(create_proof(3)), Message::Completion(_)));
 }
