@@ -49,7 +49,7 @@ That narrowly misses both targets at the median, so the default stays at 100 ms,
 
 ## Overload on 8 cores
 
-The command is in docs/performance.md. Thousands of transfers saved a second, in each 20 s:
+The command is in [release-2-runs.md](release-2-runs.md#overload-on-8-cores). Thousands of transfers saved a second, in each 20 s:
 
 | Offered | Saved | Highest lag |
 | --- | --- | --- |

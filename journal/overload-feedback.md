@@ -77,7 +77,7 @@ One run each, on two clusters of one layout. Cells are p99 and leader changes, o
 
 The same spiral hit a devnet of 4 validators on 32 cores at 30,000/s. In three alternating runs, release 1 had a p99 of 0.8, 0.8 and 3.1 s with 106 batches,
 and the new replica 13.6, 14.4 and 6.6 s with 229 to 295. A `T` of 1 s did not allow size class 5, and class 4 costs more CPU than the machine has.
-`devnet` now scales `T` with its batch interval; docs/performance.md has the result. The leader still cannot tell that a larger batch would be
+`devnet` now scales `T` with its batch interval; [release-2-runs.md](release-2-runs.md#overload-on-8-cores) has the result. The leader still cannot tell that a larger batch would be
 faster, so operators of slow machines must raise `leader_timeout_ms`.
 
 ## What the chosen build lost
