@@ -198,6 +198,7 @@ impl Simulation<'_> {
             self.report.honest_replacement_count +=
                 u64::from(leader.is_honest && leader.process.is_some());
             self.report.term += 1;
+            self.report.term_starts_ms.push(self.now_ms);
         }
     }
 
