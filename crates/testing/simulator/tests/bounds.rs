@@ -67,7 +67,7 @@ fn summarize_ratios(runs: &[Run], measure: fn(&Report) -> u64) -> (f64, f64) {
 }
 
 #[test]
-#[ignore = "known failure: 12 kinds exceed the delay bound; the p99 ratio reaches 9.4"]
+#[ignore = "known failure: 9 kinds exceed the delay bound, with up to 4.9 s; the p99 ratio reaches 4.5"]
 fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p99() {
     let mut failures = Vec::new();
     for (kind, mut runs) in run_kinds(4, 64) {
