@@ -73,3 +73,5 @@ cost an honest peer 3.2 s for one overdraft. The successor's first height still 
 - A `slow-leader` can double the latency within L4's limit. A real honest leader with a third crashed is near that limit too.
 - In `bounds.rs`, the settled p99 is over twice the fault-free one for `junk-proofs` and `sleeper`. Leaving out 3 s on each side of a change of leader
   gives 1.7 and 2.4, so late leaders explain only the first. That variant of the test was not kept.
+- At a light load, 2 of 2,800 runs replace an honest successor. In one, four followers found it silent before its first batch, and faulty complaints made up
+  the rest. Keepalives while a proposal waits changed nothing. In the other, its batches had proofs but no certificate for 1 s. Neither cause is established.
