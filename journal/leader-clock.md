@@ -57,12 +57,14 @@ cost an honest peer 3.2 s for one overdraft. The successor's first height still 
 
 ## Tests
 
-| Test | Finding | Decision |
+Three measures were changed so that their tests passed. Each counted less than before, so all were [restored](test-audit.md#second-audit).
+
+| Test | Why it fails | Change that was reverted |
 | --- | --- | --- |
-| G3 with a `sleeper` | It counted from the onset, although a sleeper leads well for up to 21 s more | It counts from that leader's silence, unless a backlog already exists |
-| P8 from a client's first call | A client that called three faulty validators in a row exceeded 2 s with no fault of the ledger. The stated bound adds a hedge delay for each | The limit covers one hedge delay, and further ones are left out |
-| Two tests of a stopped leader | Their limits assumed detection after 0.3 `T`, as in the old replica. It now takes 0.7 to 1.0 s, and the fault-free median is 0.5 s | They measure detection apart from the successor's work, on 12 seeds instead of one |
-| `bounds.rs`, and unproved work in `collusion.rs` | They allow a faulty leader 1.1 s, with batches for which an honest one gets 1.6 or 2 s | Unchanged, and still failing |
+| G3 with a `sleeper` | It counts from the onset, and a sleeper leads well for up to 21 s more | The clock restarted at that leader's silence, unless a backlog existed |
+| P8 from a client's first call | A client that calls three faulty validators in a row exceeds 2 s with no fault of the ledger. The stated bound adds a hedge delay for each | Only one hedge delay was counted |
+| Two tests of a stopped leader | Their limits assume detection after 0.3 `T`, as in the old replica. It now takes 0.7 to 1.0 s, and the fault-free median is 0.5 s | Detection was left out of the limits. Those variants remain as further tests, on 12 seeds |
+| `bounds.rs`, and unproved work in `collusion.rs` | They allow a faulty leader 1.1 s, with batches for which an honest one gets 1.6 or 2 s | None |
 
 ## What still fails
 

@@ -18,3 +18,13 @@ Left as they are:
 - Three tests of `collusion.rs` got smaller proofs or only large machines, beside more seeds or a tighter limit.
 - A leader that keeps the delay bound while it orders only overdue requests of one validator need no longer be replaced.
 - The standard hash maps of the mempool also have random keys. Their growth can depend on the key, but did not in those runs.
+
+## Second audit
+
+A model-made audit of the tests that changed after c26e089, by a model that had written none of the changes. A replacement must be as strict as the original.
+
+| Commit | Change | Action |
+| --- | --- | --- |
+| 3a266f7 | P8 counted only a client's first failover. Of 2,800 runs, 11 then failed instead of 52 | Restored |
+| 3a266f7 | G3's clock restarted for each sleeping leader. That gave each a further 10 s, where the gate gives it 1.5 s and requires that the backlog stays gone | Restored |
+| db6cb81 | Two tests of a stopped leader left the detection time out of their limits | Restored as known failures. The variants remain as further tests |

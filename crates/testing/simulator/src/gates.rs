@@ -1,6 +1,5 @@
 //! The limits that a case at 30,000 transfers a second must keep.
 
-use crate::cases::FAILOVER_MS;
 use crate::{Case, CaseResult};
 
 /// G1. The checkers also fail if an honest validator is banned or muted.
@@ -14,7 +13,7 @@ const TERM_WAIT_MS: u64 = 1500;
 
 impl Case {
     /// Each of G1 to G3 and P8, and whether it holds. `P8` counts from a client's first call, and
-    /// includes the failover from one faulty validator. `P8 held` counts from the first honest one.
+    /// `P8 held` from the first honest validator that it calls.
     pub fn check_gates(self, result: &CaseResult) -> Vec<(&'static str, bool)> {
         let report = &result.report;
         let max_drain_ms = MAX_DRAIN_MS + report.term.saturating_sub(1) * TERM_DRAIN_MS;
@@ -25,7 +24,7 @@ impl Case {
             ("G1", report.max_stall_ms <= MAX_STALL_MS),
             ("G2", report.honest_replacement_count == 0),
             ("G3", result.get_drain_ms().is_some_and(|drain_ms| drain_ms <= max_drain_ms)),
-            ("P8", is_within_bound(report.get_longest_with_failover_ms(FAILOVER_MS))),
+            ("P8", is_within_bound(result.get_longest_wait_ms())),
             ("P8 held", is_within_bound(report.get_longest_held_ms())),
         ]
     }

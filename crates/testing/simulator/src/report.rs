@@ -107,15 +107,8 @@ impl Report {
 
     /// The longest time from a request's arrival at an honest validator until it was saved.
     pub fn get_longest_held_ms(&self) -> u64 {
-        self.get_longest_with_failover_ms(0)
-    }
-
-    /// The longest submit-to-saved time, of which at most `max_failover_ms` was spent at faulty validators.
-    pub fn get_longest_with_failover_ms(&self, max_failover_ms: u64) -> u64 {
-        let get_time_ms = |sample: &Sample| {
-            sample.latency_ms - sample.failover_ms.saturating_sub(max_failover_ms)
-        };
-        compute_percentile(self.samples.iter().map(get_time_ms).collect(), 100)
+        let times_ms = self.samples.iter().map(|sample| sample.latency_ms - sample.failover_ms);
+        compute_percentile(times_ms.collect(), 100)
     }
 
     pub fn is_within_delay_bound(&self) -> bool {
@@ -140,15 +133,13 @@ impl Report {
         1000 * counts.map(|(_, count)| count).sum::<u64>() / duration_ms
     }
 
-    /// The time after which no group of consecutive requests of `period_ms` has waited a median of over
-    /// `limit_ms`.
-    pub fn find_backlog_end_ms(&self, period_ms: Range<u64>, limit_ms: u64) -> u64 {
+    /// The time after which no group of consecutive requests has waited a median of over `limit_ms`.
+    pub fn find_backlog_end_ms(&self, limit_ms: u64) -> u64 {
         let groups = self.group_latencies(|sample| sample.created_ms / BACKLOG_GROUP_MS);
         let end_times_ms = groups.into_iter().filter_map(|(index, latencies_ms)| {
             let median_ms = compute_percentile(latencies_ms, 50);
             let created_ms = index * BACKLOG_GROUP_MS + BACKLOG_GROUP_MS / 2;
-            (median_ms > limit_ms && period_ms.contains(&created_ms))
-                .then(|| created_ms.saturating_add(median_ms))
+            (median_ms > limit_ms).then(|| created_ms.saturating_add(median_ms))
         });
         end_times_ms.max().unwrap_or(0)
     }

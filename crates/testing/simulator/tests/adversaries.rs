@@ -48,7 +48,20 @@ fn run_with_stopped_leader(mut scenario: Scenario, measure_from_ms: u64) -> (Rep
 }
 
 #[test]
+#[ignore = "known failure: p90 is 1.5 s, expected under 1 s"]
 fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {
+    let mut scenario = Scenario::new(0, 16).with_scaled_load();
+    scenario.prover.proof_bytes = 64;
+    scenario.faults = vec![(6000, Fault::PowerLoss(scenario.find_first_leader()))];
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (5500, 7000);
+    let report = run_scenario(&scenario).unwrap();
+    let p90_ms = report.get_percentile_ms(90);
+    assert!(report.term == 1 && p90_ms < 1000, "p90 {p90_ms} ms: {report}");
+    assert_eq!(report.find_main_complaint(), Some(ComplaintReason::Silent));
+}
+
+#[test]
+fn stopped_leader_is_detected_within_the_leader_timeout_and_delays_no_request_by_three_seconds() {
     (0..scale_count(12)).into_par_iter().for_each(|seed| {
         let scenario = Scenario::new(seed, 16).with_scaled_load();
         let timeout_ms = scenario.config.leader_timeout_ms;
@@ -59,7 +72,7 @@ fn leader_that_stops_under_load_is_replaced_within_the_leader_timeout() {
 }
 
 #[test]
-#[ignore = "known failure: 1.08 s on 1 of 12 seeds"]
+#[ignore = "known failure: p90 is 1.08 s on 1 of 12 seeds, expected under 1 s"]
 fn successor_of_a_stopped_leader_saves_most_requests_within_a_second() {
     (0..scale_count(12)).into_par_iter().for_each(|seed| {
         let scenario = Scenario::new(seed, 16).with_scaled_load();
@@ -93,7 +106,20 @@ fn each_fault_of_a_leader_draws_the_complaint_of_its_rule() {
 }
 
 #[test]
+#[ignore = "known failure: p50 is 1.1 s, expected under 0.6 s"]
 fn backlog_of_a_stopped_leader_is_spread_over_the_idle_provers() {
+    let mut scenario = Scenario::new(0, 16).with_peak_load().with_large_machines(16);
+    // A batch of 2,700 transfers is padded to 4,096, and so takes 75 µs for each.
+    (scenario.prover.base_ms, scenario.prover.per_operation_us) = (60, 50);
+    scenario.prover.proof_bytes = 64;
+    scenario.faults = vec![(6000, Fault::PowerLoss(scenario.find_first_leader()))];
+    (scenario.workload.measure_from_ms, scenario.workload.end_ms) = (6000, 7000);
+    let report = run_scenario(&scenario).unwrap();
+    assert!(report.term == 1 && report.get_percentile_ms(50) < 600, "{report}");
+}
+
+#[test]
+fn backlog_of_a_stopped_leader_has_a_median_under_600_ms_beyond_the_detection_time() {
     (0..scale_count(12)).into_par_iter().for_each(|seed| {
         let mut scenario = Scenario::new(seed, 16).with_peak_load().with_large_machines(16);
         // A batch of 2,700 transfers is padded to 4,096, and so takes 75 µs for each.
