@@ -109,6 +109,14 @@ The guess that one batch would suffice was wrong: whenever the seal was slow, th
 Early batches are in no chain, so no voting rule changes. A prover signs its proof again under the new epoch. It does so only for descendants of the finalized seal,
 and proves nothing after a seal that changes the rules: otherwise a faulty leader could obtain a signed false proof from an honest validator.
 
+### Review of early batches
+
+A model-made review found no way to vote for, finalize or serve an early batch before the handover, and no panic on a peer's input.
+
+It found one missing bound. A revert removes a prover's finished proofs, and finality charges the unused ones, but early batches are in no chain. So while a seal
+was not finalized, a faulty leader could assign any number of siblings, and each proof was kept: in a unit test, 100 of 100 started at once. Without a quorum
+that lasts indefinitely. Starting a proof now discards the finished ones of its height, and charges them as unused. The test then starts 4, and keeps 1.
+
 ## Proof of expiry
 
 A client accepted `f + 1` statements of absence and a certificate past the expiry, once a query for newer seals had been answered or had timed out after 2 s.

@@ -144,3 +144,39 @@ fn f1_flood_of_proofs_leaves_each_batch_of_the_chain_one() {
     }
     assert_eq!(finality.get_proved_height(), Height(64));
 }
+
+#[test]
+fn s6_early_task_needs_an_unbroken_branch_from_a_seal_that_keeps_the_rules() {
+    let create_child =
+        |parent: BatchRef, batch| Arc::new(ChainBatch::new(parent, 9, Arc::new(batch)));
+    let create_seal = |actions| {
+        let proposal =
+            ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: 0, actions };
+        let changes = vec![ApprovedChange { proposal, approvals: Vec::new() }];
+        Batch::from_seal(Seal { changes, ..Seal::default() })
+    };
+    for (last_body, expected) in [
+        (create_seal(vec![Action::RevokeTransferKey { member: MemberIndex(0) }]), Some(4)),
+        (create_seal(vec![Action::SwitchCircuit]), None),
+        (Batch::default(), None),
+    ] {
+        let Fixture { mut finality, chain, .. } = Fixture::new(&[5]);
+        let last = create_child(chain[0].get_ref(), last_body);
+        finality.append_batch(last.clone(), 0);
+        let count_batches = |branch: &[&Arc<ChainBatch>]| {
+            finality.create_early_task(branch.iter().copied()).map(|task| task.chain.len())
+        };
+        let first = create_child(last.get_ref(), Batch::default());
+        let second = create_child(first.get_ref(), Batch::default());
+        assert_eq!(count_batches(&[&second, &first, &last, &chain[0]]), expected);
+
+        let sibling = create_child(chain[0].get_ref(), create_seal(Vec::new()));
+        let sibling_child = create_child(sibling.get_ref(), Batch::default());
+        let second_seal = create_child(last.get_ref(), create_seal(Vec::new()));
+        let skipping = create_child(BatchRef { height: Height(3), id: last.id }, Batch::default());
+        assert_eq!(count_batches(&[&second]), None, "missing parent");
+        assert_eq!(count_batches(&[&sibling_child, &sibling, &chain[0]]), None, "another seal");
+        assert_eq!(count_batches(&[&second_seal, &last]), None, "two seals");
+        assert_eq!(count_batches(&[&skipping, &last]), None, "skipped height");
+    }
+}

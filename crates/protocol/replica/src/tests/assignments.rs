@@ -124,3 +124,28 @@ fn s6_new_epoch_signs_only_proofs_that_extend_its_seal() {
     assignments.insert_assignment(create_batch_ref(3));
     assert!(matches!(assignments.insert_proof(create_proof(3)), Message::Completion(_)));
 }
+
+/// Early batches are in no chain, so no revert removes their proofs, and a stall finalizes none.
+#[test]
+fn v4_proofs_of_one_height_replace_each_other_and_count_as_unused() {
+    let mut assignments = Assignments::default();
+    let siblings: Vec<_> =
+        (1..=100).map(|index| BatchRef { height: Height(1), ..create_batch_ref(index) }).collect();
+    let mut start_count = 0;
+    for &batch in &siblings {
+        assignments.insert_assignment(batch);
+        let mut started_ids = Vec::new();
+        assignments.start_waiting(create_time(0), 300, |id| {
+            started_ids.push(id);
+            true
+        });
+        for batch_id in started_ids {
+            let proof = Arc::unwrap_or_clone(create_proof(1));
+            let value = BatchProof { batch_id, ..proof.value };
+            assignments.insert_proof(Arc::new(Signed { value, ..proof }));
+            start_count += 1;
+        }
+    }
+    let proofs = siblings.iter().filter_map(|&batch| assignments.get_proof(batch));
+    assert_eq!((start_count, proofs.count()), (4, 1));
+}
