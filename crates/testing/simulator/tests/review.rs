@@ -303,7 +303,7 @@ fn control_h3_invalid_timeout_certificates_of_one_group_stay_within_the_bound() 
 /// A validator sends a peer a certificate with the signatures of another height, and then stops.
 #[test]
 fn f4_forged_certificate_is_refused_at_any_distance() {
-    for height in [limits::MAX_UNFINALIZED_BATCHES, 100 * limits::MAX_UNFINALIZED_BATCHES] {
+    for height in [1, limits::MAX_UNFINALIZED_BATCHES, 100 * limits::MAX_UNFINALIZED_BATCHES] {
         let create_forgery = |seed| {
             let mut scenario = create_scenario(seed, 4, 0, "");
             // The ledger is idle, so the first `height` is within the window and not yet certified.

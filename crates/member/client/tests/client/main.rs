@@ -217,12 +217,18 @@ async fn batcher_that_sheds_load_refuses_once_half_a_window_is_unsent() {
     assert_eq!(accepted_count * 1024, SendWindow::new(&client).get_size() / 2);
 }
 
-/// Submits `request_count` full requests in order. Returns how many reached each validator.
-async fn submit_backlog(behaviour: Behaviour, request_count: usize) -> [usize; 4] {
+/// Submits `request_count` full requests. Returns how many reached each validator.
+async fn submit_backlog(
+    behaviour: Behaviour,
+    request_count: usize,
+    is_in_order: bool,
+) -> [usize; 4] {
     let (ledger, client, signer) = start_ledger([behaviour, Honest, Honest, Honest]).await;
     let submissions = (0..request_count).map(async |index| {
         // HTTP/2 reorders requests that are sent together.
-        while (0..4).map(|validator| ledger.count_submissions(validator)).sum::<usize>() < index {
+        while is_in_order
+            && (0..4).map(|validator| ledger.count_submissions(validator)).sum::<usize>() < index
+        {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let operations = vec![create_transfer(1, false); 1024];
@@ -235,13 +241,21 @@ async fn submit_backlog(behaviour: Behaviour, request_count: usize) -> [usize; 4
 
 #[tokio::test]
 async fn backlog_that_drains_is_not_copied_to_other_validators() {
-    assert_eq!(submit_backlog(Backlogged, 20).await, [20, 0, 0, 0]);
+    assert_eq!(submit_backlog(Backlogged, 20, true).await, [20, 0, 0, 0]);
+}
+
+#[tokio::test]
+#[ignore = "known failure: 13 of 20 requests are copied in 8 of 10 runs on a loaded machine"]
+async fn backlog_of_concurrent_requests_that_drains_is_not_copied_to_other_validators() {
+    assert_eq!(submit_backlog(Backlogged, 20, false).await, [20, 0, 0, 0]);
 }
 
 #[tokio::test]
 async fn backlog_at_a_silent_validator_moves_to_another_at_once() {
     // One hedge delay for each request would exceed `TIMEOUT`.
-    assert!(submit_backlog(Silent, 100).await[1..].iter().sum::<usize>() >= 100);
+    for is_in_order in [true, false] {
+        assert!(submit_backlog(Silent, 100, is_in_order).await[1..].iter().sum::<usize>() >= 100);
+    }
 }
 
 #[tokio::test]

@@ -138,7 +138,9 @@ fn l2_long_run_of_terms_without_a_certificate_is_rate_limited() {
 
 #[test]
 fn l4_only_six_slow_or_unfair_leaders_in_a_row_get_a_complaint() {
-    for (finality_ms, expected) in [(900, SlowFinality), (100, OverdueReport)] {
+    for (finality_ms, expected_ms, expected) in
+        [(900, 4510, SlowFinality), (100, 10, OverdueReport)]
+    {
         let mut fixture = Fixture::create_idle();
         fixture.observation.is_leader_unfair = expected == OverdueReport;
         for term in 1..=8 {
@@ -146,6 +148,10 @@ fn l4_only_six_slow_or_unfair_leaders_in_a_row_get_a_complaint() {
             let complaint =
                 fixture.wait_for_complaint(|fixture| fixture.run_pipeline(60, 0, (0, finality_ms)));
             assert_eq!(complaint.map(|(_, reason)| reason), (term <= 6).then_some(expected));
+            assert!(
+                complaint.is_none_or(|(delay_ms, _)| delay_ms.abs_diff(expected_ms) <= 10),
+                "{complaint:?}"
+            );
         }
     }
 }
@@ -186,7 +192,7 @@ fn l4_timely_moments_do_not_excuse_a_leader_that_is_late_most_of_the_time() {
             fixture.run_pipeline(60, 0, (0, if is_late { 900 } else { 100 }))
         })
     };
-    assert!((0..10).all(|_| run_period(35).is_none()));
+    assert!((0..10).all(|_| run_period(40).is_none()));
     assert!((0..10).any(|_| run_period(65).is_some()));
 }
 

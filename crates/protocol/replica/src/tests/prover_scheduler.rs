@@ -231,7 +231,10 @@ fn v3_late_prover_with_one_proof_ends_the_trust_in_others_with_one() {
     let mut fixture = Fixture::new(&[8; 48], 0);
     (0..48).for_each(|index| fixture.record_verdict(0, index, 0, true));
     fixture.assign_provers(0, 1);
-    assert!([1, 2].iter().all(|&height| fixture.assign_provers(300, height).len() >= 5));
+    assert_eq!([1, 2].map(|height| fixture.assign_provers(300, height).len()), [7, 5]);
+    // For 30 s, trust takes 4 proofs, and a batch gets a second prover.
+    (0..3 * 48).for_each(|index| fixture.record_verdict(300, index % 48, 0, true));
+    assert_eq!(fixture.assign_provers(300, 3).len(), 2);
 }
 
 #[test]
