@@ -117,6 +117,8 @@ It found one missing bound. A revert removes a prover's finished proofs, and fin
 was not finalized, a faulty leader could assign any number of siblings, and each proof was kept: in a unit test, 100 of 100 started at once. Without a quorum
 that lasts indefinitely. Starting a proof now discards the finished ones of its height, and charges them as unused. The test then starts 4, and keeps 1.
 
+With that fix, the simulator's tests of epochs pass on 10 times their seeds (`FUZZ_FACTOR=10`). No simulated adversary misuses early batches, so only unit tests cover that.
+
 ## Proof of expiry
 
 A client accepted `f + 1` statements of absence and a certificate past the expiry, once a query for newer seals had been answered or had timed out after 2 s.

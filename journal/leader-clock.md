@@ -19,7 +19,7 @@ These changes were measured only together.
 | A client could keep calling a validator whose messages reached nobody, beyond the key window | A validator refuses requests once no peer answers, or its report has had no effect |
 
 L4's period then fell from 6 `T` to 4 `T`, and a wait for a proof after a slow round no longer counts as slow voting. This is less tolerance:
-an honest leader that is late for 4 s now gets complaints, and the unit test of tolerated lateness went from 4 s in 10 to 3.5 s. In the flood runs below,
+an honest leader that is late for over 4 s now gets complaints. The unit test of tolerated lateness, at 4 s in 10, is at that limit. In the flood runs below,
 honest leaders drew no complaint of L4. Only real bursts and junk provers can confirm the value. If they replace an honest leader for `slow_finality`, go back to 6.
 
 ## The flood

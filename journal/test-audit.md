@@ -26,7 +26,7 @@ A model-made audit of the tests that changed after c26e089, by a model that had 
 | Commit | Change | Action |
 | --- | --- | --- |
 | 3a266f7 | P8 counted only a client's first failover. Of 2,800 runs, 11 then failed instead of 52 | Restored |
-| 3a266f7 | G3's clock restarted for each sleeping leader. That gave each a further 10 s, where the gate gives it 1.5 s and requires that the backlog stays gone | Restored |
+| 3a266f7 | G3's clock restarted for each sleeping leader. That gave each a further 10 s, where the gate gives it 1.5 s and requires that the backlog stays gone | Restored. Of 100 seeds each, 43 of `sleeper` and 4 of `mixed` fail |
 | db6cb81 | Two tests of a stopped leader left the detection time out of their limits | Restored as known failures. The variants remain as further tests |
 | a968eca | With junk shards, the limit of 3 s from a client's first call became 1 s from the first honest validator | Both are asserted. The original passes on its one seed, and is a known failure on 12: 4.8 s in 1 of 24 runs |
 | a968eca | The test of six slow leaders stopped asserting when each complaint comes | Asserted again. It is 4.5 s, where the replaced rule took 3.0 s |
@@ -35,6 +35,9 @@ A model-made audit of the tests that changed after c26e089, by a model that had 
 | 601c182 | The forged certificate goes to a replica, which must ban its sender. That is stricter, but the case of the next height was gone | Restored. It passes |
 | 056fae2 | Exact counts of provers became "at least 5", and the return of trust lost its assertion | Both are exact again, with the values of the present rule V3 |
 | 056fae2 | The bound on the rate of proofs covers only those that finality leaves unused. So [early batches](epochs.md#review-of-early-batches) later had none | Fixed, with a test |
+
+The figures for 2,800 runs predate the restoration: that sweep recorded the wait by both measures, and only `sleeper` and `mixed` have sleeping leaders.
+Those two ran again on 100 seeds, and the other kinds on 10. Of the latter 260 runs, 3 exceeded the wait, and none missed G3.
 
 Left as they are:
 

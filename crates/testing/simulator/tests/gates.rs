@@ -77,7 +77,7 @@ fn sixteen_validators_pass_the_gates_with_junk_proofs_a_flood_and_collusion() {
 }
 
 #[test]
-#[ignore = "known failure: 52 of 2,800 runs exceed the wait, with up to 6.0 s; sleeper and others miss G3"]
+#[ignore = "known failure: of 2,800 runs, 52 exceed the wait, with up to 6.0 s, and 55 miss G3"]
 fn sixteen_validators_pass_the_gates_with_every_adversary() {
     check_gates(&list_attacks(), &create_small_ledger(), scale_count(1));
 }
