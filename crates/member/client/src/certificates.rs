@@ -82,3 +82,36 @@ impl CertificateCache {
             .cloned()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+    use silverbrook_mock_ledger::{Behaviour, start_ledger};
+
+    use super::*;
+
+    /// The lock is fair, so it passes to the second caller, which stands for a long pairing check.
+    #[tokio::test]
+    async fn receipt_of_a_verified_header_does_not_wait_for_the_check_of_another() {
+        let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+        let epochs = EpochHistory::new(ledger.genesis.clone()).unwrap();
+        let certificate = epochs.get_genesis_certificate().into_inner();
+        let mut next_certificate = certificate.clone();
+        next_certificate.statement.height = Height(1);
+
+        let cache = CertificateCache::default();
+        let guard = cache.verification_lock.lock().await;
+        let mut first = pin!(cache.verify_certificate(certificate.clone(), &epochs));
+        let mut second = pin!(cache.verify_certificate(next_certificate, &epochs));
+        let mut third = pin!(cache.verify_certificate(certificate, &epochs));
+        for call in [&mut first, &mut second, &mut third] {
+            assert!(call.now_or_never().is_none());
+        }
+        drop(guard);
+        let verified = first.await.unwrap();
+        let cached = third.now_or_never().expect("the third call still waits for the lock");
+        assert!(Arc::ptr_eq(&verified, &cached.unwrap()));
+    }
+}
