@@ -10,8 +10,8 @@ use silverbrook_fuzz::scale_count;
 use silverbrook_replica::Message;
 use silverbrook_simulator::mocks::{MockSigner, create_committee};
 use silverbrook_simulator::{
-    DELAY_BOUND_MS, Fault, Profile, Report, START_UNIX_MS, Scenario, TERM_DELAY_BOUND_MS,
-    run_scenario,
+    Adversary, DELAY_BOUND_MS, Fault, Profile, Report, START_UNIX_MS, Scenario,
+    TERM_DELAY_BOUND_MS, run_scenario,
 };
 use silverbrook_types::*;
 
@@ -68,6 +68,16 @@ fn promises_hold_through_seals_with_adversaries() {
     run_profile(Profile::Byzantine);
 }
 
+#[test]
+fn promises_hold_through_seals_with_colluders() {
+    let runs: Vec<_> = (0..scale_count(8)).flat_map(|seed| [(seed, 4), (seed, 7)]).collect();
+    runs.into_par_iter().for_each(|(seed, count)| {
+        let scenario = Scenario::new(seed, count).with_adversaries(Kind::Colluding, 130 * seed);
+        let report = run_with_seals(scenario, CHANGE_INTERVAL_MS);
+        assert!(report.seal_count >= 3, "seed {seed}, {count} validators: {report}");
+    });
+}
+
 /// Each change replaces one validator's key, and removes validator 1 or admits it again. With 5 or 8
 /// validators, both committees tolerate the profile's faults.
 fn run_with_committee_changes(profile: Profile, seeds: impl IntoIterator<Item = u64>) {
@@ -97,6 +107,31 @@ fn rebuilt_replica_mutes_no_peer_for_late_history_responses() {
 #[test]
 fn new_leader_commits_a_seal_again_for_a_restarted_validator() {
     run_with_committee_changes(Profile::Byzantine, [40]);
+}
+
+/// The faulty third orders a seal but withholds its finality votes, so the seal needs the vote of an
+/// honest validator that is down. That one returns after a change of leader has superseded the QC that
+/// commits the seal. It is the last to lead, so another leader has to commit the seal again.
+#[test]
+fn validator_that_missed_the_commit_of_a_seal_finalizes_it_without_leading() {
+    (0..scale_count(8)).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario::new(seed, 10);
+        let leaders = scenario.list_leaders();
+        let create_adversary =
+            |&machine| Adversary { machine, kind: Kind::SplitProofs, onset_ms: 0 };
+        scenario.adversaries = leaders[6..9].iter().map(create_adversary).collect();
+        let restart_ms = 6000 + 130 * seed;
+        scenario.workload.idle_ms = 1000..3500;
+        scenario.workload.end_ms = restart_ms + 2000;
+        scenario.faults = vec![
+            (2500, Fault::Crash(leaders[9])),
+            (3000, Fault::SubmitChange),
+            (restart_ms, Fault::Restart(leaders[9])),
+        ];
+        let report = run_with_changes(scenario, 1, std::iter::empty());
+        assert!(report.term_starts_ms[1] < restart_ms, "seed {seed}: {report:?}");
+        assert!(report.seal_count == 1 && report.term_starts_ms.len() < 9, "seed {seed}: {report}");
+    });
 }
 
 #[test]
