@@ -18,7 +18,7 @@ use crate::failover::MAX_HEDGING_CALLS;
 use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
-use crate::routing::{Route, Suspensions};
+use crate::routing::{CallableValidators, Route, Suspensions};
 use crate::{CallError, ClientError, Endpoint};
 
 /// Bound on expired requests that are being resolved at once. Each one calls every validator.
@@ -44,6 +44,7 @@ pub(crate) struct Shared {
     pub(crate) background_refresh_due_at: Mutex<Instant>,
     /// One for each index that a validator can ever have.
     endpoints: Vec<Endpoint>,
+    pub(crate) callable: Arc<CallableValidators>,
     pub(crate) certificates: CertificateCache,
     pub(crate) suspensions: Suspensions,
     pub(crate) probes: Probes,
@@ -74,9 +75,12 @@ impl Client {
         }
         let preferred = committee.get_validator(rand::random_range(0..committee.size()));
         let endpoints = Endpoint::create_all(urls, &epochs)?;
-        let route = Arc::new(Route::with_failover(preferred.unwrap_or_default(), &endpoints));
+        let callable = Arc::<CallableValidators>::default();
+        callable.add_endpoints(&endpoints[..epochs.get_latest().members.member_count()]);
+        let route = Arc::new(Route::with_failover(preferred.unwrap_or_default(), &callable));
         let shared = Shared {
             endpoints,
+            callable,
             certificates: CertificateCache::default(),
             suspensions: Suspensions::new(MAX_MEMBERS),
             probes: Probes::default(),
@@ -99,14 +103,15 @@ impl Client {
     /// Derives a client that calls `validator` first and fails over to the others.
     pub fn prefer_validator(&self, validator: ValidatorIndex) -> Result<Self, ClientError> {
         self.check_validator(validator)?;
-        let route = Arc::new(Route::with_failover(validator, self.endpoints()));
+        self.shared.callable.add_endpoints(self.endpoints());
+        let route = Arc::new(Route::with_failover(validator, &self.shared.callable));
         Ok(Self { shared: self.shared.clone(), route })
     }
 
     /// Derives a client that calls only `validator`.
     pub fn pin_validator(&self, validator: ValidatorIndex) -> Result<Self, ClientError> {
         self.check_validator(validator)?;
-        Ok(Self { shared: self.shared.clone(), route: Arc::new(Route::new(vec![validator])) })
+        Ok(Self { shared: self.shared.clone(), route: Arc::new(Route::pin_validator(validator)) })
     }
 
     pub fn genesis(&self) -> &GenesisDescriptor {
@@ -141,7 +146,7 @@ impl Client {
 
     /// Derives a client with the same preferences, whose failovers do not move this one.
     pub(crate) fn copy_route(&self) -> Self {
-        let route = Arc::new(Route::new(self.route.validators().to_vec()));
+        let route = Arc::new(self.route.copy_order());
         Self { shared: self.shared.clone(), route }
     }
 

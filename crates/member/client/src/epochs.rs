@@ -171,5 +171,6 @@ impl Client {
                 tracing::debug!(validator = %signer, %error, "ignoring a published address");
             }
         }
+        self.shared.callable.add_endpoints(self.endpoints());
     }
 }

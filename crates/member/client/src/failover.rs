@@ -75,7 +75,8 @@ impl Failures {
     pub(crate) fn check_not_pruned(&self, client: &Client) -> Result<(), ClientError> {
         let mut refusals: Vec<_> = self.0.values().flatten().collect();
         refusals.sort_by_key(|problem| problem.min_since_ms);
-        let faulty_count = client.committee().max_faulty().min(client.route.validators().len() - 1);
+        let faulty_count =
+            client.committee().max_faulty().min(client.route.list_validators().len() - 1);
         refusals
             .get(faulty_count)
             .map_or(Ok(()), |&problem| Err(ClientError::Pruned(problem.clone())))
@@ -156,7 +157,7 @@ impl Client {
                     // Hedges keep moving on, but never return to a validator before the others.
                     failed.insert(attempts.0.remove(0).0);
                 }
-                if failed.len() + attempts.0.len() >= route.validators().len() {
+                if failed.len() + attempts.0.len() >= route.list_validators().len() {
                     failed.clear();
                 }
                 let is_excluded =
@@ -183,17 +184,17 @@ impl Client {
                         self.suspend_silent_validators(attempts, start + schedule.first_hedge_delay, skip_at);
                         return Ok(value);
                     }
-                    Err(error @ CallError::Invalid(_)) if route.validators().len() == 1 => {
+                    Err(error @ CallError::Invalid(_)) if route.list_validators().len() == 1 => {
                         return Err(ClientError::Validator(validator, error));
                     }
                     // No retry can supply a missing credential.
                     Err(CallError::Refused(problem)) if problem.code == ErrorCode::Unauthorized
-                        && unauthorized.insert(validator) && unauthorized.len() == route.validators().len() => {
+                        && unauthorized.insert(validator) && unauthorized.len() == route.list_validators().len() => {
                         return Err(ClientError::Validator(validator, problem.into()));
                     }
                     Err(error) => {
                         failures.insert_error(validator, error);
-                        if failures.count_validators() == route.validators().len() {
+                        if failures.count_validators() == route.list_validators().len() {
                             failures.check_not_pruned(self)?;
                         }
                         failed.insert(validator);

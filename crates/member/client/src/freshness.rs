@@ -27,13 +27,13 @@ impl Client {
         // The difference is absolute, so that a wrong local clock costs calls instead of freshness.
         let age =
             Duration::from_millis(get_unix_time_ms().abs_diff(self.compute_ordered_ms(header)));
-        if age <= MAX_READ_AGE || self.route.validators().len() == 1 {
+        if age <= MAX_READ_AGE || self.route.list_validators().len() == 1 {
             return false;
         }
         let mut sampled_at = self.shared.heights_sampled_at.lock().await;
         if sampled_at.is_none_or(|time| time.elapsed() > MAX_READ_AGE) {
             let start = Instant::now();
-            let responses: FuturesUnordered<_> = (self.route.validators())
+            let responses: FuturesUnordered<_> = (self.route.list_validators())
                 .sample(&mut rand::rng(), SAMPLE_SIZE)
                 .map(|&validator| self.read_validator_height(validator))
                 .collect();

@@ -41,7 +41,7 @@ impl Client {
         validator: ValidatorIndex,
         mut called_at: Instant,
     ) -> ValidatorIndex {
-        if self.route.validators().len() == 1 {
+        if self.route.list_validators().len() == 1 {
             return std::future::pending().await;
         }
         loop {
@@ -66,7 +66,7 @@ impl Client {
         {
             return probe.clone();
         }
-        let candidates = (self.route.validators().iter().copied())
+        let candidates = (self.route.list_validators().iter().copied())
             .filter(|&other| {
                 other != validator && self.shared.suspensions.get_fault(other).is_none()
             })

@@ -4,6 +4,7 @@
 //! [`Route`] holds one client's order of preference. A slow response is not evidence, because the
 //! whole ledger may be slow, so it only advances the route.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,10 +42,16 @@ pub(crate) struct Suspensions {
 /// A fault, and the time at which it is forgotten.
 type Suspension = Option<(Fault, Instant)>;
 
+/// The validators of all known epochs that have a URL.
+#[derive(Default)]
+pub(crate) struct CallableValidators(RwLock<BTreeSet<ValidatorIndex>>);
+
 pub(crate) struct Route {
     /// The preferred validator, then the others in an order of this route's own, so that the
     /// clients of a failed site spread evenly.
-    order: Vec<ValidatorIndex>,
+    order: RwLock<Arc<[ValidatorIndex]>>,
+    /// Validators that join later are appended to `order`. `None` in a route to one validator.
+    callable: Option<Arc<CallableValidators>>,
     /// The index in `order` at which selection starts, and when it was set.
     cursor: Mutex<(usize, Instant)>,
     last_probe: Mutex<Instant>,
@@ -94,19 +101,37 @@ fn get_active_fault(suspension: Suspension, now: Instant) -> Option<Fault> {
     suspension.filter(|&(_, end)| now < end).map(|(fault, _)| fault)
 }
 
+impl CallableValidators {
+    pub(crate) fn add_endpoints(&self, endpoints: &[Endpoint]) {
+        let indices = (0..).map(ValidatorIndex).zip(endpoints);
+        let callable = indices.filter_map(|(index, endpoint)| endpoint.has_url().then_some(index));
+        self.0.write().extend(callable);
+    }
+}
+
 impl Route {
-    pub(crate) fn with_failover(preferred: ValidatorIndex, endpoints: &[Endpoint]) -> Self {
-        let mut order: Vec<_> = (0..endpoints.len() as u16).map(ValidatorIndex).collect();
-        order.swap(0, preferred.as_usize());
-        order[1..].shuffle(&mut rand::rng());
-        order.retain(|validator| endpoints[validator.as_usize()].has_url());
-        Self::new(order)
+    pub(crate) fn with_failover(
+        preferred: ValidatorIndex,
+        callable: &Arc<CallableValidators>,
+    ) -> Self {
+        let first = callable.0.read().contains(&preferred).then_some(preferred);
+        Self::new(first.into_iter().collect(), Some(callable.clone()))
     }
 
-    pub(crate) fn new(order: Vec<ValidatorIndex>) -> Self {
+    pub(crate) fn pin_validator(validator: ValidatorIndex) -> Self {
+        Self::new([validator].into(), None)
+    }
+
+    /// A route with the same order, and a cursor of its own.
+    pub(crate) fn copy_order(&self) -> Self {
+        Self::new(self.list_validators(), self.callable.clone())
+    }
+
+    fn new(order: Arc<[ValidatorIndex]>, callable: Option<Arc<CallableValidators>>) -> Self {
         let now = Instant::now();
         Self {
-            order,
+            order: RwLock::new(order),
+            callable,
             cursor: Mutex::new((0, now)),
             last_probe: Mutex::new(now),
             skips: Notify::new(),
@@ -114,8 +139,17 @@ impl Route {
         }
     }
 
-    pub(crate) fn validators(&self) -> &[ValidatorIndex] {
-        &self.order
+    pub(crate) fn list_validators(&self) -> Arc<[ValidatorIndex]> {
+        let order = self.order.read().clone();
+        let callable = self.callable.as_ref().map(|callable| callable.0.read());
+        let Some(callable) = callable.filter(|callable| callable.len() > order.len()) else {
+            return order;
+        };
+        let mut order = self.order.write();
+        let mut added = Vec::from_iter(callable.iter().filter(|index| !order.contains(index)));
+        added.shuffle(&mut rand::rng());
+        *order = order.iter().chain(added).copied().collect();
+        order.clone()
     }
 
     /// The validator at the cursor, or else the next signer of the highest certificate, if it is not
@@ -127,7 +161,8 @@ impl Route {
     ) -> Option<ValidatorIndex> {
         let (index, set_at) = *self.cursor.lock();
         let start = if set_at.elapsed() < FAILBACK_DELAY { index } else { 0 };
-        let rotated = self.order[start..].iter().chain(&self.order[..start]).copied();
+        let order = self.list_validators();
+        let rotated = order[start..].iter().chain(&order[..start]).copied();
         let candidates = rotated.filter(|&validator| !is_excluded(validator));
         // In an outage every retry scans all validators, so the lock and the clock are read once.
         let (entries, now) = (suspensions.entries.read(), Instant::now());
@@ -135,7 +170,7 @@ impl Route {
             |validator: &ValidatorIndex| get_active_fault(entries[validator.as_usize()], now);
         let certificate = suspensions.certificate.lock().clone();
         let is_preferred = |validator: ValidatorIndex| {
-            validator == self.order[start]
+            validator == order[start]
                 || certificate
                     .as_ref()
                     .is_none_or(|certificate| certificate.signers.contains(validator))
@@ -162,7 +197,8 @@ impl Route {
         suspensions: &Suspensions,
     ) {
         if self.select_validator(suspensions, |_| false) == Some(validator)
-            && let Some(index) = self.order.iter().position(|&other| other == substitute)
+            && let Some(index) =
+                self.list_validators().iter().position(|&other| other == substitute)
         {
             *self.cursor.lock() = (index, Instant::now());
             self.skips.notify_waiters();

@@ -193,7 +193,7 @@ impl Client {
             let call = |_, validator| self.post_request(validator, submission);
             (validator, self.clone().call_validator(validator, last_error.clone(), call).await)
         };
-        let validators = self.route.validators();
+        let validators = self.route.list_validators();
         let mut responses: FuturesUnordered<_> =
             validators.iter().map(|&validator| ask_validator(validator, Duration::ZERO)).collect();
         let mut statements = HashMap::new();

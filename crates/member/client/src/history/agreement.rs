@@ -50,7 +50,7 @@ impl HistoryReader {
         let (threshold, last_error) = (client.committee().max_faulty() + 1, LastError::default());
         let get_weight =
             |validator| if Some(validator) == self.trusted_validator { threshold } else { 1 };
-        let validators = client.route.validators().to_vec();
+        let validators = client.route.list_validators().to_vec();
         let mut pending_weight: usize = validators.iter().copied().map(get_weight).sum();
         // The faulty validators may stay silent, and must leave room for `threshold` others.
         let mut answers = stream::iter(validators)
@@ -74,7 +74,7 @@ impl HistoryReader {
         tally.check_not_pruned(threshold)?;
         Err(ClientError::NoAgreement {
             threshold,
-            validator_count: client.route.validators().len(),
+            validator_count: client.route.list_validators().len(),
         })
     }
 

@@ -1,10 +1,12 @@
 use rustix::process::Signal;
+use serde_json::json;
 use silverbrook_api::paths;
 use silverbrook_client::Endpoint;
 use silverbrook_types::{Epoch, EpochPage};
 
 use super::{CLUSTER, Load, apply_change, audit_ledger, submit_transfer, wait_until_voting};
-use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+use crate::gateway::{CREATE, start_gateway};
+use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine, wait_until};
 
 #[test]
 fn members_join_and_leave_under_load() {
@@ -65,6 +67,29 @@ fn members_join_and_leave_under_load() {
         &format!("balances {CLUSTER} --validator 4 --min-height 1 --output now.csv"),
     );
     audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn running_gateway_pays_after_every_validator_of_genesis_has_been_replaced() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
+    let first_result = caller.post_json("/v1/transfers", "first", &body);
+    let _newcomers = [0, 1, 2, 3].map(|index| {
+        let newcomer = add_validator(&workspace, &devnet, index + 4);
+        apply_change(&workspace, &format!("--remove-member {index}"));
+        wait_until("the removed validator exits", || !devnet.is_running(index));
+        let result = caller.post_json("/v1/transfers", &format!("key-{index}"), &body);
+        assert_eq!(result["results"][0]["status"], "applied", "without {index}: {result}");
+        newcomer
+    });
+    assert_eq!(caller.post_json("/v1/transfers", "first", &body), first_result);
+    let url = workspace.expect_json(0, "access token --cluster net")["url"].take();
+    let source =
+        format!("--genesis-root {} --url {}", devnet.get_genesis_root(), url.as_str().unwrap());
+    let height = submit_transfer(&workspace, 0, "");
+    workspace.expect_json(0, &format!("audit {source} --min-height {height} --timeout 300"));
 }
 
 #[test]
@@ -182,6 +207,19 @@ fn seal_switches_the_rules_once_a_quorum_has_upgraded() {
     workspace.expect_error(2, &linked(4), "has 3 operations");
     let _last = start_upgraded(3);
     audit_ledger(&workspace, &devnet, 3);
+}
+
+/// Admits the member `index`, and returns its validator once that votes.
+pub fn add_validator(workspace: &Workspace, devnet: &Devnet, index: usize) -> Process {
+    let (directory, root) = (format!("net/validator-{index}"), devnet.get_genesis_root());
+    let join =
+        format!("change join --dir {directory} --name Newcomer{index} --genesis-root {root}");
+    workspace.expect_json(0, &join);
+    apply_change(workspace, &format!("--add-member {directory}/member.json"));
+    let url = move_validator(workspace, 0, index, find_free_ports(2).unwrap());
+    let process = workspace.start_command(&format!("node --config {directory}/node.toml"));
+    wait_until_voting(workspace, &url);
+    process
 }
 
 /// Writes the configuration of validator `target` as that of `source`, with published addresses on
