@@ -92,7 +92,7 @@ impl FileArguments {
     fn open_change(&self) -> Result<(ChangeFile, Option<Session>), InputError> {
         let change: ChangeFile = read_json(&self.change)?;
         let has_ledger = self.ledger.cluster.is_some() || self.ledger.profile.is_some();
-        let session = has_ledger.then(|| self.ledger.open_session()).transpose()?;
+        let session = has_ledger.then(|| self.ledger.open_offline_session()).transpose()?;
         session
             .iter()
             .try_for_each(|session| change.check_ledger(session.client.epochs().genesis_root()))?;
@@ -101,8 +101,7 @@ impl FileArguments {
 
     fn show_change(&self) -> anyhow::Result<()> {
         let (change, session) = self.open_change()?;
-        let latest = session.as_ref().map(Session::fetch_latest_epoch);
-        println!("{}", describe_change(&change, latest.as_ref().map(|latest| &*latest.descriptor)));
+        println!("{}", fetch_description(&change, session.as_ref()));
         let applied = session
             .and_then(|session| AppliedChange::find(session.client.epochs(), &change.proposal));
         print_json(&json!({ "digest": change.compute_digest(), "applied": applied }))
@@ -112,13 +111,7 @@ impl FileArguments {
 impl ApproveArguments {
     async fn run(self) -> anyhow::Result<()> {
         let (change, session) = self.file.open_change()?;
-        // The validators are stopped for a restart, so the profile's epoch may be an old one.
-        let current_session = session.as_ref().filter(|_| change.proposal.find_restart().is_none());
-        let latest = current_session.map(Session::fetch_latest_epoch);
-        eprintln!(
-            "{}",
-            describe_change(&change, latest.as_ref().map(|latest| &*latest.descriptor))
-        );
+        eprintln!("{}", fetch_description(&change, session.as_ref()));
         if let Some(config_path) = select_restart_config(&change, self.config)? {
             let verified_height = session.map(|session| session.client.get_verified_height());
             prepare_restart(&change, &config_path, verified_height.unwrap_or_default()).await?;
@@ -190,6 +183,12 @@ impl ApplyArguments {
         });
         Ok(files.collect())
     }
+}
+
+fn fetch_description(change: &ChangeFile, session: Option<&Session>) -> String {
+    let known = session.map(Session::fetch_latest_epoch);
+    let is_latest = session.is_some_and(Session::refresh_epochs);
+    describe_change(change, known.as_ref().map(|known| &*known.descriptor), is_latest)
 }
 
 /// Returns `config` if `change` is a restart, which alone needs it.

@@ -8,7 +8,12 @@ use silverbrook_types::{Action, Authority, EpochDescriptor, MemberIndex, QuotaCh
 use crate::change_file::ChangeFile;
 
 /// Members' names come only from the verified `descriptor`, so a proposer cannot mislabel an index.
-pub(crate) fn describe_change(change: &ChangeFile, descriptor: Option<&EpochDescriptor>) -> String {
+/// They never change, but the quorum does, so its size is given only if `descriptor` `is_latest`.
+pub(crate) fn describe_change(
+    change: &ChangeFile,
+    descriptor: Option<&EpochDescriptor>,
+    is_latest: bool,
+) -> String {
     let proposal = &change.proposal;
     let name_member =
         |member: MemberIndex| match descriptor.map(|descriptor| descriptor.get_member(member)) {
@@ -20,7 +25,7 @@ pub(crate) fn describe_change(change: &ChangeFile, descriptor: Option<&EpochDesc
     for action in &proposal.actions {
         _ = writeln!(text, "  - {}", describe_action(action, proposal.authority, name_member));
     }
-    let approvers = match (proposal.authority, descriptor) {
+    let approvers = match (proposal.authority, descriptor.filter(|_| is_latest)) {
         (Authority::Member(member), _) => name_member(member),
         (Authority::Quorum, None) => "more than two thirds of the members".into(),
         (Authority::Quorum, Some(descriptor)) => format!(

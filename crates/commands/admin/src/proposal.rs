@@ -161,7 +161,7 @@ pub(crate) fn publish_proposal(
     output: &Path,
 ) -> anyhow::Result<()> {
     write_output(output, change)?;
-    eprintln!("{}", describe_change(change, Some(descriptor)));
+    eprintln!("{}", describe_change(change, Some(descriptor), true));
     let required_approvals = descriptor.count_required_approvals(change.proposal.authority);
     print_json(
         &json!({ "change": output, "digest": change.compute_digest(), "required_approvals": required_approvals }),

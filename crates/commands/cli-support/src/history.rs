@@ -1,5 +1,6 @@
 //! The options of commands that read history, and retries of calls to one validator.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -33,14 +34,17 @@ pub struct HistorySource {
 }
 
 impl HistoryArguments {
-    pub fn open_reader(&self) -> Result<(Session, HistoryReader), InputError> {
-        let session = self.ledger.open_session()?;
+    pub fn open_reader(
+        &self,
+        archive: Option<&Path>,
+    ) -> Result<(Session, HistoryReader), InputError> {
+        let session = self.ledger.open_read_session(archive)?;
         let reader = session.open_history(self.validator, self.timeout)?;
         Ok((session, reader))
     }
 
-    pub fn open_source(&self) -> Result<HistorySource, InputError> {
-        let session = self.ledger.open_session()?;
+    pub fn open_source(&self, archive: Option<&Path>) -> Result<HistorySource, InputError> {
+        let session = self.ledger.open_read_session(archive)?;
         let (validator, endpoint) = session.select_endpoint(self.validator)?;
         Ok(HistorySource { session, validator, endpoint, timeout: self.timeout })
     }

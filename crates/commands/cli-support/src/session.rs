@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use silverbrook_client::{Client, ClientError, Endpoint, HistoryReader, RequestSigner};
@@ -41,7 +41,8 @@ pub struct Session {
     keys: KeySource,
     height_path: PathBuf,
     epoch_cache: EpochCache,
-    epoch_refresh: Once,
+    /// Whether enough validators have answered the query for newer epochs.
+    epoch_refresh: OnceLock<bool>,
     /// Where commands keep their caches: beside the profile.
     pub state_directory: PathBuf,
     pub genesis_directory: GenesisDirectory,
@@ -53,17 +54,33 @@ enum KeySource {
 }
 
 impl LedgerArguments {
+    /// Asks the validators for the epochs and addresses that the cache lacks.
     pub fn open_session(&self) -> Result<Session, InputError> {
+        self.open_offline_session().inspect(|session| _ = session.refresh_epochs())
+    }
+
+    /// With an `archive`, which carries the seals that it needs, the session is offline.
+    pub fn open_read_session(&self, archive: Option<&Path>) -> Result<Session, InputError> {
+        if archive.is_some() { self.open_offline_session() } else { self.open_session() }
+    }
+
+    /// Has only the cached epochs until [`Session::fetch_latest_epoch`] is called.
+    pub fn open_offline_session(&self) -> Result<Session, InputError> {
         match (&self.cluster, &self.profile) {
-            (Some(directory), _) => Session::open_cluster(&ClusterDirectory(directory.clone())),
-            (None, Some(path)) => Session::open_profile(path),
+            (Some(directory), _) => Session::load_cluster(&ClusterDirectory(directory.clone())),
+            (None, Some(path)) => Session::load_profile(path),
             (None, None) => Err(InputError("give --cluster DIR or --profile FILE".to_owned())),
         }
     }
 }
 
 impl Session {
+    /// Like [`LedgerArguments::open_session`].
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
+        Self::load_cluster(directory).inspect(|session| _ = session.refresh_epochs())
+    }
+
+    fn load_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
         let manifest: ClusterManifest = read_json(&directory.get_manifest_path())?;
         let urls = manifest.validators.into_iter().map(|entry| entry.api_url);
         let profile = Profile {
@@ -78,7 +95,7 @@ impl Session {
         Self::new(profile, &directory.0, KeySource::Cluster(directory.clone()))
     }
 
-    fn open_profile(path: &Path) -> Result<Self, InputError> {
+    fn load_profile(path: &Path) -> Result<Self, InputError> {
         let mut profile: Profile =
             toml::from_slice(&read_file(path)?).with_input_context(path.display())?;
         let directory = get_parent(path);
@@ -127,7 +144,7 @@ impl Session {
             keys,
             height_path,
             epoch_cache,
-            epoch_refresh: Once::new(),
+            epoch_refresh: OnceLock::new(),
             state_directory,
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
         };
@@ -148,14 +165,45 @@ impl Session {
         Ok(session)
     }
 
-    /// The latest epoch. The first call asks the validators for it.
+    /// The latest epoch, or the cached one if the validators do not answer.
     pub fn fetch_latest_epoch(&self) -> Arc<EpochState> {
-        self.epoch_refresh.call_once(|| run_blocking(self.client.refresh_epochs()));
+        self.refresh_epochs();
         self.client.epochs().get_latest()
     }
 
+    /// Returns whether enough validators have answered. Only the first call asks them.
+    pub fn refresh_epochs(&self) -> bool {
+        *self.epoch_refresh.get_or_init(|| {
+            let is_answered = run_blocking(self.client.refresh_epochs());
+            if !is_answered {
+                tracing::warn!(
+                    "too few validators answer, so the keys and members of epoch {} may be outdated",
+                    self.client.epochs().get_latest().epoch()
+                );
+            }
+            is_answered
+        })
+    }
+
+    /// The key that signs a token. It fails for a transfer key that the ledger has retired.
+    pub fn load_token_key(&self) -> anyhow::Result<TransferKey> {
+        let Some((path, KeyKind::Transfer)) = &self.access_key_file else {
+            return Ok(self.load_access_key()?);
+        };
+        let source = open_key_source(path)?;
+        find_in_current_epoch(&self.client, || {
+            let latest = self.client.epochs().get_latest();
+            let key = source().into_iter().find(|key| {
+                let public_key = Some(key.get_public_key());
+                latest.descriptor.find_member(|record| record.transfer_key == public_key).is_some()
+            });
+            let key = key.ok_or(ClientError::UnknownKey(latest.epoch()));
+            Ok(key.with_input_context(path.display())?)
+        })
+    }
+
     /// The profile's reader key, or else its transfer key. In a devnet, that of member 0.
-    pub fn load_access_key(&self) -> Result<TransferKey, InputError> {
+    fn load_access_key(&self) -> Result<TransferKey, InputError> {
         let (path, kind) = self.access_key_file.as_ref().ok_or_else(|| {
             InputError("the profile has no transfer_key_file or reader_key_file".to_owned())
         })?;
@@ -186,8 +234,9 @@ impl Session {
         &self,
         validator: Option<ValidatorIndex>,
     ) -> Result<(ValidatorIndex, Endpoint), InputError> {
-        let first_index = self.client.endpoints().iter().position(Endpoint::has_url);
-        let first_validator = ValidatorIndex(first_index.unwrap_or_default() as u16);
+        let has_url = |index: &ValidatorIndex| self.client.endpoints()[index.as_usize()].has_url();
+        let first_validator =
+            self.client.committee().validators().find(has_url).unwrap_or_default();
         let validator = validator.or(self.preferred_validator).unwrap_or(first_validator);
         self.select_client(Some(validator))?;
         Ok((validator, self.client.endpoints()[validator.as_usize()].clone()))

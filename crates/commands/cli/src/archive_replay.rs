@@ -50,6 +50,7 @@ impl<'a> ArchiveReplay<'a> {
             return Ok(Self { series, state, has_exact_quotas: true });
         }
         let height = if is_from_genesis { Height(0) } else { series.heights.end.previous() };
+        session.refresh_epochs();
         let reader = session.open_history(None, timeout)?;
         let table = reader.read_accounts(LedgerPoint::Height(height)).await.with_context(|| {
             format!(

@@ -56,8 +56,11 @@ impl Endpoint {
 impl Client {
     /// Asks several validators for newer epochs and addresses, until more than half of them have answered
     /// or 2 s bring no new epoch. A client does so by itself when a response or an error calls for it.
-    pub async fn refresh_epochs(&self) {
-        self.run_refresh(&self.shared.last_epoch_refresh, SAMPLE_SIZE, |count| count / 2 + 1).await;
+    /// Returns whether more than half have answered.
+    pub async fn refresh_epochs(&self) -> bool {
+        let last_refresh = &self.shared.last_epoch_refresh;
+        let refresh = self.run_refresh(last_refresh, SAMPLE_SIZE, |count| count / 2 + 1).await;
+        refresh.answer_count >= refresh.required_count
     }
 
     /// Like [`Self::refresh_epochs`], but asks all validators and waits for a quorum of those with a

@@ -93,14 +93,11 @@ impl TokenArguments {
     fn print_token(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let (validator, endpoint) = session.select_endpoint(self.validator)?;
+        let key = session.load_token_key()?;
         let directory = KeyDirectory::new(session.client.epochs());
         let now_ms = get_unix_time_ms();
         let expiry_ms = now_ms + u64::from(self.days) * DAY_MS;
-        let token = AccessToken::sign(
-            &session.load_access_key()?,
-            find_audience(&directory, validator)?,
-            expiry_ms,
-        );
+        let token = AccessToken::sign(&key, find_audience(&directory, validator)?, expiry_ms);
         if directory.find_member(token.key).is_some() {
             token.check_member_lifetime(now_ms).with_input_context("--days")?;
         }

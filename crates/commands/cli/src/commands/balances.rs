@@ -36,7 +36,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let session = self.ledger.open_session()?;
+        let session = self.ledger.open_read_session(self.source.archive.as_deref())?;
         let member = self.member.map(|member| session.resolve_member(member)).transpose()?;
         let (point, output) = (
             self.point.find_point()?,

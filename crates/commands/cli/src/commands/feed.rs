@@ -54,7 +54,7 @@ struct Summary {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (session, reader) = self.history.open_reader()?;
+        let (session, reader) = self.history.open_reader(self.source.archive.as_deref())?;
         let member = session.resolve_member(self.member)?;
         let summary = match &self.source.archive {
             Some(path) => self.print_from_archives(&session, member, path).await?,

@@ -49,7 +49,7 @@ enum Proof {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let source = self.history.open_source()?;
+        let source = self.history.open_source(self.archive.as_deref())?;
         let proof = match (&self.resubmit, self.position) {
             (Some(signed), _) => {
                 Proof::Request(self.resubmit_request(&source, signed.clone()).await?)
@@ -152,7 +152,6 @@ impl Arguments {
         source: &HistorySource,
         signed: SignedRequest,
     ) -> anyhow::Result<VerifiedReceipt> {
-        source.session.fetch_latest_epoch();
         let signed = source
             .session
             .client

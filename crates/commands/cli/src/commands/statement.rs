@@ -152,7 +152,7 @@ impl Arguments {
             time_zone: has_times.then(|| time_zone.clone()),
             has_status: true,
         };
-        let (session, reader) = self.history.open_reader()?;
+        let (session, reader) = self.history.open_reader(self.source.archive.as_deref())?;
         let mut writer = EntryWriter {
             output: BufWriter::new(output),
             layout,

@@ -85,12 +85,16 @@ impl Arguments {
 
     async fn show_all_validators(&self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
-        let endpoints = session.client.endpoints();
+        let (endpoints, committee) = (session.client.endpoints(), session.client.committee());
         ensure_input!(
-            endpoints.iter().all(Endpoint::has_url),
+            committee.validators().all(|validator| endpoints[validator.as_usize()].has_url()),
             "--all needs the URL of every validator in validator_urls"
         );
-        let results = join_all(endpoints.iter().map(|endpoint| self.fetch_status(endpoint))).await;
+        let calls = (0..).zip(endpoints).map(async |(index, endpoint)| {
+            ensure!(committee.validators().contains(&ValidatorIndex(index)), "removed");
+            self.fetch_status(endpoint).await
+        });
+        let results = join_all(calls).await;
         for (index, result) in results.iter().enumerate() {
             match result {
                 Ok(status) => eprintln!(
@@ -107,7 +111,7 @@ impl Arguments {
         let causes =
             statuses.iter().flatten().filter_map(NodeStatus::find_critical_problem).collect_vec();
         let ready_count = statuses.iter().flatten().count() - causes.len();
-        let quorum = session.client.committee().quorum();
+        let quorum = committee.quorum();
         let versions = BTreeMap::from_iter(statuses.iter().flatten().map(format_version).counts());
         print_json(
             &json!({ "ready": ready_count, "quorum": quorum, "versions": versions, "validators": statuses }),

@@ -5,6 +5,7 @@ mod faults;
 mod keys;
 pub mod members;
 pub mod restart;
+mod stale_cache;
 mod system_faults;
 
 use serde_json::Value;
