@@ -1,4 +1,7 @@
 use serde_json::json;
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_types::*;
 
 use super::{
     CLUSTER, Load, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
@@ -137,6 +140,48 @@ fn revoked_key_neither_pays_nor_reads_and_its_member_continues_with_a_new_one() 
         workspace.expect_json(0, &format!("{rotate} --admin-key offline.key --timeout 300"))["epoch"],
         5
     );
+}
+
+/// `request --resubmit` sends a request of any past key, so only the validators can refuse it.
+#[test]
+fn validators_execute_no_request_of_a_revoked_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let profile = create_profile(&workspace, &devnet, "other", 1);
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-0/transfer.key"), KeyKind::Transfer);
+    let key = TransferKey::from_seed(&seed.unwrap());
+    let send_request = |expected_code, lifetime_ms: u64| {
+        let (from, to, amount) = (AccountId(0), AccountId(1), Amount(1));
+        let transfer = Transfer { from, to, amount, reference: 0, linked: false };
+        let request = Request {
+            key: RequestKey { member: MemberIndex(0), id: RequestId(rand::random()) },
+            expiry_ms: get_unix_time_ms() + lifetime_ms,
+            operations: vec![Operation::Transfer(transfer)],
+            extension: None,
+        };
+        let signed = encode(&request.sign(devnet.get_genesis_root().parse().unwrap(), &key));
+        let command = format!("request {profile} --timeout 300 --resubmit {}", hex::encode(signed));
+        workspace.expect_json(expected_code, &command)["status"].take()
+    };
+    assert_eq!(send_request(0, 30_000), "saved");
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 0"));
+    assert_eq!(send_request(1, 10_000), "expired");
+}
+
+#[test]
+fn validator_that_lost_its_key_and_its_disk_votes_again_with_a_new_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[2]);
+    std::fs::remove_dir_all(devnet.get_field(2, "data_dir")).unwrap();
+    std::fs::remove_file(workspace.get_path("net/validator-2/validator.key")).unwrap();
+    rotate_key(&workspace, 2, "validator");
+    devnet.restart_validator(&workspace, 2);
+    wait_until_voting(&workspace, devnet.get_field(2, "api_url"));
+    devnet.kill_validators(&[3]);
+    submit_transfer(&workspace, 0, "");
 }
 
 #[test]

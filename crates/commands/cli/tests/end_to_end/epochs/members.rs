@@ -129,6 +129,10 @@ fn sighup_publishes_a_new_address_without_a_restart() {
             let mut records = page.addresses.iter().filter(|record| record.signer.0 == 3);
             records.any(|record| record.value.api_url.as_ref() == Some(&url))
         });
+        wait_until("a command has learned that address", || {
+            let token = workspace.expect_json(0, "access token --cluster net --validator 3");
+            token["url"] == url.replace("http:", "https:")
+        });
     }
     assert!(devnet.is_running(3));
 }

@@ -101,6 +101,37 @@ fn admin_keys_restart_a_ledger_that_lost_most_disks_at_its_highest_saved_height(
 }
 
 #[test]
+fn admin_keys_restart_a_ledger_whose_validators_all_restored_backups_of_different_heights() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let format_backup =
+        |index| format!("--config {} --backup backup-{index}", format_config_path(index));
+    let [.., expected] = [0, 1, 2, 3].map(|index| {
+        let balance = wait_for_height(&workspace, index, submit_transfer(&workspace, 0, ""));
+        let arguments = format_backup(index).replace("--backup", "--output");
+        workspace.expect_json(0, &format!("backup create {arguments}"));
+        balance
+    });
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    for index in 0..4 {
+        std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap();
+        workspace.expect_json(0, &format!("backup restore {}", format_backup(index)));
+    }
+    // Only validator 3 has the last height, and it is no approver.
+    approve_highest_restart(&workspace);
+    for index in 0..4 {
+        assert_eq!(install_restart(&workspace, index), index < 3);
+        devnet.restart_validator(&workspace, index);
+    }
+    for index in 0..4 {
+        let balance = wait_for_height(&workspace, index, expected["height"].as_u64().unwrap());
+        assert_eq!(balance["balance"], expected["balance"]);
+        wait_until_voting(&workspace, devnet.get_field(index, "api_url"));
+    }
+    submit_transfer(&workspace, 0, "");
+}
+
+#[test]
 fn approvers_save_nothing_above_a_restart_and_get_one_empty_voting_record() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
