@@ -154,10 +154,10 @@ impl Client {
         Ok(())
     }
 
+    /// A URL may also belong to a validator that joins in an epoch that this client lacks.
     fn sample_validators(&self, count: usize) -> Vec<ValidatorIndex> {
-        let callable = self
-            .committee()
-            .validators()
+        let later = (self.endpoints().len() as u16..MAX_MEMBERS as u16).map(ValidatorIndex);
+        let callable = (self.committee().validators().chain(later))
             .filter(|&validator| self.get_endpoint(validator).has_url());
         rand::seq::IteratorRandom::sample(callable, &mut rand::rng(), count)
     }

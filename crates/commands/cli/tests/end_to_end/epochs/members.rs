@@ -4,7 +4,9 @@ use silverbrook_api::paths;
 use silverbrook_client::Endpoint;
 use silverbrook_types::{Epoch, EpochPage};
 
-use super::{CLUSTER, Load, apply_change, audit_ledger, submit_transfer, wait_until_voting};
+use super::{
+    CLUSTER, Load, apply_change, audit_ledger, create_profile, submit_transfer, wait_until_voting,
+};
 use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine, wait_until};
 
@@ -72,7 +74,7 @@ fn members_join_and_leave_under_load() {
 #[test]
 fn running_gateway_pays_after_every_validator_of_genesis_has_been_replaced() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = workspace.start_devnet("--accounts 8");
+    let mut devnet = workspace.start_devnet("--accounts 8");
     let (_gateway, caller) = start_gateway(&workspace, CREATE);
     let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
     let first_result = caller.post_json("/v1/transfers", "first", &body);
@@ -90,6 +92,19 @@ fn running_gateway_pays_after_every_validator_of_genesis_has_been_replaced() {
         format!("--genesis-root {} --url {}", devnet.get_genesis_root(), url.as_str().unwrap());
     let height = submit_transfer(&workspace, 0, "");
     workspace.expect_json(0, &format!("audit {source} --min-height {height} --timeout 300"));
+
+    // A host that knows only genesis needs the address of one running validator, at any index.
+    let read_config = |index| -> toml::Table {
+        workspace.read_file(&format!("net/validator-{index}/node.toml")).parse().unwrap()
+    };
+    let mut template = read_config(0);
+    template["peers"][0] = read_config(7)["peer_listen"].clone();
+    workspace.write_file("net/validator-0/node.toml", template.to_string());
+    let _newcomer = add_validator(&workspace, &devnet, 8);
+    devnet.manifest["validators"][0]["api_url"] = url;
+    let profile = create_profile(&workspace, &devnet, "stale", 1);
+    workspace
+        .expect_json(0, &format!("transfer {profile} --from 1 --to 0 --amount 1 --timeout 300"));
 }
 
 #[test]

@@ -86,6 +86,15 @@ fn reads_follow_the_committee_that_another_host_changed() {
     let indices = statuses.as_array().unwrap().iter().map(|status| status["validator"].as_u64());
     assert_eq!(Vec::from_iter(indices), [None, Some(1), Some(2), Some(3), Some(4)]);
 
+    // This profile has the URL of no validator of genesis.
+    let url = workspace.expect_json(0, "access token --cluster net --validator 4")["url"].take();
+    let (root, url) = (devnet.get_genesis_root(), url.as_str().unwrap());
+    workspace.expect_json(
+        0,
+        &format!("access init-reader --dir reader --genesis-root {root} --url {url}"),
+    );
+    assert_eq!(workspace.expect_json(0, "access token --profile reader/profile.toml")["url"], url);
+
     // An epoch that no validator has confirmed is not presented as the latest.
     workspace.expect_json(0, "change propose --cluster net --freeze 1 --output change.json");
     devnet.kill_validators(&[1, 2, 3]);
