@@ -127,6 +127,10 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, InputError> {
     serde_json::from_slice(&read_file(path)?).with_input_context(path.display())
 }
 
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, InputError> {
+    silverbrook_key_file::parse_toml(&read_file(path)?).with_input_context(path.display())
+}
+
 /// `path`, or the `*.json` files in it if it is a directory.
 pub fn list_json_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
     if !path.is_dir() {

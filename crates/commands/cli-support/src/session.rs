@@ -15,7 +15,7 @@ use silverbrook_types::{
 use crate::cluster_directory::{ClusterDirectory, ClusterManifest};
 use crate::epoch_cache::EpochCache;
 use crate::error::{InputContext, InputError, ensure_input};
-use crate::files::{get_parent, read_file, read_json};
+use crate::files::{get_parent, read_json, read_toml};
 use crate::genesis_directory::GenesisDirectory;
 use crate::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
 use crate::profile::{Profile, ValidatorUrls};
@@ -96,8 +96,7 @@ impl Session {
     }
 
     fn load_profile(path: &Path) -> Result<Self, InputError> {
-        let mut profile: Profile =
-            toml::from_slice(&read_file(path)?).with_input_context(path.display())?;
+        let mut profile: Profile = read_toml(path)?;
         let directory = get_parent(path);
         profile.genesis_file = directory.join(profile.genesis_file);
         for file in

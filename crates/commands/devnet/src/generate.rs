@@ -7,7 +7,7 @@ use anyhow::Context;
 use rayon::prelude::*;
 use silverbrook_cli_support::cluster_directory::{CONFIG_FILE, ClusterDirectory, DATA_DIRECTORY};
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_cli_support::files::{read_file, write_file};
+use silverbrook_cli_support::files::{read_toml, write_file};
 use silverbrook_cli_support::genesis_directory::{
     ACCOUNTS_FILE, Circuit, DESCRIPTOR_FILE, create_descriptor,
 };
@@ -122,8 +122,7 @@ impl ClusterSettings {
             (count..).take_while(|&index| directory.get_member_path(index, CONFIG_FILE).exists());
         let configs = (0..count + joined.count() as u16).into_par_iter().map(|index| {
             let path = directory.get_member_path(index, CONFIG_FILE);
-            let mut config: NodeConfig =
-                toml::from_slice(&read_file(&path)?).with_input_context(path.display())?;
+            let mut config: NodeConfig = read_toml(&path)?;
             let stored_text = config.to_toml()?;
             config.threads.allow_scalar_prover |= is_scalar_build;
             if self.base_port.is_some() || !self.hosts.is_empty() {

@@ -1,16 +1,20 @@
 //! Files that hold a 32-byte secret as 64 hexadecimal digits, which other users cannot read.
 //!
 //! A key's digits follow a line that names its kind and format version, so that one secret is never
-//! used as another. No error quotes the file's digits.
+//! used as another. No error quotes the file's digits, even if it is given as a configuration file.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hex::FromHex;
+use serde::de::DeserializeOwned;
 use silverbrook_types::FormatVersion;
 use silverbrook_types::limits::FORMAT_VERSION;
 
 pub type Seed = [u8; 32];
+
+/// An error omits any run of this many hexadecimal digits, which may be part of a secret.
+const MIN_REDACTED_DIGITS: usize = 24;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {reason}", path.display())]
@@ -34,6 +38,20 @@ pub enum KeyKind {
 /// Where a rotation keeps the new key until the ledger has accepted it.
 pub fn get_pending_key_path(path: &Path) -> PathBuf {
     path.with_added_extension("new")
+}
+
+/// Parses a configuration file. The parser's error quotes the invalid line, which holds a secret if
+/// a key file was given by mistake, so long hexadecimal numbers are masked in it.
+pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    toml::from_slice(bytes).map_err(|error| {
+        let mut message = error.to_string().into_bytes();
+        for digits in message.split_mut(|byte| !byte.is_ascii_hexdigit()) {
+            if digits.len() >= MIN_REDACTED_DIGITS {
+                digits.fill(b'*');
+            }
+        }
+        String::from_utf8_lossy(&message).into_owned()
+    })
 }
 
 impl KeyKind {

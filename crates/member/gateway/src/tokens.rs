@@ -126,15 +126,14 @@ pub fn compute_token_digest(token: &str) -> Digest {
 impl TokenFile {
     pub fn read(path: &Path) -> Result<Self, GatewayError> {
         let describe_error = |detail| GatewayError::TokenFile(path.to_owned(), detail);
-        let read =
-            || std::io::Result::Ok((std::fs::read_to_string(path)?, path.metadata()?.mode()));
-        let (text, mode) = read().map_err(|error| describe_error(error.to_string()))?;
+        let read = || std::io::Result::Ok((std::fs::read(path)?, path.metadata()?.mode()));
+        let (bytes, mode) = read().map_err(|error| describe_error(error.to_string()))?;
         if mode & 0o002 != 0 {
             return Err(describe_error(
                 "any user can add a token to it; run `chmod o-w` on it".to_owned(),
             ));
         }
-        toml::from_str(&text).map_err(|error| describe_error(error.to_string()))
+        silverbrook_key_file::parse_toml(&bytes).map_err(describe_error)
     }
 }
 

@@ -105,8 +105,9 @@ pub struct ApiLimits {
 impl NodeConfig {
     /// Reads a TOML file. Relative paths in it resolve against its directory.
     pub fn load(path: &Path) -> Result<Self, NodeError> {
-        let text = std::fs::read_to_string(path).map_err(|e| NodeError::from_file(path, e))?;
-        let mut config: Self = toml::from_str(&text).map_err(|e| NodeError::from_file(path, e))?;
+        let bytes = std::fs::read(path).map_err(|e| NodeError::from_file(path, e))?;
+        let mut config: Self =
+            silverbrook_key_file::parse_toml(&bytes).map_err(|e| NodeError::from_file(path, e))?;
         let directory = path.parent().unwrap_or(Path::new(""));
         let Self { data_dir, key_file, genesis_file, accounts_file, storage, .. } = &mut config;
         for entry in [data_dir, key_file, genesis_file, accounts_file]

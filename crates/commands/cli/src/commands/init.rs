@@ -16,7 +16,7 @@ use silverbrook_types::{Digest, FormatVersion, GenesisRoot, MemberIndex, Validat
 
 use crate::cluster_directory::{CONFIG_FILE, DATA_DIRECTORY};
 use crate::error::{InputContext, InputError, ensure_input};
-use crate::files::{print_json, read_file, read_json, write_file};
+use crate::files::{print_json, read_json, read_toml, write_file};
 use crate::genesis_directory::GenesisDirectory;
 use crate::keys::{KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file};
 
@@ -266,8 +266,7 @@ impl Arguments {
 /// An existing profile may have been edited. It stays, under another name if its ledger differs.
 fn write_profile(path: &Path, profile: &Profile) -> anyhow::Result<()> {
     if path.exists() {
-        let existing: Profile =
-            toml::from_slice(&read_file(path)?).with_input_context(path.display())?;
+        let existing: Profile = read_toml(path)?;
         if existing.genesis_root == profile.genesis_root {
             tracing::info!("keeping the existing {}", path.display());
             return Ok(());

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use crate::harness::Workspace;
+use crate::harness::{Output, Workspace};
 
 #[test]
 fn bad_accounts_file_is_refused_naming_the_line() {
@@ -72,6 +72,28 @@ fn bad_arguments_are_refused_before_any_request() {
     let key_path = workspace.get_path("net/validator-0/transfer.key");
     std::fs::set_permissions(key_path, PermissionsExt::from_mode(0o644)).unwrap();
     workspace.expect_error(2, "transfer --cluster net --from 0 --to 1 --amount 1", "chmod 600");
+}
+
+#[test]
+fn token_file_that_is_given_as_a_configuration_file_is_not_logged() {
+    let workspace = Workspace::new();
+    for arguments in [
+        "devnet --dir net --validators 4 --accounts 8 --generate-only",
+        "token add --tokens tokens.toml --name desk --output desk.token",
+    ] {
+        assert_eq!(workspace.run_command(arguments).code, 0);
+    }
+    let token = std::fs::read_to_string(workspace.get_path("desk.token")).unwrap();
+    for arguments in [
+        "gateway --cluster net --member 0 --data-dir cache --listen 127.0.0.1:0 --tokens desk.token",
+        "token revoke --name desk --tokens desk.token",
+        "balance --account 0 --profile desk.token",
+        "node --config desk.token",
+    ] {
+        let Output { code, stderr, .. } = workspace.run_command(arguments);
+        assert!(code == 2 && stderr.contains("line 1"), "{arguments}: exit {code}\n{stderr}");
+        assert!(!stderr.contains(&token[..16]), "{arguments}: {stderr}");
+    }
 }
 
 #[test]
