@@ -46,8 +46,11 @@ pub enum Arguments {
         target: Target,
         #[command(flatten)]
         issue: IssueArguments,
+        /// After a leak: the name's earlier tokens stop working within a second
+        #[arg(long)]
+        revoke_old: bool,
     },
-    /// Remove a token. Running gateways refuse it within a second
+    /// Remove a token and its limits. Running gateways refuse it within a second
     Revoke(Target),
 }
 
@@ -78,7 +81,7 @@ impl Arguments {
                 issue.issue_token(&target, |entry| {
                     ensure_input!(
                         matches!(entry, Entry::Vacant(_)),
-                        "token {} exists; renew it, or revoke it first",
+                        "token {} exists; `token renew` replaces it and keeps its limits",
                         entry.key()
                     );
                     Ok(entry.or_insert(Permissions {
@@ -90,10 +93,11 @@ impl Arguments {
                     }))
                 })
             }
-            Self::Renew { target, issue } => issue.issue_token(&target, |entry| {
+            Self::Renew { target, issue, revoke_old } => issue.issue_token(&target, |entry| {
                 let permissions = require_token(entry)?.into_mut();
                 let expires = permissions.expires.unwrap_or(Timestamp::MAX).min(compute_expiry(1));
-                permissions.replaced = Some(ReplacedToken { digest: permissions.digest, expires });
+                permissions.replaced =
+                    (!revoke_old).then_some(ReplacedToken { digest: permissions.digest, expires });
                 Ok(permissions)
             }),
             Self::Revoke(target) => {
@@ -144,6 +148,7 @@ impl IssueArguments {
             let permissions = select_permissions(entry)?;
             (permissions.digest, permissions.expires) =
                 (compute_token_digest(&token), Some(expires));
+            warn_about_access(&target.name, permissions);
             Ok(())
         })?;
         output.map(|(file, path)| file.persist_noclobber(path)).transpose()?;
@@ -162,6 +167,16 @@ impl Target {
         let mut file = stored.map_err(|error| InputError(error.to_string()))?.unwrap_or_default();
         edit(file.tokens.entry(self.name.clone()))?;
         write_file(&self.tokens, toml::to_string(&file)?)
+    }
+}
+
+fn warn_about_access(name: &str, permissions: &Permissions) {
+    let Permissions { read_only, accounts, max_call_amount, max_daily_amount, .. } = permissions;
+    if !read_only && accounts.is_none() && max_call_amount.or(*max_daily_amount).is_none() {
+        tracing::warn!("token {name} has no limits, so it can spend all of the member's credits");
+    }
+    if let Some(ReplacedToken { expires, .. }) = permissions.replaced {
+        tracing::warn!("the old token works until {expires}; after a leak, give --revoke-old");
     }
 }
 

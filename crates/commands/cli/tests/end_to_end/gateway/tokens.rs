@@ -144,6 +144,32 @@ fn each_token_has_its_own_keys_on_all_gateways() {
 }
 
 #[test]
+fn renewal_after_a_leak_revokes_every_earlier_token_and_keeps_the_limits() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let first_token = add_token(&workspace, "desk --accounts 0 --max-call-amount 50");
+    let renew_token = |flags: &str| {
+        let command = format!("token renew --tokens tokens.toml --name desk{flags}");
+        workspace.expect_json(0, &command)["token"].as_str().unwrap().to_owned()
+    };
+    let tokens = [first_token, renew_token("")];
+    let (_process, owner) =
+        start_gateway_in(&workspace, "data", &format!("{CREATE} --tokens tokens.toml"));
+    let leaked = tokens.map(|token| Caller { token, ..owner.clone() });
+    assert!(leaked.iter().all(|caller| caller.get_json("/v1/token")["name"] == "desk"));
+
+    let renewed = Caller { token: renew_token(" --revoke-old"), ..owner };
+    wait_until("the new token works", || renewed.get_json("/v1/token")["name"] == "desk");
+    assert!(leaked.iter().all(|caller| caller.get_json("/v1/token")["status"] == 401));
+    for (body, expected) in
+        [(create_body(0, 1, 51), "limit_exceeded"), (create_body(4, 1, 1), "forbidden")]
+    {
+        assert_eq!(get_status(&renewed.post_transfers("key", body)), expected);
+    }
+    workspace.expect_error(0, "token add --tokens tokens.toml --name all", "has no limits");
+}
+
+#[test]
 fn limits_count_applied_transfers_and_refuse_no_paid_call_until_the_token_expires() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 8");
