@@ -255,6 +255,12 @@ impl StatementQuery {
 }
 
 impl FeedQuery {
+    /// The height that must be finalized before the query has an answer. No page has a `next_cursor`
+    /// beyond the next height, so a later cursor is another ledger's, and would skip transfers.
+    pub fn get_required_height(&self) -> Height {
+        self.to_height.unwrap_or_default().max(self.cursor.unwrap_or_default().height.previous())
+    }
+
     /// The query from `first_height` on, if it has no cursor and does not end below that.
     pub fn skip_pruned(&self, first_height: Height) -> Option<Self> {
         let cursor = Some(Cursor { height: first_height, index: 0 });

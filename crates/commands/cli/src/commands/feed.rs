@@ -100,7 +100,7 @@ impl Arguments {
         }
         let pruned_height = replay.get_omitted_height().filter(|_| self.cursor.is_none());
         warn_if_pruned(pruned_height);
-        let cursor = self.cursor.unwrap_or_default();
+        let (cursor, mut has_match) = (self.cursor.unwrap_or_default(), false);
         let (_, header) = replay.apply_batches(LedgerPoint::Latest, |finalized, _, owners| {
             let FinalityHeader { height, timestamp_ms, .. } = *finalized.header();
             let mut transfers = finalized.collect_feed(member, owners)?;
@@ -108,12 +108,21 @@ impl Arguments {
                 Cursor { height, index: transfer.index } >= cursor
                     && self.reference.iter().all(|expected| *expected == transfer.get_reference())
             });
+            has_match |= !transfers.is_empty();
             print_entries(
                 transfers
                     .iter()
                     .map(|transfer| FeedEntry::new(member, height, timestamp_ms, transfer)),
             )
         })?;
+        // As with pruned validators, the caller would conclude that the transfer was never made.
+        if let Some(height) = pruned_height.filter(|_| self.reference.is_some() && !has_match) {
+            let first_height = height.next();
+            anyhow::bail!(
+                "no transfer from height {first_height} on has this reference, and --archive lacks \
+                 the earlier heights; add their archives, or accept that with --cursor {first_height}-0"
+            );
+        }
         let next_cursor = cursor.max(Cursor { height: header.height.next(), index: 0 });
         Ok(Summary { next_cursor, pruned_height })
     }

@@ -36,7 +36,7 @@ impl HistoryReader {
         member: MemberIndex,
         query: &FeedQuery,
     ) -> Result<FeedPage, ClientError> {
-        self.require_height(query.to_height.unwrap_or_default(), query.wait_ms).await?;
+        self.require_height(query.get_required_height(), query.wait_ms).await?;
         let cursor = query.cursor.unwrap_or_default().max(Cursor { height: Height(1), index: 0 });
         let wait_ms = query.to_height.map_or(query.wait_ms, |_| Some(0));
         self.wait_for_height(cursor.height, wait_ms).await?;

@@ -156,9 +156,7 @@ async fn read_feed_page(
 ) -> Result<FeedPage, ApiError> {
     let (cursor, deadline) = (query.cursor.unwrap_or_default(), compute_deadline(query.wait_ms));
     api.get_ready_height()?;
-    if let Some(to_height) = query.to_height {
-        api.require_finalized(to_height, deadline).await?;
-    }
+    api.require_finalized(query.get_required_height(), deadline).await?;
     let min_height = cursor.height.max(Height(1));
     let is_cursor_reached =
         query.to_height.is_some() || api.wait_for_finalized(min_height, deadline).await?;

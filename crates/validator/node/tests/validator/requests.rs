@@ -106,6 +106,7 @@ fn bad_input_gets_a_specific_error_and_changes_nothing() {
         ("/v1/accounts/0?min_heigth=1", ErrorCode::Malformed),
         ("/v1/accounts/8", ErrorCode::UnknownAccount),
         ("/v1/accounts/0?min_height=18446744073709551615&wait_ms=1", ErrorCode::HeightNotReached),
+        ("/v1/members/0/feed?cursor=99999-0&wait_ms=0", ErrorCode::HeightNotReached),
         ("/v1/accounts/0/statement?cursor=1", ErrorCode::Malformed),
         ("/v1/accounts/0/statement?cursor=1-0", ErrorCode::Malformed),
         ("/v1/members/0/requests/12", ErrorCode::Malformed),

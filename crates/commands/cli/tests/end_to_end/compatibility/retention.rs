@@ -146,6 +146,10 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
         "add the previous archive",
     );
     workspace.expect_json(0, &format!("{statement} --to-height 1 --archive {ARCHIVES}"));
+    let search = format!("{feed} --archive last.archive --reference");
+    workspace.expect_json(0, &format!("{search} RECENT"));
+    workspace.expect_error(1, &format!("{search} ABSENT"), "lacks the earlier heights");
+    workspace.expect_json(0, &format!("{search} ABSENT --cursor {height}-0"));
 }
 
 #[test]

@@ -119,6 +119,9 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
     );
     assert_eq!(entries[31]["status"], "unknown_account");
     assert_eq!(caller.get_json("/v1/feed?cursor=first")["code"], "malformed");
+    // A cursor of another ledger must not skip this one's transfers.
+    assert_eq!(caller.get_json("/v1/feed?cursor=99999-0&wait_ms=0")["code"], "height_not_reached");
+    workspace.expect_error(1, "feed --cluster net --member 0 --cursor 99999-0", "below 99998");
     assert_eq!(caller.get_json("/v1/accounts/99/statement")["code"], "unknown_account");
 }
 
