@@ -34,7 +34,7 @@ pub struct LedgerArguments {
 /// read an older state.
 pub struct Session {
     pub client: Client,
-    /// The member's own validator, if the profile names one.
+    /// The validator that is called first, which may be another member's.
     preferred_validator: Option<ValidatorIndex>,
     /// The key that signs access tokens.
     access_key_file: Option<(PathBuf, KeyKind)>,
@@ -225,7 +225,13 @@ impl Session {
         timeout: Duration,
     ) -> Result<HistoryReader, InputError> {
         let client = self.select_client(validator)?;
-        Ok(HistoryReader::new(&client, validator.or(self.preferred_validator), timeout))
+        Ok(HistoryReader::new(&client, validator.or_else(|| self.find_own_validator()), timeout))
+    }
+
+    /// The preferred validator, if it is that of the member whose transfer key the profile names.
+    fn find_own_validator(&self) -> Option<ValidatorIndex> {
+        self.preferred_validator
+            .filter(|&validator| self.find_key_owner() == Some(validator.into()))
     }
 
     /// The API of `validator`, by default the member's own, for results that carry no proof.
@@ -247,7 +253,7 @@ impl Session {
             return self
                 .load_signer(None)
                 .map(|signer| signer.member())
-                .or_else(|error| self.find_former_member().ok_or(error));
+                .or_else(|error| self.find_key_owner().ok_or(error));
         };
         let check_member = || {
             let count = self.fetch_latest_epoch().members.member_count();
@@ -280,8 +286,8 @@ impl Session {
         }
     }
 
-    /// The member whose retired or revoked transfer key the profile names.
-    fn find_former_member(&self) -> Option<MemberIndex> {
+    /// The member that has the profile's transfer key in any known epoch, even if it is now retired.
+    fn find_key_owner(&self) -> Option<MemberIndex> {
         let KeySource::Profile(Some(path)) = &self.keys else { return None };
         let key = TransferKey::from_seed(&read_key_file(path, KeyKind::Transfer).ok()?);
         let mut epochs = (0..).map_while(|epoch| self.client.epochs().get_epoch(Epoch(epoch)).ok());

@@ -72,6 +72,18 @@ fn ledger_beyond_loopback_admits_members_and_readers_over_tls() {
     reload_readers(&format!("auditor = {reader_key}"), 200);
     assert_eq!(workspace.expect_json(0, &balance)["balance"], "999999995");
     workspace.expect_json(0, &format!("balances {profile} --output balances.csv"));
+    // The profile lists only validator 1, whose unproved answer is enough only for its own member.
+    let statement = "statement --account 1 --profile";
+    workspace.expect_error(1, &format!("{statement} auditor/profile.toml"), "has no proof");
+    workspace.expect_json(0, &format!("{statement} auditor/profile.toml --validator 1"));
+    for (member, expected_code) in [(0, 1), (1, 0)] {
+        let key = format!("transfer_key_file = \"../net/validator-{member}/transfer.key\"");
+        let text = workspace.read_file("auditor/profile.toml");
+        let text = text.replace("reader_key_file = \"reader.key\"", &key);
+        workspace.write_file("auditor/member.toml", text);
+        let output = workspace.run_command(&format!("{statement} auditor/member.toml"));
+        assert_eq!(output.code, expected_code, "member {member}: {}", output.stderr);
+    }
     reload_readers("", 401);
 
     let text = workspace.read_file("auditor/profile.toml");
