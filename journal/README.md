@@ -93,6 +93,7 @@ time. The current rules and figures are in [docs/](../docs).
 ## Tests and model-made reviews
 
 - [A new user's trial of release 2](user-trial.md)
+- [Acting out the manual's warnings](warnings-check.md)
 - [Simulating the replica, and what that found](simulation.md)
 - [A simulator that shows the collapses](simulator-model.md)
 - [Checking the rules after blocks stopped holding batches](model-check-of-tips.md)
