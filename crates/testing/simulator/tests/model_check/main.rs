@@ -298,6 +298,15 @@ fn competing_seals_are_crossed_safely_in_random_executions_of_five_rounds() {
 }
 
 #[test]
+fn competing_seals_are_safe_with_a_twin_in_random_executions_of_five_rounds() {
+    let mut model =
+        Ordering::new(Variant::Production, SEALS, 4, 5).with_disk_fault(DiskFault::Twin);
+    model.faulty_count = 0;
+    let expected = [COMMIT, COMMIT_OF_NONE, COMMIT_OF_SEVERAL, EARLY_FINALITY];
+    assert_eq!(run_random_executions(model), expected.into());
+}
+
+#[test]
 fn validator_that_rejoins_a_sealed_epoch_starts_the_next_twice_without_s6() {
     assert_discovery(
         Ordering::new(Variant::CrossAfterRejoin, SEAL, 4, 3).without_equivocation(),
