@@ -3,6 +3,10 @@
 use std::fs;
 
 use serde_json::Value;
+use silverbrook_cli_support::genesis_directory::GenesisDirectory;
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
+use silverbrook_state::{AccountProof, State};
+use silverbrook_types::*;
 
 use crate::harness::{Workspace, lock_machine};
 
@@ -59,6 +63,50 @@ fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails
     ] {
         workspace.expect_error(1, &format!("{verify} {arguments}"), message);
     }
+}
+
+/// Writes `minted.proof`: `balance.proof` for a state with more credits, signed by all validators.
+fn certify_minted_balance(workspace: &Workspace) {
+    /// The last fields are the kind of claim, the account and its proof.
+    type BalanceFile = (GenesisDescriptor, FinalityCertificate, u8, AccountId, AccountProof);
+    let format = BinaryFormat { name: "a balance proof", magic: b"silverbrook proof\n" };
+    let bytes = fs::read(workspace.get_path("balance.proof")).unwrap();
+    let (genesis, mut certificate, kind, id, _): BalanceFile = format.decode_file(&bytes).unwrap();
+    let mut accounts = GenesisDirectory(workspace.get_path("net")).read_accounts().unwrap();
+    accounts[id.0 as usize].balance.0 += 1_000_000;
+    let state = State::new(accounts, genesis.get_quotas()).unwrap();
+    certificate.statement.state_root = state.root();
+
+    let committee = EpochHistory::new(genesis.clone()).unwrap().get_latest().committee.clone();
+    let digest = certificate.statement.get_signing_digest(committee.domain());
+    let votes = Vec::from_iter(committee.validators().map(|index| {
+        let path = workspace.get_path(&format!("net/validator-{index}/validator.key"));
+        ValidatorKeys::from_seed(&read_key_file(&path, KeyKind::Validator).unwrap())
+            .sign_vote(digest)
+    }));
+    certificate.signers = committee.validators().collect();
+    certificate.signature = committee.scheme().aggregate_votes(&votes).unwrap();
+    let file: BalanceFile = (genesis, certificate, kind, id, state.prove_account(id));
+    workspace.write_file("minted.proof", format.encode_file(&file));
+}
+
+/// The later heights have the right supply, as after a burn, so the audit alone passes.
+#[test]
+fn balance_that_a_quorum_minted_at_one_height_is_not_on_the_audited_history() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    save_transfer(&workspace, 0);
+    workspace.expect_json(0, "balance --cluster net --account 1 --proof balance.proof");
+    certify_minted_balance(&workspace);
+    let (url, height) = (devnet.get_field(0, "api_url"), save_transfer(&workspace, 1));
+    let export = format!("export-proof --url {url} --output bundle --min-height {height}");
+    workspace.expect_json(0, &format!("{export} --timeout 300"));
+
+    let verify = format!("verify --genesis-root {} --timeout 300", devnet.get_genesis_root());
+    workspace.expect_json(0, &format!("{verify} minted.proof"));
+    let verify = format!("{verify} --bundle bundle --url {url}");
+    workspace.expect_json(0, &format!("{verify} balance.proof"));
+    workspace.expect_error(1, &format!("{verify} minted.proof"), "the history has the state root");
 }
 
 #[test]
