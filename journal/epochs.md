@@ -86,8 +86,10 @@ Ten times the usual seeds found a halt that needs no seal, only a chain that can
 Each new leader knew of that commit, and so ran one round after its timeout certificate, which commits nothing. With exactly a quorum running, the last
 finality vote never came. A leader now runs the second round whenever its highest QC shows no commit and a batch is unfinalized.
 
-No test guards that rule now: since later changes of timing, its seed passes without it. A constructed test with a 9 s proof was wrong, because rule O4 does not order
+Since later changes of timing, that seed passes without the rule. A constructed test with a 9 s proof was wrong, because rule O4 does not order
 such a batch, so it stalled with the rule too. With cold provers instead, 192 runs with various crash times passed both with and without the rule.
+What works is a faulty third that withholds its finality votes, and an honest validator that is down until the third term. With the rule the stall ends within 0.7 s of its
+return, on 8 seeds. Without it, the seal waits until that validator leads.
 
 ## Early batches
 
@@ -150,6 +152,46 @@ A thief can still revoke each transfer key that the quorum installs during those
 Model-made, on four validators that `init` had set up: lost and stolen keys, a lost host, a join, a freeze, a removal, and a restart from backups. It found two faults.
 A validator with a rotated key and an empty disk exited with code 2 while no peer was reachable, so systemd would not have started it again. And `change approve`
 described a restart with the number of approvals of an old epoch, from its profile's cache.
+
+## Stale epochs in commands and routes
+
+Only commands that sign fetched the latest epoch. After another host had rotated a validator's key, `access token` gave a token that got 401, and
+`access certificate` and `status` failed. `--validator` and `status --all` did not know a new validator, and `change show` gave an old quorum.
+
+| Option | Verdict |
+| --- | --- |
+| Refresh in each command that needs it | That was the design, and these commands had been missed |
+| Refresh after a failure | A token fails later, in another program |
+| Refresh when the session opens. Chosen | A read costs one more round trip, or 2 s while half of the validators hang. Reads from archives opt out |
+
+Replacing all four validators of a devnet, one by one, found two more faults in the client. A route kept the validators of its first epoch, so a running
+gateway paid nothing once the last of them was removed. And only the known committee was asked for seals, so a reader with only a newcomer's URL asked nobody.
+
+## Evidence for each requirement
+
+Model-made. A test without a path is in `crates/commands/cli/tests/end_to_end`, and runs the binary against validators. Names are abbreviated.
+
+| Requirement | Evidence |
+| --- | --- |
+| Rotate each key, also a lost one | `every_key_rotates_under_load`, `validator_that_lost_its_key_and_its_disk`, `revoked_key_neither_pays_nor_reads` |
+| Stop a stolen key | The last, and `validators_execute_no_request_of_a_revoked_key` |
+| A quorum replaces an admin key | `member_installs_the_admin_key_that_a_quorum_approved`, with faked clocks |
+| Propose, show, approve and apply; add, remove, freeze, quota; no working quorum | `members_join_and_leave_under_load` |
+| A setting takes effect | One run: 1,000 transfers in 10 s took 62 heights, and 12 after `--set batch_interval_ms=1000` |
+| Addresses | `sighup_publishes_a_new_address`, `peers_and_clients_follow_validators_that_move` |
+| An auditor, a client, a gateway and an empty validator start from genesis | `every_key_rotates_under_load`, `key_is_reported_as_unknown_only_after`, `running_gateway_pays_after_every_validator`, `stale_cache.rs` |
+| Old receipts; a retry pays once | `revoked_key_neither_pays_nor_reads`, `each_payment_is_made_once_through_key_rotations` |
+| No false `expired` | Only against mock validators, since they must lie: `retired_keys_do_not_prove` in the client's tests |
+| A receipt, balance or header lies on the proved history | `path_comes_from_a_synced_validator` |
+| A quorum mints and burns | `balance_that_a_quorum_minted_at_one_height`. A forged bundle: `mint_and_burn_fails_the_audit` in the audit's tests |
+| The aggregate crosses the switch of circuits | `switched_ledger_audits_from_genesis` |
+| New constraints | `forgeries.rs` and `mutations.rs` of circuit 2's prover, and the [review](recursion-2-review.md) |
+| Release 1 continues | `ledger_killed_under_load_keeps_its_unfinalized_heights`, and [119 runs](release-1-upgrade.md) of its binary. Seeds 0 to 5 passed again at 5ae6e0d |
+| A seal switches the rules | `seal_switches_the_rules_once_a_quorum_has_upgraded`, with `--features adversary` |
+| Restart after lost disks, or from backups; a low height is refused | The four tests of `epochs/restart.rs` |
+| Repair of the time | `members_pay_and_read_with_correct_clocks`, `nothing_is_paid_twice_while_the_clocks`, with faked clocks |
+| 100 validators; 1,000 epochs | [The measurements](../docs/epochs.md#measurements). The first is one run, at 108fd78 |
+| P1 to P8 through seals | The simulator's `tests/epochs.rs`. The model check covers safety only. P8 has known failures without seals too |
 
 ## Not built
 
