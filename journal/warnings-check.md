@@ -16,7 +16,7 @@ transfers, so pruning ran with its default age. A plain result was observed ther
 | A reader's `statement`, with one URL in its profile | Accepted from that validator alone, because any `preferred_validator` counted as the caller's own | Only that of the transfer key's member does |
 | `feed --cursor 99999-0` at height 182, as after a rehearsal | "Caught up", so every transfer below that height would be skipped | `height_not_reached` |
 | `feed --reference` in an archive that starts after the payment | No match, a warning and exit code 0, although pruned validators refuse the same search | Refused, with the cursor that accepts it |
-| `access token >FILE` | Mode 644, whereas `token add >FILE` gives 600 | Open. The token reads, and cannot spend |
+| `access token >FILE` | Mode 644, whereas `token add >FILE` gives 600 | Both commands set mode 600 |
 
 ## Payments
 

@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -145,6 +145,16 @@ pub fn list_json_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
 /// Prints a command's result as one line of standard output.
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?)
+}
+
+/// Precedes the output of a secret: if standard output is a file, only its owner may read it.
+pub fn restrict_stdout() -> anyhow::Result<()> {
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if stdout.metadata()?.is_file() {
+        (stdout.set_permissions(PermissionsExt::from_mode(0o600)))
+            .with_input_context("cannot set the file of standard output to mode 600")?;
+    }
+    Ok(())
 }
 
 /// Excludes other runs of `command` until the returned file is closed.

@@ -17,7 +17,7 @@ use silverbrook_types::{
 
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, ensure_input};
-use crate::files::{OutputFile, print_json, write_file, write_json};
+use crate::files::{OutputFile, print_json, restrict_stdout, write_file, write_json};
 use crate::history::retry_call;
 use crate::keys::{KeyKind, read_key_file, write_key_file};
 use crate::session::LedgerArguments;
@@ -102,6 +102,7 @@ impl TokenArguments {
             token.check_member_lifetime(now_ms).with_input_context("--days")?;
         }
         let token = token.to_string();
+        restrict_stdout()?;
         print_json(&json!({ "token": token, "url": endpoint.url(), "expiry_ms": expiry_ms }))
     }
 }

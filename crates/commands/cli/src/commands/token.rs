@@ -1,10 +1,7 @@
 //! `token`: adds, renews and revokes a gateway's named tokens.
 
 use std::collections::btree_map::{Entry, OccupiedEntry};
-use std::fs::File;
 use std::io::Write;
-use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use jiff::{SignedDuration, Timestamp};
@@ -14,7 +11,7 @@ use silverbrook_types::{AccountId, Amount};
 use tempfile::NamedTempFile;
 
 use crate::error::{InputContext, InputError, ensure_input};
-use crate::files::{get_parent, lock_file, print_json, write_file};
+use crate::files::{get_parent, lock_file, print_json, restrict_stdout, write_file};
 
 const MAX_NAME_LENGTH: usize = 64;
 const DAY: SignedDuration = SignedDuration::from_hours(24);
@@ -134,12 +131,7 @@ impl IssueArguments {
                 Some((file, path))
             }
             None => {
-                let stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
-                if stdout.metadata()?.is_file() {
-                    (stdout.set_permissions(PermissionsExt::from_mode(0o600))).with_input_context(
-                        "cannot make the file of standard output private; give --output",
-                    )?;
-                }
+                restrict_stdout()?;
                 result["token"] = token.as_str().into();
                 None
             }

@@ -1,5 +1,8 @@
 //! A validator that listens beyond loopback serves accounts only to members and admitted readers.
 
+use std::fs::File;
+use std::os::unix::fs::PermissionsExt;
+
 use reqwest::Certificate;
 use reqwest::blocking::{Client, RequestBuilder};
 use rustix::process::Signal;
@@ -117,6 +120,12 @@ fn system_root_stands_in_for_a_validator_only_at_a_proxy_url() {
         assert!(String::from_utf8_lossy(&stderr).contains(expected), "{expected}");
     }
     workspace.expect_error(2, "access token --cluster net --days 32", "at most 31 days");
+
+    let file = File::create(workspace.get_path("token.json")).unwrap();
+    file.set_permissions(PermissionsExt::from_mode(0o644)).unwrap();
+    let mut command = workspace.build_command("access token --cluster net");
+    assert!(command.stdout(file.try_clone().unwrap()).status().unwrap().success());
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 /// Calls every documented route without a token.
