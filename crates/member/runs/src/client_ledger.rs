@@ -111,12 +111,7 @@ impl Ledger for ClientLedger {
     }
 
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
-        if ids.len() <= MAX_SINGLE_READS {
-            let reads = ids.iter().map(|&id| self.client.get_account(id, Height(0), self.timeout));
-            return Ok(try_join_all(reads).await?.iter().map(|read| read.account()).collect());
-        }
-        let table = self.client.get_all_accounts(Height(0), self.timeout).await?;
-        Ok(ids.iter().map(|id| table.accounts().get(id.0 as usize).copied()).collect())
+        read_accounts(&self.client, ids, Height(0), self.timeout).await
     }
 
     fn sign_calls(
@@ -135,6 +130,21 @@ impl Ledger for ClientLedger {
     ) -> Result<(), ClientError> {
         self.client.resolve_request(request.into(), timeout).await.map(drop)
     }
+}
+
+/// Reads at heights of at least `min_height`. Returns `None` for an account that does not exist.
+pub(crate) async fn read_accounts(
+    client: &Client,
+    ids: &[AccountId],
+    min_height: Height,
+    timeout: Duration,
+) -> Result<Vec<Option<Account>>, ClientError> {
+    if ids.len() <= MAX_SINGLE_READS {
+        let reads = try_join_all(ids.iter().map(|&id| client.get_account(id, min_height, timeout)));
+        return Ok(reads.await?.iter().map(|read| read.account()).collect());
+    }
+    let table = client.get_all_accounts(min_height, timeout).await?;
+    Ok(ids.iter().map(|id| table.accounts().get(id.0 as usize).copied()).collect())
 }
 
 /// Skips the links that more validators than may be faulty have pruned. The page proves which.

@@ -1,21 +1,17 @@
 //! The payments CSV, and the file of rejected rows, which is one that names its run.
 
 use std::collections::HashMap;
-use std::io::Write;
 
 use itertools::Itertools;
-use silverbrook_api::create_csv_writer;
 use silverbrook_table::{Row, Schema, parse_table};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
     AccountId, Amount, Height, Outcome, Reference, Transfer, format_cell, parse_cell,
 };
 
+use crate::RunName;
 use crate::payment::Payment;
-use crate::{RunName, RunResult};
 
-pub const REJECTED_COLUMNS: [&str; 9] =
-    ["from", "to", "amount", "reference", "linked", "source_line", "reason", "id", "source_run"];
 const SCHEMA: Schema = Schema {
     required: &["from", "to", "amount"],
     optional: &["reference", "linked", "id", "offset_ms", "source_line", "reason", "source_run"],
@@ -47,9 +43,20 @@ pub(crate) struct Origin {
 }
 
 impl PaymentFile {
-    /// With `expected_total`, an amount such as `1,500` is read as a whole number. Any other reading
-    /// has a lower sum, so the total confirms that one.
+    /// Fails unless the amounts sum to `expected_total`, the value of `--expect-total`.
     pub fn parse(bytes: &[u8], expected_total: Option<u128>) -> Result<Self, String> {
+        let file = Self::parse_rows(bytes, expected_total.is_some(), usize::MAX)?;
+        file.check_total(expected_total, "--expect-total")?;
+        Ok(file)
+    }
+
+    /// With `has_control_total`, an amount such as `1,500` is read as a whole number. Any other
+    /// reading has a lower sum, so the caller confirms that one with [`Self::check_total`].
+    pub fn parse_rows(
+        bytes: &[u8],
+        has_control_total: bool,
+        max_row_count: usize,
+    ) -> Result<Self, String> {
         let mut first_origin = None;
         let rows = parse_table(bytes, SCHEMA, |row| {
             let origin = parse_origin(row)?;
@@ -58,16 +65,32 @@ impl PaymentFile {
                             each run, and any new rows, in a file of their own"
                     .to_owned());
             }
-            parse_row(row, expected_total.is_some())
+            parse_row(row, has_control_total)
         });
-        let file = Self::new(rows.map_err(|error| error.to_string())?, first_origin.flatten())?;
-        let total = file.sum_amounts();
-        match expected_total.filter(|&expected| expected != total) {
-            Some(expected) => {
-                Err(format!("the amounts sum to {total}, but --expect-total is {expected}"))
-            }
-            None => Ok(file),
+        let rows = rows.map_err(|error| error.to_string())?;
+        if rows.len() > max_row_count {
+            return Err(format!(
+                "the file has {} rows, but the limit is {max_row_count}",
+                rows.len()
+            ));
         }
+        Self::new(rows, first_origin.flatten())
+    }
+
+    /// The error names `parameter` as the source of `expected`.
+    pub fn check_total(&self, expected: Option<u128>, parameter: &str) -> Result<(), String> {
+        let total = self.sum_amounts();
+        expected.filter(|&expected| expected != total).map_or(Ok(()), |expected| {
+            Err(format!("the amounts sum to {total}, but {parameter} is {expected}"))
+        })
+    }
+
+    /// The error names `parameter` as the source of `expected`.
+    pub fn check_row_count(&self, expected: Option<usize>, parameter: &str) -> Result<(), String> {
+        let count = self.rows.len();
+        expected.filter(|&expected| expected != count).map_or(Ok(()), |expected| {
+            Err(format!("the file has {count} rows, but {parameter} is {expected}"))
+        })
     }
 
     pub fn rows(&self) -> &[PaymentRow] {
@@ -78,34 +101,19 @@ impl PaymentFile {
         self.rows.iter().map(|row| u128::from(row.transfer.amount.0)).sum()
     }
 
+    /// The run that rejected the rows of this file.
+    pub fn get_source_run(&self) -> Option<&RunName> {
+        self.origin.as_ref()?.run.as_ref()
+    }
+
     /// The run that this file or `key` names.
     pub fn select_run(&self, key: Option<RunName>) -> Result<Option<RunName>, String> {
-        match (self.origin.as_ref().and_then(|origin| origin.run.clone()), key) {
+        match (self.get_source_run().cloned(), key) {
             (Some(run), Some(key)) if run != key => Err(format!(
                 "these are rejected rows of the run {run}, but --key is {key}; leave out --key"
             )),
             (run, key) => Ok(run.or(key)),
         }
-    }
-
-    /// Writes the rows that were or would be rejected, as a file that [`Self::parse`] reads.
-    pub fn write_rejected_rows(&self, result: &RunResult, output: impl Write) -> csv::Result<()> {
-        let mut writer = create_csv_writer().from_writer(output);
-        writer.write_record(REJECTED_COLUMNS)?;
-        let origin = format_cell(&format!("{}@{}", result.name, result.height));
-        for (payment, &key) in self.payments.iter().zip(&result.keys) {
-            for (row, state) in
-                self.get_rows(payment).iter().zip(&result.rows[payment.rows.clone()])
-            {
-                if let Some(reason) =
-                    state.get_outcome().and_then(|outcome| row.describe_rejection(outcome))
-                {
-                    let id = format_cell(&payment.format_id(row, key));
-                    writer.serialize((row.format_cells(), row.line_number, reason, id, &origin))?;
-                }
-            }
-        }
-        Ok(writer.flush()?)
     }
 
     pub(crate) fn new(rows: Vec<PaymentRow>, origin: Option<Origin>) -> Result<Self, String> {

@@ -2,15 +2,18 @@
 
 use std::collections::HashMap;
 use std::error::Error;
+use std::time::Duration;
 
 use itertools::Itertools;
+use silverbrook_client::Client;
 use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
 use silverbrook_types::limits::{MAX_BATCH_OPERATIONS, MAX_MEMBERS, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{
-    Account, AccountId, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
+    Account, AccountId, Height, MemberIndex, MemberOperation, Operation, Outcome, Transfer,
 };
 
+use crate::client_ledger::read_accounts;
 use crate::error::Result;
 use crate::payment::Payment;
 use crate::{Ledger, PaymentFile, RunError};
@@ -24,6 +27,21 @@ pub(crate) struct Prediction {
 
 type Accounts = Vec<(AccountId, Option<Account>)>;
 
+/// The outcome of each row if `member` sent all of `file`, from balances at `min_height` or later.
+pub async fn predict_file(
+    client: &Client,
+    member: MemberIndex,
+    file: &PaymentFile,
+    min_height: Height,
+    timeout: Duration,
+) -> Result<Vec<Outcome>> {
+    let transfers = file.rows.iter().map(|row| row.transfer).collect_vec();
+    let ids = list_account_ids(&transfers);
+    let accounts = read_accounts(client, &ids, min_height, timeout).await?;
+    execute_transfers(ids.into_iter().zip(accounts).collect(), member, &transfers)
+        .map_err(|error| RunError::Prediction(error.to_string()))
+}
+
 pub(crate) async fn predict_outcomes(
     ledger: &impl Ledger,
     file: &PaymentFile,
@@ -31,8 +49,7 @@ pub(crate) async fn predict_outcomes(
 ) -> Result<Prediction> {
     let row_indices = unpaid.iter().flat_map(|payment| payment.rows.clone());
     let transfers = row_indices.clone().map(|index| file.rows[index].transfer).collect_vec();
-    let ids = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
-    let ids = ids.sorted_unstable().dedup().collect_vec();
+    let ids = list_account_ids(&transfers);
     let accounts = ids.iter().copied().zip(ledger.read_accounts(&ids).await?).collect();
     let is_order_independent = are_debits_covered(&accounts, &transfers);
     let predicted = execute_transfers(accounts, ledger.member(), &transfers)
@@ -40,6 +57,11 @@ pub(crate) async fn predict_outcomes(
     let mut outcomes = vec![Outcome::Applied; file.rows.len()];
     row_indices.zip(predicted).for_each(|(index, outcome)| outcomes[index] = outcome);
     Ok(Prediction { outcomes, is_order_independent })
+}
+
+fn list_account_ids(transfers: &[Transfer]) -> Vec<AccountId> {
+    let ids = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+    ids.sorted_unstable().dedup().collect()
 }
 
 /// Executes on a state of only these accounts, renumbered so that the unknown ones come last.

@@ -17,7 +17,7 @@ use silverbrook_types::MemberIndex;
 use self::release1::JournalReader;
 use self::report::{OutputArguments, Report};
 use crate::arguments::parse_seconds;
-use crate::error::{InputContext, InputError, ensure_input};
+use crate::error::{InputContext, InputError};
 use crate::files::read_file;
 use crate::paying::{PaymentContext, convert_error};
 use crate::progress::create_progress_bar;
@@ -120,12 +120,7 @@ impl Arguments {
     fn read_payment_file(&self) -> Result<PaymentFile, InputError> {
         let (bytes, path) = (read_file(&self.transfers)?, self.transfers.display());
         let file = PaymentFile::parse(&bytes, self.expect_total).with_input_context(&path)?;
-        let count = file.rows().len();
-        let expected_count = self.expect_rows.unwrap_or(count);
-        ensure_input!(
-            count == expected_count,
-            "{path} has {count} rows, but --expect-rows is {expected_count}"
-        );
+        file.check_row_count(self.expect_rows, "--expect-rows").with_input_context(&path)?;
         Ok(file)
     }
 

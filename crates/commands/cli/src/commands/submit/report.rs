@@ -7,8 +7,8 @@ use itertools::Itertools;
 use serde_json::json;
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_runs::{
-    Payer, PaymentFile, PaymentRow, REJECTED_COLUMNS, RowState, RunResult, explain_rejection,
-    format_time,
+    Payer, PaymentFile, PaymentRow, REJECTED_COLUMNS, RowReport, RowState, RunResult, WOULD_APPLY,
+    format_time, list_report_columns,
 };
 use silverbrook_types::Outcome;
 
@@ -16,7 +16,6 @@ use crate::error::InputError;
 use crate::files::OutputFile;
 use crate::submitter::print_payment_result;
 use crate::table::receipts::{RowStatus, write_receipts};
-use crate::table::write_rows;
 
 /// Rejected rows beyond this many are only counted in the log.
 const MAX_LOGGED_REJECTIONS: usize = 20;
@@ -48,8 +47,8 @@ pub struct Report<'a> {
 impl OutputArguments {
     /// The report of a dry run never replaces that of a payment.
     pub fn create_files(&self, is_dry_run: bool) -> Result<OutputFiles, InputError> {
-        let report_headers =
-            [true, is_dry_run].map(|is_dry_run| list_report_columns(is_dry_run)[..9].join(","));
+        let report_headers = [true, is_dry_run]
+            .map(|is_dry_run| list_report_columns(get_payment_column(is_dry_run))[..9].join(","));
         let outputs: [(_, &[String], Writer); 3] = [
             (&self.receipts, &["row,status,".to_owned()], |report, file| {
                 report.write_receipts(file)
@@ -153,28 +152,23 @@ impl Report<'_> {
     }
 
     fn write_report(&self, file: &mut OutputFile) -> csv::Result<()> {
-        let rows = self.iterate_rows().map(|(row, state)| {
-            let time = match state {
-                RowState::Saved { time, .. } => Some(format_time(time.timestamp_ms)),
+        let reports = self.result.rows.iter().map(|&state| {
+            let (status, is_payment) = match self.is_dry_run && is_due(state) {
+                true => (WOULD_APPLY, true),
+                false => (self.get_status_name(state), is_paid_now(state)),
+            };
+            let position = match state {
+                RowState::Saved { time, index, .. } => Some((time, index)),
                 _ => None,
             };
-            let reason =
-                state.get_outcome().and_then(|outcome| explain_rejection(&row.transfer, outcome));
-            let outcome = match self.is_dry_run && is_due(state) {
-                true => ("would_apply", reason, true),
-                false => (self.get_status_name(state), reason, is_paid_now(state)),
-            };
-            let position = convert_state(state).get_position().unzip();
-            (row.line_number, row.format_cells(), outcome, time, position)
+            RowReport { status, outcome: state.get_outcome(), is_payment, position }
         });
-        write_rows(file, &list_report_columns(self.is_dry_run), rows)
+        self.file.write_report(get_payment_column(self.is_dry_run), reports, file)
     }
 }
 
-fn list_report_columns(is_dry_run: bool) -> Vec<&'static str> {
-    let row = ["line", "from", "to", "amount", "reference", "linked"];
-    let payment = if is_dry_run { "would_pay" } else { "paid_now" };
-    [row, ["status", "reason", payment, "time", "height", "index"]].concat()
+fn get_payment_column(is_dry_run: bool) -> &'static str {
+    if is_dry_run { "would_pay" } else { "paid_now" }
 }
 
 fn convert_state(state: RowState) -> RowStatus {

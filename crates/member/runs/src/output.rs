@@ -1,0 +1,95 @@
+//! The report of a payments file, and its file of rejected rows.
+
+use std::io::Write;
+
+use silverbrook_api::create_csv_writer;
+use silverbrook_types::{Outcome, format_cell};
+
+use crate::{LedgerTime, PaymentFile, RunResult, explain_rejection, format_time};
+
+pub const REJECTED_COLUMNS: [&str; 9] =
+    ["from", "to", "amount", "reference", "linked", "source_line", "reason", "id", "source_run"];
+/// The status of a row that a dry run predicts to apply.
+pub const WOULD_APPLY: &str = "would_apply";
+
+/// What a report says about one row.
+pub struct RowReport {
+    pub status: &'static str,
+    /// Saved or predicted.
+    pub outcome: Option<Outcome>,
+    /// The value of the report's `payment_column`.
+    pub is_payment: bool,
+    /// The height of a saved row, and its index in that batch.
+    pub position: Option<(LedgerTime, u32)>,
+}
+
+pub fn list_report_columns(payment_column: &str) -> Vec<&str> {
+    let row = ["line", "from", "to", "amount", "reference", "linked"];
+    [row, ["status", "reason", payment_column, "time", "height", "index"]].concat()
+}
+
+impl PaymentFile {
+    /// `reports` has an item for each row.
+    pub fn write_report(
+        &self,
+        payment_column: &str,
+        reports: impl Iterator<Item = RowReport>,
+        output: impl Write,
+    ) -> csv::Result<()> {
+        let mut writer = create_csv_writer().from_writer(output);
+        writer.write_record(list_report_columns(payment_column))?;
+        for (row, report) in self.rows.iter().zip(reports) {
+            let reason =
+                report.outcome.and_then(|outcome| explain_rejection(&row.transfer, outcome));
+            let result = (report.status, reason, report.is_payment);
+            let time = report.position.map(|(time, _)| format_time(time.timestamp_ms));
+            let position = report.position.map(|(time, index)| (time.height, index)).unzip();
+            writer.serialize((row.line_number, row.format_cells(), result, time, position))?;
+        }
+        Ok(writer.flush()?)
+    }
+
+    /// Writes the rows that were or would be rejected, as a file that [`Self::parse`] reads.
+    /// The file names the run, and gives each row its identity in it.
+    pub fn write_rejected_rows(&self, result: &RunResult, output: impl Write) -> csv::Result<()> {
+        self.write_rejections(
+            |row_index| result.rows[row_index].get_outcome(),
+            Some(result),
+            output,
+        )
+    }
+
+    /// Like [`Self::write_rejected_rows`], for rows that are in no named run.
+    pub fn write_rejected_outcomes(
+        &self,
+        outcomes: &[Outcome],
+        output: impl Write,
+    ) -> csv::Result<()> {
+        self.write_rejections(|row_index| outcomes.get(row_index).copied(), None, output)
+    }
+
+    fn write_rejections(
+        &self,
+        get_outcome: impl Fn(usize) -> Option<Outcome>,
+        run: Option<&RunResult>,
+        output: impl Write,
+    ) -> csv::Result<()> {
+        let mut writer = create_csv_writer().from_writer(output);
+        writer.write_record(REJECTED_COLUMNS)?;
+        let origin = run.map(|run| format_cell(&format!("{}@{}", run.name, run.height)));
+        for (payment_index, payment) in self.payments.iter().enumerate() {
+            for (row_index, row) in payment.rows.clone().zip(self.get_rows(payment)) {
+                if let Some(reason) =
+                    get_outcome(row_index).and_then(|outcome| row.describe_rejection(outcome))
+                {
+                    let id = match run {
+                        Some(run) => format_cell(&payment.format_id(row, run.keys[payment_index])),
+                        None => format_cell(row.id.as_deref().unwrap_or_default()),
+                    };
+                    writer.serialize((row.format_cells(), row.line_number, reason, id, &origin))?;
+                }
+            }
+        }
+        Ok(writer.flush()?)
+    }
+}
