@@ -71,6 +71,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [The gateway](gateway.md)
 - [When a gateway may refuse a key](final-refusals.md)
 - [Named runs instead of guessed identity](runs.md)
+- [Settlement runs through the gateway](gateway-runs.md)
 - [When two rows are the same payment](row-keys.md), replaced by [runs.md](runs.md)
 - [Rerunning a CSV of transfers without paying twice](submit-journal.md), replaced by [runs.md](runs.md)
 - [Reading a payments file](csv-reader.md)

@@ -1,6 +1,7 @@
 //! JSON bodies. Every 64-bit value that a caller chooses is a decimal string.
 
 use serde::{Deserialize, Deserializer, Serialize};
+use silverbrook_runs::PaymentRow;
 use silverbrook_submitter::CallRecord;
 use silverbrook_types::{AccountId, Amount, Call, Height, Outcome, Reference, RequestId, Transfer};
 use utoipa::ToSchema;
@@ -57,6 +58,14 @@ pub struct OperationResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>, format = Int64)]
     pub account: Option<AccountId>,
+}
+
+impl From<&PaymentRow> for TransferBody {
+    fn from(row: &PaymentRow) -> Self {
+        let Transfer { from, to, amount, linked, .. } = row.transfer;
+        let reference = Some(row.reference.clone()).filter(|value| *value != Reference::default());
+        Self { from, to, amount, reference, linked }
+    }
 }
 
 impl From<TransferList> for Call {

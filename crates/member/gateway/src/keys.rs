@@ -122,18 +122,23 @@ impl<'a> KeyAccess<'a> {
         }
     }
 
+    /// Like [`Self::find_call`], but a key that is saved with other contents than `call` is a conflict.
+    pub async fn find_status(&self, call: &Call) -> Result<KeyStatus, Problem> {
+        let status = self.find_call().await?;
+        let KeyStatus::Resolved(Resolution::Saved(record)) = &status else { return Ok(status) };
+        let has_call = record.content_digest == call.compute_content_digest()
+            || self.find_release1_call()?.is_some_and(|(_, location)| location.has_call(call));
+        Ok(if has_call {
+            status
+        } else {
+            KeyStatus::Resolved(Resolution::Conflict(record.clone()))
+        })
+    }
+
     /// The status of `call` if it was accepted before the token's limits came to exclude it.
     async fn find_earlier_result(&self, call: &Call) -> Result<Option<KeyStatus>, Problem> {
-        let status = self.find_call().await?;
-        let is_accepted = match status.get_record() {
-            Some(record) => {
-                record.content_digest == call.compute_content_digest()
-                    || self
-                        .find_release1_call()?
-                        .is_some_and(|(_, location)| location.has_call(call))
-            }
-            None => matches!(status, KeyStatus::Pending),
-        };
+        let status = self.find_status(call).await?;
+        let is_accepted = status.get_record().is_some() || matches!(status, KeyStatus::Pending);
         Ok(is_accepted.then_some(status))
     }
 
@@ -222,6 +227,14 @@ impl<'a> KeyAccess<'a> {
 }
 
 impl KeyStatus {
+    /// Whether the ledger has the key, or this gateway may still send it.
+    pub fn is_in_use(&self) -> bool {
+        matches!(
+            self,
+            Self::Pending | Self::Resolved(Resolution::Saved(_) | Resolution::Conflict(_))
+        )
+    }
+
     fn get_record(&self) -> Option<&CallRecord> {
         if let Self::Resolved(Resolution::Saved(record)) = self { Some(record) } else { None }
     }

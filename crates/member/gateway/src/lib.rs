@@ -12,6 +12,7 @@ mod keys;
 mod monitoring;
 mod reads;
 mod release1;
+mod runs;
 mod server;
 mod startup;
 mod state;

@@ -24,7 +24,7 @@ use crate::state::Gateway;
 pub const READ_TIMEOUT: Duration = Duration::from_millis(silverbrook_api::DEFAULT_WAIT_MS);
 /// The least time that a read gets, even if its caller does not want to wait for a height.
 pub const MIN_READ_TIMEOUT: Duration = Duration::from_secs(2);
-const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The member's accounts at the height that was listed last. It is locked during a download, so the
 /// gateway holds one table of all accounts at most.

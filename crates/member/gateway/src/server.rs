@@ -27,7 +27,7 @@ use utoipa_axum::routes;
 use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
-use crate::{GatewayError, monitoring, reads, tokens, writes};
+use crate::{GatewayError, monitoring, reads, runs, tokens, writes};
 
 const MIN_TOKEN_LENGTH: usize = 32;
 /// Descriptors for the two databases and other files, beyond those of the connections.
@@ -118,6 +118,7 @@ pub async fn run_gateway(
 fn build_router(gateway: Gateway) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(GatewayDocument::openapi())
         .routes(routes!(writes::submit_transfers))
+        .routes(routes!(runs::submit_run))
         .routes(routes!(writes::open_account))
         .routes(routes!(writes::get_submission))
         .routes(routes!(writes::get_receipt))

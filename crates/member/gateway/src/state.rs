@@ -7,6 +7,7 @@ use std::time::Duration;
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_submitter::{Submitter, SubmitterConfig};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
+use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -30,6 +31,8 @@ pub struct GatewayState {
     pub client: Client,
     pub history: HistoryReader,
     pub account_list: AccountListCache,
+    /// Held during a run's prediction, which may download the table of all accounts.
+    pub prediction_lock: Mutex<()>,
     pub member: MemberIndex,
     pub submitter: Submitter,
     pub tokens: TokenTable,
@@ -54,6 +57,7 @@ impl GatewayState {
             metrics: Metrics::new(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
+            prediction_lock: Mutex::default(),
             client,
             member,
             tokens,

@@ -240,7 +240,7 @@ impl Token {
             return Ok(());
         }
         match path.split('/').collect::<Vec<_>>()[..] {
-            ["", "v1", "transfers"] if method == Method::POST => Ok(()),
+            ["", "v1", "transfers" | "runs"] if method == Method::POST => Ok(()),
             ["", "v1", "submissions", ..] | ["", "v1", "token"] => Ok(()),
             ["", "v1", "accounts", id, ..] if id.parse().is_ok_and(|id| self.has_account(id)) => {
                 Ok(())

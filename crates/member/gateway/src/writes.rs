@@ -21,7 +21,7 @@ use crate::tokens::Token;
 
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header, names("Idempotency-Key"))]
-struct KeyHeader(
+pub struct KeyHeader(
     /// Chosen by the caller, once per submission, preferably as a UUIDv7. Retries repeat it.
     #[expect(dead_code, reason = "it only describes the parameter")]
     #[param(pattern = "^([!-~]{1,255}|\"[ -~]{1,255}\")$")]
@@ -31,12 +31,12 @@ struct KeyHeader(
 /// Without a schema, a generated client discards the body.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
-struct ReceiptFile(#[expect(dead_code, reason = "it only describes the schema")] Vec<u8>);
+pub struct BinaryFile(#[expect(dead_code, reason = "it only describes the schema")] Vec<u8>);
 
 /// The token and the idempotency key of a submission.
 pub struct Caller {
-    token: Arc<Token>,
-    key: IdempotencyKey,
+    pub token: Arc<Token>,
+    pub key: IdempotencyKey,
 }
 
 type Saved = Result<Json<SavedSubmission>, Problem>;
@@ -91,7 +91,7 @@ pub async fn get_submission(
 ///
 /// It shows only the operations of this key.
 #[utoipa::path(get, path = "/v1/submissions/{key}/receipt", params(("key" = String, Path), WaitQuery),
-    responses((status = OK, description = "The receipt file", body = inline(ReceiptFile), content_type = "application/octet-stream"), ProblemResponse))]
+    responses((status = OK, description = "The receipt file", body = inline(BinaryFile), content_type = "application/octet-stream"), ProblemResponse))]
 pub async fn get_receipt(
     State(gateway): State<Gateway>,
     Extension(token): Extension<Arc<Token>>,
@@ -124,15 +124,25 @@ impl Caller {
         let record =
             access.submit_call(call).await.and_then(|status| convert_status(gateway, status));
         let result = record.map(|record| SavedSubmission::from(&*record));
-        gateway.metrics.record_submission(result.as_ref().err(), start.elapsed());
-        if let Some(log) = &gateway.call_log {
-            let event = result.as_ref().map_or_else(CallEvent::Error, CallEvent::Saved);
-            log.append_event(&self.token.name, self.key.as_str(), event);
-        }
+        self.record_result(gateway, result.as_ref(), start);
         result.map(Json)
     }
 
-    fn log_call(&self, gateway: &Gateway, event: CallEvent<'_>) -> Result<(), Problem> {
+    /// Writes the result of a call that began at `start` to the metrics and the call log.
+    pub fn record_result(
+        &self,
+        gateway: &Gateway,
+        result: Result<&SavedSubmission, &Problem>,
+        start: Instant,
+    ) {
+        gateway.metrics.record_submission(result.err(), start.elapsed());
+        if let Some(log) = &gateway.call_log {
+            let event = result.map_or_else(CallEvent::Error, CallEvent::Saved);
+            log.append_event(&self.token.name, self.key.as_str(), event);
+        }
+    }
+
+    pub fn log_call(&self, gateway: &Gateway, event: CallEvent<'_>) -> Result<(), Problem> {
         let Some(log) = &gateway.call_log else { return Ok(()) };
         let result =
             log.append_call(&self.token.name, self.key.as_str(), event).map_err(Problem::from);
@@ -151,7 +161,7 @@ fn parse_key(text: &str) -> Result<IdempotencyKey, Problem> {
         .map_err(|error| Problem::new(ErrorCode::Malformed, format!("Idempotency-Key: {error}")))
 }
 
-fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRecord>, Problem> {
+pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRecord>, Problem> {
     Err(match status {
         KeyStatus::Resolved(Resolution::Saved(record)) => return Ok(record),
         KeyStatus::Unused => {

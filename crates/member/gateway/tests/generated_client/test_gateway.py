@@ -3,6 +3,7 @@
 Run it with `scripts/test-guides python3 FILE`, after installing requirements.txt.
 """
 
+import io
 import json
 import os
 import subprocess
@@ -55,7 +56,7 @@ class GeneratedClientTest(unittest.TestCase):
             response = function(client=client, **arguments)
         responses = self.operations[name]["responses"]
         declared = responses.get(str(response.status_code.value), responses["default"])
-        content_type = response.headers["content-type"]
+        content_type = response.headers["content-type"].split(";")[0]
         schema = declared["content"][content_type]["schema"]
         if content_type.endswith("json"):
             validator = Draft202012Validator(DOCUMENT | schema)
@@ -84,6 +85,17 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual([entry.balance for entry in statement.entries], [balance])
         feed = self.call_operation("get_feed", cursor=f"{saved.height}-0")
         self.assertEqual(feed.entries[0].amount, str(amount))
+
+        body = import_module("generated.types").File(
+            io.BytesIO(b"from,to,amount\n0,2,5\n")
+        )
+        arguments = {
+            "idempotency_key": "python-run",
+            "expect_total": "5",
+            "expect_rows": 1,
+        }
+        report = self.call_operation("submit_run", body=body, **arguments)
+        self.assertIn("\n2,0,2,5,,false,applied,,true,", report)
 
         opened = self.call_operation("open_account", idempotency_key="python-open")
         record = self.call_operation("get_account", account=opened.results[0].account)

@@ -27,7 +27,7 @@ fn every_documented_operation_requires_the_token() {
     let (process, caller) = start_gateway(&workspace, CREATE);
     let document = send_once(caller.http.get(format!("{}/openapi.json", caller.url)));
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 8);
+    assert_eq!(paths.len(), 9);
     for (path, operations) in paths {
         let path = path.replace("{key}", "key").replace("{account}", "0");
         for method in operations.as_object().unwrap().keys() {

@@ -3,6 +3,7 @@
 mod access;
 mod exactly_once;
 mod month_end;
+mod runs;
 mod system_faults;
 mod tokens;
 mod trading;

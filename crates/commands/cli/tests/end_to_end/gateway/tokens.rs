@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::{CREATE, Caller, RUNTIME, create_body, retry_call, start_gateway_in};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
-fn add_token(workspace: &Workspace, arguments: &str) -> String {
+pub fn add_token(workspace: &Workspace, arguments: &str) -> String {
     let result =
         workspace.expect_json(0, &format!("token add --tokens tokens.toml --name {arguments}"));
     result["token"].as_str().unwrap().to_owned()

@@ -1,0 +1,216 @@
+//! Settlement runs: a CSV file under one key.
+
+use futures_util::future::join_all;
+use itertools::Itertools;
+use serde_json::Value;
+
+use super::tokens::add_token;
+use super::{CREATE, Caller, RUNTIME, start_gateway_in};
+use crate::harness::{Process, Workspace, lock_machine};
+
+const ACCOUNTS: &str = "account,member,balance\n0,0,5000\n1,1,0\n2,0,50\n";
+const HEADER: &str = "from,to,amount,reference\n";
+
+#[derive(Debug, PartialEq)]
+struct RunResponse {
+    paid_amount: u64,
+    rejected_count: usize,
+    csv: String,
+}
+
+/// Returns the problem document of an error. Repeats the call while the gateway asks for that.
+async fn send_run(
+    caller: &Caller,
+    key: &str,
+    query: &str,
+    file: &str,
+) -> Result<RunResponse, Value> {
+    for _ in 0..30 {
+        let call = caller.http.post(format!("{}/v1/runs?{query}", caller.url));
+        let call = call.bearer_auth(&caller.token).header("idempotency-key", key);
+        let response = call.body(file.to_owned()).send().await.unwrap();
+        let (status, headers) = (response.status(), response.headers().clone());
+        let body = response.text().await.unwrap();
+        if status.is_success() {
+            assert_eq!(headers["content-type"], "text/csv; charset=utf-8");
+            let get_header = |name: &str| headers[name].to_str().unwrap();
+            return Ok(RunResponse {
+                paid_amount: get_header("paid-amount").parse().unwrap(),
+                rejected_count: get_header("rejected-rows").parse().unwrap(),
+                csv: body,
+            });
+        }
+        let problem: Value = serde_json::from_str(&body).unwrap();
+        if !["result_pending", "request_expired", "overloaded"]
+            .iter()
+            .any(|code| problem["code"] == *code)
+        {
+            return Err(problem);
+        }
+    }
+    panic!("the run {key} has no result after 30 attempts");
+}
+
+#[track_caller]
+fn post_run(caller: &Caller, key: &str, query: &str, file: &str) -> RunResponse {
+    RUNTIME.block_on(send_run(caller, key, query, file)).unwrap()
+}
+
+/// `expected` has the error code and a part of the detail.
+#[track_caller]
+fn expect_refusal(caller: &Caller, key: &str, query: &str, file: &str, expected: [&str; 2]) {
+    let problem = RUNTIME.block_on(send_run(caller, key, query, file)).unwrap_err();
+    let detail = problem["detail"].as_str().unwrap();
+    assert!(problem["code"] == expected[0] && detail.contains(expected[1]), "{problem}");
+}
+
+fn start_ready_gateway(workspace: &Workspace, directory: &str, flags: &str) -> (Process, Caller) {
+    let (process, caller) =
+        start_gateway_in(workspace, directory, format!("{CREATE} {flags}").trim_end());
+    caller.wait_until_ready();
+    (process, caller)
+}
+
+#[test]
+fn run_stops_first_and_its_retry_returns_the_result_on_any_gateway() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (process, first) = start_ready_gateway(&workspace, "a", "");
+    let file = &format!("{HEADER}0,1,4000,RE-1\n0,99,20,=cmd()\n0,1,3,0004711\n2,1,51,\"x;@y\"\n");
+    for (query, cause) in [
+        ("expect_total=4075&allow_partial=true", "sum to 4074, but expect_total is 4075"),
+        ("expect_rows=5&allow_partial=true", "has 4 rows, but expect_rows is 5"),
+        ("expect_total=4074&expect_rows=4", "line 3: unknown_account"),
+        ("", "line 5: insufficient_funds"),
+    ] {
+        expect_refusal(&first, "jan", query, file, ["invalid_request", cause]);
+    }
+    expect_refusal(&first, "jan", "expect_totl=1", file, ["malformed", "expect_totl"]);
+    let expected_rejected = "from,to,amount,reference,linked,source_line,reason,id,source_run\n\
+        0,99,20,'=cmd(),false,3,unknown_account: account 0 or account 99 does not exist,,\n\
+        2,1,51,\"x;'@y\",false,5,insufficient_funds: account 2 holds less than 51,,\n";
+    assert_eq!(
+        post_run(&first, "jan", "dry_run=true&output=rejected", file).csv,
+        expected_rejected
+    );
+    let predicted = post_run(&first, "jan", "dry_run=true", file);
+    assert_eq!((predicted.paid_amount, predicted.rejected_count), (0, 2));
+    assert_eq!(predicted.csv.lines().nth(1), Some("2,0,1,4000,RE-1,false,would_apply,,false,,,"));
+    assert_eq!(first.get_json("/v1/submissions/jan")["code"], "unknown_request");
+    assert_eq!(first.get_balance(1), 0);
+
+    let paid = post_run(&first, "jan", "expect_total=4074&expect_rows=4&allow_partial=true", file);
+    assert_eq!((paid.paid_amount, paid.rejected_count), (4003, 2));
+    let (saved, mut lines) = (first.get_json("/v1/submissions/jan"), paid.csv.lines());
+    assert_eq!(
+        lines.next(),
+        Some("line,from,to,amount,reference,linked,status,reason,paid,time,height,index")
+    );
+    let expected_starts = [
+        "2,0,1,4000,RE-1,false,applied,,true,20",
+        "3,0,99,20,'=cmd(),false,unknown_account,account 0 or account 99 does not exist,false,20",
+        "4,0,1,3,0004711,false,applied,,true,20",
+        "5,2,1,51,\"x;'@y\",false,insufficient_funds,account 2 holds less than 51,false,20",
+    ];
+    for (row_index, (line, start)) in lines.zip_eq(expected_starts).enumerate() {
+        let end = format!("Z,{},{}", saved["height"], saved["results"][row_index]["index"]);
+        assert!(line.starts_with(start) && line.ends_with(&end), "{line}");
+    }
+
+    // At the current balances, the first row would be rejected too.
+    drop(process);
+    let (_process, second) = start_ready_gateway(&workspace, "b", "");
+    for query in ["allow_partial=true", "", "expect_total=1", "dry_run=true"] {
+        assert_eq!(post_run(&second, "jan", query, file), paid, "{query}");
+    }
+    let rejected = post_run(&second, "jan", "output=rejected", file).csv;
+    assert_eq!(rejected, expected_rejected);
+    expect_refusal(&second, "jan", "", &file.replace("0,99,", "0,1,"), ["request_conflict", ""]);
+    let corrected = rejected.replace("0,99,", "0,1,").replace("2,1,51", "2,1,50");
+    let correction = post_run(&second, "jan-2", "expect_total=70", &corrected);
+    assert_eq!((correction.paid_amount, second.get_balance(1)), (70, 4073));
+    let statement = second.get_json("/v1/accounts/1/statement");
+    let references =
+        statement["entries"].as_array().unwrap().iter().map(|entry| &entry["reference"]);
+    assert_eq!(references.collect_vec(), ["RE-1", "0004711", "=cmd()", "x;@y"]);
+    workspace.write_file("jan.csv", file);
+    workspace.expect_error(
+        2,
+        "submit --cluster net --transfers jan.csv --allow-partial",
+        "--repeat",
+    );
+}
+
+#[test]
+fn run_keeps_to_the_limits_of_its_file_and_its_token() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    // More payees than a prediction reads one by one.
+    let payees = (3..1027).map(|account| format!("{account},1,0\n")).join("");
+    workspace.write_file("accounts.csv", format!("{ACCOUNTS}{payees}"));
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let tokens =
+        ["desk --accounts 0 --max-call-amount 50 --max-daily-amount 70", "audit --read-only"]
+            .map(|arguments| add_token(&workspace, arguments));
+    let (_process, owner) = start_ready_gateway(&workspace, "a", "--tokens tokens.toml");
+    let [desk, reader] = tokens.map(|token| Caller { token, ..owner.clone() });
+
+    let rows = (3..1027).map(|to| format!("0,{to},1,{}{to:04}\n", "𝄞".repeat(31))).join("");
+    let largest = format!("{HEADER}{rows}");
+    for (file, expected) in [
+        (format!("{largest}0,1,1,\n"), ["malformed", "1025 rows, but the limit is 1024"]),
+        (format!("{HEADER}0,1,x,\n"), ["malformed", "line 2"]),
+        ("from,to,amount,source_run\n0,1,5,jan@3\n".to_owned(), ["malformed", "the run jan"]),
+        (largest.replace("0,1026,", "0,1027,"), ["invalid_request", "line 1025: unknown_account"]),
+    ] {
+        expect_refusal(&owner, "run", "", &file, expected);
+    }
+    assert_eq!(post_run(&owner, "run", "expect_rows=1024", &largest).paid_amount, 1024);
+
+    let file = &format!("{HEADER}0,1,30,A\n0,1,20,B\n");
+    expect_refusal(&reader, "run", "", file, ["forbidden", "read-only"]);
+    for query in ["", "dry_run=true", "allow_partial=true"] {
+        let [foreign, large] = ["2,1,51,\n", "0,1,51,\n"].map(|row| format!("{HEADER}{row}"));
+        expect_refusal(&desk, "run", query, &foreign, ["forbidden", "lacks an account"]);
+        expect_refusal(&desk, "run", query, &large, ["limit_exceeded", "per call"]);
+    }
+    let paid = post_run(&desk, "run", "", file);
+    expect_refusal(&desk, "next", "", file, ["limit_exceeded", "daily limit of 70"]);
+    assert_eq!(post_run(&desk, "run", "", file), paid);
+    assert_eq!((paid.paid_amount, owner.get_balance(1)), (50, 50));
+
+    let log = workspace.read_file("tokens.toml.log");
+    let lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let (result, call) = lines.rev().next_tuple().unwrap();
+    assert_eq!(
+        [&call["token"], &call["key"], &call["transfers"][1]["reference"], &result["event"]],
+        ["desk", "run", "B", "saved"]
+    );
+}
+
+#[test]
+fn run_that_another_gateway_pays_during_the_check_is_not_reported_as_rejected() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let [(_first_process, first), (_second_process, second)] =
+        ["a", "b"].map(|directory| start_ready_gateway(&workspace, directory, ""));
+    for round in 0..10 {
+        // Each run empties the account that it debits.
+        let (from, to) = if round % 2 == 0 { (2, 0) } else { (0, 2) };
+        let amount = if round == 0 { 50 } else { 5050 };
+        let (key, file) = (format!("run-{round}"), format!("{HEADER}{from},{to},{amount},\n"));
+        let repeat_until_paid = async |caller, query| loop {
+            let response = send_run(caller, &key, query, &file).await.unwrap();
+            assert_eq!(response.rejected_count, 0, "{response:?}");
+            if response.paid_amount == amount {
+                break response;
+            }
+        };
+        // These queue between the look-up of the key and the read of the balances.
+        let calls = [(&second, "dry_run=true"); 128].into_iter().chain([(&first, ""); 2]);
+        let calls = calls.map(|(caller, query)| repeat_until_paid(caller, query));
+        assert!(RUNTIME.block_on(join_all(calls)).iter().all_equal());
+    }
+    assert_eq!([0, 2].map(|account| first.get_balance(account)), [0, 5050]);
+}

@@ -1,0 +1,226 @@
+//! The route that pays a CSV file as one keyed call, after checking it.
+//!
+//! Invariant: a check refuses a run only if its key is still unused after that check. An attempt on
+//! another gateway may have spent the balances that the check read.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::extract::rejection::BytesRejection;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use silverbrook_api::server::{ProblemResponse, Query};
+use silverbrook_api::{ErrorCode, Problem, convert_wait};
+use silverbrook_runs::{LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY, predict_file};
+use silverbrook_submitter::{CallRecord, Resolution};
+use silverbrook_table::LineErrors;
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
+use silverbrook_types::{Amount, Call, Outcome};
+use tokio::task::block_in_place;
+use tokio::time::timeout;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::RETRY_AFTER_MS;
+use crate::bodies::{SavedSubmission, TransferList};
+use crate::call_log::CallEvent;
+use crate::keys::{KeyAccess, KeyStatus};
+use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
+use crate::state::Gateway;
+use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
+
+type Result<T> = std::result::Result<T, Problem>;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct RunQuery {
+    /// Pay nothing unless the amounts sum to this control total.
+    #[param(value_type = Option<String>, pattern = "^[0-9]+$")]
+    expect_total: Option<Amount>,
+    /// Pay nothing unless the file has this many rows.
+    expect_rows: Option<usize>,
+    /// Pay the other rows although some would be rejected.
+    allow_partial: bool,
+    /// Send nothing. Unless the key is saved, the response has the outcomes at the current balances.
+    dry_run: bool,
+    /// `report` has every row with its status and position. `rejected` has the rejected rows with
+    /// their reasons, ready to correct and submit.
+    #[param(inline)]
+    output: RunOutput,
+    /// How long to wait for the result. Default 10,000, at most 60,000.
+    wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum RunOutput {
+    #[default]
+    Report,
+    Rejected,
+}
+
+enum RunOutcomes {
+    Saved(Arc<CallRecord>),
+    Predicted(Vec<Outcome>),
+}
+
+/// One HTTP call's attempt at a run.
+struct Run<'a> {
+    gateway: &'a Gateway,
+    caller: &'a Caller,
+    query: &'a RunQuery,
+    file: &'a PaymentFile,
+}
+
+/// Pay a CSV file
+///
+/// The body is a file as `silverbrook submit` reads it, with at most 1,024 rows and 1 MiB, under
+/// any content type. It executes at most once per token and key, like a list of transfers. A wrong
+/// total or row count, or a row that would be rejected, gives `invalid_request` and sends nothing.
+#[utoipa::path(post, path = "/v1/runs", params(KeyHeader, RunQuery),
+    request_body(content = inline(BinaryFile), content_type = "application/octet-stream"),
+    responses((status = OK, description = "Saved, or predicted in a dry run", body = String, content_type = "text/csv",
+        headers(("paid-amount" = String, description = "The sum of the rows that the key has paid"),
+            ("rejected-rows" = usize, description = "How many rows were or would be rejected"))),
+        ProblemResponse))]
+pub async fn submit_run(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Query(query): Query<RunQuery>,
+    body: std::result::Result<Bytes, BytesRejection>,
+) -> Result<Response> {
+    let body = body.map_err(|error| Problem::new(ErrorCode::Malformed, error.body_text()))?;
+    let file = block_in_place(|| parse_file(&body, &query))
+        .map_err(|detail| Problem::new(ErrorCode::Malformed, detail))?;
+    let list = TransferList { transfers: file.rows().iter().map(Into::into).collect() };
+    if !query.dry_run {
+        caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
+    }
+    let start = Instant::now();
+    let run = Run { gateway: &gateway, caller: &caller, query: &query, file: &file };
+    let outcomes = run.resolve_call(list.into()).await;
+    match &outcomes {
+        Ok(RunOutcomes::Saved(record)) if !query.dry_run => {
+            caller.record_result(&gateway, Ok(&SavedSubmission::from(&**record)), start);
+        }
+        Err(problem) if !query.dry_run => caller.record_result(&gateway, Err(problem), start),
+        _ => {}
+    }
+    Ok(run.create_response(&outcomes?))
+}
+
+impl Run<'_> {
+    async fn resolve_call(&self, call: Call) -> Result<RunOutcomes> {
+        let Self { gateway, caller, query, .. } = *self;
+        let access =
+            KeyAccess::new(gateway, &caller.token, &caller.key, convert_wait(query.wait_ms));
+        let convert = |status| convert_status(gateway, status).map(RunOutcomes::Saved);
+        let status = access.find_status(&call).await?;
+        if status.is_in_use() {
+            return convert(status);
+        }
+        let Some(prediction) = self.check_file(&call).await.transpose() else {
+            return convert(access.submit_call(call).await?);
+        };
+        let status = access.find_status(&call).await?;
+        if status.is_in_use() || matches!(status, KeyStatus::Resolved(Resolution::Pruned)) {
+            return convert(status);
+        }
+        prediction.map(RunOutcomes::Predicted)
+    }
+
+    /// Fails if the run must not be sent. Returns the predicted outcomes in a dry run.
+    async fn check_file(&self, call: &Call) -> Result<Option<Vec<Outcome>>> {
+        let Self { query, file, .. } = *self;
+        // First, because a prediction reveals the balances of the debited accounts.
+        self.caller.token.check_call(call)?;
+        let expected_total = query.expect_total.map(|total| total.0.into());
+        (file.check_row_count(query.expect_rows, "expect_rows"))
+            .and_then(|()| file.check_total(expected_total, "expect_total"))
+            .map_err(|cause| refuse_run(&cause))?;
+        if query.dry_run {
+            return self.predict_outcomes().await.map(Some);
+        }
+        if !query.allow_partial {
+            let (outcomes, mut errors) = (self.predict_outcomes().await?, LineErrors::default());
+            for (row, outcome) in file.rows().iter().zip(outcomes) {
+                if let Some(rejection) = row.describe_rejection(outcome) {
+                    errors.push(row.line_number, rejection);
+                }
+            }
+            errors.into_result().map_err(|errors| {
+                refuse_run(&format!("rows would be rejected, and allow_partial is false: {errors}"))
+            })?;
+        }
+        Ok(None)
+    }
+
+    /// The balances include every keyed call that was saved before the look-up of the key.
+    async fn predict_outcomes(&self) -> Result<Vec<Outcome>> {
+        let Self { gateway, file, .. } = *self;
+        let _lock = timeout(READ_TIMEOUT, gateway.prediction_lock.lock()).await.map_err(|_| {
+            let detail = "other runs are being checked; this call changed nothing";
+            Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
+        })?;
+        let height = gateway.submitter.get_status().height;
+        let prediction = predict_file(&gateway.client, gateway.member, file, height, TABLE_TIMEOUT);
+        prediction.await.map_err(|error| match error {
+            RunError::Client(error) => describe_client_error(error),
+            error => Problem::new(ErrorCode::Internal, error),
+        })
+    }
+
+    fn create_response(&self, outcomes: &RunOutcomes) -> Response {
+        let (outcomes, record) = match outcomes {
+            RunOutcomes::Saved(record) => (&record.outcomes, Some(record)),
+            RunOutcomes::Predicted(outcomes) => (outcomes, None),
+        };
+        let is_paid = |outcome: Outcome| record.is_some() && outcome.is_payment();
+        let reports = outcomes.iter().zip(0..).map(|(&outcome, row_index)| RowReport {
+            status: match (outcome, record) {
+                (Outcome::Applied, None) => WOULD_APPLY,
+                _ => outcome.as_str(),
+            },
+            outcome: Some(outcome),
+            is_payment: is_paid(outcome),
+            position: record.map(|record| {
+                let time = LedgerTime { height: record.height, timestamp_ms: record.timestamp_ms };
+                (time, record.first_index + row_index)
+            }),
+        });
+        let mut body = Vec::new();
+        let written = match self.query.output {
+            RunOutput::Report => self.file.write_report("paid", reports, &mut body),
+            RunOutput::Rejected => self.file.write_rejected_outcomes(outcomes, &mut body),
+        };
+        written.expect("a write to memory succeeds");
+        let paid_rows = self.file.rows().iter().zip(outcomes).filter(|row| is_paid(*row.1));
+        let paid_amount: u128 = paid_rows.map(|(row, _)| u128::from(row.transfer.amount.0)).sum();
+        let rejected_count = outcomes.iter().filter(|outcome| !outcome.is_payment()).count();
+        let headers = [
+            ("content-type", "text/csv; charset=utf-8".to_owned()),
+            ("paid-amount", paid_amount.to_string()),
+            ("rejected-rows", rejected_count.to_string()),
+        ];
+        (headers, body).into_response()
+    }
+}
+
+fn parse_file(bytes: &[u8], query: &RunQuery) -> std::result::Result<PaymentFile, String> {
+    let file =
+        PaymentFile::parse_rows(bytes, query.expect_total.is_some(), MAX_REQUEST_OPERATIONS)?;
+    match file.get_source_run() {
+        Some(run) => Err(format!(
+            "these are rejected rows of the run {run}, which may have paid them since; only \
+             `silverbrook submit` can check that"
+        )),
+        None => Ok(file),
+    }
+}
+
+fn refuse_run(cause: &str) -> Problem {
+    let detail = format!("this call sent nothing, so correct it and keep its key; {cause}");
+    Problem::new(ErrorCode::InvalidRequest, detail)
+}
