@@ -132,24 +132,16 @@ impl LeaderQueue {
         is_established: bool,
     ) -> bool {
         for request in requests {
-            let is_held = self.is_held(&request);
             let Some(state) = self.senders.get_mut(sender.as_usize()) else { return false };
-            let (key, cost) = (request.request.key, compute_cost(&request.request));
+            let cost = compute_cost(&request.request);
             let charged_cost = if report.is_some() { 0 } else { cost };
             if state.queued_cost + charged_cost > MAX_COST_PER_SENDER {
                 return false;
             }
             state.is_faulty &= state.queued_cost > 0;
+            state.queued_cost += charged_cost;
             let delivery = Delivery { sender, report, cost, request };
-            if delivery.request.request.check_expiry(now.unix_ms).is_err()
-                || history.is_ordered(key) && (is_established || history.is_finalized(key))
-                || report.is_none() && is_held
-            {
-                state.discard_budget.charge(now.monotonic_ms, charged_cost as u64);
-            } else if is_held {
-                self.push_pending(delivery);
-            } else {
-                state.queued_cost += charged_cost;
+            if let Some(delivery) = self.filter_delivery(now, delivery, history, is_established) {
                 self.unchecked_count += 1;
                 self.unchecked.push(
                     report.map_or(Flow::Sender(sender), Flow::Report),
@@ -165,7 +157,13 @@ impl LeaderQueue {
 
     /// The requests whose signatures are to be checked next. Answer with [`Self::finish_check`].
     /// Signatures are cheaper together, so only a full group starts beside a running check.
-    pub fn start_check(&mut self) -> Option<Vec<Delivery<SignedRequest>>> {
+    /// A copy of a request that was checked or ordered while the copy waited is not checked again.
+    pub fn start_check(
+        &mut self,
+        now: Time,
+        history: &RequestHistory,
+        is_established: bool,
+    ) -> Option<Vec<Delivery<SignedRequest>>> {
         let min_count = if self.check_count == 0 { 1 } else { REQUESTS_PER_CHECK };
         if self.check_count == MAX_CONCURRENT_CHECKS || self.unchecked_count < min_count {
             return None;
@@ -177,7 +175,7 @@ impl LeaderQueue {
             self.unchecked_count -= 1;
             match self.find_forwarder(&delivery).filter(|sender| sender.is_faulty) {
                 Some(sender) => sender.queued_cost -= delivery.cost,
-                None => group.push(delivery),
+                None => group.extend(self.filter_delivery(now, delivery, history, is_established)),
             }
         }
         self.check_count += usize::from(!group.is_empty());
@@ -248,6 +246,29 @@ impl LeaderQueue {
     pub fn remove_all(&mut self, now: Time) {
         let positions: Vec<_> = self.pending.iter().map(|(position, _)| position).collect();
         positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
+    }
+
+    /// Returns `delivery` if it needs a signature check. Otherwise it is discarded, or queued for a batch.
+    fn filter_delivery(
+        &mut self,
+        now: Time,
+        delivery: Delivery<SignedRequest>,
+        history: &RequestHistory,
+        is_established: bool,
+    ) -> Option<Delivery<SignedRequest>> {
+        let (request, is_held) = (&delivery.request.request, self.is_held(&delivery.request));
+        if request.check_expiry(now.unix_ms).is_err()
+            || history.is_ordered(request.key)
+                && (is_established || history.is_finalized(request.key))
+            || delivery.report.is_none() && is_held
+        {
+            self.release_delivery(now, &delivery, false);
+        } else if is_held {
+            self.push_pending(delivery);
+        } else {
+            return Some(delivery);
+        }
+        None
     }
 
     /// A member may sign two requests with one key, and one must not displace the other.

@@ -1,6 +1,6 @@
 use super::*;
 use crate::fair_queue::FairQueue;
-use crate::{LeaderQueue, ReportId};
+use crate::{Delivery, LeaderQueue, ReportId};
 
 const NOW: Time = Time { monotonic_ms: 0, unix_ms: 0 };
 
@@ -19,8 +19,12 @@ fn forward_requests(
     queue.handle_requests(NOW, (ValidatorIndex(sender), None), requests, &create_history(), true)
 }
 
+fn start_check(queue: &mut LeaderQueue) -> Option<Vec<Delivery<SignedRequest>>> {
+    queue.start_check(NOW, &create_history(), true)
+}
+
 fn check_requests(queue: &mut LeaderQueue) {
-    while let Some(group) = queue.start_check() {
+    while let Some(group) = start_check(queue) {
         let checked = group.into_iter().map(|delivery| delivery.map(verify_request).map(Some));
         queue.finish_check(NOW, checked.collect());
     }
@@ -51,7 +55,7 @@ fn r2_light_member_is_in_the_next_check_and_the_next_batch() {
     let mut queue = create_queue();
     forward_requests(&mut queue, 0, 0..2000, 10);
     forward_requests(&mut queue, 1, 5000..5001, 10);
-    assert_eq!(queue.start_check().unwrap()[1].sender, ValidatorIndex(1));
+    assert_eq!(start_check(&mut queue).unwrap()[1].sender, ValidatorIndex(1));
     let mut queue = create_queue();
     forward_requests(&mut queue, 0, 0..2000, 10);
     assert_eq!(cut_batch(&mut queue, &create_history(), 12), [0, 1]);
@@ -86,7 +90,7 @@ fn r1_each_sender_has_a_bound_that_batches_release() {
 fn r1_concurrent_checks_are_bounded() {
     let mut queue = create_queue();
     forward_requests(&mut queue, 0, 0..2000, 10);
-    assert_eq!(std::iter::from_fn(|| queue.start_check()).count(), 3);
+    assert_eq!(std::iter::from_fn(|| start_check(&mut queue)).count(), 3);
 }
 
 #[test]
@@ -108,15 +112,33 @@ fn r2_ordered_or_held_request_needs_no_second_check() {
     let source = (ValidatorIndex(2), Some(ReportId::new(ValidatorIndex(0), &requests)));
     for is_established in [true, false] {
         queue.handle_requests(NOW, source, requests.to_vec(), &history, is_established);
-        assert_eq!(queue.start_check().map(|group| group.len()), (!is_established).then_some(1));
+        let group = queue.start_check(NOW, &history, is_established);
+        assert_eq!(group.map(|group| group.len()), (!is_established).then_some(1));
     }
+}
+
+#[test]
+fn r2_copy_of_a_request_that_was_checked_or_ordered_while_it_waited_needs_no_check() {
+    let (mut queue, mut history) = (create_queue(), create_history());
+    let requests = [0, 1, 2].map(|id| create_request(0, id, 10));
+    forward_requests(&mut queue, 0, 0..2, 10);
+    let group = start_check(&mut queue).unwrap();
+    queue.handle_requests(NOW, (ValidatorIndex(1), None), requests.to_vec(), &history, true);
+    let checked = group.into_iter().map(|delivery| delivery.map(verify_request).map(Some));
+    queue.finish_check(NOW, checked.collect());
+    let selected = queue.select_requests(NOW, &history, 10, 6);
+    queue.remove_selected(NOW, &selected);
+    history.handle_chain_event(&ChainEvent::Validated(create_batch(1, 1, &requests[..1])));
+
+    let group = queue.start_check(NOW, &history, true).unwrap();
+    assert_eq!(list_ids(group.iter().map(|delivery| &delivery.request)), [2]);
 }
 
 #[test]
 fn b5_invalid_request_drops_only_the_unchecked_requests_of_its_sender() {
     let mut queue = create_queue();
     forward_requests(&mut queue, 0, 0..2000, 10);
-    let group = queue.start_check().unwrap();
+    let group = start_check(&mut queue).unwrap();
     forward_requests(&mut queue, 1, 5000..5001, 10);
     queue.finish_check(NOW, group.into_iter().map(|delivery| delivery.map(|_| None)).collect());
     assert_eq!(cut_batch(&mut queue, &create_history(), 1000), [5000]);

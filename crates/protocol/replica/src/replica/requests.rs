@@ -76,7 +76,8 @@ impl Replica {
         let (SharedState { context, history, deadlines, .. }, outbox) =
             (&self.shared, &mut self.outbox);
         let leader = self.shared.get_leader();
-        while let Some(group) = self.queue.start_check() {
+        let is_established = self.shared.consensus.is_established_leader();
+        while let Some(group) = self.queue.start_check(now, history, is_established) {
             outbox.start_job(Task::Requests(group));
         }
         while let Some(requests) = self.forwarder.poll_forward(now) {
