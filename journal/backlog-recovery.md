@@ -23,7 +23,12 @@ Afterwards the heights were certified one by one, 350 ms apart, and the honest l
 But only the leader held the lost proofs, and a peer answered a pull only if it held all earlier proofs too. So each height spread only after the previous one.
 
 Peers now answer with any verified proof. That is safe, because a wrong starting root is blamed on the signer. On 3 seeds, the backlog is gone
-4.8 / 5.4 s after the onset instead of 9.0 / 9.4 s. 2 of 6 seeds still replace the leader. In the one that we traced, L3 does so for the loss itself.
+4.8 / 5.4 s after the onset instead of 9.0 / 9.4 s. 2 of 6 seeds still replace the leader, which is a known failure in `gates.rs`.
+
+In both, L3 does so for the loss itself. No height is finalized for about 2.5 to 3 s, and `D` is 1.3 s. The exemption for congestion needs 4 or 5 failed probes in a row.
+At this loss a probe fails with a probability of 64%, so many validators never see such a run: 53 and 54 of 100 complained, and 50 suffice.
+Counting a majority of failed probes as congestion was not tried. `f` silent peers fail a third of all probes, so they could then restart the clocks of L3 at
+many validators, and keep a stalling leader for longer.
 
 ## False loss reports on circuit 1
 
@@ -58,3 +63,47 @@ and follows the ledger's latency. `has_backoff` simulates that.
 In that seed, the leader gets 19,000 calls in its first second, and then serves 40% of all requests itself. None of these changes to the leader was kept.
 The last row did lower the steady p99 from 640 to 566 ms, which may be worth a trial on real machines.
 The test is unchanged, and remains a known failure.
+
+### A second attempt
+
+This time the CPU time was split by machine, second and kind of work, and costs were removed from the model to find upper bounds. There are three causes.
+
+1. **The leader checked copies.** It filtered a forward only on arrival. A copy that then waited for its signature check was checked even if the request had
+   been ordered meanwhile, and new requests waited behind it. On seed 3, with repeated calls made free and forwards 8 ms apart, the leader checked about
+   80,000 signatures in 5 s and finalized 29,000 requests. It saw little of the backlog, so it cut batches of as few as 1,380 operations. Lateness lowered capacity.
+   **This is fixed:** the same filter runs again when a check starts.
+2. **Repeated calls take the CPU of provers and voters.** On seed 0, 130,000 calls arrive in the first second after the stall, and 54,000 in the fourth. In the model,
+   admission shares one thread with a prover's execution, and has the priority of links. So proofs of 8,100 operations took up to 1.9 s instead of about 0.5 s, and small voters
+   were over 1 s behind, while the leader often used half of its CPU. The node gives execution its own thread, and the API a lower priority. The model was left unchanged,
+   because that change would loosen the test.
+3. **The leader has little headroom.** It uses 1.7 to 1.9 of its 2 vCPUs before the stall. Even with free repeats, 2 of 8 seeds do not drain in time.
+
+| 24 seeds | Honest leaders replaced | Backlog gone within 9 s | Late p50, s | Late p99, s | Longest wait, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4, on 3 seeds | 0 | 3.5 / 8.8 | 6.5 / 14.9 | 9.1 / 18.7 |
+| Copies are not checked | 0 | 1 | 3.5 / 4.9 | 5.9 / 11.2 | 8.9 / 15.3 |
+
+Late requests are those created from 2 s after the stall. The fix removes the worst runs, and leaves the median as it was. With clients that back off, 7 of 8 seeds drain in time
+with or without it. The seven main cases at 16 validators and 100 requests a second have identical figures, on 4 seeds each. It was not run on real validators.
+
+```sh
+cargo run --release -p silverbrook-simulator --example case -- stall --validators 16 --large-machines 8 \
+    --requests 7500 --leader small --onset 4 --duration 12 --seeds 24
+```
+
+Each row below adds to that fix. None was kept.
+
+| Change | Seeds that drain in time | Honest leaders replaced | Late p50 of the median seed, s |
+| --- | --- | --- | --- |
+| None | 0 of 8 | 0 | 3.9 |
+| A refusal asks for a delay of 2 s instead of 0.5 s | 0 of 8 | 0 | 3.3 |
+| Checks of 1,024 requests instead of 256 | 0 of 4 | 0 | 3.2 |
+| Those checks, forwards 8 ms apart, shards from 500 kB, and no execution ahead at the leader | 0 of 4 | 2 | 3.9 |
+| The previous row, and a validator that is 0.7 s late refuses held or ordered requests for 2 s | 1 of 4 | 0 | 2.1 |
+| Only that refusal, for 3 s | 0 of 4 | 0 | 2.3 |
+| Model: admission has its own thread | 3 of 8 | 0 | 2.3 |
+| Model: a repeated call costs no admission | 6 of 8 | 0 | 0.9 |
+
+The last row is what a perfect pacing of calls would give. A retry delay is the replica's only means of pacing, and it cannot reach the calls that queue during the stall.
+Refusing an ordered request also withholds the receipt from a client whose first validator is faulty, which adds to the bound of P8.
+So the test is still unchanged, and still a known failure of G3. A separate test asserts G2.

@@ -135,7 +135,16 @@ fn small_leader_keeps_its_term_while_it_drains_a_backlog_of_small_requests() {
 }
 
 #[test]
-#[ignore = "known failure: the backlog stays on all of 8 seeds, which replace 4 honest leaders"]
+fn small_leader_keeps_its_term_while_clients_repeat_small_requests_at_every_validator() {
+    check_runs(&[Case::Stall], scale_count(2), |case, seed| {
+        let result = run_case(case, &create_small_requests(), seed);
+        let conditions = vec![("G2", result.report.honest_replacement_count == 0)];
+        (result, conditions)
+    });
+}
+
+#[test]
+#[ignore = "known failure: the backlog outlasts the load on 23 of 24 seeds"]
 fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
     check_gates(&[Case::Stall], &create_small_requests(), scale_count(2));
 }
@@ -218,6 +227,9 @@ fn overload_for_five_minutes_keeps_the_throughput_and_the_light_members_latency(
     });
 }
 
+const TRIGGER_START_MS: u64 = 5000;
+const TRIGGER_END_MS: u64 = TRIGGER_START_MS + 2000;
+
 #[derive(Clone, Copy, Debug)]
 enum Trigger {
     Pause,
@@ -240,10 +252,18 @@ fn load_on_circuit_1_is_stable_five_seconds_after_a_burst_of_two_seconds() {
     check_stability(Circuit::V1, &[Trigger::Burst]);
 }
 
-/// The ledger has no metastable state. It has the link costs of 400 validators.
-fn check_stability(circuit: Circuit, triggers: &[Trigger]) {
-    const ONSET_MS: u64 = 5000;
-    const END_MS: u64 = ONSET_MS + 2000;
+#[test]
+#[ignore = "known failure: 2 of 6 seeds replace the honest leader"]
+fn honest_leader_keeps_its_term_through_two_seconds_of_packet_loss() {
+    check_runs(&[Trigger::Loss], scale_count(6), |trigger, seed| {
+        let result = run_trigger(Circuit::V2, trigger, seed);
+        let conditions = vec![("G2", result.report.honest_replacement_count == 0)];
+        (result, conditions)
+    });
+}
+
+/// The ledger has the link costs of 400 validators.
+fn run_trigger(circuit: Circuit, trigger: Trigger, seed: u64) -> CaseResult {
     let options = CaseOptions {
         weight: Some(4),
         circuit,
@@ -252,27 +272,36 @@ fn check_stability(circuit: Circuit, triggers: &[Trigger]) {
         duration: 10,
         ..CaseOptions::new(100)
     };
-    check_runs(triggers, scale_count(1), |trigger, seed| {
-        let mut scenario = Case::Steady.create_scenario(&options, seed);
-        match trigger {
-            Trigger::Pause => {
-                let pause =
-                    |machine| (ONSET_MS, Fault::Pause { machine, duration_ms: END_MS - ONSET_MS });
-                scenario.faults = (0..scenario.count_machines()).map(pause).collect();
-            }
-            Trigger::Loss => {
-                let set_loss =
-                    |loss_percent| Fault::SetNoise(Noise { loss_percent, ..Noise::default() });
-                scenario.faults = vec![(ONSET_MS, set_loss(40)), (END_MS, set_loss(0))];
-            }
-            Trigger::Burst => {
-                scenario.workload.burst.period_ms = ONSET_MS..END_MS;
-                scenario.workload.burst.operations_per_request *= 6;
-            }
+    let mut scenario = Case::Steady.create_scenario(&options, seed);
+    match trigger {
+        Trigger::Pause => {
+            let pause = |machine| {
+                (
+                    TRIGGER_START_MS,
+                    Fault::Pause { machine, duration_ms: TRIGGER_END_MS - TRIGGER_START_MS },
+                )
+            };
+            scenario.faults = (0..scenario.count_machines()).map(pause).collect();
         }
-        let result = Case::Steady.measure_scenario(&options, &scenario);
+        Trigger::Loss => {
+            let set_loss =
+                |loss_percent| Fault::SetNoise(Noise { loss_percent, ..Noise::default() });
+            scenario.faults = vec![(TRIGGER_START_MS, set_loss(40)), (TRIGGER_END_MS, set_loss(0))];
+        }
+        Trigger::Burst => {
+            scenario.workload.burst.period_ms = TRIGGER_START_MS..TRIGGER_END_MS;
+            scenario.workload.burst.operations_per_request *= 6;
+        }
+    }
+    Case::Steady.measure_scenario(&options, &scenario)
+}
+
+/// The ledger has no metastable state.
+fn check_stability(circuit: Circuit, triggers: &[Trigger]) {
+    check_runs(triggers, scale_count(1), |trigger, seed| {
+        let result = run_trigger(circuit, trigger, seed);
         let get_late_ms =
-            |percent| result.report.get_period_percentile_ms(END_MS + 5000.., percent);
+            |percent| result.report.get_period_percentile_ms(TRIGGER_END_MS + 5000.., percent);
         let steady_ms = result.get_steady_p99_ms();
         let conditions = vec![
             ("stable before", steady_ms <= 1000),
