@@ -2,62 +2,9 @@
 
 These runs measured earlier builds. [The manual](../docs/performance.md) has the current figures, and defines the latency and the workload.
 
-## 400 validators
-
-| Part | Setup |
-| --- | --- |
-| Machines | Virtual machines on shared hosts, whose speed differs by up to a factor of 2: 32 with 8 vCPUs and one validator, 184 with 4 vCPUs and two, and a client machine per site. Validators are placed at random |
-| Network | 4 sites in a line, with round trips of 20 to 60 ms and 1 Gbit/s per validator, through tunnels with an MTU of 60,000 that use the machines' own cores |
-| Method | The [test bed](../docs/test-bed.md) at commit 55cad92, with the settings that `init` writes. Each run starts a new ledger, at 30,000/s |
-| Leader | Every honest leader had 2 vCPUs. Its site is an inner one unless stated |
-
-Without faults, three runs of 20 s, alternating with commit 3df3f67. Bold figures miss their target.
-
-| Figure | Target | Measured | Commit 3df3f67 |
-| --- | --- | --- | --- |
-| p50, ms | | 369, 317, 337 | 492, 577, 617 (outer site) |
-| p99 after the first 8 s | 400 | **504, 415, 434** | 815, 823, 911 |
-| The worst member's then | 600 | 588, 457, 536 | 992, 938, 1,060 |
-| p99 of the first 8 s | 600 | 539, 500, 593 | 814, 841, 1,035 |
-| Leaders replaced | 0 | 0 | 0 |
-| Median validator that is not proving: Mbit/s each way | 40 | 36 | 59 to 60 |
-| Its cores | 0.4 | **0.47 to 0.50** | 0.51 to 0.52 |
-| Its MiB | 400 | 362 to 368 | 389 to 398 |
-| Highest lag of the aggregate, s | 30 | 8 to 9 | 8 |
-| Messages per batch | 35n | 33n to 34n | 112n to 118n |
-
-A transfer takes a mean of 285 to 338 ms from its arrival at a validator until it is saved: about 110 ms until its batch is proposed, 150 ms for the
-verified proof, of which proving takes 95 ms, and 50 ms for the finality certificate. The client adds its linger. The network's floor is about 85 ms.
-Proofs are 70% of the traffic.
-
-| Load | Target | Measured |
-| --- | --- | --- |
-| A burst to 90,000/s for 15 s, with uniform keys (outer site) | p99 of 0.6 s | **0.84 to 1.18 s** in each of its seconds, and 0.59 s a second after it. None was refused |
-| Every validator pauses for 3 s | Drained in 2 s | The slowest transfer took 4.1 s. p99 was 1.16 s in the first second after the pause, and 0.65 s in the next |
-| 150,000/s for 35 s | 250,000/s for 2 minutes, at a p99 of 1.5 s | p99 of 1.35 s, with the aggregate at most 12 s behind. **No higher rate was run** |
-
-No leader was replaced in these runs.
-
-## Faulty validators
-
-The same setup, with 133 faulty validators from the seventh second. Each run lasts 45 s beyond that, and collusion 100 s. No transfer should take
-over 2 s plus 1.5 s for each faulty leader. The settled p99 counts from 5 s after the onset, and for collusion from the second minute.
-
-| Case | Faulty leaders | Slowest transfer, s | Settled p99, s | Its target | Highest lag of the aggregate, s | A voter's Mbit/s, sent and received |
-| --- | --- | --- | --- | --- | --- | --- |
-| Crashed | 2 terms | 1.2 | **0.81** | 0.8 | 13 | 39, 39 |
-| Sending junk proofs | 0 | **2.9** | **0.90** | 0.8 | 14 | 57, 81 |
-| Flooding | 0 | 1.8 | 0.76 | 0.8 | 9 | 96, 50 |
-| Colluding | 3 | **8.6** | 0.73 | 1.5 | 24 | 69, 41 |
-
-- No honest leader was replaced. Under collusion the backlog was gone 11 s after the onset, and p99 rose again to 1.0 to 1.3 s for 9 s of the first minute.
-- Under the flood, one of four exports of all balances got no verified response in 15 s.
-- Flooding leaders are worse than this table shows. The last run with them, before the limit on a stall was halved, had four in a row, a slowest
-  transfer of 14 s, and a backlog after 17 s.
-
 ## 100 validators
 
-A quarter of that layout, with 12 machines of 8 vCPUs, at commits from 45386d2 to 32c78a6. Two runs each.
+A quarter of the manual's 400-validator layout, with 12 machines of 8 vCPUs, at commits from 45386d2 to 32c78a6. Two runs each.
 
 | Case | Target | Measured |
 | --- | --- | --- |
@@ -87,6 +34,83 @@ One run each, with 33 faulty validators from the seventh second. The replay agre
 
 Offered 700,000/s for 60 s with `--shed-load`, the ledger saved 276,000, 305,000 and 312,000/s in each 20 s. p99 was 2.9 s for the lightest
 member and 16 s for all accepted transfers.
+
+Seven seals in 66 s on that commit had a longest wait of 1.15 s, and `revoke-key` took 0.51 s.
+
+## Two sets of runs whose results were lost
+
+A 400-validator cluster was started for the final rows, and the controlling machine shut down before any result was saved. That used about 440 of the
+remaining 517 core-hours, so no later build ran on 400 validators. Save each run's summary before the next run starts.
+
+Four runs on 100 validators at 933818e lost their four load hosts' files, which exceeded a limit on copying and were deleted with the machines. The manual
+gives what the validators recorded. Only the run with seals was repeated. Check that every host's output has arrived before the machines are released.
+
+## Did the second duplicate filter (dfc6ecf) slow small requests?
+
+On a shared Ice Lake host, requests of one transfer reached 27,500 to 37,500/s, against 55,000/s on another machine. Run alternately there with AVX2,
+67c6775 saved 24,300, 35,400 and 48,000/s, and 933818e saved 36,300, 40,600 and 43,200/s. The host's noise exceeds any difference.
+
+## One machine, before the last scheduling changes
+
+An earlier build, recorded in commit 1bc3eb0. Four validators and the load generator share an otherwise idle virtual machine with 32 vCPUs (AMD Zen 3), built with
+`RUSTFLAGS="-C target-cpu=x86-64-v3"`. Each run starts cold, so it includes the genesis proof. The three columns ran alternately, three times.
+
+```sh
+scripts/measure-devnet --validators 4 --accounts 2000000 -- --rate 30000 --duration 25 --verify
+```
+
+| Figure | Target | `devnet`'s defaults | With `--batch-interval-ms 250` | Commit 3df3f67 (circuit 1) |
+| --- | --- | --- | --- | --- |
+| p50, ms | | 240, 233, 233 | 374, 388, 365 | 618, 545, 587 |
+| p99, ms | Half | 348, 330, 348 | **534, 545**, 519 | 1,022, 880, 1,054 |
+| The validators' cores | Half | **20.2, 18.8, 18.5** | **12.3, 13.0**, 11.2 | 24.2, 23.8, 24.2 |
+| Of those, proving | | 8.4 to 8.8 | 5.3 to 5.9 | |
+| Of those, aggregation | | 8.1 to 9.4 | 4.6 to 5.6 | |
+| Batches | | 251 to 252 | 101 | 105 to 106 |
+| Highest lag of the aggregate, s | 30 | 9 to 11 | 9 to 12 | 7 to 9 |
+| Largest validator, MiB | | 2,796 | 2,790 | 4,168 |
+
+No setting that we tried halves both latency and CPU in every run. The defaults favour latency: a batch costs as much to aggregate
+whatever its size, so a short interval uses more CPU.
+
+Avoid memory ballooning and free page reporting on a validator's machine. On a host that restored freed pages at only about 200 MB/s, `devnet` took up to
+52 s to become ready, and 16 validators on that one machine could not carry 30,000/s.
+
+### Overload
+
+An earlier build, b24de29, with `devnet`'s defaults on an idle virtual machine with 32 vCPUs and AVX2. One run, **without a replay**.
+The clients refuse their excess at once (`--shed-load`), which is not their default.
+
+```sh
+scripts/test_bed/measure_overload.py --first-rate 80000 --accounts 2000000
+```
+
+| Figure | Target | At capacity: 156,250/s offered for 20 s | 252,700/s offered for 300 s |
+| --- | --- | --- | --- |
+| Saved a second, in each 20 s | 90% of the capacity | 126,400 | 130,200 to 137,500 |
+| The light member's p99, s | At most doubled | 1.04 | 0.97 |
+| p99 of the others' accepted transfers, s | | 3.5 | 4.0 |
+| Highest lag of the aggregate, s | 30 | 13 | 18 |
+| Largest validator, MiB | Bounded | 3,505 | 3,508 |
+
+No leader was replaced, and each excess transfer was refused within 0.19 s. The offer was 1.9 times the sustained rate.
+
+### Requests of one transfer
+
+An earlier build, f86dec7, on 32 vCPUs with AVX-512. Three runs.
+
+```sh
+silverbrook devnet --dir net --validators 4 --accounts 100000 &
+silverbrook bench --cluster net --rate 60000 --duration 6 --unbatched --timeout 30 --verify
+```
+
+| Figure | Target | Measured |
+| --- | --- | --- |
+| Saved a second, including the drain | 100,000 | **55,800, 52,100, 54,500** |
+| p99, s | | 0.66, 1.16, 0.90 |
+
+The bottleneck is CPU time: 140 µs a request in the client, and 35 µs in each validator besides proving. The target would need an estimated
+28 cores before any proof. Several client machines were not tried.
 
 ## Overload on 8 cores
 
