@@ -78,6 +78,20 @@ fn promises_hold_through_seals_with_colluders() {
     });
 }
 
+#[test]
+fn colluders_keep_the_delay_bound_through_seals() {
+    let runs: Vec<_> = (0..scale_count(16)).flat_map(|seed| [(seed, 7), (seed, 16)]).collect();
+    runs.into_par_iter().for_each(|(seed, count)| {
+        let onset_ms = 2000 + 130 * (seed % 16);
+        let mut scenario = Scenario::new(seed, count).with_adversaries(Kind::Colluding, onset_ms);
+        scenario.workload.end_ms = 20_000;
+        let report = run_with_seals(scenario, CHANGE_INTERVAL_MS);
+        let context = format!("seed {seed}, {count} validators: {report}");
+        assert!(report.seal_count >= 12 && report.honest_replacement_count == 0, "{context}");
+        assert!(report.is_within_delay_bound(), "{context}");
+    });
+}
+
 /// Each change replaces one validator's key, and removes validator 1 or admits it again. With 5 or 8
 /// validators, both committees tolerate the profile's faults.
 fn run_with_committee_changes(profile: Profile, seeds: impl IntoIterator<Item = u64>) {
