@@ -393,3 +393,81 @@ and the end-to-end tests were not read in full. Two limits were read, not reprod
 - A proof of absence ignores a failed confirmation of the epoch, as it did before 332235c. A false `expired` would need retired voting keys.
 
 Not covered: P8's bound, P6 beyond its results, a time repair under load, and separate machines.
+
+## Model-made check of 933818e on separate machines
+
+The checking model wrote none of the code. The promises were P1 to P8 of `docs/guarantees.md`. **No record had a violation of P1 to P7.**
+Two waits after an outage exceeded P8's formula, and the check found one defect in the health reports.
+
+7 validators and one client, each a virtual machine with 4 AMD EPYC cores, in sites of 4 and 3 with a 30 ms round trip. 200,000 accounts, and `devnet`'s
+sizing: a batch interval of 118 ms and a leader timeout of 1,298 ms. Each run was made once, with `fault-test observe` seeds 9301 to 9304, and checked with
+`check --outage`. Every honest validator's audit passed, no validator's reads regressed in height, and no log has an error or a panic.
+As a control, an outage that had not occurred gave 3,648 violations of P5 on L's record.
+
+| Run | Byzantine | Operations a second | Length | Saved requests | Expired | Forged | Reads | Heights |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| L | None | 5,000 | 155 s | 35,265 | 3,548 | 1,871 | 25,422 | 958 |
+| M, on L's ledger | None | 5,000 | 150 s | 34,886 | 2,694 | 1,829 | 21,983 | 1,106 |
+| N | Two `colluding`, the first two leaders | 5,000 | 140 s | 32,385 | 2,551 | 1,790 | 15,178 | 1,003 |
+| O | Two `equivocate`, the first two leaders | 10,000 | 125 s | 56,773 | 5,892 | 3,041 | 17,505 | 782 |
+
+The last column below is the longest wait of a request that was created 0.3 to 6 s after the outage's end.
+
+| Run | Outage | First new receipt after its end | Longest wait |
+| --- | --- | --- | --- |
+| L | Partition of 3 from 4 for 14 s | 1.0 s | 2.4 s |
+| L | One-way partition of 3 from 4 for 11 s | 4.5 s | **6.8 s** |
+| L | Power loss on all | 2.1 s | 2.6 s |
+| M | Power loss on all, within 0.6 s of the start of `rotate-key`. No key changed | 2.2 s | 2.5 s |
+| M | The same, 0.2 to 0.8 s after its start. The seal finalized after the restart, and the validator used `validator.key.new` | 2.7 s | 4.0 s |
+| M | Power loss on all, within 0.6 s after `rotate-key` returned | 3.0 s | 3.9 s |
+| N | Partition of 3 from 4 for 10 s | 4.4 s | **5.4 s** |
+| N | Power loss on all | 2.0 s | 2.3 s |
+| O | Power loss on all, 0.3 to 0.9 s after a seal | 1.8 s | 2.4 s |
+| O | One-way partition of 4 from 3 for 10 s | 0.6 s | 2.0 s |
+| O | Three honest validators cut from the other two for 20 s, while both equivocators reached all. The leader began to equivocate 6 s into it and was banned, which ended the quorum. P5 was not checked for it | 1.7 s | 3.8 s |
+
+| Run | Fault that left a quorum | Longest wait |
+| --- | --- | --- |
+| L | Power loss on the leader | 0.8 s |
+| L | The leader paused for 8 s | 1.4 s |
+| M | The leader's key rotated | 0.7 s |
+| M | One validator wiped. It synced across three seals and was ready after 2.2 s. Two others then lost power, so the quorum needed it for 20 s | 0.7 s |
+
+### P8
+
+These figures cover the honest members' requests with a unique id and a 30 s expiry. All 116,643 were saved. The table leaves out those that overlap an outage or the 6 s after it.
+The lag is the highest `aggregation_lag_seconds` of any honest validator, sampled twice a second. It starts at 0 after a restart.
+
+| Run | Requests | Median | p99 | Longest wait | Longest lag |
+| --- | --- | --- | --- | --- | --- |
+| L | 21,074 | 199 ms | 794 ms | 1,356 ms | 15 s |
+| M | 23,896 | 186 ms | 339 ms | 749 ms | 11 s |
+| N | 16,219 | 196 ms | 933 ms | 1,434 ms | 25 s |
+| O | 22,272 | 191 ms | 331 ms | 525 ms | 14 s |
+
+With an allowance of 120 ms, the formula gives about 2.1 s, 3.6 s with one leader replaced and 5.0 s with two. The usual peak of the lag was 7 to 9 s, and 25 s occurred under a colluding leader.
+
+**The waits of 6.8 and 5.4 s exceed the formula**, although a quorum was connected again. In both cases the next term began 3.9 s after the network returned, and
+the outage's backlog then drained. In L the leader had a quorum of links again within 0.8 s. The cause of that delay was not established. The formula assumes a timely network and requests within
+the fair share, so it may not apply to such a backlog; the documents give no time after which it applies again.
+
+### A defect in the health reports
+
+Validator 0 was paused for 8 s in L. In both later partitions, 15 and 50 s after it resumed, it reported "Paused: this validator's process did not run" instead of "No quorum".
+Four validators on one machine reproduce that. The node sizes its `ReportExchange` for `MAX_MEMBERS`, and the report interval follows from that size.
+So by the code, every committee reports every 41 s and times out a report after 143 s, where `docs/operator.md` states an interval of 2 s. The health crate's tests pass the committee's size.
+No promise depends on these reports.
+
+### Payments
+
+`fault-test payments` ran once on one shared machine, with 7 validators, one of them `mixed`, every fault and seed 9305. It had no violation in 497,013 transfers,
+11 kinds of validator fault and 120 gateway faults. `max_failover_ms` was 52 s.
+
+### Not covered
+
+- Gateways and idempotency keys on separate machines; more than 7 validators; a load near capacity; wrong clocks; slow, full or damaged disks on separate machines.
+- A sustained delay by a colluding leader. The first was replaced after 2 s. The second led for 63 s until the partition, but the latency was normal after its first 4 s, probably because
+  the clients had moved to that validator, whose own requests it does not delay.
+- The time of an aggregation step, so the lag was not compared with its formula.
+- P6 beyond its results, and P3 for heights other than each audit's. There was no second checker.
