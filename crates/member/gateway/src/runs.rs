@@ -209,8 +209,16 @@ impl Run<'_> {
 }
 
 fn parse_file(bytes: &[u8], query: &RunQuery) -> std::result::Result<PaymentFile, String> {
-    let file =
-        PaymentFile::parse_rows(bytes, query.expect_total.is_some(), MAX_REQUEST_OPERATIONS)?;
+    // The reader logs a warning for each unknown column, and one body can have 500,000 of them.
+    let file = tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
+        PaymentFile::parse_rows(bytes, query.expect_total.is_some(), MAX_REQUEST_OPERATIONS)
+    })?;
+    if let Some(line_number) = file.get_paid_line_number() {
+        return Err(format!(
+            "line {line_number}: `status` is applied, so this is a report, and a new key would pay \
+             that row again; send only the rejected rows, which output=rejected returns"
+        ));
+    }
     match file.get_source_run() {
         Some(run) => Err(format!(
             "these are rejected rows of the run {run}, which may have paid them since; only \

@@ -23,6 +23,8 @@ pub struct PaymentFile {
     pub(crate) payments: Vec<Payment>,
     /// Set for a file of rejected rows.
     pub(crate) origin: Option<Origin>,
+    /// The first line whose `status` is that of a paid row, as in a report.
+    paid_line_number: Option<usize>,
 }
 
 /// `reference` replaces that of `transfer`.
@@ -57,13 +59,16 @@ impl PaymentFile {
         has_control_total: bool,
         max_row_count: usize,
     ) -> Result<Self, String> {
-        let mut first_origin = None;
+        let (mut first_origin, mut paid_line_number) = (None, None);
         let rows = parse_table(bytes, SCHEMA, |row| {
             let origin = parse_origin(row)?;
             if *first_origin.get_or_insert_with(|| origin.clone()) != origin {
                 return Err("`source_run` differs from that of the first row; submit the rows of \
                             each run, and any new rows, in a file of their own"
                     .to_owned());
+            }
+            if row.get_text("status") == Outcome::Applied.as_str() {
+                paid_line_number.get_or_insert(row.line_number);
             }
             parse_row(row, has_control_total)
         });
@@ -74,7 +79,7 @@ impl PaymentFile {
                 rows.len()
             ));
         }
-        Self::new(rows, first_origin.flatten())
+        Ok(Self { paid_line_number, ..Self::new(rows, first_origin.flatten())? })
     }
 
     /// The error names `parameter` as the source of `expected`.
@@ -104,6 +109,11 @@ impl PaymentFile {
     /// The run that rejected the rows of this file.
     pub fn get_source_run(&self) -> Option<&RunName> {
         self.origin.as_ref()?.run.as_ref()
+    }
+
+    /// The first line that this file, if it is a report, lists as paid.
+    pub fn get_paid_line_number(&self) -> Option<usize> {
+        self.paid_line_number
     }
 
     /// The run that this file or `key` names.
@@ -139,7 +149,7 @@ impl PaymentFile {
             start += group.len();
             payments.push(payment);
         }
-        Ok(Self { rows, payments, origin })
+        Ok(Self { rows, payments, origin, paid_line_number: None })
     }
 
     pub(crate) fn get_rows(&self, payment: &Payment) -> &[PaymentRow] {

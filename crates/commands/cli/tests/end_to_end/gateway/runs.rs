@@ -127,7 +127,11 @@ fn run_stops_first_and_its_retry_returns_the_result_on_any_gateway() {
     let rejected = post_run(&second, "jan", "output=rejected", file).csv;
     assert_eq!(rejected, expected_rejected);
     expect_refusal(&second, "jan", "", &file.replace("0,99,", "0,1,"), ["request_conflict", ""]);
-    let corrected = rejected.replace("0,99,", "0,1,").replace("2,1,51", "2,1,50");
+    let [corrected, report] =
+        [&rejected, &paid.csv].map(|csv| csv.replace("0,99,", "0,1,").replace("2,1,51", "2,1,50"));
+    // The corrected report still has the paid rows, and the balance covers that of line 4.
+    let expected = ["malformed", "line 2: `status` is applied"];
+    expect_refusal(&second, "jan-2", "allow_partial=true", &report, expected);
     let correction = post_run(&second, "jan-2", "expect_total=70", &corrected);
     assert_eq!((correction.paid_amount, second.get_balance(1)), (70, 4073));
     let statement = second.get_json("/v1/accounts/1/statement");
@@ -152,7 +156,7 @@ fn run_keeps_to_the_limits_of_its_file_and_its_token() {
     let tokens =
         ["desk --accounts 0 --max-call-amount 50 --max-daily-amount 70", "audit --read-only"]
             .map(|arguments| add_token(&workspace, arguments));
-    let (_process, owner) = start_ready_gateway(&workspace, "a", "--tokens tokens.toml");
+    let (process, owner) = start_ready_gateway(&workspace, "a", "--tokens tokens.toml");
     let [desk, reader] = tokens.map(|token| Caller { token, ..owner.clone() });
 
     let rows = (3..1027).map(|to| format!("0,{to},1,{}{to:04}\n", "𝄞".repeat(31))).join("");
@@ -160,12 +164,14 @@ fn run_keeps_to_the_limits_of_its_file_and_its_token() {
     for (file, expected) in [
         (format!("{largest}0,1,1,\n"), ["malformed", "1025 rows, but the limit is 1024"]),
         (format!("{HEADER}0,1,x,\n"), ["malformed", "line 2"]),
+        ("from,to,amount,cost_center\n0,1,x,7\n".to_owned(), ["malformed", "line 2"]),
         ("from,to,amount,source_run\n0,1,5,jan@3\n".to_owned(), ["malformed", "the run jan"]),
         (largest.replace("0,1026,", "0,1027,"), ["invalid_request", "line 1025: unknown_account"]),
     ] {
         expect_refusal(&owner, "run", "", &file, expected);
     }
     assert_eq!(post_run(&owner, "run", "expect_rows=1024", &largest).paid_amount, 1024);
+    assert!(!process.read_log().contains("cost_center"));
 
     let file = &format!("{HEADER}0,1,30,A\n0,1,20,B\n");
     expect_refusal(&reader, "run", "", file, ["forbidden", "read-only"]);
