@@ -21,4 +21,33 @@ The first test of that race, with 8 concurrent dry runs, also passed without the
 it failed in 3 of 3 runs without it.
 
 **Limits.** The prediction reserves nothing, so a concurrent payment can still cause a partial run. Above 256 distinct accounts it downloads
-the whole account table, as `submit` does, so a gateway runs one prediction at a time. Its time on a large ledger was not measured.
+the whole account table, as `submit` does, so a gateway runs one prediction at a time.
+
+## Model-made review
+
+It covered this route and the client's changes for later epochs, by reading and on a devnet of 4 validators with 2 million accounts.
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| The report is the default output and a valid input. Corrected and sent under a new key, it paid its applied rows again | A row was paid twice, with status 200 | Fixed: a file with a row whose `status` is `applied` is refused |
+| The reader logged a warning for each unknown column of a body | Two calls wrote 370,000 lines, 22 MB | Fixed: the gateway logs none |
+| `submit` pays a row without a reference again after a gateway has paid it, even with the same `id` and key | Exit code 0 both times | Documented. The call's annotation cannot mark it as a file without a new stored format |
+| A read that needs agreement retries removed validators for ever, and they can fill all of its 2f + 1 concurrent calls | A gateway's statement gave 503 after 10 s, once the 4 validators of genesis had been replaced | Open |
+| A small run waits for the checks of large ones, of any token | 10 rows took 1.9 s behind 8 dry runs of 1,024 rows | Documented |
+| Another token's UUID key with another body gets 409 here, but is paid by `/v1/transfers` | One call to each | Left, because nothing is paid and the caller is told |
+
+No fault was found in these:
+
+- Under a saved key, a re-sorted file gets 409, and one saved again with semicolons and CRLF gets the first result.
+- Of 60 variants of a file as users save it, 33 gave the same dry run, 16 were refused with 400, 6 had other line numbers, and 5 had other references.
+- Ten oversized or damaged bodies caused no panic, and each was answered within 0.7 s.
+- By reading: a token's accounts and call limit are checked before any prediction. An epoch is appended only after its seal is verified, and a validator
+  outside the latest committee can supply nothing but seals and signed addresses.
+
+Five runs each, at a load average of about 110 on 32 cores. The gateway's peak memory was 211 MiB.
+
+| Rows | With the check | Without it |
+| --- | --- | --- |
+| 10 | 0.06 to 0.26 s | 0.09 to 0.23 s |
+| 255, the most that are read one by one | 0.19 to 0.26 s | 0.16 to 0.23 s |
+| 1,024 | 0.57 to 0.69 s | 0.18 to 0.40 s |
