@@ -457,7 +457,8 @@ the fair share, so it may not apply to such a backlog; the documents give no tim
 Validator 0 was paused for 8 s in L. In both later partitions, 15 and 50 s after it resumed, it reported "Paused: this validator's process did not run" instead of "No quorum".
 Four validators on one machine reproduce that. The node sizes its `ReportExchange` for `MAX_MEMBERS`, and the report interval follows from that size.
 So by the code, every committee reports every 41 s and times out a report after 143 s, where `docs/operator.md` states an interval of 2 s. The health crate's tests pass the committee's size.
-No promise depends on these reports.
+No promise depends on these reports. The table now starts at the committee's size and grows when a later member connects, which the end-to-end test in `health.rs` checks.
+That fix came after the runs on separate machines.
 
 ### Payments
 

@@ -56,6 +56,7 @@ struct SentReport {
 }
 
 impl ReportExchange {
+    /// `validator_count` is the committee's size, which sets the interval between reports.
     pub fn new(validator_count: usize) -> Self {
         Self {
             links: vec![None; validator_count],
@@ -68,9 +69,9 @@ impl ReportExchange {
 
     /// Discards the peer's report, which may be from an earlier process.
     pub fn handle_link(&mut self, peer: ValidatorIndex, is_connected: bool) {
-        if let Some(link) = self.links.get_mut(peer.as_usize()) {
-            *link = is_connected.then(Link::default);
-        }
+        // A member that joins later extends the table.
+        self.links.resize(self.links.len().max(peer.as_usize() + 1), None);
+        self.links[peer.as_usize()] = is_connected.then(Link::default);
     }
 
     /// `finalized_height` is this validator's.

@@ -11,7 +11,6 @@ use silverbrook_network::{Inboxes, Network};
 use silverbrook_peers::PeerTable;
 use silverbrook_storage::Storage;
 use silverbrook_types::Height;
-use silverbrook_types::limits::MAX_MEMBERS;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
@@ -62,8 +61,8 @@ pub(crate) struct Resources {
 pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let Resources { config, identity, supervisor, metrics, storage, network, .. } = resources;
     let Resources { head, inboxes, replica, jobs, api_runtime, started_at, .. } = resources;
-    let peers =
-        PeerTable::new(identity.index, identity.epochs.get_latest().committee.index_count());
+    let index_count = identity.epochs.get_latest().committee.index_count();
+    let peers = PeerTable::new(identity.index, index_count);
     let (driver, driver_channels) = DriverHandle::new(peers);
     let read_store = Arc::new(ReadStore::new(resources.accounts));
     let receipts = Arc::new(Receipts::new(identity.epochs.genesis_root()));
@@ -75,7 +74,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         watch::Sender::new(storage.read_aggregate()?.map_or(Height(0), |(height, _)| height));
     let aggregation = Arc::new(AggregationHandle::default());
     let health = Arc::new(HealthHandle::default());
-    let report_exchange = Arc::new(Mutex::new(ReportExchange::new(MAX_MEMBERS)));
+    let report_exchange = Arc::new(Mutex::new(ReportExchange::new(index_count)));
     let write_monitor = Arc::new(WriteMonitor::default());
 
     let membership = resources.membership;

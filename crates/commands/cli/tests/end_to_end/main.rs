@@ -10,6 +10,7 @@ mod epochs;
 mod faults;
 mod gateway;
 mod harness;
+mod health;
 mod recovery;
 mod services;
 mod settlement;
