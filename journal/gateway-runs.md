@@ -32,7 +32,7 @@ It covered this route and the client's changes for later epochs, by reading and 
 | The report is the default output and a valid input. Corrected and sent under a new key, it paid its applied rows again | A row was paid twice, with status 200 | Fixed: a file with a row whose `status` is `applied` is refused |
 | The reader logged a warning for each unknown column of a body | Two calls wrote 370,000 lines, 22 MB | Fixed: the gateway logs none |
 | `submit` pays a row without a reference again after a gateway has paid it, even with the same `id` and key | Exit code 0 both times | Documented. The call's annotation cannot mark it as a file without a new stored format |
-| A read that needs agreement retries removed validators for ever, and they can fill all of its 2f + 1 concurrent calls | A gateway's statement gave 503 after 10 s, once the 4 validators of genesis had been replaced | Open |
+| A read that needs agreement retries removed validators for ever, and they can fill all of its 2f + 1 concurrent calls | A gateway's statement gave 503 after 10 s, once the 4 validators of genesis had been replaced | Fixed: it asks only the latest committee |
 | A small run waits for the checks of large ones, of any token | 10 rows took 1.9 s behind 8 dry runs of 1,024 rows | Documented |
 | Another token's UUID key with another body gets 409 here, but is paid by `/v1/transfers` | One call to each | Left, because nothing is paid and the caller is told |
 

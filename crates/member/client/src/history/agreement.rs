@@ -47,10 +47,14 @@ impl HistoryReader {
                 }
             }
         }
-        let (threshold, last_error) = (client.committee().max_faulty() + 1, LastError::default());
+        let committee = client.committee();
+        let (threshold, last_error) = (committee.max_faulty() + 1, LastError::default());
         let get_weight =
             |validator| if Some(validator) == self.trusted_validator { threshold } else { 1 };
-        let validators = client.route.list_validators().to_vec();
+        // A removed validator never answers, so its retries would occupy a concurrent call for ever.
+        let mut validators = client.route.list_validators().to_vec();
+        validators.retain(|&validator| committee.contains(validator));
+        let validator_count = validators.len();
         let mut pending_weight: usize = validators.iter().copied().map(get_weight).sum();
         // The faulty validators may stay silent, and must leave room for `threshold` others.
         let mut answers = stream::iter(validators)
@@ -58,7 +62,7 @@ impl HistoryReader {
             .buffer_unordered(2 * threshold - 1);
         let mut tally = Tally { answers: Vec::new(), pruned: Vec::new() };
         while pending_weight + tally.count_leading_votes() >= threshold {
-            if is_trusted_down && tally.pruned.len() >= client.committee().quorum() {
+            if is_trusted_down && tally.pruned.len() >= committee.quorum() {
                 break;
             }
             let Ok(Some((validator, answer))) = timeout_at(deadline, answers.next()).await else {
@@ -72,10 +76,7 @@ impl HistoryReader {
             }
         }
         tally.check_not_pruned(threshold)?;
-        Err(ClientError::NoAgreement {
-            threshold,
-            validator_count: client.route.list_validators().len(),
-        })
+        Err(ClientError::NoAgreement { threshold, validator_count })
     }
 
     async fn retry_until_answered<T: DeserializeOwned>(

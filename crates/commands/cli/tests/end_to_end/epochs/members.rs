@@ -87,6 +87,10 @@ fn running_gateway_pays_after_every_validator_of_genesis_has_been_replaced() {
         newcomer
     });
     assert_eq!(caller.post_json("/v1/transfers", "first", &body), first_result);
+    // An answer without a proof needs the agreement of validators that joined later.
+    let statement = caller.get_json("/v1/accounts/0/statement");
+    assert_eq!(statement["entries"].as_array().map(Vec::len), Some(5), "{statement}");
+    workspace.expect_json(0, "statement --cluster net --account 0 --output statement.json");
     let url = workspace.expect_json(0, "access token --cluster net")["url"].take();
     let source =
         format!("--genesis-root {} --url {}", devnet.get_genesis_root(), url.as_str().unwrap());

@@ -125,7 +125,7 @@ impl Caller {
         RUNTIME.block_on(download).unwrap().into()
     }
 
-    fn get_json(&self, path: &str) -> Value {
+    pub fn get_json(&self, path: &str) -> Value {
         send_once(self.create_get(path))
     }
 
