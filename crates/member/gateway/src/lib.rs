@@ -10,6 +10,7 @@ mod call_log;
 mod data_directory;
 mod keys;
 mod monitoring;
+mod paid_rows;
 mod reads;
 mod release1;
 mod runs;

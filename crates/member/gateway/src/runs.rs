@@ -1,7 +1,7 @@
 //! The route that pays a CSV file as one keyed call, after checking it.
 //!
 //! Invariant: a check refuses a run only if its key is still unused after that check. An attempt on
-//! another gateway may have spent the balances that the check read.
+//! another gateway may have made the payments, or spent the balances, that the check read.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -17,7 +17,7 @@ use silverbrook_runs::{LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY
 use silverbrook_submitter::{CallRecord, Resolution};
 use silverbrook_table::LineErrors;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
-use silverbrook_types::{Amount, Call, Outcome};
+use silverbrook_types::{Amount, Call, Outcome, Reference};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -26,6 +26,7 @@ use crate::RETRY_AFTER_MS;
 use crate::bodies::{SavedSubmission, TransferList};
 use crate::call_log::CallEvent;
 use crate::keys::{KeyAccess, KeyStatus};
+use crate::paid_rows::find_paid_rows;
 use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
 use crate::state::Gateway;
 use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
@@ -43,6 +44,8 @@ pub struct RunQuery {
     expect_rows: Option<usize>,
     /// Pay the other rows although some would be rejected.
     allow_partial: bool,
+    /// Rows that equal earlier payments are new payments: do not search for those.
+    repeat: bool,
     /// Send nothing. Unless the key is saved, the response has the outcomes at the current balances.
     dry_run: bool,
     /// `report` has every row with its status and position. `rejected` has the rejected rows with
@@ -77,8 +80,9 @@ struct Run<'a> {
 /// Pay a CSV file
 ///
 /// The body is a file as `silverbrook submit` reads it, with at most 1,024 rows and 1 MiB, under
-/// any content type. It executes at most once per token and key, like a list of transfers. A wrong
-/// total or row count, or a row that would be rejected, gives `invalid_request` and sends nothing.
+/// any content type. Every row needs a `reference`. It executes at most once per token and key, like
+/// a list of transfers. A wrong total or row count, a row that would be rejected, or a row with the
+/// accounts, amount and reference of an applied transfer gives `invalid_request` and sends nothing.
 #[utoipa::path(post, path = "/v1/runs", params(KeyHeader, RunQuery),
     request_body(content = inline(BinaryFile), content_type = "application/octet-stream"),
     responses((status = OK, description = "Saved, or predicted in a dry run", body = String, content_type = "text/csv",
@@ -134,12 +138,15 @@ impl Run<'_> {
     /// Fails if the run must not be sent. Returns the predicted outcomes in a dry run.
     async fn check_file(&self, call: &Call) -> Result<Option<Vec<Outcome>>> {
         let Self { query, file, .. } = *self;
-        // First, because a prediction reveals the balances of the debited accounts.
+        // First, because the other checks reveal the balances and payments of the debited accounts.
         self.caller.token.check_call(call)?;
         let expected_total = query.expect_total.map(|total| total.0.into());
         (file.check_row_count(query.expect_rows, "expect_rows"))
             .and_then(|()| file.check_total(expected_total, "expect_total"))
             .map_err(|cause| refuse_run(&cause))?;
+        if !query.repeat {
+            self.check_rows_unpaid().await?;
+        }
         if query.dry_run {
             return self.predict_outcomes().await.map(Some);
         }
@@ -155,6 +162,19 @@ impl Run<'_> {
             })?;
         }
         Ok(None)
+    }
+
+    async fn check_rows_unpaid(&self) -> Result<()> {
+        let mut errors = LineErrors::default();
+        for (line_number, height) in find_paid_rows(self.gateway, self.file).await? {
+            errors.push(line_number, format_args!("paid at height {height}"));
+        }
+        errors.into_result().map_err(|errors| {
+            refuse_run(&format!(
+                "rows have the accounts, amount and reference of earlier payments; remove them, or \
+                 give repeat=true if they are new payments: {errors}"
+            ))
+        })
     }
 
     /// The balances include every keyed call that was saved before the look-up of the key.
@@ -215,17 +235,24 @@ fn parse_file(bytes: &[u8], query: &RunQuery) -> std::result::Result<PaymentFile
     })?;
     if let Some(line_number) = file.get_paid_line_number() {
         return Err(format!(
-            "line {line_number}: `status` is applied, so this is a report, and a new key would pay \
-             that row again; send only the rejected rows, which output=rejected returns"
+            "line {line_number}: `status` is applied, so this is a report, and that row is paid; \
+             send only the rejected rows, which output=rejected returns"
         ));
     }
-    match file.get_source_run() {
-        Some(run) => Err(format!(
+    if let Some(run) = file.get_source_run() {
+        return Err(format!(
             "these are rejected rows of the run {run}, which may have paid them since; only \
              `silverbrook submit` can check that"
-        )),
-        None => Ok(file),
+        ));
     }
+    let mut errors = LineErrors::default();
+    for row in file.rows().iter().filter(|row| row.reference == Reference::default()) {
+        errors.push(row.line_number, "`reference` is empty or 0");
+    }
+    errors.into_result().map_err(|errors| {
+        format!("every row needs a reference, which identifies it as paid in a later run: {errors}")
+    })?;
+    Ok(file)
 }
 
 fn refuse_run(cause: &str) -> Problem {

@@ -7,13 +7,14 @@ use std::time::Duration;
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_submitter::{Submitter, SubmitterConfig};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::call_log::CallLog;
 use crate::data_directory::DataDirectory;
 use crate::monitoring::Metrics;
+use crate::paid_rows::MAX_CONCURRENT_SEARCHES;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
 use crate::release1::Release1Store;
 use crate::tls::CertificateLoader;
@@ -33,6 +34,8 @@ pub struct GatewayState {
     pub account_list: AccountListCache,
     /// Held during a run's prediction, which may download the table of all accounts.
     pub prediction_lock: Mutex<()>,
+    /// One is held during each page of a run's search for paid rows.
+    pub search_permits: Semaphore,
     pub member: MemberIndex,
     pub submitter: Submitter,
     pub tokens: TokenTable,
@@ -58,6 +61,7 @@ impl GatewayState {
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
             prediction_lock: Mutex::default(),
+            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             client,
             member,
             tokens,

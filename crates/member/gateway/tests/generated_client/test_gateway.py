@@ -87,7 +87,7 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual(feed.entries[0].amount, str(amount))
 
         body = import_module("generated.types").File(
-            io.BytesIO(b"from,to,amount\n0,2,5\n")
+            io.BytesIO(b"from,to,amount,reference\n0,2,5,PY-1\n")
         )
         arguments = {
             "idempotency_key": "python-run",
@@ -95,7 +95,7 @@ class GeneratedClientTest(unittest.TestCase):
             "expect_rows": 1,
         }
         report = self.call_operation("submit_run", body=body, **arguments)
-        self.assertIn("\n2,0,2,5,,false,applied,,true,", report)
+        self.assertIn("\n2,0,2,5,PY-1,false,applied,,true,", report)
 
         opened = self.call_operation("open_account", idempotency_key="python-open")
         record = self.call_operation("get_account", account=opened.results[0].account)

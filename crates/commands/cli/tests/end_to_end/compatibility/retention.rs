@@ -3,10 +3,13 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 
+use uuid::Uuid;
 use walkdir::WalkDir;
 
 use super::payments::HALF_PAID_SUBMIT;
 use super::{Fixtures, assert_contains};
+use crate::gateway::runs::{expect_refusal, post_run};
+use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
@@ -150,6 +153,22 @@ fn reads_after_pruning_start_at_the_first_kept_height_and_say_so() {
     workspace.expect_json(0, &format!("{search} RECENT"));
     workspace.expect_error(1, &format!("{search} ABSENT"), "lacks the earlier heights");
     workspace.expect_json(0, &format!("{search} ABSENT --cursor {height}-0"));
+}
+
+#[test]
+fn gateway_compares_a_run_with_the_retained_history() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = start_pruned_devnet(&workspace, "").0;
+    fs::remove_dir_all(workspace.get_path("data")).unwrap();
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    wait_until("a search finds the history pruned", || {
+        caller.get_json("/v1/feed?reference=RECENT")["code"] == "history_pruned"
+    });
+    let file = "from,to,amount,reference\n0,1,5,RECENT\n";
+    let [first, second] = [Uuid::now_v7(), Uuid::now_v7()].map(|key| key.to_string());
+    assert_eq!(post_run(&caller, &first, "", file).paid_amount, 5);
+    expect_refusal(&caller, &second, "", file, ["invalid_request", "line 2: paid at height"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod access;
 mod exactly_once;
 mod month_end;
-mod runs;
+pub mod runs;
 mod system_faults;
 mod tokens;
 mod trading;

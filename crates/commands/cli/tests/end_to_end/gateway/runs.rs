@@ -12,8 +12,8 @@ const ACCOUNTS: &str = "account,member,balance\n0,0,5000\n1,1,0\n2,0,50\n";
 const HEADER: &str = "from,to,amount,reference\n";
 
 #[derive(Debug, PartialEq)]
-struct RunResponse {
-    paid_amount: u64,
+pub struct RunResponse {
+    pub paid_amount: u64,
     rejected_count: usize,
     csv: String,
 }
@@ -52,13 +52,13 @@ async fn send_run(
 }
 
 #[track_caller]
-fn post_run(caller: &Caller, key: &str, query: &str, file: &str) -> RunResponse {
+pub fn post_run(caller: &Caller, key: &str, query: &str, file: &str) -> RunResponse {
     RUNTIME.block_on(send_run(caller, key, query, file)).unwrap()
 }
 
 /// `expected` has the error code and a part of the detail.
 #[track_caller]
-fn expect_refusal(caller: &Caller, key: &str, query: &str, file: &str, expected: [&str; 2]) {
+pub fn expect_refusal(caller: &Caller, key: &str, query: &str, file: &str, expected: [&str; 2]) {
     let problem = RUNTIME.block_on(send_run(caller, key, query, file)).unwrap_err();
     let detail = problem["detail"].as_str().unwrap();
     assert!(problem["code"] == expected[0] && detail.contains(expected[1]), "{problem}");
@@ -147,6 +147,69 @@ fn run_stops_first_and_its_retry_returns_the_result_on_any_gateway() {
 }
 
 #[test]
+fn paid_row_is_paid_again_only_with_repeat() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_ready_gateway(&workspace, "a", "");
+    let expect_paid_line = |key, file: &str, line_number: usize, height: &Value| {
+        let cause = format!("new payments: line {line_number}: paid at height {height}");
+        for query in ["", "allow_partial=true", "dry_run=true"] {
+            expect_refusal(&caller, key, query, file, ["invalid_request", &cause]);
+        }
+    };
+
+    // After a partial run, only the applied row of the whole file counts as paid.
+    let partial = &format!("{HEADER}2,1,60,RE-1\n0,1,100,RE-2\n");
+    let paid = post_run(&caller, "jan", "allow_partial=true", partial);
+    assert_eq!((paid.paid_amount, paid.rejected_count), (100, 1));
+    assert_eq!(post_run(&caller, "fund", "", &format!("{HEADER}0,2,500,RE-0\n")).paid_amount, 500);
+    expect_paid_line("jan-2", partial, 3, &caller.get_json("/v1/submissions/jan")["height"]);
+    assert_eq!(post_run(&caller, "jan", "", partial), paid);
+    // Each of the last four rows differs from the applied one in one field.
+    let unpaid =
+        format!("{HEADER}2,1,60,RE-1\n2,1,100,RE-2\n0,2,100,RE-2\n0,1,1,RE-2\n0,1,100,RE-3\n");
+    assert_eq!(post_run(&caller, "jan-2", "", &unpaid).paid_amount, 361);
+    assert_eq!(caller.get_balance(1), 361);
+
+    // The gateway refuses a file that `submit` has paid.
+    let submit = "submit --cluster net --transfers feb.csv";
+    let file = &format!("{HEADER}0,1,7,4711\n");
+    workspace.write_file("feb.csv", file);
+    expect_paid_line("feb", file, 2, &workspace.expect_json(0, submit)["height"]);
+    assert_eq!(caller.get_balance(1), 368);
+    let repeated = post_run(&caller, "feb", "repeat=true", file);
+    for query in ["", "repeat=true"] {
+        assert_eq!(post_run(&caller, "feb", query, file), repeated);
+    }
+    assert_eq!((repeated.paid_amount, caller.get_balance(1)), (7, 375));
+
+    // `submit` recognizes every row that the gateway pays, because each has a reference.
+    for (rows, query) in [("0,1,9,\n", ""), ("0,1,9,0\n", ""), ("0,1,9,\n", "repeat=true")] {
+        let file = format!("{HEADER}0,1,8,RE-4\n{rows}");
+        expect_refusal(&caller, "mar", query, &file, ["malformed", "line 3: `reference` is empty"]);
+    }
+    let file = &format!("{HEADER}0,1,9,RE-5\n");
+    assert_eq!(post_run(&caller, "mar", "", file).paid_amount, 9);
+    workspace.write_file("mar.csv", file);
+    workspace.expect_error(2, "submit --cluster net --transfers mar.csv", "--repeat");
+    assert_eq!(caller.get_balance(1), 384);
+}
+
+#[test]
+fn search_for_paid_rows_reads_every_page_of_a_reference() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_ready_gateway(&workspace, "a", "");
+    let last_row = "0,1,2,fee\n";
+    let file = format!("{HEADER}{}{last_row}", "0,1,1,fee\n".repeat(1023));
+    assert_eq!(post_run(&caller, "first", "", &file).paid_amount, 1025);
+    let expected = ["invalid_request", "line 2: paid at height"];
+    expect_refusal(&caller, "second", "", &format!("{HEADER}{last_row}"), expected);
+}
+
+#[test]
 fn run_keeps_to_the_limits_of_its_file_and_its_token() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     // More payees than a prediction reads one by one.
@@ -171,17 +234,22 @@ fn run_keeps_to_the_limits_of_its_file_and_its_token() {
         expect_refusal(&owner, "run", "", &file, expected);
     }
     assert_eq!(post_run(&owner, "run", "expect_rows=1024", &largest).paid_amount, 1024);
+    expect_refusal(&owner, "again", "", &largest, ["invalid_request", "1024 lines"]);
     assert!(!process.read_log().contains("cost_center"));
 
     let file = &format!("{HEADER}0,1,30,A\n0,1,20,B\n");
     expect_refusal(&reader, "run", "", file, ["forbidden", "read-only"]);
     for query in ["", "dry_run=true", "allow_partial=true"] {
-        let [foreign, large] = ["2,1,51,\n", "0,1,51,\n"].map(|row| format!("{HEADER}{row}"));
+        let [foreign, large] = ["2,1,51,C\n", "0,1,51,C\n"].map(|row| format!("{HEADER}{row}"));
         expect_refusal(&desk, "run", query, &foreign, ["forbidden", "lacks an account"]);
         expect_refusal(&desk, "run", query, &large, ["limit_exceeded", "per call"]);
     }
+    // The refusal does not reveal a payment from an account outside the token's scope.
+    let foreign = &format!("{HEADER}2,0,1,D\n");
+    assert_eq!(post_run(&owner, "foreign", "", foreign).paid_amount, 1);
+    expect_refusal(&desk, "run", "", foreign, ["forbidden", "lacks an account"]);
     let paid = post_run(&desk, "run", "", file);
-    expect_refusal(&desk, "next", "", file, ["limit_exceeded", "daily limit of 70"]);
+    expect_refusal(&desk, "next", "repeat=true", file, ["limit_exceeded", "daily limit of 70"]);
     assert_eq!(post_run(&desk, "run", "", file), paid);
     assert_eq!((paid.paid_amount, owner.get_balance(1)), (50, 50));
 
@@ -205,7 +273,8 @@ fn run_that_another_gateway_pays_during_the_check_is_not_reported_as_rejected() 
         // Each run empties the account that it debits.
         let (from, to) = if round % 2 == 0 { (2, 0) } else { (0, 2) };
         let amount = if round == 0 { 50 } else { 5050 };
-        let (key, file) = (format!("run-{round}"), format!("{HEADER}{from},{to},{amount},\n"));
+        let key = format!("run-{round}");
+        let file = format!("{HEADER}{from},{to},{amount},{key}\n");
         let repeat_until_paid = async |caller, query| loop {
             let response = send_run(caller, &key, query, &file).await.unwrap();
             assert_eq!(response.rejected_count, 0, "{response:?}");
