@@ -5,9 +5,9 @@ use std::io::Write;
 
 use itertools::Itertools;
 use serde::Serialize;
+use silverbrook_api::write_rows;
 use silverbrook_cli_support::table::receipts::RowStatus;
 use silverbrook_cli_support::table::transfers::ScheduledTransfer;
-use silverbrook_cli_support::table::write_rows;
 use silverbrook_types::{Height, MemberIndex};
 
 const INFINITE_US: u64 = u64::MAX;

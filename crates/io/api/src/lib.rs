@@ -6,6 +6,7 @@
 
 mod bodies;
 pub mod build;
+mod csv_output;
 mod health;
 mod history;
 pub mod paths;
@@ -16,6 +17,7 @@ mod statement_csv;
 mod status;
 
 pub use bodies::*;
+pub use csv_output::*;
 pub use health::*;
 pub use history::*;
 pub use problem::*;

@@ -7,7 +7,7 @@ use silverbrook_types::{AccountId, LedgerClock, format_cell};
 use strum::{EnumString, IntoStaticStr};
 use utoipa::ToSchema;
 
-use crate::{StatementEntry, StatementFormat};
+use crate::{StatementEntry, StatementFormat, create_csv_writer};
 
 /// Without it, Excel reads a file in the system's legacy encoding.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -131,15 +131,6 @@ pub fn format_time(unix_ms: u64, time_zone: &TimeZone) -> String {
     let time = Timestamp::from_millisecond(unix_ms.try_into().unwrap_or(i64::MAX));
     let time = time.unwrap_or(Timestamp::MAX);
     format!("{:.3}", time.display_with_offset(time_zone.to_offset(time)))
-}
-
-/// A CSV writer without a header row. It also quotes a cell that holds a semicolon, at which many
-/// spreadsheets split.
-pub fn create_csv_writer() -> csv::WriterBuilder {
-    let mut builder = csv::WriterBuilder::new();
-    // A writer's comment character has no effect but to quote the cells that hold it.
-    builder.has_headers(false).comment(Some(b';'));
-    builder
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use silverbrook_api::create_csv_writer;
+use silverbrook_api::write_rows;
 use silverbrook_types::{Outcome, format_cell};
 
 use crate::{LedgerTime, PaymentFile, RunResult, explain_rejection, format_time};
@@ -36,17 +36,15 @@ impl PaymentFile {
         reports: impl Iterator<Item = RowReport>,
         output: impl Write,
     ) -> csv::Result<()> {
-        let mut writer = create_csv_writer().from_writer(output);
-        writer.write_record(list_report_columns(payment_column))?;
-        for (row, report) in self.rows.iter().zip(reports) {
+        let rows = self.rows.iter().zip(reports).map(|(row, report)| {
             let reason =
                 report.outcome.and_then(|outcome| explain_rejection(&row.transfer, outcome));
             let result = (report.status, reason, report.is_payment);
             let time = report.position.map(|(time, _)| format_time(time.timestamp_ms));
             let position = report.position.map(|(time, index)| (time.height, index)).unzip();
-            writer.serialize((row.line_number, row.format_cells(), result, time, position))?;
-        }
-        Ok(writer.flush()?)
+            (row.line_number, row.format_cells(), result, time, position)
+        });
+        write_rows(output, &list_report_columns(payment_column), rows)
     }
 
     /// Writes the rows that were or would be rejected, as a file that [`Self::parse`] reads.
@@ -74,22 +72,19 @@ impl PaymentFile {
         run: Option<&RunResult>,
         output: impl Write,
     ) -> csv::Result<()> {
-        let mut writer = create_csv_writer().from_writer(output);
-        writer.write_record(REJECTED_COLUMNS)?;
         let origin = run.map(|run| format_cell(&format!("{}@{}", run.name, run.height)));
-        for (payment_index, payment) in self.payments.iter().enumerate() {
-            for (row_index, row) in payment.rows.clone().zip(self.get_rows(payment)) {
-                if let Some(reason) =
-                    get_outcome(row_index).and_then(|outcome| row.describe_rejection(outcome))
-                {
-                    let id = match run {
-                        Some(run) => format_cell(&payment.format_id(row, run.keys[payment_index])),
-                        None => format_cell(row.id.as_deref().unwrap_or_default()),
-                    };
-                    writer.serialize((row.format_cells(), row.line_number, reason, id, &origin))?;
-                }
-            }
-        }
-        Ok(writer.flush()?)
+        let rows = self.payments.iter().enumerate().flat_map(|(payment_index, payment)| {
+            payment.rows.clone().map(move |row_index| (payment_index, payment, row_index))
+        });
+        let rejections = rows.filter_map(|(payment_index, payment, row_index)| {
+            let row = &self.rows[row_index];
+            let reason = row.describe_rejection(get_outcome(row_index)?)?;
+            let id = match run {
+                Some(run) => format_cell(&payment.format_id(row, run.keys[payment_index])),
+                None => format_cell(row.id.as_deref().unwrap_or_default()),
+            };
+            Some((row.format_cells(), row.line_number, reason, id, &origin))
+        });
+        write_rows(output, &REJECTED_COLUMNS, rejections)
     }
 }

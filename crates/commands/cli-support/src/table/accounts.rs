@@ -3,12 +3,12 @@
 use std::io::Write;
 use std::path::Path;
 
+use silverbrook_api::write_rows;
 use silverbrook_table::LineErrors;
 use silverbrook_types::limits::MAX_SUPPLY;
 use silverbrook_types::{Account, Amount, MemberIndex};
 
 use super::reader::{Schema, read_table};
-use super::write_rows;
 use crate::error::{InputContext, InputError, ensure_input};
 
 const ACCOUNTS: Schema = Schema { required: &["account", "member", "balance"], optional: &[] };

@@ -4,11 +4,11 @@ use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
+use silverbrook_api::write_rows;
 use silverbrook_client::Completion;
 use silverbrook_types::{Height, Outcome};
 
 use super::reader::{Schema, read_table};
-use super::write_rows;
 use crate::error::InputError;
 
 const RECEIPTS: Schema =

@@ -3,10 +3,10 @@
 use std::io::Write;
 use std::path::Path;
 
+use silverbrook_api::write_rows;
 use silverbrook_types::{AccountId, Amount};
 
 use super::reader::{Schema, read_table};
-use super::write_rows;
 use crate::error::InputError;
 
 const SCHEDULE: Schema = Schema { required: &["offset_ms", "from", "to", "amount"], optional: &[] };

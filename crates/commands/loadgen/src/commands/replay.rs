@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use itertools::Itertools;
+use silverbrook_api::write_rows;
 use silverbrook_cli_support::arguments::parse_seconds;
 use silverbrook_cli_support::cluster_directory::ClusterDirectory;
 use silverbrook_cli_support::files::{OutputFile, print_json};
@@ -12,7 +13,6 @@ use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_cli_support::session::Session;
 use silverbrook_cli_support::table::accounts::read_balances;
 use silverbrook_cli_support::table::receipts::{RowStatus, read_receipts};
-use silverbrook_cli_support::table::write_rows;
 
 use crate::get_signer;
 use crate::packed_receipts::read_packed_receipts;

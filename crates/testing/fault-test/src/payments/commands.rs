@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use serde::Deserialize;
-use silverbrook_cli_support::table::write_rows;
+use silverbrook_api::write_rows;
 use silverbrook_types::{Amount, Height, MemberIndex};
 use tokio::time::{sleep, timeout};
 

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use silverbrook_cli_support::table::write_rows;
+use silverbrook_api::write_rows;
 use silverbrook_types::{AccountId, Amount, Height, MemberIndex, ValidatorIndex};
 
 pub const APPLIED: &str = "applied";
