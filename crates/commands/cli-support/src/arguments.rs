@@ -65,7 +65,7 @@ pub struct ArchiveArguments {
 impl PointArguments {
     pub fn find_point(&self) -> Result<LedgerPoint, InputError> {
         let time = match self.at_date {
-            Some(day) => day.find_end(&resolve_time_zone(&self.time_zone)?),
+            Some(day) => Some(day.find_end(&resolve_time_zone(&self.time_zone)?)),
             None => self.at_time.map(|time| time.0),
         };
         Ok(LedgerPoint::new(self.at_height, time))

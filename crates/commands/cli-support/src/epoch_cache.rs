@@ -2,11 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use silverbrook_atomic_file::replace_file;
 use silverbrook_types::{
     AddressBook, BinaryFormat, CertifiedSeal, Digest, Epoch, EpochHistory, GenesisRoot,
 };
-
-use crate::files::write_file;
 
 const FORMAT: BinaryFormat =
     BinaryFormat { name: "an epoch cache", magic: b"silverbrook epochs\n" };
@@ -25,10 +24,8 @@ impl EpochCache {
     pub fn load(directory: &Path, epochs: &EpochHistory) -> (Self, AddressBook) {
         let path = directory.join(format!("epochs-{:.16}", epochs.genesis_root().to_string()));
         let read_addresses = || {
-            let (checksum, contents): (Digest, Contents) =
-                FORMAT.decode_file(&std::fs::read(&path).ok()?).ok()?;
-            (checksum == compute_checksum(epochs.genesis_root(), &contents)).then_some(())?;
-            epochs.append_trusted_seals(&contents.0).ok().map(|()| contents.1)
+            let (seals, addresses) = read_contents(&path, epochs.genesis_root())?;
+            epochs.append_trusted_seals(&seals).ok().map(|()| addresses)
         };
         let addresses = read_addresses().unwrap_or_default();
         let stored = (epochs.get_latest().epoch(), addresses.compute_digest());
@@ -40,16 +37,31 @@ impl EpochCache {
         let current = (self.epochs.get_latest().epoch(), addresses.compute_digest());
         if std::mem::replace(&mut self.stored, current) != current {
             let contents = (self.epochs.list_all_seals(), addresses);
+            // Another process may have stored later seals since this one started.
+            if read_contents(&self.path, self.epochs.genesis_root())
+                .is_some_and(|(seals, _)| seals.len() > contents.0.len())
+            {
+                return;
+            }
             let checksum = compute_checksum(self.epochs.genesis_root(), &contents);
-            let write_cache = || -> anyhow::Result<()> {
+            let write_cache = || {
                 self.path.parent().map(std::fs::create_dir_all).transpose()?;
-                write_file(&self.path, FORMAT.encode_file(&(checksum, contents)))
+                replace_file(&self.path, &FORMAT.encode_file(&(checksum, contents)))
             };
             if let Err(error) = write_cache() {
-                tracing::warn!("the next command will verify the epoch chain again: {error:#}");
+                tracing::warn!(
+                    "the next command will verify the epoch chain again: cannot write {}: {error}",
+                    self.path.display()
+                );
             }
         }
     }
+}
+
+fn read_contents(path: &Path, genesis_root: GenesisRoot) -> Option<Contents> {
+    let (checksum, contents): (Digest, Contents) =
+        FORMAT.decode_file(&std::fs::read(path).ok()?).ok()?;
+    (checksum == compute_checksum(genesis_root, &contents)).then_some(contents)
 }
 
 fn compute_checksum(genesis_root: GenesisRoot, contents: &Contents) -> Digest {

@@ -1,4 +1,4 @@
-//! Atomic file output, and JSON on standard output.
+//! Atomic file output, and JSON on standard output. Both first store the verified height.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
@@ -15,6 +15,10 @@ pub use silverbrook_atomic_file::{get_parent, sync_parent};
 
 use crate::error::{InputContext, InputError};
 use crate::output_guard::check_replaceable;
+use crate::verified_state::store_verified_states;
+
+/// Standard output, for all that a command has read from the ledger.
+pub struct StandardOutput;
 
 /// A file that replaces its target only when it is complete. Creating it before the work starts
 /// reports an unusable path while nothing is lost yet.
@@ -54,6 +58,7 @@ impl OutputFile {
     /// Makes the contents durable under the target path.
     pub fn commit(self) -> anyhow::Result<()> {
         let OutputTarget::File(file) = self.target else { return Ok(()) };
+        store_verified_states();
         file.commit().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
@@ -72,11 +77,25 @@ impl OutputFile {
 
 impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let OutputTarget::Stream(_) = self.target {
+            store_verified_states();
+        }
         self.as_file().write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {
         self.as_file().flush()
+    }
+}
+
+impl Write for StandardOutput {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        store_verified_states();
+        io::stdout().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stdout().flush()
     }
 }
 
@@ -144,7 +163,7 @@ pub fn list_json_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
 
 /// Prints a command's result as one line of standard output.
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
-    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?)
+    Ok(StandardOutput.write_all((serde_json::to_string(value)? + "\n").as_bytes())?)
 }
 
 /// Precedes the output of a secret: if standard output is a file, only its owner may read it.

@@ -1,7 +1,7 @@
 //! What the commands share: sessions, key files, tables, output files and input errors.
 //!
-//! Invariants: an output file is complete or absent; bad input is an [`error::InputError`]; nothing
-//! here depends on test tooling.
+//! Invariants: an output file is complete or absent; bad input is an [`error::InputError`]; the
+//! verified height is stored before any output; nothing here depends on test tooling.
 
 pub mod arguments;
 pub mod cluster_directory;
@@ -18,3 +18,4 @@ pub mod profile;
 pub mod progress;
 pub mod session;
 pub mod table;
+mod verified_state;

@@ -1,7 +1,5 @@
 //! How a command reaches a ledger: through a devnet directory, or through a member's profile.
 
-use std::fs::File;
-use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,6 +17,7 @@ use crate::files::{get_parent, read_json, read_toml};
 use crate::genesis_directory::GenesisDirectory;
 use crate::keys::{KeyKind, TRANSFER_KEY_FILE, read_key_file};
 use crate::profile::{Profile, ValidatorUrls};
+use crate::verified_state::StateGuard;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LedgerArguments {
@@ -39,8 +38,7 @@ pub struct Session {
     /// The key that signs access tokens.
     access_key_file: Option<(PathBuf, KeyKind)>,
     keys: KeySource,
-    height_path: PathBuf,
-    epoch_cache: EpochCache,
+    _state_guard: StateGuard,
     /// Whether enough validators have answered the query for newer epochs.
     epoch_refresh: OnceLock<bool>,
     /// Where commands keep their caches: beside the profile.
@@ -132,17 +130,13 @@ impl Session {
         }
         let access_key_file = (profile.reader_key_file.map(|path| (path, KeyKind::Reader)))
             .or(profile.transfer_key_file.map(|path| (path, KeyKind::Transfer)));
-        let height_path =
-            directory.join(format!("verified-height-{:.16}", genesis_root.to_string()));
-        client.raise_verified_height(exchange_height(&height_path, Height(0)));
         let state_directory = directory.to_owned();
         let session = Self {
+            _state_guard: StateGuard::new(&client, directory, epoch_cache),
             client,
             preferred_validator,
             access_key_file,
             keys,
-            height_path,
-            epoch_cache,
             epoch_refresh: OnceLock::new(),
             state_directory,
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
@@ -360,15 +354,6 @@ impl Session {
     }
 }
 
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.epoch_cache.store(self.client.get_addresses());
-        if self.client.get_verified_height() > Height(0) {
-            exchange_height(&self.height_path, self.client.get_verified_height());
-        }
-    }
-}
-
 /// A signer reads `path` again when the key in it has been rotated.
 fn open_key_source(path: &Path) -> Result<silverbrook_client::KeySource, InputError> {
     KeyKind::Transfer.read_with_pending(path).map_err(|error| InputError(error.to_string()))?;
@@ -410,29 +395,4 @@ fn run_blocking<T: Send>(refresh: impl Future<Output = T> + Send) -> T {
     };
     std::thread::scope(|scope| scope.spawn(run_refresh).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// Raises the stored height to `height`, and returns it. A command still works without the file.
-fn exchange_height(path: &Path, height: Height) -> Height {
-    let exchange = || -> std::io::Result<Height> {
-        let mut file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        file.lock()?;
-        let mut text = String::new();
-        file.read_to_string(&mut text)?;
-        let stored: Height = text.trim().parse().unwrap_or_default();
-        if height > stored {
-            file.rewind()?;
-            file.write_all(format!("{height}\n").as_bytes())?;
-            file.sync_data()?;
-        }
-        Ok(stored.max(height))
-    };
-    exchange().unwrap_or_else(|error| {
-        tracing::warn!(
-            "cannot use {}: {error}; pass --min-height to keep reads monotonic",
-            path.display()
-        );
-        height
-    })
 }

@@ -1,6 +1,6 @@
 //! The handle to a ledger, and the state that its clones share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -32,6 +32,8 @@ pub struct Client {
     pub(crate) route: Arc<Route>,
 }
 
+type StateStore = Box<dyn Fn(&Client) + Send + Sync>;
+
 pub(crate) struct Shared {
     epochs: EpochHistory,
     pub(crate) keyring: RwLock<Keyring>,
@@ -55,6 +57,7 @@ pub(crate) struct Shared {
     pub(crate) hedge_permits: Semaphore,
     /// When other validators were last asked for their heights. Held while they are asked.
     pub(crate) heights_sampled_at: tokio::sync::Mutex<Option<Instant>>,
+    state_store: OnceLock<StateStore>,
 }
 
 impl Client {
@@ -95,6 +98,7 @@ impl Client {
             last_epoch_refresh: tokio::sync::Mutex::default(),
             last_epoch_confirmation: tokio::sync::Mutex::default(),
             background_refresh_due_at: Mutex::new(Instant::now()),
+            state_store: OnceLock::new(),
             epochs,
         };
         Ok(Self { shared: Arc::new(shared), route })
@@ -142,6 +146,20 @@ impl Client {
     /// `height` must be known to be finalized: reads wait until a validator has reached it.
     pub fn raise_verified_height(&self, height: Height) {
         self.shared.certificates.raise_height(height);
+    }
+
+    /// Sets the function that makes the verified height and epochs durable, for all clones and derived
+    /// clients. Only the first call has an effect.
+    pub fn set_state_store(&self, store_state: impl Fn(&Self) + Send + Sync + 'static) {
+        self.shared.state_store.get_or_init(|| Box::new(store_state));
+    }
+
+    /// Runs the function of [`Self::set_state_store`], which may block. Call it before any output that
+    /// rests on a verified response.
+    pub fn store_verified_state(&self) {
+        if let Some(store_state) = self.shared.state_store.get() {
+            store_state(self);
+        }
     }
 
     /// Derives a client with the same preferences, whose failovers do not move this one.

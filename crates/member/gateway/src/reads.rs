@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::Version;
-use axum::response::Response;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
@@ -19,12 +20,14 @@ use silverbrook_types::{AccountId, Height};
 use tokio::sync::Mutex;
 use utoipa::{IntoParams, ToSchema};
 
+use crate::RETRY_AFTER_MS;
 use crate::state::Gateway;
 
 pub const READ_TIMEOUT: Duration = Duration::from_millis(silverbrook_api::DEFAULT_WAIT_MS);
 /// The least time that a read gets, even if its caller does not want to wait for a height.
 pub const MIN_READ_TIMEOUT: Duration = Duration::from_secs(2);
 pub const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
+const HEIGHT_STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The member's accounts at the height that was listed last. It is locked during a download, so the
 /// gateway holds one table of all accounts at most.
@@ -143,7 +146,6 @@ pub async fn get_account(
     }
     let read = gateway.client.get_account(account, query.min_height, timeout);
     let current = read.await.map_err(describe_client_error)?;
-    gateway.submitter.record_height(current.header().height).await;
     current.to_record().map(Json).map_err(describe_client_error)
 }
 
@@ -229,10 +231,37 @@ pub async fn get_feed(
     gateway.history.read_feed(gateway.member, &query).await.map(Json).map_err(describe_client_error)
 }
 
+/// Middleware that delays a response until the verified height is durable, so that no read after a
+/// restart is older. A refusal may rest on a height too, but a server error claims nothing.
+pub async fn store_height_before_response(
+    State(gateway): State<Gateway>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_read = request.method().is_safe();
+    let response = next.run(request).await;
+    let store = gateway.submitter.record_height(gateway.client.get_verified_height());
+    if response.status().is_server_error()
+        || tokio::time::timeout(HEIGHT_STORE_TIMEOUT, store).await.is_ok()
+    {
+        return response;
+    }
+    // `not_ready` would claim that a submission changed nothing.
+    let code = if is_read { ErrorCode::NotReady } else { ErrorCode::ResultPending };
+    let detail = format!(
+        "the verified height was not stored within {HEIGHT_STORE_TIMEOUT:?}; check the gateway's \
+         disk, and repeat the call"
+    );
+    Problem::new(code, detail).with_retry_after(RETRY_AFTER_MS).into_response()
+}
+
 pub fn describe_client_error(error: ClientError) -> Problem {
     let code = match error {
         ClientError::Refused(problem) => return problem,
-        ClientError::Pruned(_) => ErrorCode::HistoryPruned,
+        ClientError::Pruned(ref problem) => {
+            let first_height = problem.first_height;
+            return Problem { first_height, ..Problem::new(ErrorCode::HistoryPruned, error) };
+        }
         ClientError::Request(_) => ErrorCode::InvalidRequest,
         _ => ErrorCode::NotReady,
     };
@@ -246,7 +275,7 @@ fn parse_point(
     zone: &Option<Zone>,
 ) -> Result<LedgerPoint, Problem> {
     let day_end = day.map(|day| require_time_zone(zone).map(|zone| day.find_end(zone)));
-    Ok(LedgerPoint::new(height, time.map(|time| time.0).or(day_end.transpose()?.flatten())))
+    Ok(LedgerPoint::new(height, time.map(|time| time.0).or(day_end.transpose()?)))
 }
 
 fn require_time_zone(zone: &Option<Zone>) -> Result<&TimeZone, Problem> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use axum::http::request::Parts;
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use axum::{Json, Router};
 use silverbrook_api::server::add_fallbacks;
@@ -106,6 +107,8 @@ pub async fn run_gateway(
     };
     let client = client.prefer_validator(ValidatorIndex(signer.member().0))?;
     let gateway = GatewayState::open(&config, client, signer)?;
+    // The data directory may hold a greater height than the profile.
+    tokio::task::block_in_place(|| gateway.client.store_verified_state());
     let router = build_router(gateway.clone());
 
     announce_address();
@@ -131,6 +134,7 @@ fn build_router(gateway: Gateway) -> Router {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     let router = router
+        .route_layer(from_fn_with_state(gateway.clone(), reads::store_height_before_response))
         .route(paths::OPENAPI, get(Json(Arc::new(document))))
         .route(paths::READY, get(monitoring::check_readiness))
         .route(paths::METRICS, get(monitoring::get_metrics))

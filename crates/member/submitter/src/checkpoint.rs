@@ -72,7 +72,8 @@ pub(crate) async fn write_checkpoints(state: Arc<State>) -> Result<()> {
             }
             if is_higher { state.cache.write_verified_height(height) } else { Ok(()) }
         });
-        write.await?;
+        let write_profile = state.run_blocking(|state| state.client.store_verified_state());
+        tokio::join!(write, write_profile).0?;
         checkpoints.stored.send_replace((sequence, height));
     }
 }

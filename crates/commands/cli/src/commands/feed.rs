@@ -11,7 +11,7 @@ use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference};
 
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::ArchiveArguments;
-use crate::files::print_json;
+use crate::files::{StandardOutput, print_json};
 use crate::history::{HistoryArguments, warn_if_pruned};
 use crate::session::Session;
 
@@ -136,5 +136,5 @@ fn print_entries(entries: impl IntoIterator<Item = FeedEntry>) -> anyhow::Result
         serde_json::to_writer(&mut lines, &Line { entry, next_cursor })?;
         lines.push(b'\n');
     }
-    Ok(std::io::stdout().write_all(&lines)?)
+    Ok(StandardOutput.write_all(&lines)?)
 }

@@ -17,7 +17,7 @@ use silverbrook_types::{AccountId, Amount, EpochHistory, Height};
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::{ArchiveArguments, resolve_time_zone};
 use crate::error::{InputContext, ensure_input};
-use crate::files::{OutputFile, print_json};
+use crate::files::{OutputFile, StandardOutput, print_json};
 use crate::history::{HistoryArguments, warn_if_pruned};
 use crate::session::Session;
 
@@ -110,7 +110,7 @@ impl Arguments {
             "--from-height is above --to-height"
         );
         let Some(path) = &self.output else {
-            let summary = self.write_entries(&mut io::stdout()).await?;
+            let summary = self.write_entries(&mut StandardOutput).await?;
             if self.get_format() != StatementFormat::Json {
                 tracing::info!("{}", serde_json::to_string(&summary)?);
                 return Ok(());

@@ -58,9 +58,10 @@ pub struct Period {
 }
 
 impl Day {
-    /// The day's last millisecond. `None` at the end of the year 9999, which stands for no end.
-    pub fn find_end(self, time_zone: &TimeZone) -> Option<Timestamp> {
-        Self(self.0.tomorrow().ok()?).find_time_before(time_zone).ok()
+    /// The day's last millisecond. It saturates at the end of the year 9999.
+    pub fn find_end(self, time_zone: &TimeZone) -> Timestamp {
+        let end = self.0.tomorrow().and_then(|next| Self(next).find_time_before(time_zone));
+        end.unwrap_or(Timestamp::MAX)
     }
 
     fn find_time_before(self, time_zone: &TimeZone) -> Result<Timestamp, jiff::Error> {
@@ -94,7 +95,8 @@ impl LedgerPoint {
 }
 
 impl Period {
-    /// Each end is inclusive, and is a height or else a whole day in `time_zone`.
+    /// Each end is inclusive, and is a height or else a whole day in `time_zone`. The end of the year
+    /// 9999 stands for no end.
     pub fn new(
         (from_height, from_day): (Option<Height>, Option<Day>),
         (to_height, to_day): (Option<Height>, Option<Day>),
@@ -109,7 +111,7 @@ impl Period {
             (None, Some(day)) => LedgerPoint::new(None, Some(day.find_time_before(time_zone)?)),
             (height, _) => LedgerPoint::Height(height.unwrap_or_default().previous()),
         };
-        let end = to_day.and_then(|day| day.find_end(time_zone));
+        let end = to_day.map(|day| day.find_end(time_zone)).filter(|&end| end < Timestamp::MAX);
         Ok(Self { after, last: LedgerPoint::new(to_height, end) })
     }
 }

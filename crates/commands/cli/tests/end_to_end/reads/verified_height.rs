@@ -1,0 +1,59 @@
+//! A height is stored before any output that rests on it.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::gateway::{CREATE, RESTART, start_gateway};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+
+/// Pays account 0 with a profile in the directory `payer`, which stores its heights there.
+fn pay_with_other_profile(workspace: &Workspace, devnet: &Devnet) -> u64 {
+    let urls = json!([0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url")));
+    let profile = format!(
+        "genesis_root = '{}'\ngenesis_file = '../net/genesis.json'\n\
+         transfer_key_file = '../net/validator-1/transfer.key'\nvalidator_urls = {urls}\n",
+        devnet.get_genesis_root()
+    );
+    std::fs::create_dir_all(workspace.get_path("payer")).unwrap();
+    workspace.write_file("payer/profile.toml", profile);
+    let transfer = "transfer --profile payer/profile.toml --from 1 --to 0 --amount 5 --timeout 300";
+    workspace.expect_json(0, transfer)["height"].as_u64().unwrap()
+}
+
+fn read_stored_height(workspace: &Workspace, devnet: &Devnet) -> u64 {
+    let path =
+        workspace.get_path(&format!("net/verified-height-{:.16}", devnet.get_genesis_root()));
+    std::fs::read_to_string(path).unwrap_or_default().trim().parse().unwrap_or(0)
+}
+
+#[test]
+fn killed_feed_and_gateway_have_stored_every_height_that_they_returned() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+
+    let mut feed = workspace.start_command("feed --cluster net --member 0 --follow");
+    let height = pay_with_other_profile(&workspace, &devnet);
+    wait_until("the feed prints the transfer", || feed.read_log().contains("next_cursor"));
+    feed.send_signal(Signal::KILL);
+    feed.wait_for_exit();
+    assert!(read_stored_height(&workspace, &devnet) >= height);
+
+    for path in ["/v1/accounts", "/v1/feed", "/v1/accounts/0/statement", "/v1/accounts/0"] {
+        let (mut gateway, caller) = start_gateway(&workspace, CREATE);
+        caller.wait_until_ready();
+        let height = pay_with_other_profile(&workspace, &devnet);
+        wait_until("the gateway returns the transfer's height", || {
+            let page = caller.get_json(path);
+            page["height"].as_u64().max(page["to_height"].as_u64()) >= Some(height)
+        });
+        gateway.send_signal(Signal::KILL);
+        gateway.wait_for_exit();
+        assert!(read_stored_height(&workspace, &devnet) >= height, "{path}");
+    }
+
+    let (_gateway, caller) = start_gateway(&workspace, RESTART);
+    caller.wait_until_ready();
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
+    let height = caller.post_json("/v1/transfers", "key", body)["height"].as_u64().unwrap();
+    assert!(read_stored_height(&workspace, &devnet) >= height);
+}
