@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use clap::ValueEnum;
 use itertools::Itertools;
 use serde_json::json;
 use silverbrook_cli_support::error::{InputError, ensure_input};
@@ -13,7 +12,8 @@ use silverbrook_types::{Action, Authority, EpochDescriptor};
 use crate::approval::{ApprovalFile, select_approvals};
 use crate::change_file::{ChangeFile, write_output};
 use crate::description::{describe_change, describe_notice};
-use crate::key_files::{KeyRole, MemberKeyFiles};
+use crate::key_files::MemberKeyFiles;
+use crate::pending_key::PendingKey;
 use crate::proposal::{JoinArguments, ProposeArguments};
 use crate::restart::{install_restart, prepare_restart};
 use crate::submission::{AppliedChange, SubmissionArguments};
@@ -148,6 +148,7 @@ impl ApplyArguments {
             .as_ref()
             .ok_or_else(|| InputError("give --cluster DIR or --profile FILE".into()))?;
         let (latest, epochs) = (session.fetch_latest_epoch(), session.client.epochs());
+        let pending_keys = PendingKey::open_all(session, &change.proposal)?;
         let applied = match AppliedChange::find(epochs, &change.proposal) {
             Some(applied) => applied,
             None => {
@@ -156,15 +157,8 @@ impl ApplyArguments {
                     .await?
             }
         };
-        for member in change.proposal.actions.iter().filter_map(Action::get_member) {
-            let files = MemberKeyFiles::locate(session, member);
-            for &role in KeyRole::value_variants() {
-                role.install_pending_key(
-                    files.get_path(role),
-                    &epochs.get_latest().descriptor,
-                    member,
-                )?;
-            }
+        for key in pending_keys {
+            key.install_key(self.submission).await?;
         }
         let latest = epochs.get_latest();
         for member in change.proposal.actions.iter().filter_map(Action::get_member) {

@@ -1,13 +1,15 @@
 //! Commands that rotate keys, change members and rules, and restart a halted ledger.
 //!
 //! Invariants: an admin key is needed only to sign, which works offline; a new secret is durable before
-//! its public key leaves; an old secret is replaced only after a verified seal has retired it.
+//! its public key leaves; an old secret is replaced only after more than a third of the validators
+//! have stored the seal that retires it; a retired key is never installed again.
 
 mod approval;
 pub mod change;
 mod change_file;
 mod description;
 mod key_files;
+mod pending_key;
 mod proposal;
 mod restart;
 pub mod rotation;

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use silverbrook_cli_support::error::ensure_input;
-use silverbrook_cli_support::files::{lock_file, print_json};
+use silverbrook_cli_support::files::print_json;
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
 
 use crate::approval::select_approvals;
 use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::key_files::{KeyRole, MemberKeyFiles};
+use crate::pending_key::PendingKey;
 use crate::proposal::publish_proposal;
 use crate::submission::{AppliedChange, SubmissionArguments};
 
@@ -65,12 +66,12 @@ impl RotateArguments {
             "{} does not exist; run this on the validator's machine, and give its key_file as --key-file",
             path.display()
         );
-        let _lock = lock_file(&path.with_added_extension("lock"), "rotate-key")?;
         let latest = session.fetch_latest_epoch();
-        if self.key.install_pending_key(path, &latest.descriptor, member)? {
+        let pending_key = PendingKey::open(&session.client, member, self.key, path)?;
+        if pending_key.install_key(self.own.submission).await? {
             tracing::info!("finished an earlier rotation; starting the new one");
         }
-        let seed = self.key.prepare_pending_key(path)?;
+        let seed = pending_key.prepare_seed()?;
         let authority = if self.by_quorum { Authority::Quorum } else { Authority::Member(member) };
         let purpose = KeyPurpose {
             genesis_root: latest.committee.genesis_root(),
@@ -82,11 +83,7 @@ impl RotateArguments {
         else {
             return Ok(());
         };
-        self.key.install_pending_key(
-            path,
-            &session.client.epochs().get_latest().descriptor,
-            member,
-        )?;
+        pending_key.install_key(self.own.submission).await?;
         print_json(&applied)
     }
 }

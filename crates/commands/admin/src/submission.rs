@@ -12,8 +12,8 @@ use silverbrook_cli_support::arguments::parse_seconds;
 use silverbrook_cli_support::error::InputContext;
 use silverbrook_client::{CallError, Client, Endpoint};
 use silverbrook_types::{
-    ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, Height, ValidatorIndex,
-    compute_quorum, encode,
+    ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, EpochState, Height,
+    ValidatorIndex, compute_quorum, encode,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -58,6 +58,7 @@ impl SubmissionArguments {
         latest
             .members
             .check_change(change, now_ms)
+            .and_then(|_| client.epochs().check_new_keys(&change.proposal))
             .with_input_context("the ledger would refuse this change")?;
         let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;
         let next_validators = next.iterate_validators().map(|(validator, _)| validator);
@@ -79,17 +80,45 @@ impl SubmissionArguments {
             let cause = last_error.map(|error| format!(" ({error})")).unwrap_or_default();
             anyhow!("the change is not applied after {:?}{cause}, but may still be; run the same command again", self.timeout)
         })??;
+        self.wait_until_replicated(client, &client.epochs().get_latest()).await?;
         for validator in running.into_keys() {
-            if timeout_at(deadline, wait_for_validator(client, validator, applied.epoch))
-                .await
-                .is_err()
-            {
+            let is_voting = |status: &NodeStatus| {
+                status.epoch >= applied.epoch.0 && status.is_ready && status.can_vote
+            };
+            if timeout_at(deadline, wait_for_status(client, validator, is_voting)).await.is_err() {
                 tracing::warn!(
                     "validator {validator} does not vote with its new key yet; see its log"
                 );
             }
         }
         Ok(applied)
+    }
+
+    /// Returns once the seal that begins `epoch` survives the loss of any third of the validators.
+    /// Until then the others may need the keys that it retires, in order to finalize it again.
+    pub async fn wait_until_replicated(
+        self,
+        client: &Client,
+        epoch: &EpochState,
+    ) -> anyhow::Result<()> {
+        let (height, endpoints) = (epoch.committee.start_header().height, list_endpoints(client));
+        // A profile with the URLs of only some validators relies on half of those.
+        let required_count =
+            (epoch.committee.max_faulty() + 1).min(endpoints.len().div_ceil(2)).max(1);
+        let has_seal = |status: &NodeStatus| {
+            status.epoch >= epoch.epoch().0 && status.heights.finalized >= height
+        };
+        let waits: FuturesUnordered<_> = endpoints
+            .iter()
+            .map(|&(validator, _)| wait_for_status(client, validator, has_seal))
+            .collect();
+        ensure!(
+            timeout(self.timeout, waits.take(required_count).count()).await == Ok(required_count),
+            "fewer than {required_count} validators have stored the seal at height {height} after {:?}; \
+             keep the old key, and run the same command again",
+            self.timeout
+        );
+        Ok(())
     }
 }
 
@@ -146,12 +175,13 @@ fn check_working_quorum(
     Ok(())
 }
 
-async fn wait_for_validator(client: &Client, validator: ValidatorIndex, epoch: Epoch) {
+async fn wait_for_status(
+    client: &Client,
+    validator: ValidatorIndex,
+    is_expected: impl Fn(&NodeStatus) -> bool,
+) {
     let endpoint = &client.endpoints()[validator.as_usize()];
-    while !fetch_status(endpoint)
-        .await
-        .is_some_and(|status| status.epoch >= epoch.0 && status.is_ready && status.can_vote)
-    {
+    while !fetch_status(endpoint).await.is_some_and(|status| is_expected(&status)) {
         sleep(RETRY_DELAY).await;
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use silverbrook_key_file::KeyKind;
 use silverbrook_selector::CircuitSelector;
 use silverbrook_types::{
-    Account, Epoch, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
+    Account, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
     decode_accounts_file,
 };
 
@@ -47,7 +47,7 @@ impl Identity {
 /// Whether `keys`, which the latest epoch lacks, were a validator's in an earlier one.
 pub(crate) fn is_retired(epochs: &EpochHistory, keys: &ValidatorKeys) -> bool {
     let public_key = keys.get_public_key();
-    let mut states = (0..).map_while(|epoch| epochs.get_epoch(Epoch(epoch)).ok());
+    let mut states = epochs.iterate_epochs();
     states.any(|state| state.descriptor.iterate_validators().any(|(_, key)| *key == public_key))
 }
 

@@ -79,7 +79,7 @@ pub enum Action {
     RemoveMember {
         member: MemberIndex,
     },
-    /// A frozen member signs neither requests nor changes of its own. It still receives credits.
+    /// A frozen member signs no request, and no change of its own but a revocation. It still receives credits.
     SetFrozen {
         member: MemberIndex,
         is_frozen: bool,

@@ -77,6 +77,11 @@ impl MemberRecord {
     pub fn get_identity_key(&self) -> Option<Ed25519PublicKey> {
         self.validator_key.map(|key| key.identity_key)
     }
+
+    /// Whether `key` is in force for the member, in any role.
+    pub fn has_key(&self, key: Ed25519PublicKey) -> bool {
+        [self.admin_key, self.transfer_key, self.get_identity_key()].contains(&Some(key))
+    }
 }
 
 impl EpochDescriptor {
@@ -217,7 +222,7 @@ impl EpochDescriptor {
         let is_revocation = matches!(actions, [Action::RevokeTransferKey { .. }]);
         if !actions.iter().all(is_permitted) {
             return Err(ChangeError::NeedsQuorum(member));
-        } else if record.is_frozen {
+        } else if record.is_frozen && !is_revocation {
             return Err(ChangeError::Frozen(member));
         } else if record.admin_key_notice.is_some() && !is_revocation {
             return Err(ChangeError::UnderNotice(member));
@@ -326,10 +331,7 @@ impl EpochDescriptor {
     }
 
     fn check_unused(&self, key: &NewKey) -> Result<Ed25519PublicKey, ChangeError> {
-        let holder = self.find_member(|record| {
-            [record.admin_key, record.transfer_key, record.get_identity_key()]
-                .contains(&Some(key.public_key))
-        });
+        let holder = self.find_member(|record| record.has_key(key.public_key));
         holder.map_or(Ok(key.public_key), |holder| Err(ChangeError::DuplicateKey(holder)))
     }
 

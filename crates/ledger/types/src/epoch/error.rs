@@ -16,7 +16,9 @@ pub enum ChangeError {
     Expired { expiry_ms: u64, now_ms: u64 },
     #[error("member {0} alone may only change its own keys, each once; this change needs a quorum")]
     NeedsQuorum(MemberIndex),
-    #[error("member {0} is frozen, so only a quorum can change its keys")]
+    #[error(
+        "member {0} is frozen, so it can only revoke its transfer key; its keys change with --by-quorum"
+    )]
     Frozen(MemberIndex),
     #[error(
         "member {member} has changed its keys too often; retry in {delay_ms} ms. It can revoke its \
@@ -49,6 +51,8 @@ pub enum ChangeError {
     Possession(String),
     #[error("a new key is already a key of member {0}")]
     DuplicateKey(MemberIndex),
+    #[error("a new key is a retired key of member {0}, and may be stolen; generate another")]
+    RetiredKey(MemberIndex),
     #[error("member {0} has no transfer key")]
     NoTransferKey(MemberIndex),
     #[error("member {0} has no admin key, so it needs its transfer key to approve changes")]
@@ -78,6 +82,42 @@ pub enum ChangeError {
     RulesVersion { actual: u16, current: u16 },
     #[error("a restart is installed on stopped validators; a running ledger does not order it")]
     Restart,
+}
+
+impl ChangeError {
+    /// Whether a validator with another clock can find the same change valid.
+    pub fn is_clock_dependent(&self) -> bool {
+        use ChangeError::*;
+        match self {
+            Expired { .. } | RateLimited { .. } | NoticePeriod { .. } => true,
+            ActionCount(_)
+            | UnknownMember(_)
+            | Sequence { .. }
+            | NeedsQuorum(_)
+            | Frozen(_)
+            | UnderNotice(_)
+            | NoNotice(_)
+            | TooFewApprovals { .. }
+            | ApprovalOrder
+            | IneligibleApprover(_)
+            | Approval(_)
+            | Possession(_)
+            | DuplicateKey(_)
+            | RetiredKey(_)
+            | NoTransferKey(_)
+            | NoAdminKey(_)
+            | NoValidator(_)
+            | Name
+            | MemberCount
+            | NoQuorum { .. }
+            | Quota(_)
+            | QuotaNeedsCircuit2
+            | AlreadyOnCircuit2
+            | Setting { .. }
+            | RulesVersion { .. }
+            | Restart => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

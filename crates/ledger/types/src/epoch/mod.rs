@@ -11,6 +11,7 @@ mod clock;
 mod descriptor;
 mod error;
 mod history;
+mod key_history;
 mod seal;
 
 pub use addresses::*;

@@ -82,7 +82,8 @@ pub(super) async fn submit_change(
     let result = (descriptor.apply_proposal(&change.proposal, now_ms + 2 * MAX_CLOCK_DRIFT_MS))
         .and_then(|_| {
             latest.members.check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
-        });
+        })
+        .and_then(|_| api.handles.identity.epochs.check_new_keys(&change.proposal));
     result.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
     let _permit = api.limits.waiting_reads.try_acquire()?;
     api.handles.driver.send(Input::Change(latest.epoch(), Arc::new(change)));
