@@ -251,10 +251,13 @@ impl<'a> Driver<'a> {
                     let metrics = &self.handles.metrics;
                     metrics.record_messages("received", message.get_name(), 1, frame.len());
                     let is_broadcast = matches!(message, Message::Broadcast(_));
-                    if epoch > self.chain.latest_epoch() {
+                    let latest_epoch = self.chain.latest_epoch();
+                    if epoch > latest_epoch {
                         self.handles.membership.suggest_peer(from);
                     }
-                    if let Some(message) = self.replica.admit_message(now, from, epoch, message) {
+                    if let Some(message) =
+                        self.replica.admit_message(now, from, epoch, message, latest_epoch)
+                    {
                         self.replica.handle_message(now, from, message);
                     }
                     return is_broadcast;

@@ -48,22 +48,24 @@ impl Replica {
         sender: ValidatorIndex,
         result: Result<Arc<ApprovedChange>, ChangeError>,
     ) {
-        match &result {
-            // These depend on the clock.
-            Ok(_) | Err(ChangeError::Expired { .. } | ChangeError::RateLimited { .. }) => {}
-            Err(error) => drop(self.ban_peer(now, sender, error)),
+        if let Err(error) = &result
+            && !error.is_clock_dependent()
+        {
+            self.ban_peer(now, sender, error);
         }
         self.changes.finish_check(sender, result.ok());
     }
 
     /// Returns `message`, which `from` sent in `epoch`, if it is for [`Self::handle_message`]. Any
-    /// other would fail this epoch's checks, and have an honest sender banned.
+    /// other would fail this epoch's checks, and have an honest sender banned. `latest_epoch` is the
+    /// last one to which the caller has verified the seals.
     pub fn admit_message(
         &mut self,
         now: Time,
         from: ValidatorIndex,
         epoch: Epoch,
         message: Message,
+        latest_epoch: Epoch,
     ) -> Option<Message> {
         let committee = &self.shared.context.committee;
         // A validator that lacks the last heights of its epoch gets them from those in later ones.
@@ -79,7 +81,9 @@ impl Replica {
         // Around a seal, a leader's batches and proofs arrive in the wrong epoch through no fault of its own.
         let is_near_seal =
             self.shared.batches.is_sealed() || self.changes.is_epoch_new(now.monotonic_ms);
-        if !is_kept && !is_near_seal {
+        // A replica that catches up cannot tell who leads a later epoch, or what is due in it.
+        let is_behind = (committee.epoch().next()..=latest_epoch).contains(&epoch);
+        if !is_kept && !is_near_seal && !is_behind {
             self.charge_peer(now, from, charge);
         }
         None
