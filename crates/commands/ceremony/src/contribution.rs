@@ -10,7 +10,7 @@ use silverbrook_client::parse_api_url;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
     AdminKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, FormatVersion, Member,
-    MemberIndex, TransferKey, ValidatorKeys, ValidatorSigner,
+    MemberIndex, TransferKey, ValidatorKeys, ValidatorSigner, parse_peer_address,
 };
 
 const MAX_TEXT_BYTES: usize = 128;
@@ -125,7 +125,7 @@ impl Contribution {
         }
         parse_api_url(api_url).with_input_context("the API URL")?;
         ensure_input!(
-            parse_port(peer_address).is_some(),
+            parse_peer_address(peer_address).is_some(),
             "the peer address is {peer_address:?}, expected HOST:PORT"
         );
         let digest = self.declaration.compute_digest();
@@ -169,12 +169,6 @@ impl Declaration {
     pub(crate) fn get_label(&self) -> String {
         format!("member {} ({:?})", self.index, self.member.name)
     }
-}
-
-/// The port of `HOST:PORT`.
-pub fn parse_port(address: &str) -> Option<u16> {
-    let (host, port) = address.rsplit_once(':')?;
-    port.parse().ok().filter(|&port| port != 0 && !host.is_empty() && !host.contains('/'))
 }
 
 #[cfg(test)]

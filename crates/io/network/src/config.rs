@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silverbrook_types::limits::MAX_MEMBERS;
-use silverbrook_types::{Ed25519PublicKey, GenesisRoot, ValidatorIndex};
+use silverbrook_types::{Ed25519PublicKey, GenesisRoot, ValidatorIndex, parse_peer_address};
 
 use crate::PublicHandler;
 
@@ -47,10 +47,6 @@ pub enum NetworkError {
 
 impl NetworkConfig {
     pub(crate) fn validate(&self) -> Result<(), NetworkError> {
-        let is_address = |address: &str| {
-            let parts = address.rsplit_once(':');
-            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
-        };
         let mut addresses = self
             .peers
             .iter()
@@ -58,7 +54,9 @@ impl NetworkConfig {
             .filter_map(|(index, peer)| Some((index, peer.clone()?.address?)));
         if self.peers.len() > MAX_MEMBERS {
             Err(NetworkError::PeerCount(self.peers.len()))
-        } else if let Some((index, address)) = addresses.find(|(_, address)| !is_address(address)) {
+        } else if let Some((index, address)) =
+            addresses.find(|(_, address)| parse_peer_address(address).is_none())
+        {
             Err(NetworkError::Address { index, address })
         } else if self.silence_timeout < MIN_SILENCE_TIMEOUT {
             Err(NetworkError::SilenceTimeout(self.silence_timeout))

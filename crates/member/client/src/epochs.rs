@@ -167,9 +167,8 @@ impl Client {
         addresses.merge_records(&self.epochs().get_latest(), records);
         for Signed { value, signer, .. } in addresses.list_records() {
             let endpoint = self.get_endpoint(signer);
-            if let Some(url) = value.api_url
-                && (endpoint.has_url() || self.shared.calls_all_validators)
-                && let Err(error) = endpoint.set_url(&url)
+            if (endpoint.has_url() || self.shared.calls_all_validators)
+                && let Err(error) = endpoint.set_url(value.api_url.as_deref())
             {
                 tracing::debug!(validator = %signer, %error, "ignoring a published address");
             }

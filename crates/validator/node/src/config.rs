@@ -133,14 +133,16 @@ impl AdvertiseConfig {
         AddressRecord { sequence, peer_address, api_url }
     }
 
-    fn validate(&self) -> Result<(), NodeError> {
-        let has_port = |address: &String| {
-            address.parse::<Authority>().is_ok_and(|authority| authority.port().is_some())
-        };
+    pub fn validate(&self) -> Result<(), NodeError> {
+        let has_host = |authority: &Authority| !authority.host().is_empty();
+        let is_authority = |address: &String| address.parse().as_ref().is_ok_and(has_host);
         let is_url = |url: &String| {
-            url.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
+            url.parse::<Uri>().is_ok_and(|uri| {
+                matches!(uri.scheme_str(), Some("http" | "https"))
+                    && uri.authority().is_some_and(has_host)
+            })
         };
-        if self.peer_address.iter().all(has_port)
+        if self.peer_address.iter().all(is_authority)
             && self.api_url.iter().all(is_url)
             && self.create_record(0).is_well_formed()
         {

@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 use serde_json::json;
 use silverbrook_ceremony::assembly::assemble_descriptor;
-use silverbrook_ceremony::contribution::{Declaration, check_contributions, parse_port};
+use silverbrook_ceremony::contribution::{Declaration, check_contributions};
 use silverbrook_ceremony::first_start::FirstStartMarker;
 use silverbrook_cli_support::profile::{PROFILE_FILE, Profile, ValidatorUrls};
 use silverbrook_client::{is_proxy_url, parse_api_url};
 use silverbrook_node::{AccessConfig, AdvertiseConfig, NodeConfig, init_data_dir};
-use silverbrook_types::{Digest, FormatVersion, GenesisRoot, MemberIndex, ValidatorKeys};
+use silverbrook_types::{
+    Digest, FormatVersion, GenesisRoot, MemberIndex, ValidatorKeys, parse_peer_address,
+};
 
 use crate::cluster_directory::{CONFIG_FILE, DATA_DIRECTORY};
 use crate::error::{InputContext, InputError, ensure_input};
@@ -23,6 +25,9 @@ use crate::keys::{KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file}
 const HTTP_PORT: u16 = 80;
 /// The API's port behind a TLS proxy.
 const PROXIED_API_PORT: u16 = 7400;
+
+/// The keys in tables whose values are the member's own. The others hold defaults.
+const MEMBER_KEYS: [&str; 3] = ["peer_address", "api_url", "tls_names"];
 
 /// The comment above each key or table of the two files.
 const COMMENTS: &[(&str, &str)] = &[
@@ -168,7 +173,7 @@ impl Arguments {
         let declaration = declarations.get(index.as_usize());
         let advertise = AdvertiseConfig {
             peer_address: self.peer_address.clone(),
-            api_url: self.api_url.clone(),
+            api_url: self.api_url.as_deref().map(mark_proxy),
         };
         let own_api_url = self.api_url.as_ref().or(declaration.map(|own| &own.api_url));
         let own_peer_address =
@@ -192,10 +197,10 @@ impl Arguments {
             (true, _) => (Ipv4Addr::LOCALHOST, PROXIED_API_PORT).into(),
             (_, port) => select_listen_address(api_host, port.unwrap_or(HTTP_PORT)),
         };
-        let peer_port = parse_port(own_peer_address)
+        let (peer_host, peer_port) = parse_peer_address(own_peer_address)
             .ok_or("expected HOST:PORT")
             .with_input_context("--peer-address")?;
-        let (peer_host, _) = own_peer_address.rsplit_once(':').unwrap_or_default();
+        advertise.validate().with_input_context("--api-url or --peer-address")?;
         let config = NodeConfig {
             format_version: FormatVersion,
             data_dir: self
@@ -314,7 +319,7 @@ fn add_comments(toml_text: &str) -> String {
             None => {}
         }
         is_in_table |= is_header;
-        let is_default = is_in_table && !is_header && key != "tls_names";
+        let is_default = is_in_table && !is_header && !MEMBER_KEYS.contains(&key);
         _ = writeln!(output, "{}{line}", if is_default { "#" } else { "" });
     }
     output.trim_start().to_owned()

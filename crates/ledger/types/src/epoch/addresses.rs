@@ -42,9 +42,11 @@ impl Signable for AddressRecord {
 
 impl AddressRecord {
     pub fn is_well_formed(&self) -> bool {
-        [&self.peer_address, &self.api_url].into_iter().flatten().all(|text| {
+        let is_printable = |text: &String| {
             text.len() <= MAX_ADDRESS_BYTES && text.bytes().all(|byte| byte.is_ascii_graphic())
-        })
+        };
+        self.peer_address.iter().chain(&self.api_url).all(is_printable)
+            && self.peer_address.iter().all(|address| parse_peer_address(address).is_some())
     }
 }
 
@@ -61,7 +63,7 @@ impl AddressBook {
         Digest::compute("address book", self)
     }
 
-    /// Drops the records of retired keys, and takes those of `records` that are valid and newer.
+    /// Drops malformed records and those of retired keys, and takes those of `records` that are valid and newer.
     pub fn merge_records(
         &mut self,
         latest: &EpochState,
@@ -70,7 +72,9 @@ impl AddressBook {
         let get_key = |validator: ValidatorIndex| {
             latest.descriptor.get_member(validator.into()).ok()?.get_identity_key()
         };
-        self.0.retain(|&validator, (key, _)| get_key(validator) == Some(*key));
+        self.0.retain(|&validator, (key, record)| {
+            get_key(validator) == Some(*key) && record.value.is_well_formed()
+        });
         for record in records {
             let known_sequence = self.get_record(record.signer).map(|known| known.value.sequence);
             if known_sequence < Some(record.value.sequence)
@@ -97,6 +101,13 @@ impl EpochPage {
         let latest_epoch = epochs.get_latest().epoch();
         Self { latest_epoch, seals: epochs.get_seal_page(known_epoch), addresses }
     }
+}
+
+/// Splits `HOST:PORT`. Whatever accepts, stores or dials a peer's address checks it with this.
+pub fn parse_peer_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let port = port.parse().ok()?;
+    (port != 0 && !host.is_empty() && !host.contains('/')).then_some((host, port))
 }
 
 fn deserialize_addresses(reader: &mut impl io::Read) -> io::Result<Vec<Signed<AddressRecord>>> {

@@ -43,6 +43,8 @@ pub struct Endpoint(Arc<EndpointState>);
 struct EndpointState {
     /// `None` if the client has no URL for the validator.
     url: Mutex<Option<Url>>,
+    /// Applies while the validator publishes no URL.
+    configured_url: Option<Url>,
     /// `None` for an anonymous endpoint.
     identity: Option<(ValidatorIndex, Arc<Credentials>)>,
     /// Created on first use, and again when the identity key that it checks is replaced.
@@ -93,7 +95,8 @@ impl Endpoint {
 
     fn from_parts(url: Option<Url>, identity: Option<(ValidatorIndex, Arc<Credentials>)>) -> Self {
         Self(Arc::new(EndpointState {
-            url: Mutex::new(url),
+            url: Mutex::new(url.clone()),
+            configured_url: url,
             identity,
             pool: Mutex::default(),
             last_received_at: Mutex::new(Instant::now()),
@@ -105,8 +108,13 @@ impl Endpoint {
         self.0.url.lock().as_ref().map(format_base_url).unwrap_or_default()
     }
 
-    /// Takes a URL that the validator has published. Only TLS shows that the server there is its own.
-    pub(crate) fn set_url(&self, url: &str) -> Result<(), ClientError> {
+    /// Takes the URL of the validator's published record. Only TLS shows that the server there is its own.
+    pub(crate) fn set_url(&self, url: Option<&str>) -> Result<(), ClientError> {
+        let Some(url) = url else {
+            let mut current = self.0.url.lock();
+            *current = self.0.configured_url.clone().or(current.take());
+            return Ok(());
+        };
         let mut url = parse_api_url(url)?;
         let port = url.port_or_known_default();
         url.set_scheme("https").and_then(|()| url.set_port(port)).expect("the URL has a host");

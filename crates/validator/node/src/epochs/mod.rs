@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use silverbrook_network::{Network, PeerConfig};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
-    AddressBook, AddressRecord, CertifiedSeal, Epoch, EpochHistory, EpochPage, SealError, Signed,
-    ValidatorIndex,
+    AddressBook, AddressRecord, CertifiedSeal, Epoch, EpochHistory, EpochPage, Height, SealError,
+    Signed, ValidatorIndex,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -48,6 +48,8 @@ pub(crate) struct Handles {
 pub(crate) struct Membership {
     epochs: EpochHistory,
     addresses: Mutex<AddressBook>,
+    /// What this validator's own record must say.
+    advertised: Mutex<AdvertiseConfig>,
     latest_epoch: watch::Sender<Epoch>,
     /// Signals that the chain or the address book may have changed.
     changed: Notify,
@@ -61,8 +63,10 @@ impl Membership {
         Ok(Self::new(epochs, storage.read_addresses()?))
     }
 
-    fn new(epochs: EpochHistory, addresses: AddressBook) -> Self {
+    fn new(epochs: EpochHistory, mut addresses: AddressBook) -> Self {
+        addresses.merge_records(&epochs.get_latest(), []);
         Self {
+            advertised: Mutex::default(),
             addresses: Mutex::new(addresses),
             latest_epoch: watch::Sender::new(epochs.get_latest().epoch()),
             changed: Notify::new(),
@@ -88,14 +92,26 @@ impl Membership {
         EpochPage::new(&self.epochs, known_epoch, self.addresses.lock().list_records())
     }
 
-    /// Signs a new record if `advertised` differs from what the validator has published.
     pub fn publish_addresses(&self, identity: &Identity, advertised: &AdvertiseConfig) {
+        *self.advertised.lock() = advertised.clone();
+        self.renew_own_record(identity);
+    }
+
+    /// Signs a new record if the newest one differs from the configuration. A peer can supply one
+    /// that this validator signed on a host that it has lost.
+    fn renew_own_record(&self, identity: &Identity) {
+        let advertised = self.advertised.lock();
         let published =
             self.addresses.lock().get_record(identity.index).map(|record| record.value.clone());
-        let published = published.unwrap_or(AdvertiseConfig::default().create_record(0));
-        if published != advertised.create_record(published.sequence) {
-            let record =
-                advertised.create_record(get_unix_ms().max(published.sequence.saturating_add(1)));
+        // With a later key, even an empty record has to replace what an earlier key published.
+        let has_genesis_key = identity.has_key_in(&self.epochs.get_epoch_at(Height(0)));
+        let published =
+            published.or(has_genesis_key.then(|| AdvertiseConfig::default().create_record(0)));
+        let sequence = published.as_ref().map_or(0, |record| record.sequence);
+        // Otherwise the merge would drop the new record, and signal a change for ever.
+        let is_acceptable = sequence < u64::MAX && identity.has_key_in(&self.epochs.get_latest());
+        if is_acceptable && published != Some(advertised.create_record(sequence)) {
+            let record = advertised.create_record(get_unix_ms().max(sequence + 1));
             let domain = self.epochs.get_latest().committee.domain();
             self.merge_addresses([Signed::new(record, domain, identity.index, &*identity.keys)]);
         }
@@ -130,6 +146,7 @@ async fn apply_changes(handles: Arc<Handles>) -> Result<(), NodeError> {
     let Handles { config, identity, supervisor, storage, network, membership } = &*handles;
     let (mut stored_epoch, mut stored_digest) = (Epoch(0), AddressBook::default().compute_digest());
     loop {
+        membership.renew_own_record(identity);
         let (latest, addresses) =
             (identity.epochs.get_latest(), membership.addresses.lock().clone());
         let (epoch, digest) = (latest.epoch(), addresses.compute_digest());

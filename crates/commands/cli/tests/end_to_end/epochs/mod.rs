@@ -1,7 +1,9 @@
 //! Keys, members and rules change on a running ledger.
 
+mod addresses;
 mod circuit;
 mod faults;
+mod key_files;
 mod keys;
 pub mod members;
 pub mod restart;

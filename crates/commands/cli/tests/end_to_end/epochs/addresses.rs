@@ -1,0 +1,99 @@
+//! Published addresses are those of the configuration, and a wrong one stops no other validator.
+
+use std::collections::BTreeMap;
+
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
+use silverbrook_node::NodeConfig;
+use silverbrook_storage::Storage;
+use silverbrook_types::*;
+
+use super::members::move_validator;
+use super::{rotate_key, submit_transfer, wait_until_voting};
+use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+
+#[test]
+fn stored_address_without_a_host_or_port_keeps_no_validator_from_starting() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let genesis_root = devnet.get_genesis_root().parse().unwrap();
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-3/validator.key"), KeyKind::Validator);
+    let keys = ValidatorKeys::from_seed(&seed.unwrap());
+    devnet.kill_validators(&[0, 1, 2]);
+    for (index, address) in [":7401", "localhost"].into_iter().enumerate() {
+        let record =
+            AddressRecord { sequence: 1, peer_address: Some(address.into()), api_url: None };
+        let signed = Signed::new(
+            record,
+            SigningDomain::from_genesis(genesis_root),
+            ValidatorIndex(3),
+            &keys,
+        );
+        let book = encode(&BTreeMap::from([(signed.signer, (keys.get_identity_key(), signed))]));
+        let directory = devnet.get_field(index, "data_dir").as_ref();
+        let (storage, _) = Storage::open(directory, genesis_root, Default::default()).unwrap();
+        storage.write_addresses(&borsh::from_slice(&book).unwrap()).unwrap();
+        drop(storage);
+        devnet.restart_validator(&workspace, index);
+        wait_until("the validator starts", || {
+            let log = devnet.read_restart_log();
+            assert!(!log.contains("invalid configuration"), "{log}");
+            log.contains("started")
+        });
+    }
+    submit_transfer(&workspace, 0, "");
+}
+
+#[test]
+fn validator_withdraws_the_address_of_its_lost_host() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let genesis_config = workspace.read_file("net/validator-3/node.toml");
+    let run_validator = |url: &str| {
+        let _process = devnet.start_validator(&workspace, 3, &[]);
+        wait_until_voting(&workspace, url);
+        wait_until("a command has learned the address", || {
+            let token = workspace.expect_json(0, "access token --cluster net --validator 3");
+            token["url"].as_str().unwrap().ends_with(url.trim_start_matches("http"))
+        });
+    };
+    devnet.kill_validators(&[3]);
+    for is_key_lost in [false, true] {
+        run_validator(&move_validator(&workspace, 3, 3, find_free_ports(2).unwrap()));
+        std::fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+        workspace.write_file("net/validator-3/node.toml", &genesis_config);
+        if is_key_lost {
+            rotate_key(&workspace, 3, "validator");
+        }
+        run_validator(devnet.get_field(3, "api_url"));
+    }
+}
+
+#[test]
+fn init_configures_the_given_addresses_for_publication() {
+    let workspace = Workspace::new();
+    workspace.write_file("accounts.csv", "account,member,balance\n0,0,10\n");
+    let addresses = "--api-url http://127.0.0.1:1 --peer-address 127.0.0.1:2";
+    workspace
+        .expect_json(0, &format!("genesis contribute --dir m0 --index 0 --name first {addresses}"));
+    let assemble =
+        "genesis assemble --contributions m0 --accounts-file accounts.csv --output genesis";
+    let genesis = workspace.expect_json(0, assemble);
+    let root = format!("--genesis-root {}", genesis["genesis_root"].as_str().unwrap());
+    workspace.expect_json(0, &format!("change join --dir m1 --name second {root}"));
+    let init =
+        format!("init --dir m1 --genesis genesis {root} --index 1 --api-url https://localhost");
+    for address in [":7401", "localhost", "localhost:0", "h\u{f6}st:7401"] {
+        workspace.expect_error(2, &format!("{init} --peer-address {address}"), "HOST:PORT");
+    }
+    workspace.expect_json(0, &format!("{init} --peer-address localhost:7401"));
+    let load_config = || NodeConfig::load(&workspace.get_path("m1/node.toml"));
+    let advertise = load_config().unwrap().advertise;
+    assert_eq!(advertise.peer_address.unwrap(), "localhost:7401");
+    assert_eq!(advertise.api_url.unwrap(), "https://localhost#proxy");
+    workspace.write_file(
+        "m1/node.toml",
+        workspace.read_file("m1/node.toml").replace("localhost:7401", ":7401"),
+    );
+    assert!(load_config().unwrap_err().to_string().contains("[advertise]"));
+}

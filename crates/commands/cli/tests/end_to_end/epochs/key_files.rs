@@ -1,0 +1,145 @@
+//! A rotation destroys no key that is needed, and installs none that may be stolen.
+
+use silverbrook_api::paths;
+use silverbrook_cli_support::keys::{KeyKind, read_key_file, write_key_file};
+use silverbrook_client::{Endpoint, get_unix_time_ms};
+use silverbrook_types::*;
+
+use super::{CLUSTER, apply_change, create_profile, rotate_key, submit_transfer};
+use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+
+const KEY: &str = "net/validator-0/transfer.key";
+const PENDING_KEY: &str = "net/validator-0/transfer.key.new";
+
+#[test]
+fn rotation_installs_no_leftover_key_that_may_be_stolen() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    for role in ["transfer", "validator", "admin"] {
+        let path = format!("net/validator-0/{role}.key");
+        copy_file(&workspace, &path, "retired.key");
+        rotate_key(&workspace, 0, role);
+        copy_file(&workspace, "retired.key", &format!("{path}.new"));
+        rotate_key(&workspace, 0, role);
+        assert_ne!(workspace.read_file(&path), workspace.read_file("retired.key"), "{role}");
+    }
+    for is_in_force in [true, false] {
+        if is_in_force {
+            copy_file(&workspace, KEY, PENDING_KEY);
+        } else {
+            let rotate = "rotate-key --cluster net --member 0 --key transfer --output unused.json";
+            workspace.expect_json(0, rotate);
+        }
+        let stolen_key = workspace.read_file(PENDING_KEY);
+        workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 0"));
+        rotate_key(&workspace, 0, "transfer");
+        assert_ne!(workspace.read_file(KEY), stolen_key);
+    }
+    submit_transfer(&workspace, 0, "");
+}
+
+#[test]
+fn validator_refuses_a_change_that_installs_a_revoked_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 0"));
+    let read_key = |path, kind| {
+        TransferKey::from_seed(&read_key_file(&workspace.get_path(path), kind).unwrap())
+    };
+    let (member, genesis_root) = (MemberIndex(0), devnet.get_genesis_root().parse().unwrap());
+    let authority = Authority::Member(member);
+    let purpose = KeyPurpose { genesis_root, member_name: "member-0", authority };
+    let key = NewKey::new(&read_key(KEY, KeyKind::Transfer), purpose);
+    let (actions, expiry_ms) =
+        (vec![Action::SetTransferKey { member, key }], get_unix_time_ms() + 600_000);
+    let proposal = ChangeProposal { authority, sequence: 1, expiry_ms, actions };
+    let admin_key = read_key("net/validator-0/admin.key", KeyKind::Admin);
+    let signature =
+        ApprovalSignature::Admin(admin_key.sign_digest(proposal.get_signing_digest(genesis_root)));
+    let change = ApprovedChange { proposal, approvals: vec![Approval { member, signature }] };
+    wait_until("validator 0 has the seal", || workspace.get_status()["epoch"] == 1);
+    let endpoint = Endpoint::new(devnet.get_field(0, "api_url")).unwrap();
+    let call = endpoint.post_borsh::<()>(paths::CHANGES, encode(&change).into());
+    let error = tokio::runtime::Runtime::new().unwrap().block_on(call).unwrap_err();
+    assert!(error.to_string().contains("retired key of member 0"), "{error}");
+}
+
+#[test]
+fn rotation_replaces_only_a_key_of_its_own_member_and_role() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    write_key_file(&workspace.get_path("foreign.key"), KeyKind::Transfer, &[7; 32]).unwrap();
+    for (role, path) in [
+        ("transfer", "net/validator-0/admin.key"),
+        ("transfer", "net/validator-0/node.toml"),
+        ("transfer", "foreign.key"),
+        ("transfer", "net/validator-1/transfer.key"),
+        ("validator", "net/validator-1/validator.key"),
+        ("admin", "net/validator-1/admin.key"),
+    ] {
+        let contents = workspace.read_file(path);
+        let rotate = format!("rotate-key {CLUSTER} --member 0 --key {role} --key-file {path}");
+        workspace.expect_error(2, &rotate, "Nothing was replaced");
+        assert_eq!(workspace.read_file(path), contents);
+    }
+
+    // Member 2 takes over the accounts of member 3.
+    let profile = create_profile(&workspace, &devnet, "successor", 2);
+    let own_key = workspace.read_file("successor/transfer.key");
+    let rotate =
+        format!("rotate-key {profile} --member 3 --key transfer --by-quorum --output change.json");
+    workspace.expect_error(2, &rotate, "holds a key of member 2, not of member 3");
+    workspace.expect_json(0, &format!("{rotate} --key-file inherited.key"));
+    workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
+    copy_file(&workspace, "inherited.key.new", "successor/transfer.key.new");
+    let apply = format!("change apply change.json {profile} --approvals unused.json");
+    workspace.expect_error(2, &apply, "holds a key of member 2, not of member 3");
+    let rotate = format!("rotate-key {profile} --member 2 --key transfer --output own.json");
+    workspace.expect_error(2, &rotate, "holds a key of member 3, not of member 2");
+    assert_eq!(workspace.read_file("successor/transfer.key"), own_key);
+}
+
+#[test]
+fn old_key_stays_until_more_than_a_third_of_the_validators_have_the_seal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let closed_port = find_free_ports(1).unwrap();
+    for index in 1..4 {
+        devnet.manifest["validators"][index]["api_url"] =
+            format!("http://127.0.0.1:{closed_port}").into();
+    }
+    let profile = create_profile(&workspace, &devnet, "isolated", 0);
+    let (path, admin_key) = ("net/validator-3/validator.key", "net/validator-3/admin.key");
+    let old_key = workspace.read_file(path);
+    let arguments = format!("--member 3 --key validator --key-file {path} --admin-key {admin_key}");
+    workspace.expect_error(
+        1,
+        &format!("rotate-key {profile} {arguments} --timeout 20"),
+        "run the same command again",
+    );
+    assert_eq!(workspace.read_file(path), old_key);
+    wait_until("validator 0 has the seal", || workspace.get_status()["epoch"] == 1);
+    submit_transfer(&workspace, 0, "");
+    rotate_key(&workspace, 3, "validator");
+    assert_ne!(workspace.read_file(path), old_key);
+}
+
+#[test]
+fn frozen_member_revokes_its_key_and_cannot_replace_it() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    apply_change(&workspace, "--freeze 1");
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 1"));
+    workspace.expect_error(
+        2,
+        &format!("rotate-key {CLUSTER} --member 1 --key transfer"),
+        "is frozen",
+    );
+    apply_change(&workspace, "--unfreeze 1");
+    let transfer = format!("transfer {CLUSTER} --from 1 --to 0 --amount 1");
+    workspace.expect_error(2, &transfer, "rotated or revoked");
+}
+
+fn copy_file(workspace: &Workspace, source: &str, target: &str) {
+    std::fs::copy(workspace.get_path(source), workspace.get_path(target)).unwrap();
+}
