@@ -24,7 +24,7 @@ const RETRY_AFTER_MS: u64 = 250;
 /// The future and header map of a request or response.
 const MESSAGE_OVERHEAD_BYTES: usize = 2 << 10;
 const HEADER_BYTES_PER_PERMIT: usize = 2 << 10;
-/// A shorter response is never replaced by a refusal, so receipts pass a backlog of history pages.
+/// A shorter response to a read is never replaced by a refusal.
 const MIN_REFUSABLE_BYTES: u64 = 8 << 10;
 
 /// Bytes that stay charged until hyper has written or dropped them.
@@ -52,9 +52,10 @@ impl Context {
             // A refused call's body is read too. Otherwise its HTTP/1.1 connection would be reset,
             // which can discard the refusal, and h2 would retain its stream.
             let body = self.read_body(body, charge, admission.is_ok()).await;
+            let is_read = head.method.is_safe();
             let start_handler = || {
                 let (class, body) = (admission?, body?);
-                if head.method.is_safe() {
+                if is_read {
                     self.check_unsent_bytes(&call.0)?;
                 }
                 let permit = self.acquire_permit(class, head_bytes)?;
@@ -67,8 +68,10 @@ impl Context {
                 Ok((_permit, handler)) => Ok(handler.await.into_response()),
                 Err(problem) => Err::<_, Problem>(problem),
             };
+            // `overloaded` says that a call changed nothing, so only a read's response is replaced.
+            // `max_buffered_bytes` bounds the others, by closing the connection.
             let result = result.and_then(|response| {
-                if response.body().size_hint().lower() >= MIN_REFUSABLE_BYTES {
+                if is_read && response.body().size_hint().lower() >= MIN_REFUSABLE_BYTES {
                     self.check_unsent_bytes(&call.0)?;
                 }
                 Ok(response)

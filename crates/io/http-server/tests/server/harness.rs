@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::request::Parts;
 use axum::http::{Method, Request, StatusCode};
-use axum::routing::{get, post};
+use axum::routing::{any, get, post};
 use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
 use silverbrook_api::{ErrorCode, Problem};
@@ -121,7 +121,7 @@ impl TestServer {
         let router = Router::new()
             .route("/health", get("ok"))
             .route("/small", get("small"))
-            .route("/page", get(async || "x".repeat(PAGE_BYTES)))
+            .route("/page", any(async || "x".repeat(PAGE_BYTES)))
             .route("/echo", post(async |body: Bytes| body))
             .route("/wait", get(wait));
         let address = listener.local_addr().unwrap();
@@ -161,7 +161,11 @@ impl TestServer {
 
 impl Http2Client {
     pub fn start_get(&self, path: &str) -> ResponseFuture {
-        let request = Request::builder().method(Method::GET).uri(format!("http://test{path}"));
+        self.start_call(Method::GET, path)
+    }
+
+    pub fn start_call(&self, method: Method, path: &str) -> ResponseFuture {
+        let request = Request::builder().method(method).uri(format!("http://test{path}"));
         self.sender.clone().send_request(request.body(()).unwrap(), true).unwrap().0
     }
 }

@@ -1,3 +1,4 @@
+use axum::http::Method;
 use silverbrook_http_server::ServerLimits;
 
 use crate::harness::*;
@@ -21,6 +22,16 @@ async fn reads_past_the_unsent_limit_are_refused_until_the_caller_reads() {
     }
     assert_eq!(page_count, 10);
     assert_eq!(read_response(client.start_get("/page")).await.0, 200);
+}
+
+#[tokio::test]
+async fn response_of_an_executed_write_is_not_replaced_past_the_unsent_limit() {
+    let max_unsent_bytes = PAGE_BYTES / 2;
+    let test = TestServer::start(ServerLimits { max_unsent_bytes, ..create_limits() }).await;
+    let client = test.connect_http2(1_000).await;
+    let _unread = run_with_timeout(client.start_get("/page")).await;
+    assert_eq!(read_response(client.start_get("/page")).await.0, 503);
+    assert_eq!(read_response(client.start_call(Method::POST, "/page")).await.0, 200);
 }
 
 #[tokio::test]
