@@ -39,7 +39,6 @@ impl RetentionArguments {
             expiry,
             key_retention: Duration::from_hours(24) * self.key_retention_days.into(),
             ignores_pruned_keys: self.ignore_pruned_keys,
-            has_release1_keys: false,
         }
     }
 }

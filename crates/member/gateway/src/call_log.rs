@@ -120,9 +120,12 @@ impl LogWriter {
     }
 
     fn write_backlog(&mut self) {
-        self.error = None;
+        let was_failed = self.error.take().is_some();
         while let Some(line) = self.backlog.front_mut() {
             if let Err(error) = write_line(&self.file, line) {
+                if !was_failed {
+                    tracing::error!("cannot write the call log, so no call is sent: {error}");
+                }
                 self.error = Some(error);
                 return;
             }

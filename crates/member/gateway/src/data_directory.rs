@@ -22,6 +22,7 @@ const VERSION_LABEL: &str = "silverbrook gateway data version ";
 /// Starts the identity's last line. Release 1 refuses the directory once it has that line.
 const HORIZON_LABEL: &str = "keys are on the ledger since ";
 const CACHE_DIRECTORY: &str = "key-cache";
+pub const PERMISSIONS_FILE: &str = "permissions.json";
 
 pub struct DataDirectory {
     pub cache: KeyCache,
@@ -65,9 +66,13 @@ impl DataDirectory {
                 mode: metadata.mode() & 0o777,
             });
         }
-        let cache = KeyCache::open(&path.join(CACHE_DIRECTORY)).map_err(|error| match error {
+        let cache_path = path.join(CACHE_DIRECTORY);
+        let cache = KeyCache::open(&cache_path).map_err(|error| match error {
             SubmitterError::Locked => GatewayError::LockedStore(path.to_owned()),
-            error => error.into(),
+            error => GatewayError::Io(
+                format!("cannot open {}", cache_path.display()),
+                std::io::Error::other(error),
+            ),
         })?;
         let release1_store = Release1Store::open(path)?;
         let horizon_ms = match (horizon_ms, &release1_store) {

@@ -1,22 +1,26 @@
 //! The answer for one token's idempotency key, from the ledger or from release 1's database.
 //!
 //! The first token that uses a key gets it as it is, and the ledger records that owner. Any other
-//! token then gets the key in a namespace of its own. Commands and earlier releases record no
-//! owner and use no namespace, so the ledger still excludes a second payment between them and a token.
+//! token then gets the key in a namespace of its own, unless it is a UUID. Commands and earlier releases
+//! record no owner and use no namespace, so the ledger excludes a second payment between them and a token.
 
 use std::time::Duration;
 
-use silverbrook_api::{Cursor, Problem};
+use jiff::Timestamp;
+use silverbrook_api::{Cursor, ErrorCode, Problem};
 use silverbrook_client::ProofFile;
 use silverbrook_submitter::{CallHandle, CallRecord, IdempotencyKey, Resolution};
-use silverbrook_types::Call;
-use tokio::time::Instant;
+use silverbrook_types::{Amount, Call};
+use tokio::time::{Instant, sleep};
 
-use crate::GatewayError;
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::release1::{Location, Release1Store};
 use crate::state::GatewayState;
 use crate::tokens::Token;
+use crate::{GatewayError, RETRY_AFTER_MS};
+
+/// The time between two look-ups of a refused call that another gateway may still pay.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Result<T, E = GatewayError> = std::result::Result<T, E>;
 
@@ -44,49 +48,87 @@ impl<'a> KeyAccess<'a> {
         Self { gateway, token, key, deadline: Instant::now() + timeout }
     }
 
-    // The rare cases are boxed, because every call would otherwise hold their large futures.
+    /// A refusal is final: no gateway has a request for `call` that can still execute.
     pub async fn submit_call(&self, call: Call) -> Result<KeyStatus, Problem> {
-        if let Err(refusal) = self.token.check_call(&call) {
-            return Box::pin(self.find_earlier_result(&call)).await?.ok_or(refusal);
+        loop {
+            let start = Timestamp::now();
+            let result = self.attempt_call(&call).await;
+            let spent = match result {
+                Ok(KeyStatus::Resolved(Resolution::LimitExceeded { spent, .. })) => spent,
+                Err(Problem { code: ErrorCode::Forbidden | ErrorCode::LimitExceeded, .. }) => {
+                    Amount(0)
+                }
+                _ => return result,
+            };
+            let (history, name) = (&self.gateway.tokens.history, &self.token.name);
+            if !history.read().may_execute_after(start, name, &call.operations, spent) {
+                return result;
+            } else if self.get_timeout() < REFUSAL_RETRY_DELAY {
+                let detail = format!(
+                    "the limits of token {name} now exclude this call, so nothing is sent, but an \
+                     attempt under its earlier limits may execute for about 2 minutes after their \
+                     change; repeat it with the same key"
+                );
+                return Err(
+                    Problem::new(ErrorCode::ResultPending, detail).with_retry_after(RETRY_AFTER_MS)
+                );
+            }
+            sleep(REFUSAL_RETRY_DELAY).await;
+        }
+    }
+
+    pub async fn find_call(&self) -> Result<KeyStatus, Problem> {
+        self.find_use(None).await
+    }
+
+    // The rare cases are boxed, because every call would otherwise hold their large futures.
+    async fn attempt_call(&self, call: &Call) -> Result<KeyStatus, Problem> {
+        if let Err(refusal) = self.token.check_call(call) {
+            return match Box::pin(self.find_status(call)).await? {
+                KeyStatus::Unused | KeyStatus::Resolved(Resolution::Expired) => Err(refusal),
+                status => Ok(status),
+            };
         }
         if (self.find_release1_call()?.is_some() || self.is_below_horizon())
-            && let Some(status) = Box::pin(self.repeat_release1_call(&call)).await?
+            && let Some(status) = Box::pin(self.repeat_release1_call(call)).await?
         {
             return Ok(status);
         }
         let status = self.send_call(self.key, call.clone()).await?;
-        let is_collision = match &status {
-            // The same UUID with the same body is a retry, whichever token sends it.
-            KeyStatus::Resolved(Resolution::Saved(record)) => {
-                self.is_foreign(record) && !self.key.is_uuid()
-            }
-            KeyStatus::Resolved(Resolution::Conflict(record)) => self.is_foreign(record),
-            _ => false,
+        let KeyStatus::Resolved(Resolution::Saved(record) | Resolution::Conflict(record)) = &status
+        else {
+            return Ok(status);
         };
-        if is_collision {
-            return Ok(self.send_call(&self.key.with_namespace(self.token.owner), call).await?);
+        match (self.is_foreign(record), self.key.is_uuid()) {
+            (true, false) => {
+                Ok(self.send_call(&self.key.with_namespace(self.token.owner), call.clone()).await?)
+            }
+            // A UUID is one payment for all tokens, but earlier releases paid another body too.
+            (true, true) if status.get_record().is_none() => Box::pin(self.find_status(call)).await,
+            _ => Ok(status),
         }
-        Ok(status)
     }
 
-    pub async fn find_call(&self) -> Result<KeyStatus, Problem> {
-        let first = self.find_first_use().await?;
+    /// `call` is what the token submits, or `None` in a look-up.
+    async fn find_use(&self, call: Option<&Call>) -> Result<KeyStatus, Problem> {
+        let first = self.find_first_use(call).await?;
         let record =
             first.get_record().filter(|record| record.get_owner() != Some(self.token.owner));
         let is_foreign = record.is_some_and(|record| self.is_foreign(record));
         let may_be_pruned = first.get_record().is_none()
             && self.gateway.submitter.get_status().gap_end_ms.is_some();
         if is_foreign || may_be_pruned {
-            let own = self.find_key(&self.key.with_namespace(self.token.owner)).await?;
-            // A read-only token has no keys of its own, and reads the same transfers in statements.
-            let may_see_first = !is_foreign || self.key.is_uuid() || self.token.is_read_only();
-            if !may_see_first
-                || !matches!(own, KeyStatus::Unused | KeyStatus::Resolved(Resolution::Pruned))
-            {
+            let own = self.find_key(&self.key.with_namespace(self.token.owner), call).await?;
+            // A read-only token reads the same transfers in statements.
+            let may_see_first =
+                !is_foreign || self.key.is_uuid() || (self.token.is_read_only() && call.is_none());
+            let is_expired = matches!(own, KeyStatus::Resolved(Resolution::Expired));
+            if !may_see_first || own.is_in_use() || (is_expired && !is_foreign) {
                 return Ok(own);
             }
         }
-        if let Some(record) = record.filter(|_| self.token.has_account_limit()) {
+        // A submission gets only the result of the very transfers that it names.
+        if let Some(record) = record.filter(|_| self.token.has_account_limit() && call.is_none()) {
             self.fetch_receipt(record).await?;
         }
         Ok(first)
@@ -124,7 +166,7 @@ impl<'a> KeyAccess<'a> {
 
     /// Like [`Self::find_call`], but a key that is saved with other contents than `call` is a conflict.
     pub async fn find_status(&self, call: &Call) -> Result<KeyStatus, Problem> {
-        let status = self.find_call().await?;
+        let status = self.find_use(Some(call)).await?;
         let KeyStatus::Resolved(Resolution::Saved(record)) = &status else { return Ok(status) };
         let has_call = record.content_digest == call.compute_content_digest()
             || self.find_release1_call()?.is_some_and(|(_, location)| location.has_call(call));
@@ -135,17 +177,10 @@ impl<'a> KeyAccess<'a> {
         })
     }
 
-    /// The status of `call` if it was accepted before the token's limits came to exclude it.
-    async fn find_earlier_result(&self, call: &Call) -> Result<Option<KeyStatus>, Problem> {
-        let status = self.find_status(call).await?;
-        let is_accepted = status.get_record().is_some() || matches!(status, KeyStatus::Pending);
-        Ok(is_accepted.then_some(status))
-    }
-
     /// `None` if the ledger's record of the key decides.
     async fn repeat_release1_call(&self, call: &Call) -> Result<Option<KeyStatus>> {
         let Some((store, location)) = self.find_release1_call()? else {
-            let status = self.find_first_use().await?;
+            let status = self.find_first_use(Some(call)).await?;
             return Ok(matches!(status, KeyStatus::Resolved(Resolution::Pruned)).then_some(status));
         };
         let resolution = match store.wait_for_resolution(&location, self.get_timeout()).await? {
@@ -155,32 +190,32 @@ impl<'a> KeyAccess<'a> {
             }
             resolution => resolution,
         };
-        Ok(Some(self.record_resolution(resolution).await))
+        Ok(Some(resolution.into()))
     }
 
-    async fn find_first_use(&self) -> Result<KeyStatus> {
+    async fn find_first_use(&self, call: Option<&Call>) -> Result<KeyStatus> {
         let status_if_unused = match self.find_release1_call()? {
             Some((store, location)) => {
                 match store.wait_for_resolution(&location, self.get_timeout()).await? {
                     Some(Resolution::Expired) => KeyStatus::Resolved(Resolution::Expired),
-                    resolution => return Ok(self.record_resolution(resolution).await),
+                    resolution => return Ok(resolution.into()),
                 }
             }
             None if self.is_below_horizon() => KeyStatus::Resolved(Resolution::Pruned),
             None => KeyStatus::Unused,
         };
-        Ok(match self.find_key(self.key).await? {
+        Ok(match self.find_key(self.key, call).await? {
             KeyStatus::Unused => status_if_unused,
             status => status,
         })
     }
 
-    async fn find_key(&self, key: &IdempotencyKey) -> Result<KeyStatus> {
+    async fn find_key(&self, key: &IdempotencyKey, call: Option<&Call>) -> Result<KeyStatus> {
         Ok(
             match self
                 .gateway
                 .submitter
-                .find_call(key, self.get_timeout().max(MIN_READ_TIMEOUT))
+                .find_attempt(key, call, self.get_timeout().max(MIN_READ_TIMEOUT))
                 .await?
             {
                 Some(handle) => self.wait_for_status(&handle).await,
@@ -197,19 +232,11 @@ impl<'a> KeyAccess<'a> {
     async fn wait_for_status(&self, handle: &CallHandle) -> KeyStatus {
         let resolution =
             self.gateway.submitter.wait_for_resolution(handle, self.get_timeout()).await;
-        self.record_resolution(resolution).await
-    }
-
-    /// Keeps every later read, also after a restart, at least as new as a saved result.
-    async fn record_resolution(&self, resolution: Option<Resolution>) -> KeyStatus {
-        if let Some(Resolution::Saved(record)) = &resolution {
-            self.gateway.submitter.record_height(record.height).await;
-        }
-        resolution.map_or(KeyStatus::Pending, KeyStatus::Resolved)
+        resolution.into()
     }
 
     fn find_release1_call(&self) -> Result<Option<(&Release1Store, Location)>> {
-        let Some(store) = &self.gateway.release1_store else { return Ok(None) };
+        let Some(store) = self.gateway.release1_store.as_deref() else { return Ok(None) };
         Ok(store.find_location(self.key)?.map(|location| (store, location)))
     }
 
@@ -223,6 +250,12 @@ impl<'a> KeyAccess<'a> {
 
     fn is_foreign(&self, record: &CallRecord) -> bool {
         record.get_owner().is_some_and(|owner| owner != self.token.owner)
+    }
+}
+
+impl From<Option<Resolution>> for KeyStatus {
+    fn from(resolution: Option<Resolution>) -> Self {
+        resolution.map_or(Self::Pending, Self::Resolved)
     }
 }
 

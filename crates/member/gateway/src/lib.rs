@@ -9,8 +9,11 @@ mod bodies;
 mod call_log;
 mod data_directory;
 mod keys;
+mod late_results;
 mod monitoring;
+mod open_calls;
 mod paid_rows;
+mod permission_history;
 mod reads;
 mod release1;
 mod runs;
@@ -18,6 +21,7 @@ mod server;
 mod startup;
 mod state;
 mod tls;
+mod token_file;
 mod tokens;
 mod writes;
 
@@ -28,7 +32,7 @@ pub use server::{GatewayConfig, run_gateway};
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_submitter::SubmitterError;
 pub use tls::TlsFiles;
-pub use tokens::{Permissions, ReplacedToken, TokenFile, compute_token_digest};
+pub use token_file::{Permissions, ReplacedToken, TokenFile, compute_token_digest};
 
 const RETRY_AFTER_MS: u64 = 500;
 
@@ -51,6 +55,8 @@ pub enum GatewayError {
         "the file of named tokens is invalid, so no named token is accepted; the gateway's log has the cause"
     )]
     InvalidTokens,
+    #[error("the file of named tokens has no token; run `silverbrook token add`")]
+    NoTokens,
     #[error("{0}")]
     TransferKey(String),
     #[error("cannot use the gateway data: {0}")]
@@ -89,10 +95,14 @@ impl From<GatewayError> for Problem {
                 | SubmitterError::CatchingUp(_)
                 | SubmitterError::NoQuorum(_)
                 | SubmitterError::Clock { .. }
+                | SubmitterError::LedgerTimeAhead { .. }
+                | SubmitterError::StalledDisk { .. }
+                | SubmitterError::DiscardedHeight(_)
                 | SubmitterError::PrunedBudget,
             )
             | GatewayError::CallLog(..)
-            | GatewayError::InvalidTokens => ErrorCode::NotReady,
+            | GatewayError::InvalidTokens
+            | GatewayError::NoTokens => ErrorCode::NotReady,
             _ => {
                 tracing::error!(?error, "a call failed");
                 return Self::new(ErrorCode::Internal, error);

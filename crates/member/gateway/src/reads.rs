@@ -52,7 +52,7 @@ pub struct BalanceQuery {
     /// The time zone of `at_date`, such as `Europe/Berlin`. Required with it.
     #[param(value_type = Option<String>)]
     time_zone: Option<Zone>,
-    /// How long to wait for `min_height`. Default 10,000, at most 60,000.
+    /// How long to wait for `min_height` or `at_height`. Default 10,000, at most 60,000.
     wait_ms: Option<u64>,
 }
 
@@ -138,7 +138,8 @@ pub async fn get_account(
 ) -> Result<Json<AccountRecord>, Problem> {
     let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
     let history = gateway.history.clone().with_timeout(timeout);
-    history.require_height(query.min_height, query.wait_ms).await.map_err(describe_client_error)?;
+    let required_height = query.min_height.max(query.at_height.unwrap_or_default());
+    history.require_height(required_height, query.wait_ms).await.map_err(describe_client_error)?;
     let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
     if point != LedgerPoint::Latest {
         let read = gateway.history.read_past_account(account, point);
@@ -164,7 +165,13 @@ pub async fn list_accounts(
     }
     let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
     let height = gateway.history.find_height(point).await.map_err(describe_client_error)?;
-    let mut cache = gateway.account_list.lock().await;
+    // Before the lock, so that a height that does not exist yet delays no other caller.
+    gateway.history.require_height(height, None).await.map_err(describe_client_error)?;
+    let lock = tokio::time::timeout(TABLE_TIMEOUT, gateway.account_list.lock());
+    let mut cache = lock.await.map_err(|_| {
+        let detail = format!("other lists of accounts were being read for {TABLE_TIMEOUT:?}");
+        Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
+    })?;
     let (_, records) = match &mut *cache {
         Some(cached) if cached.0 == height => cached,
         cache => cache.insert((height, read_own_accounts(&gateway, height).await?)),

@@ -11,9 +11,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures_util::future::try_join_all;
+use itertools::Itertools;
 use silverbrook_client::{Client, ClientError};
 use silverbrook_submitter::{
-    CallRecord, IdempotencyKey, MAX_CACHED_FILES, Resolution, convert_to_release1,
+    CallRecord, IdempotencyKey, MAX_CACHED_FILES, Release1Database, Resolution, convert_to_release1,
 };
 use silverbrook_types::{
     Call, ContentDigest, Digest, Height, Outcome, RequestId, SignedRequest, encode,
@@ -43,6 +44,8 @@ pub struct Release1Store {
     /// The ids of requests without a resolution.
     pending: Keyspace,
     metadata: Keyspace,
+    request_count: u64,
+    verified_height: Height,
     /// Each is set once its request's resolution is stored, or is known to be pruned.
     completions: HashMap<RequestId, SetOnce<()>>,
 }
@@ -77,7 +80,8 @@ impl Release1Store {
             })?;
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let (metadata, pending) = (open("metadata")?, open("pending")?);
-        check_watermark(directory, read_value(&metadata, b"request count")?.unwrap_or(0))?;
+        let request_count = read_value(&metadata, b"request count")?.unwrap_or(0);
+        check_watermark(directory, request_count)?;
         let completions =
             pending.iter().map(|entry| Ok((decode_value(&entry.key()?)?, SetOnce::new())));
         Ok(Some(Self {
@@ -86,6 +90,8 @@ impl Release1Store {
             timestamped_locations: open("timestamped_locations")?,
             requests: open("requests")?,
             resolutions: open("resolutions")?,
+            request_count,
+            verified_height: read_value(&metadata, b"verified height")?.unwrap_or_default(),
             pending,
             metadata,
             database,
@@ -99,19 +105,21 @@ impl Release1Store {
 
     /// Release 1 stored any key but a UUIDv7 as it was sent, so this tries the usual spellings.
     pub fn find_location(&self, key: &IdempotencyKey) -> Result<Option<Location>> {
-        let mut spellings = vec![key.as_str().to_owned()];
-        if let Ok(uuid) = Uuid::try_parse(key.as_str()) {
+        let canonical = key.get_canonical_text();
+        let mut spellings = vec![key.as_str().to_owned(), canonical.to_owned()];
+        if let Ok(uuid) = Uuid::try_parse(canonical) {
             if let Some(location) = read_value(&self.timestamped_locations, uuid.as_bytes())? {
                 return Ok(Some(location));
             }
-            for text in [key.as_str().to_owned(), uuid.to_string()] {
+            for text in [key.as_str().to_owned(), canonical.to_owned(), uuid.to_string()] {
                 spellings.extend([text.to_lowercase(), text.to_uppercase()]);
             }
-            spellings.sort_unstable();
-            spellings.dedup();
         }
         // For visible ASCII, `Debug` quotes and escapes as RFC 8941 does.
-        let texts = spellings.into_iter().flat_map(|text| [format!("{text:?}"), text]);
+        let texts = spellings
+            .into_iter()
+            .flat_map(|text| [format!("{text:?}"), format!("\"{text}\""), text])
+            .unique();
         let mut locations = texts.map(|text| read_value(&self.opaque_locations, text.as_bytes()));
         locations.find_map(Result::transpose).transpose()
     }
@@ -168,6 +176,21 @@ impl Release1Store {
             Ok(())
         };
         try_join_all(self.completions.iter().map(resolve)).await.map(drop)
+    }
+}
+
+impl Release1Database for Release1Store {
+    /// A request was stored atomically with its keys.
+    fn has_request(&self, id: RequestId) -> bool {
+        self.requests.contains_key(id.0).unwrap_or(false)
+    }
+
+    fn get_request_count(&self) -> u64 {
+        self.request_count
+    }
+
+    fn get_verified_height(&self) -> Height {
+        self.verified_height
     }
 }
 

@@ -28,7 +28,7 @@ use utoipa_axum::routes;
 use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
-use crate::{GatewayError, monitoring, reads, runs, tokens, writes};
+use crate::{GatewayError, monitoring, open_calls, reads, runs, tokens, writes};
 
 const MIN_TOKEN_LENGTH: usize = 32;
 /// Descriptors for the two databases and other files, beyond those of the connections.
@@ -135,6 +135,7 @@ fn build_router(gateway: Gateway) -> Router {
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     let router = router
         .route_layer(from_fn_with_state(gateway.clone(), reads::store_height_before_response))
+        .route_layer(from_fn_with_state(gateway.clone(), open_calls::run_submission))
         .route(paths::OPENAPI, get(Json(Arc::new(document))))
         .route(paths::READY, get(monitoring::check_readiness))
         .route(paths::METRICS, get(monitoring::get_metrics))

@@ -5,20 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
-use silverbrook_submitter::{Submitter, SubmitterConfig};
+use silverbrook_submitter::{Submitter, SubmitterHooks};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::call_log::CallLog;
-use crate::data_directory::DataDirectory;
+use crate::data_directory::{DataDirectory, PERMISSIONS_FILE};
+use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
+use crate::open_calls::MemoryBudget;
 use crate::paid_rows::MAX_CONCURRENT_SEARCHES;
+use crate::permission_history::HistoryFile;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
 use crate::release1::Release1Store;
 use crate::tls::CertificateLoader;
 use crate::tokens::TokenTable;
+use crate::writes::parse_path_key;
 use crate::{GatewayConfig, GatewayError};
 
 /// A revocation, a new certificate or a rotation of the call log takes effect within this time.
@@ -38,25 +42,39 @@ pub struct GatewayState {
     pub search_permits: Semaphore,
     pub member: MemberIndex,
     pub submitter: Submitter,
-    pub tokens: TokenTable,
+    pub tokens: Arc<TokenTable>,
+    pub memory_budget: Arc<MemoryBudget>,
+    pub late_results: LateResults,
     pub call_log: Option<CallLog>,
     pub metrics: Metrics,
-    pub release1_store: Option<Release1Store>,
+    pub release1_store: Option<Arc<Release1Store>>,
     /// See [`DataDirectory::horizon_ms`].
     pub horizon_ms: u64,
 }
 
 impl GatewayState {
     pub fn open(config: &GatewayConfig, client: Client, signer: RequestSigner) -> Result<Gateway> {
-        let tokens = TokenTable::new(config.token.as_deref(), config.named_tokens_file.clone())?;
+        let (path, history_file) =
+            (config.named_tokens_file.clone(), HistoryFile(config.data_dir.join(PERMISSIONS_FILE)));
+        let tokens = Arc::new(TokenTable::new(config.token.as_deref(), path, history_file)?);
         let member = signer.member();
         let DataDirectory { cache, release1_store, horizon_ms } =
             DataDirectory::open(&config.data_dir, client.genesis(), member, config.is_first_start)?;
-        let submitter_config =
-            SubmitterConfig { has_release1_keys: release1_store.is_some(), ..config.submitter };
-        Ok(Arc::new(Self {
-            call_log: config.call_log_file.clone().map(CallLog::open).transpose()?,
-            submitter: Submitter::start(client.clone(), signer, cache, submitter_config)?,
+        tokens.store_history();
+        let call_log = config.call_log_file.clone().map(CallLog::open).transpose()?;
+        let release1_store = release1_store.map(Arc::new);
+        let hooks = SubmitterHooks {
+            policy: Some(tokens.clone()),
+            release1_database: release1_store.clone().map(|store| store as _),
+        };
+        let mut submitter =
+            Submitter::start_with_hooks(client.clone(), signer, cache, config.submitter, hooks)?;
+        let resumed_origins = submitter.take_resumed_origins();
+        let gateway = Arc::new(Self {
+            call_log,
+            submitter,
+            memory_budget: Arc::default(),
+            late_results: LateResults::default(),
             metrics: Metrics::new(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
@@ -67,7 +85,13 @@ impl GatewayState {
             tokens,
             release1_store,
             horizon_ms,
-        }))
+        });
+        for origin in resumed_origins {
+            if let Ok(key) = parse_path_key(&origin.key_text) {
+                log_result_later(&gateway, &origin.name, key);
+            }
+        }
+        Ok(gateway)
     }
 
     /// An error must stop the gateway.

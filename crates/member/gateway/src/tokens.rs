@@ -1,6 +1,6 @@
 //! Bearer tokens, and what each may do.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,54 +11,23 @@ use axum::{Extension, Json};
 use itertools::Itertools;
 use jiff::Timestamp;
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use silverbrook_api::server::ProblemResponse;
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_submitter::{IdempotencyKey, Owner, Submission, sum_amounts};
-use silverbrook_types::{AccountId, Amount, Call, Digest, FormatVersion, Operation};
+use silverbrook_submitter::{CallOrigin, CallPolicy, IdempotencyKey, Owner, Submission};
+use silverbrook_types::{AccountId, Amount, Call, Digest, Operation};
 use utoipa::ToSchema;
 
 use crate::GatewayError;
+use crate::permission_history::{HistoryFile, PermissionHistory};
 use crate::reads::READ_TIMEOUT;
 use crate::state::Gateway;
+use crate::token_file::{
+    NamedPermissions, Permissions, ReplacedToken, TokenFile, Violation, compute_token_digest,
+};
 
 /// The name of the token that may do everything. No named token can have it.
 const UNRESTRICTED_NAME: &str = "(token file)";
-
-/// A TOML file of named tokens. It holds their digests, so it is no secret.
-#[derive(Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TokenFile {
-    #[serde(default)]
-    pub format_version: FormatVersion,
-    #[serde(default)]
-    pub tokens: BTreeMap<String, Permissions>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Permissions {
-    /// See [`compute_token_digest`].
-    pub digest: Digest,
-    /// `None` only for a token that an earlier release added.
-    pub expires: Option<Timestamp>,
-    #[serde(default)]
-    pub read_only: bool,
-    /// The accounts that the token may debit and read. `None` is all.
-    pub accounts: Option<BTreeSet<AccountId>>,
-    pub max_call_amount: Option<Amount>,
-    /// Per UTC day, over all of the member's gateways.
-    pub max_daily_amount: Option<Amount>,
-    pub replaced: Option<ReplacedToken>,
-}
-
-/// The token that a renewal replaced. It works until its caller has had time to switch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReplacedToken {
-    pub digest: Digest,
-    pub expires: Timestamp,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Token {
@@ -73,6 +42,8 @@ pub(crate) struct TokenTable {
     /// `None` while the file is invalid. A look-up's duration depends on a digest, and so says
     /// nothing about a token.
     named: RwLock<Option<HashMap<Digest, Arc<Token>>>>,
+    pub history: RwLock<PermissionHistory>,
+    history_file: HistoryFile,
 }
 
 /// A limit that the token lacks is null.
@@ -119,34 +90,29 @@ pub(crate) async fn get_token(
     }))
 }
 
-pub fn compute_token_digest(token: &str) -> Digest {
-    Digest::compute("gateway token", &token)
-}
-
-impl TokenFile {
-    pub fn read(path: &Path) -> Result<Self, GatewayError> {
-        let describe_error = |detail| GatewayError::TokenFile(path.to_owned(), detail);
-        let read = || std::io::Result::Ok((std::fs::read(path)?, path.metadata()?.mode()));
-        let (bytes, mode) = read().map_err(|error| describe_error(error.to_string()))?;
-        if mode & 0o002 != 0 {
-            return Err(describe_error(
-                "any user can add a token to it; run `chmod o-w` on it".to_owned(),
-            ));
-        }
-        silverbrook_key_file::parse_toml(&bytes).map_err(describe_error)
-    }
-}
-
 impl TokenTable {
-    pub fn new(unrestricted: Option<&str>, path: Option<PathBuf>) -> Result<Self, GatewayError> {
+    pub fn new(
+        unrestricted: Option<&str>,
+        path: Option<PathBuf>,
+        history_file: HistoryFile,
+    ) -> Result<Self, GatewayError> {
         let unrestricted = unrestricted.map(compute_token_digest).map(|digest| {
             Token::new(UNRESTRICTED_NAME, Permissions { digest, ..Permissions::default() })
         });
-        let named = read_named_tokens(path.as_deref())?;
+        let mut history = history_file.read_history();
+        let permissions = read_permissions(path.as_deref(), &history)?;
+        history.record_permissions(&permissions, read_change_time(path.as_deref()));
+        let named = create_named_tokens(permissions);
         for token in named.values().filter(|token| token.permissions.expires.is_none()) {
             tracing::warn!("token {} never expires; run `silverbrook token renew`", token.name);
         }
-        Ok(Self { unrestricted, path, named: RwLock::new(Some(named)) })
+        let (named, history) = (RwLock::new(Some(named)), RwLock::new(history));
+        Ok(Self { unrestricted, path, named, history, history_file })
+    }
+
+    /// Call it once this process has locked the data directory.
+    pub fn store_history(&self) {
+        self.history_file.write_history(&self.history.read());
     }
 
     pub fn authenticate_token(&self, token: Option<&str>) -> Result<Arc<Token>, Problem> {
@@ -179,7 +145,13 @@ impl TokenTable {
     }
 
     pub fn check_file(&self) -> Result<(), GatewayError> {
-        self.named.read().as_ref().map(drop).ok_or(GatewayError::InvalidTokens)
+        match &*self.named.read() {
+            None => Err(GatewayError::InvalidTokens),
+            Some(named) if named.is_empty() && self.unrestricted.is_none() => {
+                Err(GatewayError::NoTokens)
+            }
+            Some(_) => Ok(()),
+        }
     }
 
     /// Of each name, only the token that expires last counts.
@@ -192,7 +164,19 @@ impl TokenTable {
 
     /// A file that cannot be read admits no named token, since the edit may have been a revocation.
     pub fn reload_file(&self) {
-        let tokens = read_named_tokens(self.path.as_deref());
+        let previous = self.history.read().clone();
+        let permissions = read_permissions(self.path.as_deref(), &previous);
+        if let Ok(permissions) = &permissions {
+            // First, so that no call is refused under them without the superseded ones.
+            self.history.write().record_permissions(permissions, Timestamp::now());
+        }
+        self.replace_tokens(permissions.map(create_named_tokens));
+        if *self.history.read() != previous {
+            self.store_history();
+        }
+    }
+
+    fn replace_tokens(&self, tokens: Result<HashMap<Digest, Arc<Token>>, GatewayError>) {
         if tokens.as_ref().ok() == self.named.read().as_ref() {
             return;
         }
@@ -206,21 +190,64 @@ impl TokenTable {
     }
 }
 
-fn read_named_tokens(path: Option<&Path>) -> Result<HashMap<Digest, Arc<Token>>, GatewayError> {
+impl CallPolicy for TokenTable {
+    fn is_permitted(&self, submission: &Submission) -> bool {
+        let named = self.named.read();
+        let is_permitted = |token: &Arc<Token>| {
+            token.permissions.check_operations(submission.operations()).is_ok()
+                && token.permissions.max_daily_amount == submission.get_daily_limit()
+        };
+        match (submission.origin(), &self.unrestricted) {
+            (Some(origin), Some(token)) if origin.credential == token.permissions.digest => true,
+            (Some(origin), _) => {
+                named.iter().filter_map(|named| named.get(&origin.credential)).any(is_permitted)
+            }
+            // An earlier release stored the call, with its owner at most.
+            (None, _) => submission.get_owner().is_none_or(|owner| {
+                let tokens = named.iter().flat_map(HashMap::values).chain(&self.unrestricted);
+                tokens.filter(|token| token.owner == owner).any(is_permitted)
+            }),
+        }
+    }
+}
+
+fn read_permissions(
+    path: Option<&Path>,
+    history: &PermissionHistory,
+) -> Result<NamedPermissions, GatewayError> {
+    let Some(path) = path else { return Ok(NamedPermissions::new()) };
+    let file = TokenFile::read(path)?;
+    file.check_limits_kept(&history.current)
+        .map_err(|detail| GatewayError::TokenFile(path.to_owned(), detail))?;
+    Ok(file.tokens)
+}
+
+/// Unlike the modification time, a copy cannot preserve it.
+fn read_change_time(path: Option<&Path>) -> Timestamp {
+    let time = path.and_then(|path| Timestamp::from_second(path.metadata().ok()?.ctime()).ok());
+    time.unwrap_or(Timestamp::MAX).min(Timestamp::now())
+}
+
+fn create_named_tokens(named_permissions: NamedPermissions) -> HashMap<Digest, Arc<Token>> {
     let mut tokens = HashMap::new();
-    for (name, permissions) in path.map_or(Ok(TokenFile::default()), TokenFile::read)?.tokens {
-        if let Some(ReplacedToken { digest, expires }) = permissions.replaced {
+    for (name, permissions) in named_permissions {
+        for ReplacedToken { digest, expires } in permissions.iterate_replaced_tokens() {
             let permissions = Permissions { digest, expires: Some(expires), ..permissions.clone() };
             tokens.insert(digest, Token::new(&name, permissions));
         }
         tokens.insert(permissions.digest, Token::new(&name, permissions));
     }
-    Ok(tokens)
+    tokens
 }
 
 impl Token {
     fn new(name: &str, permissions: Permissions) -> Arc<Self> {
         Arc::new(Self { name: name.to_owned(), owner: Owner::from_name(name), permissions })
+    }
+
+    /// A token that no caller has, for looking up the keys of `name`.
+    pub fn for_own_keys(name: &str) -> Arc<Self> {
+        Self::new(name, Permissions::default())
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -231,57 +258,67 @@ impl Token {
         self.permissions.accounts.is_some()
     }
 
-    /// A token that is limited to accounts gets only the routes listed here.
+    /// A token that is limited to accounts gets only the routes listed here. Every token may repeat a
+    /// key that its name has paid, so [`Self::check_call`] decides on a submission.
     pub fn check_route(&self, method: &Method, path: &str) -> Result<(), Problem> {
+        if method == Method::POST && matches!(path, "/v1/transfers" | "/v1/runs" | "/v1/accounts") {
+            return Ok(());
+        }
         if self.permissions.read_only && !method.is_safe() {
-            return Err(self.refuse_call("is read-only"));
+            return Err(self.describe_violation(Violation::ReadOnly));
         }
         if self.permissions.accounts.is_none() {
             return Ok(());
         }
         match path.split('/').collect::<Vec<_>>()[..] {
-            ["", "v1", "transfers" | "runs"] if method == Method::POST => Ok(()),
             ["", "v1", "submissions", ..] | ["", "v1", "token"] => Ok(()),
-            ["", "v1", "accounts", id, ..] if id.parse().is_ok_and(|id| self.has_account(id)) => {
+            ["", "v1", "accounts", id, ..]
+                if id.parse().is_ok_and(|id| self.permissions.has_account(id)) =>
+            {
                 Ok(())
             }
             _ => Err(self.refuse_call("may only debit and read its own accounts")),
         }
     }
 
-    /// Fails unless the token may submit `operations`, or see them in a receipt.
+    /// Fails unless the token may see `operations` in a receipt.
     pub fn check_debits(&self, operations: &[Operation]) -> Result<(), Problem> {
-        let is_allowed = operations.iter().all(|operation| match operation {
-            Operation::Transfer(transfer) => self.has_account(transfer.from),
-            Operation::OpenAccount => self.permissions.accounts.is_none(),
-        });
-        is_allowed
-            .then_some(())
-            .ok_or_else(|| self.refuse_call("lacks an account that the call debits"))
+        self.permissions.check_debits(operations).map_err(|cause| self.describe_violation(cause))
     }
 
-    /// Fails unless the token may make `call` now. An earlier attempt may have passed.
+    /// Fails unless the token may make `call` now. An earlier attempt may have passed, so only
+    /// [`KeyAccess::submit_call`](crate::keys::KeyAccess::submit_call) may return this refusal.
     pub fn check_call(&self, call: &Call) -> Result<(), Problem> {
-        self.check_debits(&call.operations)?;
+        (self.permissions.check_operations(&call.operations))
+            .map_err(|cause| self.describe_violation(cause))?;
         (call.references.values().try_for_each(|text| text.check_xml_characters()))
-            .map_err(|error| Problem::new(ErrorCode::Malformed, error))?;
-        let amount = sum_amounts(&call.operations);
-        if let Some(limit) = self.permissions.max_call_amount.filter(|&limit| amount > limit) {
-            let detail = format!(
-                "the call's amounts sum to {amount}, but token {} has a limit of {limit} per call",
-                self.name
-            );
-            return Err(Problem::new(ErrorCode::LimitExceeded, detail));
-        }
-        Ok(())
+            .map_err(|error| Problem::new(ErrorCode::Malformed, error))
     }
 
     pub fn create_submission(&self, key: &IdempotencyKey, call: Call) -> Submission {
-        Submission::new(key, call).with_owner(self.owner, self.permissions.max_daily_amount)
+        let submission = Submission::new(key, call).with_origin(CallOrigin {
+            credential: self.permissions.digest,
+            name: self.name.clone(),
+            key_text: key.as_str().to_owned(),
+        });
+        match self.name.as_str() {
+            UNRESTRICTED_NAME => submission.with_unlimited_owner(self.owner),
+            _ => submission.with_owner(self.owner, self.permissions.max_daily_amount),
+        }
     }
 
-    fn has_account(&self, account: AccountId) -> bool {
-        self.permissions.accounts.as_ref().is_none_or(|accounts| accounts.contains(&account))
+    fn describe_violation(&self, violation: Violation) -> Problem {
+        match violation {
+            Violation::ReadOnly => self.refuse_call("is read-only"),
+            Violation::Account => self.refuse_call("lacks an account that the call debits"),
+            Violation::CallAmount { amount, limit } => {
+                let detail = format!(
+                    "the call's amounts sum to {amount}, but token {} has a limit of {limit} per call",
+                    self.name
+                );
+                Problem::new(ErrorCode::LimitExceeded, detail)
+            }
+        }
     }
 
     fn refuse_call(&self, reason: &str) -> Problem {

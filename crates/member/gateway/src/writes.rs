@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::bodies::{SavedSubmission, TransferList};
 use crate::call_log::CallEvent;
 use crate::keys::{KeyAccess, KeyStatus};
+use crate::late_results::log_result_later;
 use crate::state::Gateway;
 use crate::tokens::Token;
 
@@ -140,6 +141,9 @@ impl Caller {
             let event = result.map_or_else(CallEvent::Error, CallEvent::Saved);
             log.append_event(&self.token.name, self.key.as_str(), event);
         }
+        if result.is_err_and(|problem| problem.code == ErrorCode::ResultPending) {
+            log_result_later(gateway, &self.token.name, self.key.clone());
+        }
     }
 
     pub fn log_call(&self, gateway: &Gateway, event: CallEvent<'_>) -> Result<(), Problem> {
@@ -147,12 +151,13 @@ impl Caller {
         let result =
             log.append_call(&self.token.name, self.key.as_str(), event).map_err(Problem::from);
         result
+            .map(|()| gateway.late_results.cancel_task(self.token.owner, &self.key))
             .inspect_err(|problem| gateway.metrics.record_submission(Some(problem), Duration::ZERO))
     }
 }
 
 /// In a path, a key with spaces needs no quotes. For ASCII, `Debug` quotes as RFC 8941 does.
-fn parse_path_key(text: &str) -> Result<IdempotencyKey, Problem> {
+pub fn parse_path_key(text: &str) -> Result<IdempotencyKey, Problem> {
     parse_key(text).or_else(|_| parse_key(&format!("{text:?}")))
 }
 
@@ -194,7 +199,8 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
         KeyStatus::Resolved(Resolution::Pruned) => {
             let detail = "this key cannot be checked, so nothing is sent: it may have been paid \
                 before the key retention, in history that the validators have pruned, or by \
-                release 1. Check the feed or an archive before you pay under a new UUIDv7 key";
+                release 1, or it is a UUIDv7 dated 60 days or more ahead. Check the feed or an \
+                archive before you pay under a new UUIDv7 key";
             Problem::new(ErrorCode::HistoryPruned, detail)
         }
         KeyStatus::Resolved(Resolution::LimitExceeded { spent, limit }) => {

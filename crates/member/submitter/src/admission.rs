@@ -23,6 +23,7 @@ impl State {
         has_capacity: bool,
         send_call: impl FnOnce(PendingCall),
     ) -> Result<CallHandle> {
+        self.check_history()?;
         self.signer.check_operations(submission.call.operations.clone())?;
         // Held across the look-ups, so that the follower cannot pass the key in between.
         let mut pending = self.pending.lock();
@@ -36,7 +37,7 @@ impl State {
             }
             Entry::Vacant(entry) => entry,
         };
-        if let Some(record) = self.cache.read_record(submission.key)? {
+        if let Some(record) = self.find_record(submission.iterate_keys())? {
             return Ok(CallHandle::new(record.into(), Some(&submission)));
         }
         self.quorum.check_clock(self.config.expiry)?;
@@ -44,6 +45,10 @@ impl State {
             return Err(SubmitterError::PrunedBudget);
         }
         let earlier = self.cache.read_accepted_call(submission.key)?;
+        if earlier.is_some() {
+            // The write below would block this thread, with the lock held.
+            self.disk.check_progress()?;
+        }
         submission.earlier_expiry_ms =
             earlier.as_ref().map_or(0, AcceptedCall::get_latest_expiry_ms);
         let accepted_ms = earlier.map(|call| call.accepted_ms);
@@ -93,7 +98,7 @@ impl State {
         spent: Amount,
     ) -> Result<Option<Resolution>> {
         let AcceptedCall { ref submission, accepted_ms, .. } = *accepted;
-        Ok(if let Some(record) = self.find_owned_record(submission)? {
+        Ok(if let Some(record) = self.find_equivalent_record(submission)? {
             Some(Resolution::Saved(record.into()))
         } else if self.is_key_pruned(
             submission.key_time_ms,
@@ -116,11 +121,21 @@ impl State {
         budget.map_or(Ok(0), |budget| self.cache.read_sum(budget)).map(Amount)
     }
 
-    pub(crate) fn find_known_call(&self, key: KeyDigest) -> Result<Option<CallState>> {
-        if let Some(call) = self.pending.lock().get(&key) {
-            return Ok(Some(CallState::Pending(call.clone())));
+    /// The state of the first of `keys` that is pending or saved.
+    pub(crate) fn find_known_call(
+        &self,
+        keys: impl Iterator<Item = KeyDigest>,
+    ) -> Result<Option<CallState>> {
+        self.check_history()?;
+        for key in keys {
+            if let Some(call) = self.pending.lock().get(&key) {
+                return Ok(Some(CallState::Pending(call.clone())));
+            }
+            if let Some(record) = self.cache.read_record(key)? {
+                return Ok(Some(record.into()));
+            }
         }
-        Ok(self.cache.read_record(key)?.map(CallState::from))
+        Ok(None)
     }
 
     pub(crate) async fn resolve_handle(
@@ -147,7 +162,7 @@ impl State {
     /// quorum has confirmed the cache.
     async fn wait_until_final(&self, mut state: CallState) -> Result<CallState> {
         while let CallState::Pending(call) = &state {
-            let Submission { key, limit, .. } = *call.submission();
+            let (keys, limit) = (call.submission().iterate_keys(), call.submission().limit);
             let final_until_ms = match (call.wait_for_resolution().await, limit) {
                 (Some(Resolution::Saved(_)), _) => break,
                 (Some(Resolution::LimitExceeded { .. }), Some((budget, limit)))
@@ -159,7 +174,7 @@ impl State {
                 _ => u64::MAX,
             };
             self.quorum.wait_for_confirmation().await;
-            state = match self.find_known_call(key)? {
+            state = match self.find_known_call(keys)? {
                 Some(newer) => newer,
                 None if get_unix_time_ms() >= final_until_ms => {
                     CallState::Resolved(Resolution::Expired)
@@ -177,7 +192,7 @@ impl State {
             let accepted = accepted?;
             let key = accepted.submission.key;
             if accepted.get_latest_expiry_ms() < self.get_cutoff_ms()
-                || self.cache.read_record(key)?.is_some()
+                || self.find_record(accepted.submission.iterate_keys())?.is_some()
             {
                 obsolete_keys.push(key);
             } else if accepted.expiry_ms >= self.view.borrow().cursor.timestamp_ms {

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, Problem};
-use silverbrook_client::{ClientError, LaneReader, VerifiedPage, get_unix_time_ms};
+use silverbrook_client::{ClientError, EpochId, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, Outcome};
+use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
+use crate::release1::KeylessIndexer;
 use crate::{
-    Annotation, CallRecord, LaneView, Resolution, Result, State, SubmitterError, release1,
-    sum_amounts,
+    Annotation, CallRecord, LaneView, Resolution, Result, State, SubmitterError, sum_amounts,
 };
 
 /// How long a validator holds a poll while the lane gets no link.
@@ -36,12 +36,14 @@ struct Follower {
     /// Ahead of the cache's cursor by `records`.
     cursor: LaneCursor,
     records: Records,
+    indexer: KeylessIndexer,
 }
 
 pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
     let reader = LaneReader::new(&state.client, state.signer.member(), Lane::Keys);
     let cursor = state.view.borrow().cursor;
-    let mut follower = Follower { state: state.clone(), reader, cursor, records: Vec::new() };
+    let indexer = KeylessIndexer::new(&state);
+    let mut follower = Follower { state, reader, cursor, records: Vec::new(), indexer };
     while let Err(error) = follower.prepare_cache().await {
         follower.report_error(error).await?;
     }
@@ -52,7 +54,9 @@ pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
                 if follower.records.len() < MAX_BUFFERED_RECORDS
                     && written_at.elapsed() < MAX_BUFFER_AGE => {}
             Ok(is_caught_up) => {
-                follower.publish_records(is_caught_up).await?;
+                if let Err(error) = follower.publish_records(is_caught_up).await {
+                    follower.report_error(error).await?;
+                }
                 written_at = Instant::now();
             }
             Err(error) => follower.report_error(error).await?,
@@ -76,7 +80,8 @@ impl State {
 impl Follower {
     /// Goes back to the start of a gap if a validator now has some of its history.
     async fn prepare_cache(&mut self) -> Result<()> {
-        release1::index_keyless_history(&self.state, &self.reader).await?;
+        self.state.confirm_epoch(self.cursor).await?;
+        self.indexer.prepare_index(&mut self.cursor).await?;
         let Some(gap) = self.cursor.gap else { return Ok(()) };
         let start = LaneStart { after: gap.after, since_ms: 0 };
         self.cursor.gap = match self.reader.read_page(start, Duration::ZERO).await {
@@ -89,7 +94,9 @@ impl Follower {
             Err(ClientError::Pruned(_)) => return Ok(()),
             Err(error) => return Err(error.into()),
         };
-        (self.cursor.height, self.cursor.timestamp_ms) = (gap.after, 0);
+        self.cursor.rewind_to(gap.after);
+        // The heights of the gap are not in the cache, whichever version read past them.
+        self.cursor.legacy_height = self.cursor.legacy_height.min(gap.after);
         Ok(())
     }
 
@@ -103,12 +110,23 @@ impl Follower {
                 if header.is_seal && client.epochs().get_latest().epoch() <= header.epoch {
                     client.refresh_epochs().await;
                 }
-                let (is_caught_up, mut records) = (page.is_caught_up, convert_page(page));
-                deduct_rejected_amounts(&self.state, &mut records).await?;
+                self.state.check_cursor(&self.cursor)?;
+                let is_caught_up = page.is_caught_up;
+                let mut records = convert_page(page, &client.epochs().get_clock());
+                let latest_ms = match is_caught_up {
+                    true => header.timestamp_ms,
+                    false => self.reader.read_ledger_time_ms().await?,
+                };
+                deduct_rejected_amounts(&self.state, &mut records, latest_ms).await?;
+                self.cursor.epoch = EpochId::find(client.epochs(), header.epoch);
                 self.records.append(&mut records);
                 (self.cursor.height, self.cursor.timestamp_ms) =
                     (header.height, header.timestamp_ms);
                 Ok(is_caught_up)
+            }
+            Err(ClientError::Pruned(_)) if self.cursor.height < self.cursor.legacy_height => {
+                self.cursor.height = self.cursor.legacy_height;
+                Ok(false)
             }
             Err(ClientError::Pruned(Problem { min_since_ms: Some(end_ms), .. }))
                 if end_ms > since_ms =>
@@ -153,7 +171,9 @@ impl Follower {
             });
             self.cursor = write.await?;
         }
-        if !is_caught_up {
+        if is_caught_up {
+            self.indexer.extend_index(&mut self.cursor).await?;
+        } else {
             tracing::info!(height = %cursor.height, "reading the member's keys from the ledger");
         }
         let view = LaneView { cursor: self.cursor, is_caught_up };
@@ -175,14 +195,19 @@ impl Follower {
 }
 
 /// The lane has no amounts, so a partly rejected call needs its receipt while its budget is in use.
-/// It counts in full if that is pruned.
-async fn deduct_rejected_amounts(state: &State, records: &mut Records) -> Result<()> {
-    let mut deductions = Vec::new();
+/// It counts in full if that is pruned. `latest_ms` is the timestamp of the newest height.
+async fn deduct_rejected_amounts(
+    state: &State,
+    records: &mut Records,
+    latest_ms: u64,
+) -> Result<()> {
+    // Either clock may be ahead.
+    let (mut deductions, now_ms) = (Vec::new(), get_unix_time_ms().min(latest_ms));
     for (_, CallRecord { annotation, outcomes, height, first_index, .. }) in records {
         if let Some(Annotation::Spending(budget, amount)) = annotation
             && outcomes.contains(&Outcome::Applied)
             && outcomes.iter().any(|&outcome| outcome != Outcome::Applied)
-            && get_unix_time_ms() < budget.get_period_ms().end + MAX_EXPIRY_MS
+            && now_ms < budget.get_period_ms().end + MAX_EXPIRY_MS
         {
             let position = Cursor { height: *height, index: *first_index };
             deductions.push(async move {
@@ -202,11 +227,27 @@ async fn deduct_rejected_amounts(state: &State, records: &mut Records) -> Result
     stream::iter(deductions).buffer_unordered(MAX_CONCURRENT_RECEIPTS).try_collect().await
 }
 
-fn convert_page(page: KeyPage) -> Records {
-    let mut records = Vec::new();
+fn convert_page(page: KeyPage, clock: &LedgerClock) -> Records {
+    let mut records = Records::new();
     for link in page.links {
+        let ordered_ms = clock.to_unix_ms(link.timestamp_ms);
         for request in link.entries {
-            records.extend(request.calls.into_iter().map(|call| {
+            for call in request.calls {
+                let annotation = match (Annotation::decode(&call.annotation), records.last()) {
+                    (Some(Annotation::Alias), Some((_, record)))
+                        if record.request_id == request.id =>
+                    {
+                        // Without the amount, so that the budget counts the call once.
+                        let annotation = record.get_owner().map(Annotation::Owner);
+                        records.push((call.key, CallRecord { annotation, ..record.clone() }));
+                        continue;
+                    }
+                    // A call counts on the day of its execution, whatever its writer's clock showed.
+                    (Some(Annotation::Spending(budget, amount)), _) => {
+                        Some(Annotation::Spending(budget.with_time(ordered_ms), amount))
+                    }
+                    (annotation, _) => annotation,
+                };
                 let record = CallRecord {
                     height: link.height,
                     timestamp_ms: link.timestamp_ms,
@@ -214,10 +255,10 @@ fn convert_page(page: KeyPage) -> Records {
                     first_index: call.first_index,
                     content_digest: call.content_digest,
                     outcomes: call.outcomes,
-                    annotation: Annotation::decode(&call.annotation),
+                    annotation,
                 };
-                (call.key, record)
-            }));
+                records.push((call.key, record));
+            }
         }
     }
     records

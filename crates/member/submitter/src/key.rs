@@ -3,7 +3,11 @@
 //! Forgetting a key would let a late retry pay twice, unless the key itself shows that it is old. A
 //! UUIDv7 starts with its creation time, and its digest keeps that prefix, so a cache can delete
 //! such keys by range and refuse them from then on.
+//!
+//! A spelling keeps the digest that earlier releases gave it. If that is not the digest of its
+//! canonical form, its request carries that one too, as an alias, and so conflicts with both.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::str::FromStr;
 
@@ -19,11 +23,13 @@ const OPAQUE_BIT: u8 = 0x80;
 /// From 2024-01-01, before UUIDv7 was standardized. Any other time is a hash in a UUID's layout.
 const KEY_TIMES_MS: Range<u64> = 1_704_067_200_000..1 << 47;
 
-/// A caller's name for one payment. Spellings that HTTP libraries treat as one have one digest:
+/// A caller's name for one payment. Spellings that HTTP libraries treat as one are one payment:
 /// with or without surrounding double quotes, and a UUID in either case and any standard format.
 #[derive(Clone, Debug)]
 pub struct IdempotencyKey {
     text: String,
+    /// The canonical form, if its digest differs from that of `text`.
+    alias: Option<String>,
     namespace: Option<Owner>,
 }
 
@@ -36,16 +42,21 @@ pub struct KeyError;
 impl FromStr for IdempotencyKey {
     type Err = KeyError;
 
-    fn from_str(text: &str) -> Result<Self, KeyError> {
-        let text = match parse_quoted_string(text) {
+    fn from_str(spelling: &str) -> Result<Self, KeyError> {
+        let text = match parse_quoted_string(spelling) {
             Some((value, "")) => value,
-            None if !text.contains(' ') => text.to_owned(),
+            None if !spelling.contains(' ') => spelling.to_owned(),
             // A parameter or a further list item may differ between the retries of one payment.
             _ => return Err(KeyError),
         };
         let is_valid = (1..=MAX_KEY_LENGTH).contains(&text.len())
             && text.bytes().all(|byte| matches!(byte, b' '..=b'~'));
-        is_valid.then_some(Self { text, namespace: None }).ok_or(KeyError)
+        if !is_valid {
+            return Err(KeyError);
+        }
+        let canonical = canonicalize_spelling(spelling);
+        let alias = (canonical != text).then(|| canonical.into_owned());
+        Ok(Self { text, alias, namespace: None })
     }
 }
 
@@ -55,22 +66,35 @@ impl IdempotencyKey {
         &self.text
     }
 
+    /// The text that all spellings of the key share, apart from the case and format of a UUID.
+    pub fn get_canonical_text(&self) -> &str {
+        self.alias.as_deref().unwrap_or(&self.text)
+    }
+
     /// Two callers never choose the same UUID by chance.
     pub fn is_uuid(&self) -> bool {
-        Uuid::try_parse(&self.text).is_ok()
+        Uuid::try_parse(self.get_canonical_text()).is_ok()
     }
 
     /// The key under which `owner` pays if another owner has used this one first.
     #[must_use]
     pub fn with_namespace(&self, owner: Owner) -> Self {
-        Self { text: self.text.clone(), namespace: Some(owner) }
+        Self { namespace: Some(owner), ..self.clone() }
     }
 
     pub fn compute_digest(&self) -> KeyDigest {
-        let uuid = Uuid::try_parse(&self.text).ok();
+        self.compute_text_digest(&self.text)
+    }
+
+    pub(crate) fn compute_alias_digest(&self) -> Option<KeyDigest> {
+        self.alias.as_deref().map(|alias| self.compute_text_digest(alias))
+    }
+
+    fn compute_text_digest(&self, text: &str) -> KeyDigest {
+        let uuid = Uuid::try_parse(text).ok();
         let KeyDigest(mut bytes) = match uuid {
             Some(uuid) => KeyDigest::compute("idempotency uuid", uuid.as_bytes()),
-            None => KeyDigest::compute("idempotency key", &self.text),
+            None => KeyDigest::compute("idempotency key", &text),
         };
         match uuid.filter(is_timestamped) {
             Some(uuid) => bytes[..TIME_BYTES].copy_from_slice(&uuid.as_bytes()[..TIME_BYTES]),
@@ -79,9 +103,9 @@ impl IdempotencyKey {
         self.namespace.map_or(KeyDigest(bytes), |owner| derive_owned_key(KeyDigest(bytes), owner))
     }
 
-    /// The time in a UUIDv7 of any format. It is also the prefix of the digest.
+    /// The time in a UUIDv7 of any format. It is also the prefix of its canonical digest.
     pub fn get_time_ms(&self) -> Option<u64> {
-        let uuid = Uuid::try_parse(&self.text).ok().filter(is_timestamped)?;
+        let uuid = Uuid::try_parse(self.get_canonical_text()).ok().filter(is_timestamped)?;
         Some(decode_time_prefix(uuid.as_bytes()))
     }
 }
@@ -106,6 +130,37 @@ pub(crate) fn encode_time_prefix(time_ms: u64) -> Vec<u8> {
 fn is_timestamped(uuid: &Uuid) -> bool {
     (uuid.get_version(), uuid.get_variant()) == (Some(Version::SortRand), Variant::RFC4122)
         && KEY_TIMES_MS.contains(&decode_time_prefix(uuid.as_bytes()))
+}
+
+/// Removes what a library or proxy may add to a key: repetitions of the header that are joined by
+/// commas, quotes without escaping, and a format of a UUID that [`Uuid::try_parse`] does not read.
+fn canonicalize_spelling(spelling: &str) -> Cow<'_, str> {
+    let item = remove_repetitions(spelling);
+    let unquoted = item.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+    let text = unquoted.map_or(item, remove_repetitions);
+    parse_uncommon_uuid(text).map_or(text.into(), |uuid| uuid.to_string().into())
+}
+
+fn remove_repetitions(text: &str) -> &str {
+    // `text` repeats its start if it equals itself shifted by that start and a comma.
+    let is_repeated = |&length: &usize| {
+        (text.len() + 1).is_multiple_of(length + 1) && text.starts_with(&text[length + 1..])
+    };
+    let mut lengths = text.match_indices(',').map(|(index, _)| index).filter(|&index| index > 0);
+    lengths.find(is_repeated).map_or(text, |length| &text[..length])
+}
+
+/// Reads a UUID in any brackets, with the prefix `uuid:`, or in .NET's format `X`.
+fn parse_uncommon_uuid(text: &str) -> Option<Uuid> {
+    if text.len() <= uuid::fmt::Simple::LENGTH || Uuid::try_parse(text).is_ok() {
+        return None;
+    }
+    let text = text.to_ascii_lowercase();
+    let digits = match text.starts_with("{0x") {
+        true => &text.replace("0x", "").replace(['{', '}', ','], ""),
+        false => text.trim_matches(['(', ')', '{', '}', '[', ']', '<', '>']),
+    };
+    Uuid::try_parse(digits.strip_prefix("uuid:").unwrap_or(digits)).ok()
 }
 
 /// Parses an RFC 8941 string, the form of the header in the IETF's Idempotency-Key draft.
@@ -146,6 +201,31 @@ mod tests {
             "trade-7001",
         ] {
             assert_eq!(parse_key(text).get_time_ms(), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn only_an_uncommon_spelling_has_the_digest_of_its_canonical_form_as_an_alias() {
+        let uuid = "8e03978e-40d5-43e8-bc93-6894a57f9324";
+        for (spelling, canonical) in [
+            (r#""CORP\desk-1""#, r"CORP\desk-1"),
+            (r#""\\files\orders\""#, r"\\files\orders\"),
+            (r#""a\\b""#, r"a\\b"),
+            ("k2,k2", "k2"),
+            ("a,b,a,b,a,b", "a,b"),
+            (&format!("({uuid})"), uuid),
+            (&format!("{uuid},{uuid}"), uuid),
+            (&format!("{{{}}}", uuid.replace('-', "")), uuid),
+            (&format!("uuid:{uuid}").to_uppercase(), uuid),
+            ("{0x8e03978e,0x40d5,0x43e8,{0xbc,0x93,0x68,0x94,0xa5,0x7f,0x93,0x24}}", uuid),
+        ] {
+            let (key, expected) = (parse_key(spelling), parse_key(canonical).compute_digest());
+            assert_eq!(key.compute_alias_digest(), Some(expected), "{spelling}");
+            assert_ne!(key.compute_digest(), expected, "{spelling}");
+        }
+        for text in [uuid, &format!("\"{{{uuid}}}\""), "\"k\"", "k,k2", "12,1", "a,b,a", ",", "(k)"]
+        {
+            assert_eq!(parse_key(text).compute_alias_digest(), None, "{text}");
         }
     }
 

@@ -15,39 +15,44 @@
 mod admission;
 mod cache;
 mod checkpoint;
+mod disk;
 mod follower;
 mod key;
 mod pending;
 mod quorum;
 mod record;
 mod release1;
+mod restart;
 mod retention;
 mod sender;
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow};
-use silverbrook_types::{Amount, Height, KeyDigest, Operation, RequestId};
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
+use silverbrook_types::{Amount, Call, Epoch, Height, KeyDigest, Operation, RequestId};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
 use self::cache::LaneCursor;
 pub use self::cache::{KeyCache, MAX_CACHED_FILES};
 use self::checkpoint::Checkpoints;
+use self::disk::DiskMonitor;
 pub use self::key::{IdempotencyKey, KeyError};
 pub use self::pending::CallHandle;
 use self::pending::{CallState, PendingCall};
 use self::quorum::QuorumMonitor;
 pub use self::record::{
-    Annotation, Budget, CallRecord, Owner, Resolution, Submission, sum_amounts,
+    Annotation, Budget, CallOrigin, CallRecord, Owner, Resolution, Submission, sum_amounts,
 };
-use self::release1::KeylessHistory;
-pub use self::release1::convert_to_release1;
+pub use self::release1::{Release1Database, convert_to_release1};
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
+/// The report that a call is pending waits this long for the disk. It is true without the write too.
+const CALL_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Result<T> = std::result::Result<T, SubmitterError>;
 
@@ -59,8 +64,20 @@ pub struct SubmitterConfig {
     pub key_retention: Duration,
     /// The caller's assertion that no key from pruned history, or from release 1, is used again.
     pub ignores_pruned_keys: bool,
-    /// Whether the caller looks each key up in the database of release 1 first.
-    pub has_release1_keys: bool,
+}
+
+/// What a submitter asks the program around it.
+#[derive(Default)]
+pub struct SubmitterHooks {
+    /// `None` permits every call.
+    pub policy: Option<Arc<dyn CallPolicy>>,
+    pub release1_database: Option<Arc<dyn Release1Database>>,
+}
+
+pub trait CallPolicy: Send + Sync {
+    /// Called before each signature of `submission`, and while its request is being sent. After
+    /// false, the call is abandoned with an unknown result.
+    fn is_permitted(&self, submission: &Submission) -> bool;
 }
 
 /// Submits one member's keyed calls. Dropping it stops its tasks; a request that was already sent
@@ -68,6 +85,7 @@ pub struct SubmitterConfig {
 pub struct Submitter {
     state: Arc<State>,
     queue: mpsc::UnboundedSender<PendingCall>,
+    resumed_origins: Vec<CallOrigin>,
     _tasks: JoinSet<()>,
 }
 
@@ -100,6 +118,17 @@ pub enum SubmitterError {
         "the daily limit cannot be checked here, because the validators have pruned some of today's history"
     )]
     PrunedBudget,
+    #[error(
+        "the ledger's time is {seconds} s ahead of this host's clock, so every request would expire"
+    )]
+    LedgerTimeAhead { seconds: u64 },
+    #[error("a write to the disk has not completed for {seconds} s")]
+    StalledDisk { seconds: u64 },
+    #[error(
+        "a restart of the ledger has discarded height {0}, which this process had verified. Start \
+         it again: it then drops the discarded results, and pays their keys if they are repeated"
+    )]
+    DiscardedHeight(Height),
     #[error("another process is using the key cache")]
     Locked,
     #[error("the key cache failed: {0}. If it is damaged, the next start rebuilds it")]
@@ -112,7 +141,9 @@ struct State {
     client: Client,
     signer: RequestSigner,
     config: SubmitterConfig,
+    hooks: SubmitterHooks,
     cache: KeyCache,
+    disk: DiskMonitor,
     view: watch::Sender<LaneView>,
     /// A saved call stays until the cache has its key.
     pending: Mutex<HashMap<KeyDigest, PendingCall>>,
@@ -123,8 +154,8 @@ struct State {
     /// Ends the follower's long poll.
     poll_requested: Notify,
     quorum: QuorumMonitor,
-    /// Set before the cache has caught up, if release 1 may have paid keys of which it has no record.
-    keyless_history: OnceLock<KeylessHistory>,
+    /// The client had verified this height, and knew no later epoch, at the last `check_history`.
+    checked_history: Mutex<(Epoch, Height)>,
     window: SendWindow,
     checkpoints: Checkpoints,
     /// Why the last read of the lane failed.
@@ -144,7 +175,6 @@ impl Default for SubmitterConfig {
             expiry: DEFAULT_EXPIRY,
             key_retention: Duration::from_hours(24) * DEFAULT_KEY_RETENTION_DAYS.into(),
             ignores_pruned_keys: false,
-            has_release1_keys: false,
         }
     }
 }
@@ -167,29 +197,46 @@ impl Submitter {
         cache: KeyCache,
         config: SubmitterConfig,
     ) -> Result<Self> {
+        Self::start_with_hooks(client, signer, cache, config, SubmitterHooks::default())
+    }
+
+    pub fn start_with_hooks(
+        client: Client,
+        signer: RequestSigner,
+        cache: KeyCache,
+        config: SubmitterConfig,
+        hooks: SubmitterHooks,
+    ) -> Result<Self> {
         // Reports an invalid `config.expiry` before the first call does.
         signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
-        let (cursor, stored_height) = (cache.recover_cursor()?, cache.read_verified_height()?);
-        client.raise_verified_height(stored_height.max(cursor.height));
+        let (cursor, stored_height) = restart::recover_cache(&cache, client.epochs())?;
+        client.raise_verified_height(stored_height.max(cursor.height).max(cursor.legacy_height));
+        let epoch = client.epochs().get_latest().epoch().max(cursor.get_epoch_number());
         let state = Arc::new(State {
             window: SendWindow::new(&client),
+            checked_history: Mutex::new((epoch, client.get_verified_height())),
             client,
             signer,
             config,
+            hooks,
             cache,
+            disk: DiskMonitor::default(),
             view: watch::Sender::new(LaneView { cursor, is_caught_up: false }),
             pending: Mutex::default(),
             store_lock: RwLock::default(),
             height_waiters: watch::Sender::default(),
             poll_requested: Notify::new(),
             quorum: QuorumMonitor::default(),
-            keyless_history: OnceLock::new(),
             checkpoints: Checkpoints::new(stored_height),
             follower_error: Mutex::default(),
             failure: SetOnce::new(),
         });
         let (queue, calls) = mpsc::unbounded_channel();
-        state.recover_calls()?.into_iter().for_each(|call| _ = queue.send(call));
+        let mut resumed_origins = Vec::new();
+        for call in state.recover_calls()? {
+            resumed_origins.extend(call.submission().origin().cloned());
+            _ = queue.send(call);
+        }
         let mut tasks = JoinSet::new();
         tasks.spawn(state.clone().run_task(follower::follow_lane(state.clone())));
         tasks.spawn(state.clone().run_task(sender::send_calls(state.clone(), calls)));
@@ -197,7 +244,8 @@ impl Submitter {
         tasks.spawn(state.clone().run_task(quorum::probe_validators(state.clone())));
         tasks.spawn(state.clone().run_task(quorum::confirm_heights(state.clone())));
         tasks.spawn(state.clone().run_task(retention::prune_keys(state.clone())));
-        Ok(Self { state, queue, _tasks: tasks })
+        tasks.spawn(state.clone().run_task(restart::follow_epochs(state.clone())));
+        Ok(Self { state, queue, resumed_origins, _tasks: tasks })
     }
 
     /// Queues the call unless its key is known. Calls share requests, and execute in any order.
@@ -237,19 +285,31 @@ impl Submitter {
         key: &IdempotencyKey,
         timeout: Duration,
     ) -> Result<Option<CallHandle>> {
+        self.find_attempt(key, None, timeout).await
+    }
+
+    /// Like [`Self::find_call`]. With `call`, only a payment of release 1 that equals it can make the
+    /// key [`Resolution::Pruned`].
+    pub async fn find_attempt(
+        &self,
+        key: &IdempotencyKey,
+        call: Option<&Call>,
+        timeout: Duration,
+    ) -> Result<Option<CallHandle>> {
         let (state, digest) = (&self.state, key.compute_digest());
-        let mut found = state.find_known_call(digest)?;
+        let keys = std::iter::once(digest).chain(key.compute_alias_digest());
+        let mut found = state.find_known_call(keys.clone())?;
         if found.is_none() {
             let confirmation = tokio::time::timeout(timeout, state.quorum.wait_for_confirmation());
             confirmation.await.map_err(|_| self.describe_delay())?;
-            found = state.find_known_call(digest)?;
+            found = state.find_known_call(keys)?;
         }
         if found.is_none() {
             state.quorum.check_clock(state.config.expiry)?;
             let timestamp_ms = state.view.borrow().cursor.timestamp_ms;
             let accepted = state.cache.read_accepted_call(digest)?;
             let accepted_ms = accepted.as_ref().map(|call| call.accepted_ms);
-            found = match state.is_key_pruned(key.get_time_ms(), None, accepted_ms)? {
+            found = match state.is_key_pruned(key.get_time_ms(), call, accepted_ms)? {
                 true => Some(CallState::Resolved(Resolution::Pruned)),
                 false => accepted
                     .filter(|call| timestamp_ms > call.get_latest_expiry_ms())
@@ -269,7 +329,8 @@ impl Submitter {
     ) -> Option<Resolution> {
         let resolution = self.state.resolve_handle(handle, timeout).await;
         if let (None, CallState::Pending(call)) = (&resolution, &handle.state) {
-            self.state.checkpoints.store_call(call).await;
+            _ = tokio::time::timeout(CALL_STORE_TIMEOUT, self.state.checkpoints.store_call(call))
+                .await;
         }
         resolution
     }
@@ -298,13 +359,26 @@ impl Submitter {
     pub fn check_readiness(&self) -> Result<()> {
         let (state, view) = (&self.state, *self.state.view.borrow());
         state.signer.check_key()?;
+        state.disk.check_progress()?;
         state.quorum.check_clock(state.config.expiry)?;
         if !view.is_caught_up {
             let error = state.follower_error.lock().clone();
             return Err(error
                 .map_or(SubmitterError::CatchingUp(view.cursor.height), SubmitterError::NotReady));
         }
-        state.quorum.check_quorum()
+        state.quorum.check_quorum()?;
+        if view.cursor.timestamp_ms
+            > state.client.compute_expiry_ms(state.config.expiry) + MAX_CLOCK_DRIFT_MS
+        {
+            let lead_ms = view.cursor.timestamp_ms.saturating_sub(state.client.get_timestamp_ms());
+            return Err(SubmitterError::LedgerTimeAhead { seconds: lead_ms / 1000 });
+        }
+        Ok(())
+    }
+
+    /// The origins of the calls that an earlier process left unresolved. A second call returns none.
+    pub fn take_resumed_origins(&mut self) -> Vec<CallOrigin> {
+        std::mem::take(&mut self.resumed_origins)
     }
 
     /// The sum that counts against the daily limit of `owner` today.
@@ -346,6 +420,10 @@ impl Submitter {
 }
 
 impl State {
+    fn is_permitted(&self, submission: &Submission) -> bool {
+        self.hooks.policy.as_ref().is_none_or(|policy| policy.is_permitted(submission))
+    }
+
     async fn run_task(self: Arc<Self>, task: impl Future<Output = Result<()>>) {
         if let Err(error) = task.await {
             _ = self.failure.set(error);
@@ -358,7 +436,7 @@ impl State {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let state = self.clone();
-        match tokio::task::spawn_blocking(move || work(&state)).await {
+        match tokio::task::spawn_blocking(move || state.disk.run_operation(|| work(&state))).await {
             Ok(value) => value,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down.

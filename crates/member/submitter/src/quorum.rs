@@ -11,7 +11,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use silverbrook_api::{NodeStatus, paths};
-use silverbrook_client::{Endpoint, get_unix_time_ms};
+use silverbrook_client::{Client, Endpoint, get_unix_time_ms};
 use silverbrook_types::Height;
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use tokio::sync::{Notify, watch};
@@ -38,6 +38,8 @@ pub(crate) struct QuorumMonitor {
     report: watch::Sender<Option<ClockReport>>,
     /// Why a validator last gave no usable report.
     last_error: Mutex<Option<String>>,
+    /// A validator has reported an epoch that the client lacks.
+    epoch_reported: Notify,
     confirmation_requested: Notify,
     /// The cache holds every call that was saved before this time. Only waiters subscribe.
     confirmed_at: watch::Sender<Option<Instant>>,
@@ -75,6 +77,10 @@ impl QuorumMonitor {
         _ = self.report.subscribe().wait_for(|report| report.is_some_and(is_correct)).await;
     }
 
+    pub async fn wait_for_later_epoch(&self) {
+        self.epoch_reported.notified().await;
+    }
+
     /// Completes once the cache holds every call that was saved before this one began.
     pub async fn wait_for_confirmation(&self) {
         let (start, mut confirmed_at) = (Some(Instant::now()), self.confirmed_at.subscribe());
@@ -101,9 +107,15 @@ impl QuorumMonitor {
     }
 
     /// `None` unless the validator is in contact with a quorum that finalizes batches.
-    async fn fetch_status(&self, endpoint: &Endpoint) -> Option<NodeStatus> {
+    async fn fetch_status(&self, client: &Client, endpoint: &Endpoint) -> Option<NodeStatus> {
         let (url, read) = (endpoint.url(), endpoint.get_json::<NodeStatus>(paths::STATUS));
-        let error = match timeout(STATUS_TIMEOUT, read).await {
+        let result = timeout(STATUS_TIMEOUT, read).await;
+        if let Ok(Ok(status)) = &result
+            && status.epoch > client.epochs().get_latest().epoch().0
+        {
+            self.epoch_reported.notify_one();
+        }
+        let error = match result {
             Err(_) => format!("{url} did not respond within {STATUS_TIMEOUT:?}"),
             Ok(Err(error)) => error.to_string(),
             Ok(Ok(status))
@@ -148,7 +160,7 @@ impl ClockReport {
 
 pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
     let mut preferred = state.client.endpoints().get(state.signer.member().as_usize()).cloned();
-    let (monitor, expiry) = (&state.quorum, state.config.expiry);
+    let (client, monitor, expiry) = (&state.client, &state.quorum, state.config.expiry);
     loop {
         let endpoints = list_endpoints(&state);
         let sample: Vec<_> =
@@ -159,7 +171,8 @@ pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
             Box::pin(async move {
                 sleep(delay).await;
                 let sent_at = Instant::now();
-                let unix_ms = monitor.fetch_status(&endpoint).await.ok_or(())?.clock.unix_ms;
+                let unix_ms =
+                    monitor.fetch_status(client, &endpoint).await.ok_or(())?.clock.unix_ms;
                 let report = ClockReport { unix_ms, sent_at, received_at: Instant::now() };
                 monitor.record_report(report, expiry).then_some(endpoint).ok_or(())
             })
@@ -202,7 +215,9 @@ pub(crate) async fn confirm_heights(state: Arc<State>) -> Result<()> {
 async fn reach_ordered_height(state: &State, endpoint: &Endpoint) {
     let mut target = Height(u64::MAX);
     loop {
-        let Some(NodeStatus { heights, .. }) = state.quorum.fetch_status(endpoint).await else {
+        let Some(NodeStatus { heights, .. }) =
+            state.quorum.fetch_status(&state.client, endpoint).await
+        else {
             sleep(PROBE_INTERVAL).await;
             continue;
         };

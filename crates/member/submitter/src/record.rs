@@ -6,12 +6,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::{
-    Amount, Call, ContentDigest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
+    Amount, Call, ContentDigest, Digest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
 };
 
 use crate::IdempotencyKey;
 
-const DAY_MS: u64 = 86_400_000;
+pub(crate) const DAY_MS: u64 = 86_400_000;
 
 /// Operations that execute at most once for their key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -25,6 +25,25 @@ pub struct Submission {
     /// here, which reads as a time in the past.
     pub(crate) earlier_expiry_ms: u64,
     pub(crate) limit: Option<(Budget, Amount)>,
+    /// The cache stores it after the fields of format version 3.
+    #[borsh(skip)]
+    pub(crate) extension: SubmissionExtension,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SubmissionExtension {
+    /// The digest of the key's canonical form, if that is another.
+    pub alias: Option<KeyDigest>,
+    origin: Option<CallOrigin>,
+}
+
+/// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CallOrigin {
+    pub credential: Digest,
+    pub name: String,
+    /// See [`IdempotencyKey::as_str`].
+    pub key_text: String,
 }
 
 /// The ledger's record of the latest use of a key.
@@ -49,6 +68,8 @@ pub enum Annotation {
     /// that counts against the budget.
     Spending(Budget, Amount) = 0,
     Owner(Owner) = 2,
+    /// This call has no operations, and its key is another digest of the preceding call's key.
+    Alias = 3,
 }
 
 /// A digest of the name of one of a member's callers.
@@ -72,7 +93,8 @@ pub enum Resolution {
     Expired,
     /// The ledger has the key with other contents.
     Conflict(Arc<CallRecord>),
-    /// An earlier use of the key would be in history that is no longer available.
+    /// An earlier use of the key would be in history that is no longer available, or the key is
+    /// dated so far ahead that a later retry could not be checked.
     Pruned,
     /// The ledger shows that the owner has spent too much of the day's `limit` for this call.
     LimitExceeded { spent: Amount, limit: Amount },
@@ -80,22 +102,75 @@ pub enum Resolution {
 
 impl Submission {
     pub fn new(key: &IdempotencyKey, call: Call) -> Self {
+        let extension = SubmissionExtension { alias: key.compute_alias_digest(), origin: None };
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
         let (content_digest, call) =
             (call.compute_content_digest(), Call { key: Some(key), ..call });
-        Self { key, call, content_digest, key_time_ms, earlier_expiry_ms: 0, limit: None }
+        Self {
+            key,
+            call,
+            content_digest,
+            key_time_ms,
+            earlier_expiry_ms: 0,
+            limit: None,
+            extension,
+        }
     }
 
-    /// Records `owner` with the key. With `daily_limit`, the call executes only if the owner's
-    /// transfers in this UTC day, through any writer of the lane, then sum to at most that.
+    /// Records `owner` with the key, and counts the call in the owner's sum of this UTC day, through
+    /// any writer of the lane. With `daily_limit`, it executes only if that sum is then at most that.
     #[must_use]
     pub fn with_owner(mut self, owner: Owner, daily_limit: Option<Amount>) -> Self {
-        self.limit = daily_limit.map(|limit| (Budget::for_today(owner), limit));
-        self.call.annotation = encode(&match self.limit {
-            Some((budget, _)) => Annotation::Spending(budget, sum_amounts(&self.call.operations)),
-            None => Annotation::Owner(owner),
-        });
+        let budget = Budget::for_today(owner);
+        self.limit = daily_limit.map(|limit| (budget, limit));
+        let amount = sum_amounts(&self.call.operations);
+        self.call.annotation = encode(&Annotation::Spending(budget, amount));
         self
+    }
+
+    /// Records `owner` with the key, for an owner that can never get a daily limit.
+    #[must_use]
+    pub fn with_unlimited_owner(mut self, owner: Owner) -> Self {
+        self.call.annotation = encode(&Annotation::Owner(owner));
+        self
+    }
+
+    #[must_use]
+    pub fn with_origin(mut self, origin: CallOrigin) -> Self {
+        self.extension.origin = Some(origin);
+        self
+    }
+
+    /// `None` also for a call that format version 3 or earlier stored.
+    pub fn origin(&self) -> Option<&CallOrigin> {
+        self.extension.origin.as_ref()
+    }
+
+    pub fn operations(&self) -> &[Operation] {
+        &self.call.operations
+    }
+
+    pub fn get_owner(&self) -> Option<Owner> {
+        Annotation::decode(&self.call.annotation)?.get_owner()
+    }
+
+    pub fn get_daily_limit(&self) -> Option<Amount> {
+        self.limit.map(|(_, limit)| limit)
+    }
+
+    /// The digest of the key, and then its alias.
+    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = KeyDigest> + Clone + use<> {
+        std::iter::once(self.key).chain(self.extension.alias)
+    }
+
+    /// The calls that stand for the submission in a request.
+    pub(crate) fn create_calls(&self) -> impl Iterator<Item = Call> + use<> {
+        let alias = self.extension.alias.map(|key| Call {
+            key: Some(key),
+            annotation: encode(&Annotation::Alias),
+            ..Call::default()
+        });
+        std::iter::once(self.call.clone()).chain(alias)
     }
 }
 
@@ -113,9 +188,10 @@ impl Owner {
 }
 
 impl Annotation {
-    pub(crate) fn get_owner(self) -> Owner {
+    pub(crate) fn get_owner(self) -> Option<Owner> {
         match self {
-            Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => owner,
+            Self::Spending(Budget { owner, .. }, _) | Self::Owner(owner) => Some(owner),
+            Self::Alias => None,
         }
     }
 
@@ -127,7 +203,12 @@ impl Annotation {
 
 impl Budget {
     pub(crate) fn for_today(owner: Owner) -> Self {
-        Self { owner, day: (get_unix_time_ms() / DAY_MS) as u32 }
+        Self { owner, day: 0 }.with_time(get_unix_time_ms())
+    }
+
+    /// The owner's budget of the day that contains `unix_ms`.
+    pub(crate) fn with_time(self, unix_ms: u64) -> Self {
+        Self { day: (unix_ms / DAY_MS) as u32, ..self }
     }
 
     pub(crate) fn get_period_ms(&self) -> Range<u64> {
@@ -147,7 +228,13 @@ impl Budget {
 impl CallRecord {
     /// `None` if a command or an earlier release made the call.
     pub fn get_owner(&self) -> Option<Owner> {
-        self.annotation.map(Annotation::get_owner)
+        self.annotation?.get_owner()
+    }
+
+    /// What the call adds to a budget.
+    pub(crate) fn get_spending(&self) -> Option<(Budget, Amount)> {
+        let Some(Annotation::Spending(budget, amount)) = self.annotation else { return None };
+        self.is_paid().then_some((budget, amount))
     }
 
     /// Whether any transfer of the call applied.

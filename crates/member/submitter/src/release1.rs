@@ -1,22 +1,64 @@
-//! Release 1 put no key on the ledger, but its transfers are there. Without that release's own
-//! database, a call whose transfers it may have paid is treated like a key in pruned history.
+//! Release 1 put no key on the ledger, but its transfers are there. A call whose transfers it may have
+//! paid is treated like a key in pruned history, unless that release's own database has their request.
+//!
+//! Its requests execute on upgraded validators too. So the index covers the whole first epoch, before
+//! whose end every client is upgraded.
 
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_api::{Cursor, FeedQuery, TransferFields};
+use silverbrook_api::{Cursor, FeedPage, FeedQuery, Problem, TransferFields, TransferRecord};
 use silverbrook_client::{ClientError, HistoryReader, LaneReader};
 use silverbrook_types::limits::{MAX_EXPIRY_MS, MAX_PAGE_ENTRIES};
-use silverbrook_types::{Call, Height, LaneStart, Operation, Reference, Transfer, ValidatorIndex};
+use silverbrook_types::{
+    Call, Epoch, Height, Lane, LaneStart, Operation, Reference, RequestId, Transfer, ValidatorIndex,
+};
 
-use crate::{Result, State, SubmitterError};
+use crate::cache::{Gap, LaneCursor};
+use crate::{Result, State};
 
-/// Describes the member's transfers from before its first key, which the cache then holds.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct KeylessHistory {
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The database in which a gateway of release 1 kept its keys. The caller looks each key up there
+/// first. It may be an old copy, or damaged, or that of one gateway of several.
+pub trait Release1Database: Send + Sync {
+    /// False if the request cannot be read.
+    fn has_request(&self, id: RequestId) -> bool;
+    /// Differs between copies that have different requests.
+    fn get_request_count(&self) -> u64;
+    /// The database has every request that its gateway had sent when the ledger was at this height.
+    fn get_verified_height(&self) -> Height;
+}
+
+/// Describes the member's transfers without a recorded key, which the cache holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeylessIndex {
+    /// The index is complete through this height, apart from `gap`.
+    height: Height,
+    gap: Option<Gap>,
     last_transfer_ms: Option<u64>,
-    /// Transfers before this time may be missing.
-    pruned_before_ms: Option<u64>,
+    /// A database or an earlier index covers the heights through this one, if they are pruned.
+    covered_height: Height,
+    /// Of the database whose requests the index omits.
+    database_request_count: u64,
+}
+
+/// Extends a [`KeylessIndex`].
+pub(crate) struct KeylessIndexer {
+    state: Arc<State>,
+    feed: HistoryReader,
+    lanes: [KeyedRequests; 2],
+}
+
+/// The ids of the requests in the last page that was read of a lane.
+struct KeyedRequests {
+    reader: LaneReader,
+    heights: RangeInclusive<Height>,
+    since_ms: u64,
+    ids: HashSet<RequestId>,
 }
 
 /// The operations that release 1 signed for `call`, or `None` if it would have refused it. It read
@@ -37,72 +79,171 @@ pub fn convert_to_release1(call: &Call) -> Option<Vec<Operation>> {
 
 /// The latest time at which release 1 may have paid `call`, or any call if it is `None`.
 pub(crate) fn find_last_use_ms(state: &State, call: Option<&Call>) -> Result<Option<u64>> {
-    let Some(history) = state.keyless_history.get() else { return Ok(None) };
-    let Some(call) = call else {
-        return Ok(history.pruned_before_ms.max(history.last_transfer_ms));
-    };
+    let Some(index) = state.view.borrow().cursor.keyless_index else { return Ok(None) };
+    let gap_end_ms = index.gap.map(|gap| gap.end_ms);
+    let Some(call) = call else { return Ok(gap_end_ms.max(index.last_transfer_ms)) };
     let Some(operations) = convert_to_release1(call) else { return Ok(None) };
-    let mut last_use_ms = history.last_transfer_ms;
+    let mut last_use_ms = index.last_transfer_ms;
     for operation in &operations {
         last_use_ms = last_use_ms.min(state.cache.read_keyless_use_ms(operation)?);
     }
-    Ok(last_use_ms.max(history.pruned_before_ms))
+    Ok(last_use_ms.max(gap_end_ms))
 }
 
-/// Indexes the member's transfers below the first link of its lane. That includes the ones that a
-/// gateway of release 1 sent after the validators were upgraded.
-pub(crate) async fn index_keyless_history(state: &State, lane: &LaneReader) -> Result<()> {
-    if state.client.genesis().launch_nonce.is_some() || state.config.has_release1_keys {
-        return Ok(());
+impl KeylessIndex {
+    /// Makes the indexer read the heights above `height` again.
+    pub fn rewind_to(&mut self, height: Height) {
+        self.height = self.height.min(height);
+        self.gap = self.gap.filter(|gap| gap.after < height);
     }
-    let history = match state.cache.read_keyless_history()? {
-        Some(history) => history,
-        None => read_keyless_history(state, lane).await?,
-    };
-    _ = state.keyless_history.set(history);
-    Ok(())
 }
 
-async fn read_keyless_history(state: &State, lane: &LaneReader) -> Result<KeylessHistory> {
-    let (member, mut history) = (state.signer.member(), KeylessHistory::default());
-    let reader =
-        HistoryReader::new(&state.client, Some(ValidatorIndex(member.0)), Duration::from_secs(10));
-    let read_transfers = async {
-        let first_page = lane.read_page(LaneStart::default(), Duration::ZERO).await?;
-        let first_key_height = first_page.page.links.first().map(|link| link.height);
-        let to_height =
-            Some(first_key_height.map_or(first_page.header.height, |height| height.previous()));
-        let mut query =
-            FeedQuery { to_height, limit: Some(MAX_PAGE_ENTRIES), ..FeedQuery::default() };
-        // Without a cursor, a feed may start after pruned history.
-        query.cursor = Some(Cursor { height: Height(1), index: 0 });
-        loop {
-            let page = reader.read_feed(member, &query).await?;
-            for entry in page.entries.iter().filter(|entry| entry.is_outgoing) {
-                let TransferFields { from, to, amount, ref reference, linked } =
-                    entry.record.transfer;
-                let Ok(reference) = reference.parse() else { continue };
-                let operation =
-                    Operation::Transfer(Transfer { from, to, amount, reference, linked });
-                state.cache.write_keyless_use(&operation, entry.record.timestamp_ms)?;
-                history.last_transfer_ms = Some(entry.record.timestamp_ms);
-            }
-            if page.is_caught_up {
-                return Result::Ok(first_key_height.is_some());
-            }
-            query.cursor = Some(page.next_cursor);
-        }
-    };
-    match read_transfers.await {
-        Ok(true) => state.cache.write_keyless_history(history)?,
-        // In the other cases a later start may find more, so it reads the history again.
-        Ok(false) => {}
-        Err(SubmitterError::Client(ClientError::Pruned(_))) => {
-            // A validator prunes no batch that may hold an unexpired request.
-            let now_ms = lane.read_ledger_time_ms().await?;
-            history.pruned_before_ms = Some(now_ms.saturating_sub(MAX_EXPIRY_MS));
-        }
-        Err(error) => return Err(error),
+impl KeylessIndexer {
+    pub fn new(state: &Arc<State>) -> Self {
+        let (client, member) = (&state.client, state.signer.member());
+        let lanes = [Lane::Keys, Lane::Rows].map(|lane| KeyedRequests {
+            reader: LaneReader::new(client, member, lane),
+            heights: Height(0)..=Height(0),
+            since_ms: 0,
+            ids: HashSet::new(),
+        });
+        let feed = HistoryReader::new(client, Some(ValidatorIndex(member.0)), READ_TIMEOUT);
+        Self { state: state.clone(), feed, lanes }
     }
-    Ok(history)
+
+    /// Starts the index anew unless it was built beside the present database, and goes back to the
+    /// start of its gap if the validators now have that history.
+    pub async fn prepare_index(&self, cursor: &mut LaneCursor) -> Result<()> {
+        let (state, database) = (&self.state, self.state.hooks.release1_database.as_deref());
+        if state.client.genesis().launch_nonce.is_some() {
+            return Ok(());
+        }
+        let mut index = KeylessIndex {
+            height: Height(0),
+            gap: None,
+            last_transfer_ms: None,
+            covered_height: database.map_or(Height(0), Release1Database::get_verified_height),
+            database_request_count: database.map_or(0, Release1Database::get_request_count),
+        };
+        match cursor.keyless_index {
+            Some(stored) if stored.database_request_count == index.database_request_count => {
+                index = stored;
+            }
+            Some(stored) => index.last_transfer_ms = stored.last_transfer_ms,
+            None => {
+                let legacy_history = state.cache.read_legacy_keyless_history()?;
+                index.last_transfer_ms = legacy_history.flatten();
+                if legacy_history.is_some() || database.is_some() {
+                    index.covered_height = index.covered_height.max(cursor.legacy_height);
+                }
+            }
+        }
+        if let Some(Gap { after, .. }) = index.gap {
+            match self.read_feed(Cursor { height: after.next(), index: 0 }, after.next()).await {
+                Err(ClientError::Pruned(_)) => {}
+                result => result.map(|_| index.rewind_to(after))?,
+            }
+        }
+        cursor.keyless_index = Some(index);
+        Ok(())
+    }
+
+    /// Brings the index to the height of `cursor`, which must be the stored one.
+    pub async fn extend_index(&mut self, cursor: &mut LaneCursor) -> Result<()> {
+        let Some(mut index) = cursor.keyless_index else { return Ok(()) };
+        let next_epoch = self.state.client.epochs().get_epoch(Epoch(1));
+        let seal_height = next_epoch.map(|epoch| epoch.committee.start_header().height);
+        let last_height = seal_height.unwrap_or(cursor.height).min(cursor.height);
+        let mut position = Cursor { height: index.height.next(), index: 0 };
+        while position.height <= last_height {
+            let mut uses = Vec::new();
+            position = match self.read_feed(position, last_height).await {
+                Ok(page) => {
+                    for entry in page.entries.iter().filter(|entry| entry.is_outgoing) {
+                        let operation = self.convert_keyless_transfer(&entry.record).await?;
+                        uses.extend(operation.map(|found| (found, entry.record.timestamp_ms)));
+                    }
+                    page.next_cursor
+                }
+                Err(ClientError::Pruned(Problem { first_height, .. })) => {
+                    let kept_height = first_height.filter(|&height| height > position.height);
+                    let height = kept_height.unwrap_or(last_height.next()).min(last_height.next());
+                    if height.previous() > index.covered_height {
+                        // A validator prunes no batch that may hold an unexpired request.
+                        let now_ms = self.lanes[0].reader.read_ledger_time_ms().await?;
+                        let after = index.gap.map_or(index.height, |gap| gap.after);
+                        let end_ms = now_ms.saturating_sub(MAX_EXPIRY_MS);
+                        index.gap = Some(Gap { after: after.max(index.covered_height), end_ms });
+                    }
+                    Cursor { height, index: 0 }
+                }
+                Err(error) => return Err(error.into()),
+            };
+            index.height = position.height.previous();
+            index.last_transfer_ms = index.last_transfer_ms.max(uses.last().map(|&(_, ms)| ms));
+            let mut next = *cursor;
+            next.keyless_index = Some(index);
+            let write = self.state.run_blocking(move |state| {
+                state.cache.append_keyless_uses(&uses, &mut next).map(|()| next)
+            });
+            *cursor = write.await?;
+        }
+        Ok(())
+    }
+
+    /// `None` unless release 1 may have paid `record` under a key of which this host has no record.
+    async fn convert_keyless_transfer(
+        &mut self,
+        record: &TransferRecord,
+    ) -> Result<Option<Operation>> {
+        let TransferFields { from, to, amount, ref reference, linked } = record.transfer;
+        let Ok(reference) = reference.parse() else { return Ok(None) };
+        for lane in &mut self.lanes {
+            if lane.has_request(record.height, record.request_id).await? {
+                return Ok(None);
+            }
+        }
+        let database = self.state.hooks.release1_database.as_deref();
+        let is_recorded = database.is_some_and(|database| database.has_request(record.request_id));
+        let transfer = Transfer { from, to, amount, reference, linked };
+        Ok((!is_recorded).then_some(Operation::Transfer(transfer)))
+    }
+
+    async fn read_feed(
+        &self,
+        start: Cursor,
+        last_height: Height,
+    ) -> std::result::Result<FeedPage, ClientError> {
+        let query = FeedQuery {
+            cursor: Some(start),
+            to_height: Some(last_height),
+            limit: Some(MAX_PAGE_ENTRIES),
+            ..FeedQuery::default()
+        };
+        self.feed.read_feed(self.state.signer.member(), &query).await
+    }
+}
+
+impl KeyedRequests {
+    /// False also if the lane's link of `height`, which the client has verified, is pruned.
+    async fn has_request(&mut self, height: Height, id: RequestId) -> Result<bool> {
+        while !self.heights.contains(&height) {
+            let start = LaneStart { after: height.previous(), since_ms: self.since_ms };
+            match self.reader.read_page(start, Duration::ZERO).await {
+                Ok(verified) => {
+                    let requests = verified.page.links.iter().flat_map(|link| &link.entries);
+                    self.ids = requests.map(|request| request.id).collect();
+                    self.heights = height..=verified.header.height;
+                }
+                Err(ClientError::Pruned(Problem { min_since_ms: Some(since_ms), .. }))
+                    if since_ms > self.since_ms =>
+                {
+                    // A false claim must not hide the links that are still to come.
+                    self.since_ms = since_ms.min(self.reader.read_ledger_time_ms().await? + 1);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(self.ids.contains(&id))
+    }
 }

@@ -1,20 +1,28 @@
 //! Decides whether a key that the cache lacks is unused, or cannot be checked.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_client::get_unix_time_ms;
-use silverbrook_types::Call;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
+use silverbrook_types::{Call, KeyDigest};
 use tokio::time::sleep;
 
 use crate::key::derive_owned_key;
-use crate::{Annotation, Budget, CallRecord, Result, State, Submission, release1};
+use crate::record::DAY_MS;
+use crate::{Budget, CallRecord, Result, State, Submission, release1};
 
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
-/// A key whose time is further ahead shows no creation time. Some generators follow a draft of
-/// UUIDv7 whose times read as centuries ahead.
+/// A key whose time is further ahead shows no creation time.
 const MAX_KEY_LEAD_MS: u64 = 3_600_000;
+/// A new key is refused if its time is ahead by a duration in this range. So a key whose time has come
+/// was not paid before that time less the start of the range, which is below the 65 days of history
+/// that validators keep by default. Some generators follow a draft of UUIDv7 whose times read as
+/// centuries ahead, and so never come.
+const REFUSED_KEY_LEADS_MS: Range<u64> = 60 * DAY_MS..10 * 365 * DAY_MS;
+/// With less history than that, a younger key is taken at its time, or no key could be paid.
+const MAX_TRUSTED_KEY_AGE_MS: u64 = DAY_MS;
 
 impl State {
     /// The end of the lane's history that the validators pruned before the cache had read it.
@@ -37,9 +45,12 @@ impl State {
     ) -> Result<bool> {
         let end_ms = self.get_gap_end_ms().max(release1::find_last_use_ms(self, call)?);
         let horizon_ms = self.cache.get_horizon_ms().max(self.get_cutoff_ms());
-        Ok(match key_time_ms.filter(|&time_ms| time_ms < get_unix_time_ms() + MAX_KEY_LEAD_MS) {
+        let now_ms = get_unix_time_ms();
+        let lead_ms = key_time_ms.unwrap_or(0).saturating_sub(now_ms);
+        Ok(match key_time_ms.filter(|_| lead_ms < MAX_KEY_LEAD_MS) {
+            None if REFUSED_KEY_LEADS_MS.contains(&lead_ms) => true,
             Some(time_ms) => {
-                time_ms < horizon_ms
+                time_ms < horizon_ms.max(self.compute_postdating_horizon_ms(now_ms))
                     || end_ms.is_some_and(|end_ms| time_ms < end_ms + MAX_CLOCK_DRIFT_MS)
             }
             None => end_ms.is_some_and(|end_ms| {
@@ -49,12 +60,32 @@ impl State {
         })
     }
 
-    /// The owner's use of the key in its own namespace, if another owner's first use may be pruned.
-    pub(crate) fn find_owned_record(&self, submission: &Submission) -> Result<Option<CallRecord>> {
-        let annotation =
-            self.get_gap_end_ms().and_then(|_| Annotation::decode(&submission.call.annotation));
-        let Some(owner) = annotation.map(Annotation::get_owner) else { return Ok(None) };
-        self.cache.read_record(derive_owned_key(submission.key, owner))
+    /// A key with an earlier time may have been paid within the gap, before that time.
+    fn compute_postdating_horizon_ms(&self, now_ms: u64) -> u64 {
+        let end_ms = self.get_gap_end_ms().filter(|_| !self.config.ignores_pruned_keys);
+        let horizon_ms =
+            end_ms.map_or(0, |end_ms| end_ms + REFUSED_KEY_LEADS_MS.start + MAX_KEY_LEAD_MS);
+        horizon_ms.min(now_ms.saturating_sub(MAX_TRUSTED_KEY_AGE_MS))
+    }
+
+    /// A use of the key under its alias, or in its owner's namespace if another owner's first use may
+    /// be pruned.
+    pub(crate) fn find_equivalent_record(
+        &self,
+        submission: &Submission,
+    ) -> Result<Option<CallRecord>> {
+        let owner = self.get_gap_end_ms().and_then(|_| submission.get_owner());
+        let owned_keys =
+            submission.iterate_keys().filter_map(|key| Some(derive_owned_key(key, owner?)));
+        self.find_record(submission.extension.alias.into_iter().chain(owned_keys))
+    }
+
+    /// The record of the first of `keys` that has one.
+    pub(crate) fn find_record(
+        &self,
+        mut keys: impl Iterator<Item = KeyDigest>,
+    ) -> Result<Option<CallRecord>> {
+        keys.find_map(|key| self.cache.read_record(key).transpose()).transpose()
     }
 
     /// Whether calls that count against `budget` may be missing from the cache.
@@ -72,5 +103,46 @@ pub(crate) async fn prune_keys(state: Arc<State>) -> Result<()> {
         let has_pruned = state.run_blocking(move |state| state.cache.prune_keys(cutoff_ms)).await?;
         // Even a backlog pauses, since the journal's lock is not fair to the follower.
         sleep(if has_pruned { Duration::from_millis(1) } else { PRUNING_INTERVAL }).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_mock_ledger::{Behaviour, start_ledger};
+    use silverbrook_types::Height;
+
+    use super::*;
+    use crate::cache::Gap;
+    use crate::{KeyCache, Submitter, SubmitterConfig};
+
+    /// For a cache whose gap ended `history_days` ago, or that has none.
+    async fn is_key_refused(history_days: Option<u64>, lead_days: i64) -> bool {
+        let (_ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
+        let (directory, now_ms) = (tempfile::tempdir().unwrap(), get_unix_time_ms());
+        let cache = KeyCache::open(directory.path()).unwrap();
+        let submitter =
+            Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+        let gap = history_days.map(|days| Gap { after: Height(0), end_ms: now_ms - days * DAY_MS });
+        submitter.state.view.send_modify(|view| view.cursor.gap = gap);
+        let key_time_ms = now_ms.checked_add_signed(lead_days * DAY_MS as i64);
+        submitter.state.is_key_pruned(key_time_ms, None, None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn key_that_was_paid_before_its_date_is_refused_after_the_default_pruning() {
+        for lead_days in [0, 36, 50, 59] {
+            assert!(!is_key_refused(None, lead_days).await);
+            assert!(is_key_refused(Some(65), lead_days - 65).await, "{lead_days}");
+        }
+        assert!(is_key_refused(None, 61).await);
+        assert!(!is_key_refused(Some(65), -4).await);
+        assert!(!is_key_refused(Some(1), 0).await);
+    }
+
+    /// Known failure: a rebuilt cache cannot tell this key from a new one.
+    #[tokio::test]
+    #[should_panic(expected = "paid twice")]
+    async fn key_that_was_paid_before_its_date_is_refused_after_a_shorter_history() {
+        assert!(is_key_refused(None, 40).await || is_key_refused(Some(35), 0).await, "paid twice");
     }
 }

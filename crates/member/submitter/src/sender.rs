@@ -1,6 +1,6 @@
 //! Packs pending calls into requests, and signs them again until each is resolved.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS}
 use silverbrook_types::{Call, Lane, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
 use crate::cache::LaneCursor;
 use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
@@ -21,6 +21,13 @@ use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, Sta
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(1_500);
 /// How long the HTTP call of a saved request may continue. Cancelling it resets its stream.
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_millis(200);
+/// A request is no longer sent this long after one of its calls has lost its permission.
+const PERMISSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Of the writers that wait for one budget, the nearest to the leader would always win. So a writer
+/// pauses for longer than another's round trip: after each request while it meets conflicts, and
+/// otherwise once per `MAX_TURN_DURATION`, because the winner cannot see a conflict.
+const TURN_PAUSE: Duration = Duration::from_millis(400);
+const MAX_TURN_DURATION: Duration = Duration::from_secs(4);
 
 type Queue = mpsc::UnboundedReceiver<PendingCall>;
 
@@ -51,10 +58,13 @@ pub(crate) async fn send_calls(state: Arc<State>, mut calls: Queue) -> Result<()
     while let Some(call) = calls.recv().await {
         let budget = get_budget(&call);
         let queue = queues.entry(budget).or_insert_with(|| {
-            // A second request from one budget would conflict with the first on the guard key.
-            let concurrency = if budget.is_some() { 1 } else { MAX_REQUESTS_IN_FLIGHT };
             let (queue, receiver) = mpsc::unbounded_channel();
-            tasks.spawn(send_groups(state.clone(), receiver, concurrency));
+            match budget {
+                Some(_) => {
+                    tasks.spawn(state.clone().run_task(send_budget_groups(state.clone(), receiver)))
+                }
+                None => tasks.spawn(send_groups(state.clone(), receiver)),
+            };
             queue
         });
         _ = queue.send(call);
@@ -69,37 +79,55 @@ pub(crate) async fn send_group(
     request_ids: &mut Vec<RequestId>,
 ) -> Result<()> {
     let _release = GroupRelease { state, calls: &calls };
-    // The calls of a group have one budget, whose guard key is a further call.
-    let guard_count = usize::from(calls.first().and_then(get_budget).is_some());
-    for calls in calls.chunks(MAX_REQUEST_CALLS - guard_count) {
-        let mut unresolved = calls.to_vec();
-        while !unresolved.is_empty() {
-            send_request(state, &unresolved, request_ids).await?;
-            unresolved.retain(|call| !call.is_resolved());
-        }
+    let mut unresolved = calls.clone();
+    while !unresolved.is_empty() {
+        send_request(state, &unresolved, request_ids).await?;
+        unresolved.retain(|call| !call.is_resolved());
     }
     Ok(())
 }
 
-async fn send_groups(state: Arc<State>, queue: Queue, concurrency: usize) {
+async fn send_groups(state: Arc<State>, queue: Queue) {
     let mut groups = GroupReceiver::new(queue, &state.client, None);
     let mut requests = JoinSet::new();
     loop {
         while requests.try_join_next().is_some() {}
-        if requests.len() == concurrency {
+        if requests.len() == MAX_REQUESTS_IN_FLIGHT {
             requests.join_next().await;
         }
         let Some(calls) = groups.receive_group(requests.len()).await else { return };
-        requests.spawn(state.clone().run_task(store_and_send_group(state.clone(), calls)));
+        let sending = store_and_send_group(state.clone(), calls);
+        requests.spawn(state.clone().run_task(async { sending.await.map(drop) }));
+    }
+}
+
+/// Sends one request at a time, because a second one would conflict on the budget's guard key.
+async fn send_budget_groups(state: Arc<State>, queue: Queue) -> Result<()> {
+    let mut groups = GroupReceiver::new(queue, &state.client, None);
+    let (mut turn_start, mut contended_until) = (Instant::now(), Instant::now());
+    loop {
+        let idle_start = Instant::now();
+        if idle_start < contended_until || idle_start >= turn_start + MAX_TURN_DURATION {
+            sleep(TURN_PAUSE).await;
+        }
+        let Some(calls) = groups.receive_group(0).await else { return Ok(()) };
+        if idle_start.elapsed() >= TURN_PAUSE {
+            turn_start = Instant::now();
+        }
+        let min_request_count = calls.len().div_ceil(MAX_REQUEST_CALLS - 1);
+        if store_and_send_group(state.clone(), calls).await? > min_request_count {
+            contended_until = Instant::now() + MAX_TURN_DURATION;
+        }
     }
 }
 
 /// The write has no fsync, and sending does not wait for it: the ledger prevents a second payment,
-/// and the stored calls only improve look-ups after a restart.
-async fn store_and_send_group(state: Arc<State>, calls: Vec<PendingCall>) -> Result<()> {
+/// and the stored calls only improve look-ups after a restart. Returns the number of signed requests.
+async fn store_and_send_group(state: Arc<State>, calls: Vec<PendingCall>) -> Result<usize> {
     let (stored_calls, mut request_ids) = (calls.clone(), Vec::new());
     let write = state.run_blocking(move |state| state.store_calls(&stored_calls));
-    tokio::try_join!(write, send_group(&state, calls, &mut request_ids)).map(drop)
+    tokio::try_join!(write, send_group(&state, calls, &mut request_ids))?;
+    Ok(request_ids.len())
 }
 
 /// Signs the calls that may still execute, and waits until that request is saved or obsolete.
@@ -122,7 +150,7 @@ async fn send_request(
     let budget = get_budget(&calls[0]);
     let guard =
         budget.map(|budget| Call { key: Some(budget.compute_guard_key()), ..Call::default() });
-    let contents = calls.iter().map(|call| call.submission().call.clone()).chain(guard);
+    let contents = calls.iter().flat_map(|call| call.submission().create_calls()).chain(guard);
     let signed = state.signer.sign_calls(contents, Lane::Keys, checked.height, expiry_ms)?;
     request_ids.push(signed.request.key.id);
 
@@ -161,18 +189,32 @@ async fn select_calls(
     calls: &[PendingCall],
     checked: LaneCursor,
 ) -> Result<Vec<PendingCall>> {
-    let spent = state.read_spent_amount(calls.first().and_then(get_budget))?;
+    let budget = calls.first().and_then(get_budget);
+    let spent = state.read_spent_amount(budget)?;
+    // Each key takes one call of the request. Two spellings of one key cannot share it.
+    let mut keys: HashSet<_> = budget.iter().map(Budget::compute_guard_key).collect();
     let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent.0);
     let max_expiry_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms) + MAX_EXPIRY_MS;
     for call in calls.iter().filter(|call| !call.is_resolved()) {
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
-        if let Some(resolution) = state.find_unsent_resolution(call.accepted(), checked, spent)? {
-            resolutions.push((call, Some(resolution)));
+        let (submission, resolution) =
+            (call.submission(), state.find_unsent_resolution(call.accepted(), checked, spent)?);
+        if matches!(resolution, None | Some(Resolution::LimitExceeded { .. }))
+            && !state.is_permitted(submission)
+        {
+            // An earlier request may still execute it. A retry is admitted under the new permissions.
+            resolutions.push((call, None));
+        } else if resolution.is_some() {
+            resolutions.push((call, resolution));
         } else if !(checked.timestamp_ms..=max_expiry_ms).contains(&call.accepted().expiry_ms) {
             // This or an earlier attempt has a later expiry than can be signed now, usually from a
             // wrong clock. A validator may still hold its request, so the result is unknown.
             resolutions.push((call, None));
-        } else if call.submission().limit.is_none_or(|(_, limit)| total <= limit.0) {
+        } else if submission.limit.is_none_or(|(_, limit)| total <= limit.0)
+            && keys.len() + submission.iterate_keys().count() <= MAX_REQUEST_CALLS
+            && submission.iterate_keys().all(|key| !keys.contains(&key))
+        {
+            keys.extend(submission.iterate_keys());
             planned = total;
             selected.push(call.clone());
         }
@@ -212,7 +254,7 @@ async fn resolve_unsent_calls(
 }
 
 /// Completes once the lane shows that a request under `checked` is saved or cannot be ordered, or
-/// suggests that `checked` has left the validators' key window.
+/// suggests that `checked` has left the validators' key window. Also once a call is not permitted.
 async fn wait_until_obsolete(
     state: &State,
     calls: &[PendingCall],
@@ -221,14 +263,22 @@ async fn wait_until_obsolete(
 ) -> Result<()> {
     let replace_at = Instant::now() + MIN_SIGNING_INTERVAL;
     let guard_key = get_budget(&calls[0]).map(|budget| budget.compute_guard_key());
+    // The follower resolves no call for these keys.
+    let aliases = calls.iter().filter_map(|call| call.submission().extension.alias);
+    let other_keys: Vec<_> = aliases.chain(guard_key).collect();
+    let mut permission_checks =
+        interval_at(Instant::now() + PERMISSION_CHECK_INTERVAL, PERMISSION_CHECK_INTERVAL);
     let mut views = state.view.subscribe();
     loop {
         let cursor = views.borrow_and_update().cursor;
-        let guard = guard_key.map_or(Ok(None), |key| state.cache.read_record(key))?;
-        if cursor.timestamp_ms > expiry_ms
+        let mut has_conflict = false;
+        for &key in &other_keys {
+            let height = state.cache.read_record(key)?.map(|record| record.height);
+            has_conflict |= Some(checked.height) < height && height <= Some(cursor.height);
+        }
+        if has_conflict
+            || cursor.timestamp_ms > expiry_ms
             || calls.iter().any(PendingCall::is_resolved)
-            || guard
-                .is_some_and(|guard| checked.height < guard.height && guard.height <= cursor.height)
         {
             return Ok(());
         }
@@ -236,6 +286,11 @@ async fn wait_until_obsolete(
         tokio::select! {
             _ = views.changed() => {}
             () = sleep_until(replace_at), if may_be_stale => return Ok(()),
+            _ = permission_checks.tick() => {
+                if !calls.iter().all(|call| state.is_permitted(call.submission())) {
+                    return Ok(());
+                }
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The submitter against validators that lie about the lane, or have pruned it.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use silverbrook_client::*;
@@ -245,4 +247,112 @@ async fn stale_validator_cannot_make_a_saved_key_unknown() {
     assert!(matches!(result, Err(SubmitterError::NoQuorum(_))));
     ledger.records.lock().behaviours = [Replays, Honest, Honest, Honest];
     assert!(submitter.find_call(&key, TIMEOUT).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn spellings_of_a_key_pay_once_in_any_order_and_count_once() {
+    let (ledger, ..) = start_ledger([Honest; 4]).await;
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let submitters =
+        directories.each_ref().map(|directory| start_submitter(&ledger, directory.path(), false));
+    let queue_call = |index: usize, key: &str| {
+        (&submitters[index], queue_limited_call(&submitters[index], key, 10).unwrap())
+    };
+    let resolve_call = async |(submitter, handle): (&Submitter, CallHandle)| match submitter
+        .wait_for_resolution(&handle, TIMEOUT)
+        .await
+    {
+        Some(Resolution::Saved(record)) => (record.height, record.first_index),
+        resolution => panic!("{resolution:?}"),
+    };
+    for [first, second] in [[r"a\1", r#""a\1""#], [r#""a\2""#, r"a\2"]] {
+        let expected = resolve_call(queue_call(0, first)).await;
+        assert_eq!(resolve_call(queue_call(1, second)).await, expected);
+    }
+    let mut positions = Vec::new();
+    for call in [queue_call(0, "k,k"), queue_call(0, "k"), queue_call(1, "k,k,k")] {
+        positions.push(resolve_call(call).await);
+    }
+    assert_eq!(positions, [positions[0]; 3]);
+    let spent = submitters[0].read_spending(Owner::from_name("desk"), TIMEOUT).await;
+    assert_eq!((spent.unwrap(), ledger.records.lock().executed.len()), (Amount(30), 3));
+}
+
+#[tokio::test]
+async fn new_daily_limit_counts_what_the_owner_paid_without_one() {
+    let ((ledger, ..), directory) = (start_ledger([Honest; 4]).await, tempdir().unwrap());
+    let (submitter, owner) =
+        (start_submitter(&ledger, directory.path(), false), Owner::from_name("desk"));
+    let handle = submitter.submit_call(create_submission("first", 500).with_owner(owner, None));
+    submitter.wait_for_resolution(&handle.unwrap(), TIMEOUT).await.unwrap();
+    assert_eq!(submitter.read_spending(owner, TIMEOUT).await.unwrap(), Amount(500));
+}
+
+struct SwitchablePolicy(AtomicBool);
+
+impl CallPolicy for SwitchablePolicy {
+    fn is_permitted(&self, _: &Submission) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
+}
+
+#[tokio::test]
+async fn signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_result() {
+    let ((ledger, client, signer), directory) =
+        (start_ledger([Halted; 4]).await, tempdir().unwrap());
+    let policy = Arc::new(SwitchablePolicy(true.into()));
+    let hooks = SubmitterHooks { policy: Some(policy.clone()), ..SubmitterHooks::default() };
+    let (cache, config) = (KeyCache::open(directory.path()).unwrap(), SubmitterConfig::default());
+    let submitter = Submitter::start_with_hooks(client, signer, cache, config, hooks).unwrap();
+    let handle = queue_key(&submitter, "key");
+    while ledger.records.lock().submissions.is_empty() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    policy.0.store(false, Ordering::SeqCst);
+    assert_eq!(submitter.wait_for_resolution(&handle, 3 * TIMEOUT).await, None);
+    assert_eq!(submitter.get_status().pending_call_count, 0);
+}
+
+/// Makes `client` know of a restart at `certificate`.
+fn append_restart(client: &Client, certificate: &FinalityCertificate) {
+    let (height, header_digest) =
+        (certificate.statement.height, certificate.statement.compute_digest());
+    let actions = vec![Action::Restart { height, header_digest, time_repair: None }];
+    let proposal =
+        ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
+    let changes = vec![ApprovedChange { proposal, approvals: Vec::new() }];
+    let seal = Arc::new(Seal { changes, ..Seal::default() });
+    let link = CertifiedSeal { certificate: certificate.clone(), seal };
+    client.epochs().append_trusted_seals(&[link]).unwrap();
+}
+
+#[tokio::test]
+async fn payment_that_a_restart_discarded_is_not_reported_as_saved() {
+    let ((ledger, client, signer), directory) =
+        (start_ledger([Honest; 4]).await, tempdir().unwrap());
+    let start_on_cache = |client: &Client, signer| {
+        let cache = KeyCache::open(directory.path()).unwrap();
+        Submitter::start(client.clone(), signer, cache, SubmitterConfig::default()).unwrap()
+    };
+    let submitter = start_on_cache(&client, signer);
+    let kept = submit_key(&submitter, "kept").await;
+    let certificate = client.get_certificate(Height(1), TIMEOUT).await.unwrap();
+    submit_key(&submitter, "discarded").await;
+    submitter.record_height(submitter.synchronize_cache(TIMEOUT).await.unwrap()).await;
+    ledger.records.lock().behaviours = [Paused; 4];
+    append_restart(&client, &certificate);
+    let result = submitter.submit_call(create_submission("discarded", 1));
+    assert!(matches!(result, Err(SubmitterError::DiscardedHeight(Height(2)))));
+    stop_submitter(submitter, directory.path()).await;
+
+    let client = ledger.create_client();
+    append_restart(&client, &certificate);
+    let signer = RequestSigner::new(&client, TransferKey::from_seed(&[0; 32])).unwrap();
+    let submitter = start_on_cache(&client, signer);
+    assert_eq!(
+        (submit_key(&submitter, "kept").await, client.get_verified_height()),
+        (kept, Height(1))
+    );
+    let handle = queue_key(&submitter, "discarded");
+    assert_eq!(submitter.wait_for_resolution(&handle, Duration::ZERO).await, None);
 }

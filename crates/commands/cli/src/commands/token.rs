@@ -93,6 +93,10 @@ impl Arguments {
             Self::Renew { target, issue, revoke_old } => issue.issue_token(&target, |entry| {
                 let permissions = require_token(entry)?.into_mut();
                 let expires = permissions.expires.unwrap_or(Timestamp::MAX).min(compute_expiry(1));
+                let is_kept =
+                    |token: &ReplacedToken| !revoke_old && token.expires > Timestamp::now();
+                permissions.replaced_earlier =
+                    permissions.iterate_replaced_tokens().filter(is_kept).collect();
                 permissions.replaced =
                     (!revoke_old).then_some(ReplacedToken { digest: permissions.digest, expires });
                 Ok(permissions)
@@ -155,10 +159,11 @@ impl Target {
     ) -> anyhow::Result<()> {
         // Without the lock, a concurrent `add` could undo a revocation.
         let _lock = lock_file(&self.tokens.with_added_extension("lock"), "`token`")?;
-        let stored = self.tokens.exists().then(|| TokenFile::read(&self.tokens)).transpose();
+        let has_contents = self.tokens.metadata().is_ok_and(|metadata| metadata.len() > 0);
+        let stored = has_contents.then(|| TokenFile::read(&self.tokens)).transpose();
         let mut file = stored.map_err(|error| InputError(error.to_string()))?.unwrap_or_default();
         edit(file.tokens.entry(self.name.clone()))?;
-        write_file(&self.tokens, toml::to_string(&file)?)
+        write_file(&self.tokens, file.format_text()?)
     }
 }
 
@@ -167,8 +172,8 @@ fn warn_about_access(name: &str, permissions: &Permissions) {
     if !read_only && accounts.is_none() && max_call_amount.or(*max_daily_amount).is_none() {
         tracing::warn!("token {name} has no limits, so it can spend all of the member's credits");
     }
-    if let Some(ReplacedToken { expires, .. }) = permissions.replaced {
-        tracing::warn!("the old token works until {expires}; after a leak, give --revoke-old");
+    for ReplacedToken { expires, .. } in permissions.iterate_replaced_tokens() {
+        tracing::warn!("an old token works until {expires}; after a leak, give --revoke-old");
     }
 }
 

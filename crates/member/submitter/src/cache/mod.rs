@@ -3,22 +3,25 @@
 //! Invariant: every key that the lane used through the cursor's height is present, unless the
 //! cursor's `gap` or the horizon says that it may be missing.
 
+mod cursor;
+mod damage;
+
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::error::Error;
-use std::fs::File;
-use std::io;
+use std::fs::{File, TryLockError};
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use silverbrook_types::{Height, KeyDigest, Operation, encode};
+use silverbrook_types::{Amount, Height, KeyDigest, Operation, encode};
 
+pub(crate) use self::cursor::{Gap, LaneCursor};
+use self::cursor::{Update, encode_cursor_key};
 use super::key::{decode_time_prefix, encode_time_prefix};
-use super::release1::KeylessHistory;
-use super::{Annotation, Budget, CallRecord, Submission, SubmitterError};
+use super::{Budget, CallRecord, Submission, SubmitterError};
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
 /// that answer most look-ups of a new key. Memory is taken only as blocks are read.
@@ -47,6 +50,8 @@ pub struct KeyCache {
     height_file: File,
     /// Exists once a read has found damage.
     marker_path: PathBuf,
+    /// Last, so that it is released after the database has closed.
+    _lock_file: File,
 }
 
 /// The first byte of a stored key.
@@ -58,8 +63,7 @@ enum Table {
     Accepted,
     /// [`Budget`] to [`Total`].
     Totals,
-    /// Sequence number to [`LaneCursor`]. Each write removes its predecessor's entry. fjall drops a
-    /// damaged part of a journal silently, which then leaves the last cursor before the damage.
+    /// Sequence number to [`LaneCursor`].
     Cursors,
     Horizon,
     /// One entry that is written as a table. If a manifest is missing, fjall drops all tables and
@@ -67,24 +71,8 @@ enum Table {
     Sentinel,
     /// Operation to the time of its last execution without a key.
     KeylessUses,
-    /// One [`KeylessHistory`], once `KeylessUses` is complete.
+    /// Until format version 3: the time of the last entry of `KeylessUses`, once that was complete.
     KeylessHistory,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct LaneCursor {
-    sequence: u64,
-    pub height: Height,
-    /// The timestamp of `height`.
-    pub timestamp_ms: u64,
-    pub gap: Option<Gap>,
-}
-
-/// Links above the height `after` and before the time `end_ms` were not read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Gap {
-    pub after: Height,
-    pub end_ms: u64,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -117,12 +105,32 @@ struct Total {
     height: Height,
 }
 
+impl Total {
+    fn add_amount(&mut self, amount: Amount, height: Height) {
+        (self.sum, self.height) = (self.sum.saturating_add(amount.0), self.height.max(height));
+    }
+
+    fn create_update((budget, total): (Budget, Self)) -> Update {
+        (Table::Totals.encode_key(&encode(&budget)), Some(encode(&total)))
+    }
+}
+
 impl KeyCache {
     /// Starts empty if the cache is missing or damaged. `directory` serves one lane of one member
     /// and ledger.
     pub fn open(directory: &Path) -> Result<Self> {
         let (path, marker_path) = (directory.join("database"), directory.join("damaged"));
-        match Self::open_database(&path, &marker_path) {
+        // fjall's own lock covers neither the check of the manifests nor the deletion.
+        std::fs::create_dir_all(directory).map_err(fjall::Error::from)?;
+        let lock_file = open_file(&directory.join("lock"))?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => fjall::Error::Locked,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        // fjall panics on some damage, such as a stray directory.
+        let opened =
+            std::panic::catch_unwind(|| Self::open_database(&path, &marker_path, &lock_file));
+        match opened.unwrap_or_else(|_| Err(fjall::Error::Unrecoverable.into())) {
             Err(error) if error.is_damage() => {}
             Ok(_) if marker_path.exists() => {}
             result => return result,
@@ -133,11 +141,14 @@ impl KeyCache {
             .and_then(|()| std::fs::remove_dir_all(&path))
             .and_then(|()| std::fs::remove_file(&marker_path))
             .map_err(fjall::Error::from)?;
-        Self::open_database(&path, &marker_path)
+        Self::open_database(&path, &marker_path, &lock_file)
     }
 
-    fn open_database(directory: &Path, marker_path: &Path) -> Result<Self> {
+    fn open_database(directory: &Path, marker_path: &Path, lock_file: &File) -> Result<Self> {
         let is_new = !directory.exists();
+        if !is_new {
+            damage::verify_manifests(directory).map_err(fjall::Error::from)?;
+        }
         let builder = Database::builder(directory).cache_size(BLOCK_CACHE_BYTES);
         let builder = builder.max_cached_files(Some(MAX_CACHED_FILES));
         let database = builder.max_journaling_size(MAX_JOURNAL_BYTES).open()?;
@@ -145,20 +156,21 @@ impl KeyCache {
         let sentinel = Table::Sentinel.encode_key(&[]);
         if is_new {
             let mut ingestion = entries.start_ingestion()?;
+            let cursor = LaneCursor::default();
+            ingestion.write(encode_cursor_key(&cursor), encode(&cursor))?;
             ingestion.write(sentinel, [])?;
             ingestion.finish()?;
         } else if !entries.contains_key(sentinel)? {
             return Err(fjall::Error::Unrecoverable.into());
         }
-        let height_file = (File::options().read(true).write(true).create(true).truncate(false))
-            .open(directory.with_file_name("verified-height"))
-            .map_err(fjall::Error::from)?;
+        let height_file = open_file(&directory.with_file_name("verified-height"))?;
         let cache = Self {
             database,
             entries,
             horizon_ms: AtomicU64::new(0),
             height_file,
             marker_path: marker_path.to_owned(),
+            _lock_file: lock_file.try_clone().map_err(fjall::Error::from)?,
         };
         cache.recover_cursor()?;
         let horizon_ms = cache.read_value(Table::Horizon, &[])?.unwrap_or_default();
@@ -179,50 +191,31 @@ impl KeyCache {
         self.horizon_ms.load(Ordering::SeqCst)
     }
 
-    pub(super) fn recover_cursor(&self) -> Result<LaneCursor> {
-        let mut cursors = self.entries.prefix(Table::Cursors.encode_key(&[]));
-        let Some(first) = cursors.next() else { return Ok(LaneCursor::default()) };
-        for later in cursors {
-            self.entries.remove(later.key()?)?;
-        }
-        decode_value(&first.value()?)
-    }
-
-    /// Adds `records`, which are in ledger order, and then stores `cursor`.
+    /// Adds `records`, which are in ledger order, and stores `cursor`.
     pub(super) fn append_records(
         &self,
         records: &[(KeyDigest, CallRecord)],
         cursor: &mut LaneCursor,
     ) -> Result<()> {
-        let (mut batch, totals) = (self.database.batch(), self.compute_totals(records)?);
-        let entries = (select_latest_records(records).into_iter())
-            .map(|(key, record)| (Table::Records.encode_key(&key.0), encode(record)));
-        if records.len() >= MIN_INGESTED_RECORDS {
-            let mut ingestion = self.entries.start_ingestion()?;
-            for (key, value) in entries {
-                ingestion.write(key, value)?;
-            }
-            ingestion.finish()?;
-        } else {
-            entries.for_each(|(key, value)| batch.insert(&self.entries, key, value));
-        }
-        for (budget, total) in totals {
-            batch.insert(&self.entries, Table::Totals.encode_key(&encode(&budget)), encode(&total));
-        }
-        batch.remove(&self.entries, Table::Cursors.encode_key(&cursor.sequence.to_be_bytes()));
-        cursor.sequence += 1;
-        let key = Table::Cursors.encode_key(&cursor.sequence.to_be_bytes());
-        batch.insert(&self.entries, key, encode(cursor));
-        Ok(batch.commit()?)
+        let horizon_ms = self.get_horizon_ms();
+        let retained = select_latest_records(records).into_iter().filter(|(key, record)| {
+            // Pruning never returns to a key below the horizon.
+            decode_time_prefix(&key.0) >= horizon_ms || record.timestamp_ms >= horizon_ms
+        });
+        let updates = retained
+            .map(|(key, record)| (Table::Records.encode_key(&key.0), Some(encode(record))))
+            .chain(self.compute_totals(records)?.map(Total::create_update));
+        self.write_with_cursor(updates.collect(), cursor)
     }
 
     pub(super) fn read_accepted_call(&self, key: KeyDigest) -> Result<Option<AcceptedCall>> {
-        self.read_value(Table::Accepted, &key.0)
+        self.read_entry(Table::Accepted, &key.0, decode_accepted_call)
     }
 
     pub(super) fn iterate_accepted_calls(&self) -> impl Iterator<Item = Result<AcceptedCall>> {
         let entries = self.entries.prefix(Table::Accepted.encode_key(&[]));
-        entries.map(|entry| decode_value(&entry.value()?)).map(|result| self.mark_damage(result))
+        let calls = entries.map(|entry| decode_accepted_call(&entry.value()?));
+        calls.map(|result| self.mark_damage(result))
     }
 
     pub(super) fn remove_accepted_calls(&self, keys: &[KeyDigest]) -> Result<()> {
@@ -235,18 +228,21 @@ impl KeyCache {
         self.read_value(Table::KeylessUses, &encode(operation))
     }
 
-    pub(super) fn write_keyless_use(&self, operation: &Operation, time_ms: u64) -> Result<()> {
-        Ok(self
-            .entries
-            .insert(Table::KeylessUses.encode_key(&encode(operation)), encode(&time_ms))?)
+    /// Adds operations with their timestamps, which are in ledger order, and stores `cursor`.
+    pub(super) fn append_keyless_uses(
+        &self,
+        uses: &[(Operation, u64)],
+        cursor: &mut LaneCursor,
+    ) -> Result<()> {
+        let updates = uses.iter().map(|(operation, time_ms)| {
+            (Table::KeylessUses.encode_key(&encode(operation)), Some(encode(time_ms)))
+        });
+        self.write_with_cursor(Vec::from_iter(updates.collect::<HashMap<_, _>>()), cursor)
     }
 
-    pub(super) fn read_keyless_history(&self) -> Result<Option<KeylessHistory>> {
-        self.read_value(Table::KeylessHistory, &[])
-    }
-
-    pub(super) fn write_keyless_history(&self, history: KeylessHistory) -> Result<()> {
-        Ok(self.entries.insert(Table::KeylessHistory.encode_key(&[]), encode(&history))?)
+    /// `Some` if format version 3 completed its index, with the time of the last transfer in it.
+    pub(super) fn read_legacy_keyless_history(&self) -> Result<Option<Option<u64>>> {
+        self.read_entry(Table::KeylessHistory, &[], decode_extended_value)
     }
 
     /// 0 if the file is new or damaged.
@@ -274,7 +270,7 @@ impl KeyCache {
         let mut batch = self.database.batch();
         for call in calls {
             let key = Table::Accepted.encode_key(&call.submission.key.0);
-            batch.insert(&self.entries, key, encode(call));
+            batch.insert(&self.entries, key, encode(&(call, &call.submission.extension)));
         }
         Ok(batch.commit()?)
     }
@@ -311,8 +307,8 @@ impl KeyCache {
         records: &[(KeyDigest, CallRecord)],
     ) -> Result<impl Iterator<Item = (Budget, Total)>> {
         let mut totals = HashMap::<Budget, (Height, Total)>::new();
-        for (key, record) in records.iter().filter(|(_, record)| record.is_paid()) {
-            let Some(Annotation::Spending(budget, amount)) = record.annotation else { continue };
+        for (key, record) in records {
+            let Some((budget, amount)) = record.get_spending() else { continue };
             let (counted_height, total) = match totals.entry(budget) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
@@ -322,8 +318,7 @@ impl KeyCache {
             };
             // A record at a counted height is new if it comes from a gap that is being filled.
             if record.height > *counted_height || self.read_record(*key)?.is_none() {
-                total.sum = total.sum.saturating_add(amount.0);
-                total.height = total.height.max(record.height);
+                total.add_amount(amount, record.height);
             }
         }
         Ok(totals.into_iter().map(|(budget, (_, total))| (budget, total)))
@@ -334,9 +329,17 @@ impl KeyCache {
     }
 
     fn read_value<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Result<Option<T>> {
-        let read = || {
-            self.entries.get(table.encode_key(key))?.map(|bytes| decode_value(&bytes)).transpose()
-        };
+        self.read_entry(table, key, decode_value)
+    }
+
+    fn read_entry<T>(
+        &self,
+        table: Table,
+        key: &[u8],
+        decode: impl Fn(&[u8]) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let read =
+            || self.entries.get(table.encode_key(key))?.map(|bytes| decode(&bytes)).transpose();
         self.mark_damage(read())
     }
 
@@ -345,18 +348,6 @@ impl KeyCache {
             std::fs::write(&self.marker_path, "").map_err(fjall::Error::from)?;
         }
         result
-    }
-}
-
-impl SubmitterError {
-    /// Any failure of the cache, except one of the system, such as a full disk.
-    fn is_damage(&self) -> bool {
-        let Self::Cache(error) = self else { return false };
-        let causes = std::iter::successors(Some(&**error as &dyn Error), |&error| error.source());
-        !(causes.filter_map(|cause| cause.downcast_ref::<io::Error>())).any(|error| {
-            error.raw_os_error().is_some()
-                && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::AlreadyExists)
-        })
     }
 }
 
@@ -376,6 +367,23 @@ fn select_latest_records(records: &[(KeyDigest, CallRecord)]) -> Vec<(KeyDigest,
 
 fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     Ok(borsh::from_slice(bytes).map_err(fjall::Error::from)?)
+}
+
+/// For a type that has gained trailing fields. Those that `bytes` lacks are zero or `None`.
+fn decode_extended_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
+    let mut reader = bytes.chain(io::repeat(0).take(size_of::<T>() as u64));
+    Ok(T::deserialize_reader(&mut reader).map_err(fjall::Error::from)?)
+}
+
+fn decode_accepted_call(bytes: &[u8]) -> Result<AcceptedCall> {
+    let (mut call, extension): (AcceptedCall, _) = decode_extended_value(bytes)?;
+    call.submission.extension = extension;
+    Ok(call)
+}
+
+fn open_file(path: &Path) -> Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+    Ok(file.map_err(fjall::Error::from)?)
 }
 
 #[cfg(test)]

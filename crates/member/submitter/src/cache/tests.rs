@@ -4,7 +4,7 @@ use silverbrook_types::{Amount, ContentDigest, Outcome, RequestId};
 use walkdir::WalkDir;
 
 use super::*;
-use crate::{IdempotencyKey, Owner};
+use crate::{Annotation, IdempotencyKey, Owner};
 
 static BUDGET: LazyLock<Budget> = LazyLock::new(|| Budget::for_today(Owner::from_name("desk")));
 const START_MS: u64 = 1_800_000_000_000;
@@ -59,7 +59,8 @@ fn damage_to_any_file_never_leaves_a_cursor_without_its_keys() {
         let file = std::fs::File::options().write(true).open(path)?;
         file.write_all_at(&[0x55; 8], (file.metadata()?.len() / 2).min(500))
     };
-    for damage_file in [overwrite_bytes, |path: &Path| std::fs::remove_file(path)] {
+    let empty_file = |path: &Path| std::fs::write(path, "");
+    for damage_file in [overwrite_bytes, empty_file, |path: &Path| std::fs::remove_file(path)] {
         for file_index in 0.. {
             let directory = tempfile::tempdir().unwrap();
             let (cache, mut cursor) =
@@ -82,6 +83,69 @@ fn damage_to_any_file_never_leaves_a_cursor_without_its_keys() {
             assert!(cache.recover_cursor().unwrap().height.0 <= key_count, "{file:?}");
         }
     }
+}
+
+/// Appends one ingested table and then one batch. The cursor's height counts the keys.
+fn append_table_and_batch(directory: &Path) {
+    let cache = KeyCache::open(directory).unwrap();
+    let mut cursor = cache.recover_cursor().unwrap();
+    for count in [MIN_INGESTED_RECORDS as u64, 10] {
+        let heights = cursor.height.0 + 1..=cursor.height.0 + count;
+        let records = heights.map(|height| {
+            (KeyDigest(u128::from(height).to_be_bytes()), create_record(height, Outcome::Applied))
+        });
+        cursor.height.0 += count;
+        cache.append_records(&Vec::from_iter(records), &mut cursor).unwrap();
+    }
+}
+
+fn restore_directory(source: &Path, target: &Path) {
+    _ = std::fs::remove_dir_all(target);
+    for entry in WalkDir::new(source).into_iter().map(|entry| entry.unwrap()) {
+        let path = target.join(entry.path().strip_prefix(source).unwrap());
+        match entry.file_type().is_dir() {
+            true => std::fs::create_dir_all(path).unwrap(),
+            false => _ = std::fs::copy(entry.path(), path).unwrap(),
+        }
+    }
+}
+
+#[track_caller]
+fn assert_consistent(directory: &Path) {
+    let cache = KeyCache::open(directory).unwrap();
+    let key_count = count_records(&cache).unwrap();
+    assert!(cache.recover_cursor().unwrap().height.0 <= key_count);
+    assert_eq!(cache.read_sum(*BUDGET).unwrap(), key_count);
+}
+
+#[test]
+fn journal_that_is_newer_than_the_tables_leaves_no_cursor_without_its_keys() {
+    let [directory, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let keyspaces = directory.path().join("database/keyspaces");
+    drop(KeyCache::open(directory.path()).unwrap());
+    restore_directory(&keyspaces, backup.path());
+    append_table_and_batch(directory.path());
+    restore_directory(backup.path(), &keyspaces);
+    assert_consistent(directory.path());
+}
+
+#[test]
+fn flipped_bit_at_any_byte_of_a_manifest_is_found() {
+    let directory = tempfile::tempdir().unwrap();
+    append_table_and_batch(directory.path());
+    let database = directory.path().join("database");
+    damage::verify_manifests(&database).unwrap();
+    let version = std::fs::read(database.join("keyspaces/1/current")).unwrap()[0];
+    let path = database.join(format!("keyspaces/1/v{version}"));
+    let manifest = std::fs::read(&path).unwrap();
+    for index in 0..manifest.len() {
+        let mut damaged = manifest.clone();
+        damaged[index] ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+        assert!(damage::verify_manifests(&database).is_err(), "{index}");
+    }
+    let cache = KeyCache::open(directory.path()).unwrap();
+    assert_eq!(cache.recover_cursor().unwrap(), LaneCursor::default());
 }
 
 #[test]

@@ -1,9 +1,12 @@
-//! Keys that release 1 may have paid, on a host without that release's database.
+//! Keys that release 1 may have paid, on a host whose database of that release lacks them.
 
 use serde_json::json;
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
+use silverbrook_client::{Client, Completion, DEFAULT_EXPIRY, RequestSigner};
+use silverbrook_types::{AccountId, Amount, Operation, Transfer, TransferKey};
 
 use super::Fixtures;
-use crate::gateway::{CREATE, start_gateway};
+use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::lock_machine;
 
 #[test]
@@ -24,4 +27,39 @@ fn only_a_call_that_release_1_may_have_paid_is_refused() {
         assert_eq!(post_key("trade-1", reference)["code"], "history_pruned");
     }
     assert_eq!(post_key("trade-3", "7002")["results"][0]["status"], "applied");
+}
+
+#[test]
+fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    let post_key = |key, reference| {
+        let transfer = json!({ "from": 0, "to": 2, "amount": "3", "reference": reference });
+        caller.post_json("/v1/transfers", key, json!({ "transfers": [transfer] }))
+    };
+    assert_eq!(post_key("trade-1", "7001")["code"], "history_pruned");
+    assert_eq!(post_key("trade-2", "7002")["results"][0]["status"], "applied");
+
+    // As a gateway of release 1 pays, after the member's first recorded key.
+    let genesis = serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
+    let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url").to_owned());
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-0/transfer.key"), KeyKind::Transfer);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(genesis, &urls).unwrap();
+        let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed.unwrap())).unwrap();
+        let (from, to, amount) = (AccountId(0), AccountId(2), Amount(3));
+        let transfer = Transfer { from, to, amount, reference: 7003, linked: false };
+        let request = signer.sign_request(vec![Operation::Transfer(transfer)], DEFAULT_EXPIRY);
+        let completion = client.submit_request(request.unwrap(), 5 * DEFAULT_EXPIRY).await;
+        assert!(matches!(completion, Completion::Saved(_)));
+    });
+    workspace.write_file("rows.csv", "from,to,amount,reference\n0,2,3,7004\n");
+    workspace.expect_json(0, "submit --cluster net --transfers rows.csv --timeout 300");
+    for (key, reference) in [("equal-to-key", "7002"), ("equal-to-row", "7004")] {
+        assert_eq!(post_key(key, reference)["results"][0]["status"], "applied");
+    }
+    assert_eq!(caller.get_json("/v1/submissions/trade-3?wait_ms=60000")["code"], "history_pruned");
+    assert_eq!(post_key("trade-3", "7003")["code"], "history_pruned");
 }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::harness::{Workspace, find_free_ports, wait_until};
 
-fn create_workspace() -> Workspace {
+pub fn create_workspace() -> Workspace {
     let (workspace, port) = (Workspace::new(), find_free_ports(8).unwrap());
     let devnet = format!("devnet --dir net --validators 4 --accounts 8 --base-port {port}");
     assert_eq!(workspace.run_command(&format!("{devnet} --generate-only")).code, 0);

@@ -3,8 +3,11 @@
 mod access;
 mod exactly_once;
 mod month_end;
+mod open_calls;
+mod refusals;
 pub mod runs;
 mod system_faults;
+mod token_file;
 mod tokens;
 mod trading;
 

@@ -1,0 +1,132 @@
+//! Keeps the heights that the restart of a halted ledger has discarded out of every answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use silverbrook_client::{EpochId, find_fork_height, find_restart_height};
+use silverbrook_types::{Epoch, EpochHistory, Height};
+use tokio::time::sleep;
+
+use crate::cache::LaneCursor;
+use crate::{KeyCache, Result, State, SubmitterError};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the calls that a validator causes by reporting an epoch that does not exist.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+impl LaneCursor {
+    pub(crate) fn get_epoch_number(&self) -> Epoch {
+        self.epoch.map_or(Epoch(0), |epoch| epoch.number)
+    }
+}
+
+/// Returns the cursor and the verified height of `cache`, without any height that `epochs` discards.
+pub(crate) fn recover_cache(
+    cache: &KeyCache,
+    epochs: &EpochHistory,
+) -> Result<(LaneCursor, Height)> {
+    let mut cursor = cache.recover_cursor()?;
+    if cursor.epoch.is_none() {
+        cursor.legacy_height = cursor.legacy_height.max(cursor.height);
+        cursor.rewind_to(Height(0));
+    }
+    if let Some(height) = find_fork_height(epochs, cursor.epoch) {
+        truncate_cache(cache, &mut cursor, height, epochs)?;
+    }
+    Ok((cursor, cache.read_verified_height()?))
+}
+
+fn truncate_cache(
+    cache: &KeyCache,
+    cursor: &mut LaneCursor,
+    height: Height,
+    epochs: &EpochHistory,
+) -> Result<()> {
+    if cache.read_verified_height()? > height {
+        cache.write_verified_height(height)?;
+    }
+    let previous = *cursor;
+    cursor.rewind_to(height);
+    cursor.epoch = EpochId::find(epochs, epochs.get_epoch_at(cursor.height).epoch());
+    cursor.gap = cursor.gap.filter(|gap| gap.after < height);
+    cursor.legacy_height = cursor.legacy_height.min(height);
+    cursor.keyless_index.iter_mut().for_each(|index| index.rewind_to(height));
+    // Even a cursor below `height` may have records above it, after a rewind or a lost write.
+    let key_count = cache.delete_records_above(height, cursor)?;
+    if key_count > 0 && previous.epoch.is_some() {
+        tracing::warn!(
+            "the ledger was restarted, so {key_count} keys above height {height} left the key \
+             cache; a repeated key whose height was discarded is paid as new"
+        );
+    }
+    Ok(())
+}
+
+impl State {
+    /// Fails the submitter if a restart has discarded a height that its client had verified. The
+    /// client then holds certificates of the discarded heights, and the cache their keys.
+    pub(crate) fn check_history(&self) -> Result<()> {
+        let (epochs, mut checked) = (self.client.epochs(), self.checked_history.lock());
+        let (epoch, height) = *checked;
+        // In this order, the height is not of a later epoch.
+        let (latest_height, latest_epoch) =
+            (self.client.get_verified_height(), epochs.get_latest().epoch());
+        if latest_epoch > epoch {
+            self.check_height_kept(height, find_restart_height(epochs, epoch))?;
+        }
+        *checked = (latest_epoch.max(epoch), latest_height);
+        Ok(())
+    }
+
+    /// Fails the submitter unless `cursor` is on the history that the client knows.
+    pub(crate) fn check_cursor(&self, cursor: &LaneCursor) -> Result<()> {
+        self.check_history()?;
+        self.check_height_kept(cursor.height, find_fork_height(self.client.epochs(), cursor.epoch))
+    }
+
+    /// Empties the cache, and fails the submitter, if a quorum lacks the epoch of `cursor`.
+    pub(crate) async fn confirm_epoch(self: &Arc<Self>, mut cursor: LaneCursor) -> Result<()> {
+        let number = cursor.get_epoch_number();
+        let is_known = || self.client.epochs().get_epoch(number).is_ok();
+        if !is_known() {
+            self.client.confirm_latest_epoch().await?;
+        }
+        if is_known() {
+            return self.check_cursor(&cursor);
+        }
+        let truncation = self.run_blocking(move |state| {
+            truncate_cache(&state.cache, &mut cursor, Height(0), state.client.epochs())
+        });
+        truncation.await.and(Err(SubmitterError::DiscardedHeight(cursor.height)))
+    }
+
+    fn check_height_kept(&self, height: Height, fork_height: Option<Height>) -> Result<()> {
+        if fork_height.is_none_or(|fork_height| height <= fork_height) {
+            return Ok(());
+        }
+        let error = SubmitterError::DiscardedHeight(height);
+        _ = self.failure.set(error.clone());
+        Err(error)
+    }
+}
+
+/// A restart ends an epoch without a batch, so on an idle ledger only a status shows it.
+pub(crate) async fn follow_epochs(state: Arc<State>) -> Result<()> {
+    let refresh_epochs = async {
+        loop {
+            state.quorum.wait_for_later_epoch().await;
+            state.client.refresh_epochs().await;
+            sleep(MIN_REFRESH_INTERVAL).await;
+        }
+    };
+    let check_history = async {
+        loop {
+            state.check_history()?;
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        result = refresh_epochs => result,
+        result = check_history => result,
+    }
+}
