@@ -5,6 +5,7 @@
 
 pub mod arguments;
 pub mod cluster_directory;
+mod counter_file;
 pub mod epoch_cache;
 pub mod error;
 pub mod files;

@@ -38,7 +38,7 @@ pub struct Session {
     /// The key that signs access tokens.
     access_key_file: Option<(PathBuf, KeyKind)>,
     keys: KeySource,
-    _state_guard: StateGuard,
+    state_guard: StateGuard,
     /// Whether enough validators have answered the query for newer epochs.
     epoch_refresh: OnceLock<bool>,
     /// Where commands keep their caches: beside the profile.
@@ -132,7 +132,7 @@ impl Session {
             .or(profile.transfer_key_file.map(|path| (path, KeyKind::Transfer)));
         let state_directory = directory.to_owned();
         let session = Self {
-            _state_guard: StateGuard::new(&client, directory, epoch_cache),
+            state_guard: StateGuard::new(&client, directory, epoch_cache),
             client,
             preferred_validator,
             access_key_file,
@@ -168,6 +168,7 @@ impl Session {
     pub fn refresh_epochs(&self) -> bool {
         *self.epoch_refresh.get_or_init(|| {
             let is_answered = run_blocking(self.client.refresh_epochs());
+            self.state_guard.discard_height_above_restart();
             if !is_answered {
                 tracing::warn!(
                     "too few validators answer, so the keys and members of epoch {} may be outdated",
@@ -243,6 +244,14 @@ impl Session {
 
     /// `member`, by default the one whose transfer key the profile names.
     pub fn resolve_member(&self, member: Option<MemberIndex>) -> anyhow::Result<MemberIndex> {
+        // No later epoch changes a known member, so an offline session need not ask the validators.
+        let known_count = self.client.epochs().get_latest().members.member_count();
+        let known_member = member.or_else(|| self.find_key_owner());
+        if let Some(member) = known_member.filter(|member| member.as_usize() < known_count)
+            && self.epoch_refresh.get().is_none()
+        {
+            return Ok(member);
+        }
         let Some(member) = member else {
             return self
                 .load_signer(None)

@@ -3,57 +3,86 @@
 //! Every output of [`crate::files`] first calls [`store_verified_states`]. So however the process
 //! ends, no later command reads a state older than one that this process has shown.
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use silverbrook_client::Client;
 use silverbrook_types::Height;
 
+use crate::counter_file::CounterFile;
 use crate::epoch_cache::EpochCache;
-use crate::files::sync_parent;
 
 /// The clients of the open sessions of this process.
 static CLIENTS: Mutex<Vec<Weak<Client>>> = Mutex::new(Vec::new());
 
 /// Keeps a client in [`CLIENTS`], and stores its state once more when it is dropped.
-pub(crate) struct StateGuard(Arc<Client>);
+pub(crate) struct StateGuard {
+    client: Arc<Client>,
+    files: Arc<Mutex<StateFiles>>,
+}
 
-/// Holds one decimal number, which only rises. Several processes may share it.
-struct HeightFile {
-    path: PathBuf,
-    /// The file is known to hold at least this height.
-    stored_height: Height,
-    has_warned: bool,
+struct StateFiles {
+    height: CounterFile,
+    /// At least the epoch of the certificate of `height`. Earlier releases did not store it.
+    height_epoch: CounterFile,
+    epoch_cache: EpochCache,
 }
 
 impl StateGuard {
     /// Raises the verified height of `client` to the one that is stored in `directory`.
     pub(crate) fn new(client: &Client, directory: &Path, epoch_cache: EpochCache) -> Self {
         let genesis_root = client.epochs().genesis_root().to_string();
-        let height_file =
-            HeightFile::load(directory.join(format!("verified-height-{genesis_root:.16}")));
-        client.raise_verified_height(height_file.stored_height);
-        let files = Mutex::new((height_file, epoch_cache));
-        client.set_state_store(move |client| {
-            let (height_file, epoch_cache) = &mut *files.lock();
-            height_file.store_height(client.get_verified_height());
-            epoch_cache.store(client.get_addresses());
-        });
-        let client = Arc::new(client.clone());
+        let [height, height_epoch] = ["verified-height", "verified-epoch"]
+            .map(|name| CounterFile::load(directory.join(format!("{name}-{genesis_root:.16}"))));
+        client.raise_verified_height(Height(height.get_value().unwrap_or_default()));
+        let files = Arc::new(Mutex::new(StateFiles { height, height_epoch, epoch_cache }));
+        let guard = Self { client: Arc::new(client.clone()), files: files.clone() };
+        client.set_state_store(move |client| files.lock().store_state(client));
+        guard.discard_height_above_restart();
         let mut clients = CLIENTS.lock();
         clients.retain(|client| client.strong_count() > 0);
-        clients.push(Arc::downgrade(&client));
-        Self(client)
+        clients.push(Arc::downgrade(&guard.client));
+        guard
+    }
+
+    /// Reads would wait for a stored height that a quorum's restart has discarded.
+    pub(crate) fn discard_height_above_restart(&self) {
+        let mut files = self.files.lock();
+        let stored = files.height.get_value().map(Height).zip(files.height_epoch.get_value());
+        let Some((height, epoch)) = stored else { return };
+        let later_seals = self.client.epochs().list_all_seals().into_iter().skip(epoch as usize);
+        let restart_height = later_seals.filter_map(|link| Some(link.seal.find_restart()?.0)).min();
+        if let Some(restart_height) = restart_height.filter(|&restart| restart < height) {
+            tracing::warn!(
+                "the ledger was restarted after height {restart_height}, but this profile had \
+                 verified height {height}; the transfers in between are lost, so reconcile them"
+            );
+            self.client.discard_verified_height(height, restart_height);
+            files.height.lower_value(restart_height.0);
+        }
     }
 }
 
 impl Drop for StateGuard {
     fn drop(&mut self) {
-        self.0.store_verified_state();
+        self.client.store_verified_state();
+    }
+}
+
+impl StateFiles {
+    fn store_state(&mut self, client: &Client) {
+        let Height(height) = client.get_verified_height();
+        if height > 0 {
+            // The epoch comes first, so that a crash cannot make a later height look discarded.
+            if let Some(header) = client.get_highest_header()
+                && Some(header.height.0) >= self.height.get_value()
+            {
+                self.height_epoch.raise_value(header.epoch.0.into());
+            }
+            self.height.raise_value(height);
+        }
+        self.epoch_cache.store(client.get_addresses());
     }
 }
 
@@ -61,79 +90,4 @@ impl Drop for StateGuard {
 pub(crate) fn store_verified_states() {
     let clients = Vec::from_iter(CLIENTS.lock().iter().filter_map(Weak::upgrade));
     clients.iter().for_each(|client| client.store_verified_state());
-}
-
-impl HeightFile {
-    fn load(path: PathBuf) -> Self {
-        let result = File::open(&path).and_then(|file| {
-            file.lock_shared()?;
-            read_height(&file)
-        });
-        let mut height_file = Self { path, stored_height: Height(0), has_warned: false };
-        match result {
-            Ok(height) => height_file.stored_height = height,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => height_file.warn_once(&error),
-        }
-        height_file
-    }
-
-    /// A command still works without the file, as in a read-only directory.
-    fn store_height(&mut self, height: Height) {
-        if height > self.stored_height {
-            match self.write_height(height) {
-                Ok(()) => self.stored_height = height,
-                Err(error) => self.warn_once(&error),
-            }
-        }
-    }
-
-    fn write_height(&self, height: Height) -> io::Result<()> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(&self.path)?;
-        file.lock()?;
-        let previous_height = read_height(&file)?;
-        if height > previous_height {
-            let text = format!("{height}\n");
-            file.write_all_at(text.as_bytes(), 0)?;
-            if previous_height == Height(0) {
-                // The file is new, or holds damaged text that may be longer.
-                file.set_len(text.len() as u64)?;
-                sync_parent(&self.path)?;
-            }
-        }
-        // Other processes need not wait for the disk.
-        file.unlock()?;
-        file.sync_data()
-    }
-
-    fn warn_once(&mut self, error: &io::Error) {
-        if !std::mem::replace(&mut self.has_warned, true) {
-            tracing::warn!(
-                "cannot use {}: {error}; pass --min-height to keep reads monotonic",
-                self.path.display()
-            );
-        }
-    }
-}
-
-fn read_height(mut file: &File) -> io::Result<Height> {
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).trim().parse().unwrap_or_default())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn stored_height_only_rises_and_replaces_damaged_text() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, b"damaged \xff text").unwrap();
-        let [mut first, mut second] = [(); 2].map(|()| HeightFile::load(file.path().into()));
-        first.store_height(Height(12));
-        second.store_height(Height(9));
-        assert_eq!(std::fs::read_to_string(&file).unwrap(), "12\n");
-    }
 }

@@ -21,6 +21,11 @@ pub const MAX_HEADER_COUNT: usize = 1024;
 /// Bound on the encoding of a `Certified<LanePage>`.
 pub const MAX_LANE_PAGE_BYTES: usize = 16 << 20;
 
+/// The query of a route without parameters, so that an unknown one is an error there too.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EmptyQuery {}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]

@@ -270,6 +270,14 @@ impl FeedQuery {
 }
 
 impl FeedPage {
+    /// The query that continues the search `query`, if this page has no match and is not its last.
+    /// A later page has a cursor, so only the first can report that pruned heights may hold a match.
+    pub fn continue_search(&self, query: &FeedQuery) -> Option<FeedQuery> {
+        let (cursor, to_height) = (Some(self.next_cursor), Some(self.height));
+        (query.reference.is_some() && self.entries.is_empty() && !self.is_caught_up)
+            .then(|| FeedQuery { cursor, to_height, ..query.clone() })
+    }
+
     /// Marks the answer to a query from [`FeedQuery::skip_pruned`]. A search without a match fails,
     /// because its caller would conclude that the transfer was never made.
     pub fn mark_pruned(self, query: &FeedQuery, first_height: Height) -> Result<Self, Problem> {

@@ -37,6 +37,8 @@ pub const PAST_ACCOUNTS: &str = "/v1/heights/{height}/accounts";
 pub const HEADERS: &str = "/v1/headers";
 /// `GET` with `HistoryPathQuery`. Returns the bytes of a history path.
 pub const HISTORY_PATH: &str = "/v1/history-path";
+/// `POST` a Borsh `HeightEvidence` in place of a token. Otherwise like [`HISTORY_PATH`].
+pub const EVIDENCE_PATH: &str = "/v1/history-path/by-evidence";
 /// `GET` with `from_epoch`. Returns the Borsh `EpochPage` that starts with that epoch's seal.
 pub const EPOCHS: &str = "/v1/epochs";
 /// `POST` a Borsh `ApprovedChange`, with `WaitQuery`. Returns nothing, once an epoch ends or the wait does.

@@ -64,6 +64,10 @@ impl CertificateCache {
         self.highest_height.fetch_max(height.0, Ordering::SeqCst);
     }
 
+    pub(crate) fn replace_height(&self, Height(current): Height, Height(new): Height) {
+        _ = self.highest_height.compare_exchange(current, new, Ordering::SeqCst, Ordering::SeqCst);
+    }
+
     async fn wait_for_certificate(&self, header: &FinalityHeader) -> SharedCertificate {
         let mut insertions = self.verified.subscribe();
         loop {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    AddressBook, Committee, EpochHistory, FinalityCertificate, GenesisDescriptor, Height,
-    ValidatorIndex,
+    AddressBook, Committee, EpochHistory, FinalityCertificate, FinalityHeader, GenesisDescriptor,
+    Height, ValidatorIndex,
 };
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -146,6 +146,19 @@ impl Client {
     /// `height` must be known to be finalized: reads wait until a validator has reached it.
     pub fn raise_verified_height(&self, height: Height) {
         self.shared.certificates.raise_height(height);
+    }
+
+    /// Undoes [`Self::raise_verified_height`] for a `discarded_height` above the `restart_height` after
+    /// which the ledger was restarted.
+    pub fn discard_verified_height(&self, discarded_height: Height, restart_height: Height) {
+        let certified_height = self.get_highest_header().map(|header| header.height);
+        let height = restart_height.max(certified_height.unwrap_or_default());
+        self.shared.certificates.replace_height(discarded_height, height);
+    }
+
+    /// The header of the highest certificate that this process has verified.
+    pub fn get_highest_header(&self) -> Option<FinalityHeader> {
+        Some(self.shared.suspensions.get_highest_certificate()?.statement)
     }
 
     /// Sets the function that makes the verified height and epochs durable, for all clones and derived

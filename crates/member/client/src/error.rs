@@ -36,7 +36,12 @@ pub enum ClientError {
     Timeout { timeout: Duration, last_error: Option<(ValidatorIndex, CallError)> },
     #[error("validator {0}: {1}")]
     Validator(ValidatorIndex, CallError),
-    /// No validator gave the answer, and more than may be faulty have pruned it.
+    #[error(
+        "some validators have pruned the heights below {first_height}, and others that may keep them \
+         do not answer; retry later, or start at that height"
+    )]
+    UnconfirmedPruning { first_height: Height },
+    /// Too few validators keep the answer, and a correct one has pruned it.
     #[error("the validators have pruned this history: {0}")]
     Pruned(Problem),
     /// A refusal that holds for the whole ledger.

@@ -71,15 +71,28 @@ impl Failures {
     }
 
     /// Fails if a correct validator has pruned the answer, or the one that `client` is pinned to.
-    /// Some correct validator serves from the `min_since_ms` of the returned refusal.
+    /// Some correct validator has pruned as much as the returned refusal names.
     pub(crate) fn check_not_pruned(&self, client: &Client) -> Result<(), ClientError> {
         let mut refusals: Vec<_> = self.0.values().flatten().collect();
-        refusals.sort_by_key(|problem| problem.min_since_ms);
+        refusals.sort_by_key(|problem| (problem.min_since_ms, problem.first_height));
         let faulty_count =
             client.committee().max_faulty().min(client.route.list_validators().len() - 1);
-        refusals
-            .get(faulty_count)
-            .map_or(Ok(()), |&problem| Err(ClientError::Pruned(problem.clone())))
+        let Some(max_index) = refusals.len().checked_sub(faulty_count + 1) else { return Ok(()) };
+        Err(ClientError::Pruned(refusals[faulty_count.min(max_index)].clone()))
+    }
+
+    /// Like [`Self::check_not_pruned`], but an outage of more validators than may be faulty is no
+    /// sign that they have pruned the answer.
+    fn check_not_pruned_by_quorum(&self, client: &Client) -> Result<(), ClientError> {
+        let (committee, validators) = (client.committee(), client.route.list_validators());
+        let undecided = validators.iter().filter(|&&validator| {
+            committee.contains(validator) && !matches!(self.0.get(&validator), Some(Some(_)))
+        });
+        if undecided.count() > committee.max_faulty() {
+            Ok(())
+        } else {
+            self.check_not_pruned(client)
+        }
     }
 }
 
@@ -189,13 +202,14 @@ impl Client {
                     }
                     // No retry can supply a missing credential.
                     Err(CallError::Refused(problem)) if problem.code == ErrorCode::Unauthorized
-                        && unauthorized.insert(validator) && unauthorized.len() == route.list_validators().len() => {
+                        && unauthorized.insert(validator)
+                        && (unauthorized.len() == route.list_validators().len() || self.is_access_key_retired()) => {
                         return Err(ClientError::Validator(validator, problem.into()));
                     }
                     Err(error) => {
                         failures.insert_error(validator, error);
                         if failures.count_validators() == route.list_validators().len() {
-                            failures.check_not_pruned(self)?;
+                            failures.check_not_pruned_by_quorum(self)?;
                         }
                         failed.insert(validator);
                         watched.take_if(|(other, _)| *other == validator);
@@ -209,7 +223,7 @@ impl Client {
                     }
                 },
                 () = &mut deadline => {
-                    failures.check_not_pruned(self)?;
+                    failures.check_not_pruned_by_quorum(self)?;
                     let last_error = last_error.lock().clone();
                     return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                 }

@@ -43,7 +43,7 @@ impl LaneReader {
     }
 
     /// Waits up to `wait` for a link. A page that is caught up reaches every height that the client
-    /// had verified before.
+    /// had verified before, or that other validators show to be finalized.
     pub async fn read_page(
         &self,
         start: LaneStart,
@@ -92,31 +92,37 @@ impl LaneReader {
     ) -> Result<VerifiedPage<T>, ClientError> {
         let (min_height, wait_ms) = (self.client.get_verified_height(), wait.as_millis() as u64);
         let query = LaneQuery { after, since_ms, min_height, limit, wait_ms: Some(wait_ms) };
-        let path = append_query(path, &query);
-        let call = move |client: Client, validator| {
-            let path = path.clone();
-            async move {
-                let endpoint = client.get_endpoint(validator);
-                let Certified { certificate, value: page } =
-                    endpoint.get_borsh(&path, MAX_LANE_PAGE_BYTES).await?;
-                let header = client.verify_certificate(certificate).await?.statement;
-                let entry_count = check_page(&page, &header).map_err(ProofError::from)?;
-                let minimum = if page.is_caught_up { min_height } else { after.next() };
-                if header.height < minimum {
-                    return Err(ProofError::Stale { actual: header.height, minimum }.into());
+        let create_call = |query: LaneQuery| {
+            let (path, min_height) = (append_query(path, &query), query.min_height);
+            move |client: Client, validator| {
+                let path = path.clone();
+                async move {
+                    let endpoint = client.get_endpoint(validator);
+                    let Certified { certificate, value: page } =
+                        endpoint.get_borsh(&path, MAX_LANE_PAGE_BYTES).await?;
+                    let header = client.verify_certificate(certificate).await?.statement;
+                    let entry_count = check_page(&page, &header).map_err(ProofError::from)?;
+                    let minimum = if page.is_caught_up { min_height } else { after.next() };
+                    if header.height < minimum {
+                        return Err(ProofError::Stale { actual: header.height, minimum }.into());
+                    }
+                    if !page.is_caught_up && entry_count < limit.unwrap_or(MIN_ENTRIES_PER_PAGE) {
+                        client.route.skip_validator(validator, &client.shared.suspensions);
+                    }
+                    Ok(Some(VerifiedPage { page, header }))
                 }
-                if !page.is_caught_up && entry_count < limit.unwrap_or(MIN_ENTRIES_PER_PAGE) {
-                    client.route.skip_validator(validator, &client.shared.suspensions);
-                }
-                Ok(Some(VerifiedPage { page, header }))
             }
         };
+        let last_error = LastError::default();
         let schedule = Schedule::new(self.timeout, wait + MIN_HEDGE_DELAY);
         let verified =
-            self.client.call_with_failover(schedule, &LastError::default(), call).await?;
-        if verified.page.is_caught_up {
-            self.client.find_newer_height(&verified.header).await;
+            self.client.call_with_failover(schedule, &last_error, create_call(query)).await?;
+        if !verified.page.is_caught_up || !self.client.find_newer_height(&verified.header).await {
+            return Ok(verified);
         }
-        Ok(verified)
+        let min_height = self.client.get_verified_height();
+        let call = create_call(LaneQuery { min_height, wait_ms: Some(0), ..query });
+        let schedule = Schedule::new(self.timeout, MIN_HEDGE_DELAY);
+        self.client.call_with_failover(schedule, &last_error, call).await
     }
 }

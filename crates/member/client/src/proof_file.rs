@@ -123,9 +123,12 @@ impl ProofFile {
         matches!(claim, Ok(Claim::Call(receipt)) if receipt.leaf.call.key == Some(key))
     }
 
-    /// Whether `bytes` are a balance proof of `account`.
-    pub fn holds_balance(bytes: &[u8], account: AccountId) -> bool {
-        matches!(Self::decode(bytes), Ok(Self { claim: Claim::Account(id, _), .. }) if id == account)
+    /// Whether `bytes` are a balance proof of `account` on the ledger `genesis_root`.
+    pub fn holds_balance(bytes: &[u8], genesis_root: GenesisRoot, account: AccountId) -> bool {
+        Self::decode(bytes).is_ok_and(|file| {
+            matches!(file.claim, Claim::Account(id, _) if id == account)
+                && file.genesis.compute_root() == genesis_root
+        })
     }
 
     /// Whether `bytes` prove the same as this file, perhaps with other signers.

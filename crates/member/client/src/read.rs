@@ -7,12 +7,15 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use silverbrook_api::{AccountRecord, AccountTable, Certified, ErrorCode, Problem, paths};
 use silverbrook_state::{AccountProof, State};
-use silverbrook_types::{Account, AccountId, FinalityCertificate, FinalityHeader, Height};
+use silverbrook_types::limits::MAX_ACCOUNTS;
+use silverbrook_types::{
+    Account, AccountId, FinalityCertificate, FinalityHeader, Height, ValidatorIndex,
+};
 
 use crate::certificates::SharedCertificate;
 use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::transport::MAX_SMALL_BODY_BYTES;
-use crate::{Client, ClientError, ProofError};
+use crate::{CallError, Client, ClientError, ProofError};
 
 /// A correct validator needs seconds to send millions of accounts, and the client to hash them.
 const TABLE_HEDGE_DELAY: Duration = Duration::from_secs(15);
@@ -49,8 +52,14 @@ impl Client {
         let schedule = Schedule::new(timeout, MIN_HEDGE_DELAY);
         let accept =
             |(), certificate: SharedCertificate| async move { Ok((**certificate).clone()) };
-        self.read_certified(paths::CERTIFICATE, min_height, MAX_SMALL_BODY_BYTES, schedule, accept)
-            .await
+        self.read_certified(
+            paths::CERTIFICATE,
+            min_height,
+            |_| MAX_SMALL_BODY_BYTES,
+            schedule,
+            accept,
+        )
+        .await
     }
 
     /// Reads one account at a finalized height of at least `min_height`.
@@ -64,7 +73,7 @@ impl Client {
             (paths::format_account_proof(id), Schedule::new(timeout, MIN_HEDGE_DELAY));
         let verify =
             move |proof, certificate| async move { VerifiedAccount::new(id, proof, certificate) };
-        self.read_certified(&path, min_height, MAX_SMALL_BODY_BYTES, schedule, verify).await
+        self.read_certified(&path, min_height, |_| MAX_SMALL_BODY_BYTES, schedule, verify).await
     }
 
     /// Reads every account at one finalized height of at least `min_height`, and recomputes the root.
@@ -73,14 +82,38 @@ impl Client {
         min_height: Height,
         timeout: Duration,
     ) -> Result<VerifiedAccountTable, ClientError> {
-        let (max_bytes, schedule) = (self.get_max_table_bytes(), create_table_schedule(timeout));
-        self.read_certified(paths::ACCOUNTS, min_height, max_bytes, schedule, verify_table).await
+        let (get_max_bytes, schedule) = (Self::get_max_table_bytes, create_table_schedule(timeout));
+        self.read_certified(paths::ACCOUNTS, min_height, get_max_bytes, schedule, verify_table)
+            .await
     }
 
+    /// Each quota that genesis or a known seal has granted may be used up.
     pub(crate) fn get_max_table_bytes(&self) -> usize {
-        let quota_sum: u32 = self.genesis().get_quotas().iter().sum();
-        let max_account_count = (self.genesis().account_count + quota_sum) as usize;
-        MAX_SMALL_BODY_BYTES + ENCODED_ACCOUNT_BYTES * max_account_count
+        let seals = self.epochs().list_all_seals();
+        let changes = seals.iter().flat_map(|link| link.seal.list_quota_changes());
+        let quotas = changes.map(|change| change.quota).chain(self.genesis().get_quotas());
+        let account_count = quotas.fold(self.genesis().account_count, u32::saturating_add);
+        MAX_SMALL_BODY_BYTES + ENCODED_ACCOUNT_BYTES * account_count.min(MAX_ACCOUNTS) as usize
+    }
+
+    /// A body is too large only if the seals that `validator` has do not raise `get_max_bytes`.
+    pub(crate) async fn fetch_certified<V: BorshDeserialize>(
+        &self,
+        validator: ValidatorIndex,
+        path: &str,
+        get_max_bytes: fn(&Self) -> usize,
+    ) -> Result<Certified<V>, CallError> {
+        loop {
+            let max_bytes = get_max_bytes(self);
+            match self.get_endpoint(validator).get_borsh(path, max_bytes).await {
+                Err(CallError::Invalid(ProofError::TooLarge(_))) => {}
+                result => return result,
+            }
+            self.fetch_epochs(validator).await?;
+            if get_max_bytes(self) == max_bytes {
+                return Err(ProofError::TooLarge(max_bytes).into());
+            }
+        }
     }
 
     /// Fetches a `Certified<V>`, checks its certificate and height, and has `verify` check the value.
@@ -88,7 +121,7 @@ impl Client {
         &self,
         path: &str,
         min_height: Height,
-        max_bytes: usize,
+        get_max_bytes: fn(&Self) -> usize,
         schedule: Schedule<'_>,
         verify: impl Fn(V, SharedCertificate) -> F + Copy + Send + 'static,
     ) -> Result<T, ClientError>
@@ -102,7 +135,7 @@ impl Client {
             move |client: Client, validator| {
                 let path = path.clone();
                 async move {
-                    let read = client.get_endpoint(validator).get_borsh(&path, max_bytes);
+                    let read = client.fetch_certified(validator, &path, get_max_bytes);
                     let Certified { certificate, value } = read.await?;
                     let actual = certificate.statement.height;
                     if actual < minimum {
@@ -152,6 +185,10 @@ impl VerifiedAccount {
     /// `None` if the account is proved not to exist at this height.
     pub fn account(&self) -> Option<Account> {
         self.account
+    }
+
+    pub fn get_proof(&self) -> &AccountProof {
+        &self.proof
     }
 
     /// Fails if the account does not exist.

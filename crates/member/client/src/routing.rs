@@ -85,6 +85,10 @@ impl Suspensions {
         }
     }
 
+    pub(crate) fn get_highest_certificate(&self) -> Option<SharedCertificate> {
+        self.certificate.lock().clone()
+    }
+
     pub(crate) fn suspend_validator(&self, validator: ValidatorIndex, fault: Fault) {
         if self.get_fault(validator) <= Some(fault) {
             self.entries.write()[validator.as_usize()] =
@@ -168,7 +172,7 @@ impl Route {
         let (entries, now) = (suspensions.entries.read(), Instant::now());
         let get_fault =
             |validator: &ValidatorIndex| get_active_fault(entries[validator.as_usize()], now);
-        let certificate = suspensions.certificate.lock().clone();
+        let certificate = suspensions.get_highest_certificate();
         let is_preferred = |validator: ValidatorIndex| {
             validator == order[start]
                 || certificate

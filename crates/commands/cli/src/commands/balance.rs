@@ -49,7 +49,8 @@ impl Arguments {
         };
         if let Some(path) = &self.proof {
             let proof = ProofFile::from_account(client.epochs(), &verified);
-            OutputFile::create(path, |bytes| ProofFile::holds_balance(bytes, self.account))?
+            let root = client.epochs().genesis_root();
+            OutputFile::create(path, |bytes| ProofFile::holds_balance(bytes, root, self.account))?
                 .commit_bytes(&proof.encode())?;
         }
         print_record(verified.to_record()?)

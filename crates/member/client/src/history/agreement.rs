@@ -1,14 +1,18 @@
 //! Accepts an answer without a proof once a correct validator is among those that gave it.
 
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
-use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_types::ValidatorIndex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, paths};
+use silverbrook_types::{Height, MemberIndex, ValidatorIndex};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::HistoryReader;
+use super::tally::{Answer, Tally, is_pruned};
 use crate::failover::{LastError, add_jitter};
 use crate::{CallError, ClientError, ProofError};
 
@@ -18,14 +22,13 @@ const TRUSTED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A page of 1,000 entries has under half of this.
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
-/// A value, or a refusal that a retry does not change.
-type Answer<T> = Result<T, Problem>;
-
-struct Tally<T> {
-    /// The distinct answers so far, each with its number of votes.
-    answers: Vec<(Answer<T>, usize)>,
-    /// One for each vote that the answer is pruned. Another validator may still have it.
-    pruned: Vec<Problem>,
+enum Agreement<T> {
+    Reached(Answer<T>),
+    /// Too few validators keep the answer. A correct one has pruned the heights below `bound`.
+    Pruned {
+        bound: Problem,
+        refusals: BTreeMap<ValidatorIndex, Problem>,
+    },
 }
 
 impl HistoryReader {
@@ -34,61 +37,137 @@ impl HistoryReader {
         &self,
         path: &str,
     ) -> Result<T, ClientError> {
-        let (client, deadline) = (&self.client, Instant::now() + self.timeout);
-        let mut is_trusted_down = false;
-        if let Some(validator) = self.trusted_validator {
-            is_trusted_down = client.shared.suspensions.get_fault(validator).is_some();
-            if !is_trusted_down {
-                match timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await {
-                    Ok(Ok(answer)) if !is_pruned(&answer) => {
-                        return answer.map_err(ClientError::Refused);
-                    }
-                    result => is_trusted_down = matches!(result, Ok(Err(_))),
-                }
+        let deadline = Instant::now() + self.timeout;
+        match self.collect_answers(path, deadline).await? {
+            Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
+            Agreement::Pruned { bound, refusals } => {
+                Err(ClientError::Pruned(self.find_first_kept(bound, refusals).await))
             }
         }
-        let committee = client.committee();
-        let (threshold, last_error) = (committee.max_faulty() + 1, LastError::default());
-        let get_weight =
-            |validator| if Some(validator) == self.trusted_validator { threshold } else { 1 };
+    }
+
+    /// The refusal with the lowest `first_height` that enough validators serve, by binary search.
+    /// Only each validator's first claim is tried, so a faulty one cannot prolong the search.
+    async fn find_first_kept(
+        &self,
+        mut bound: Problem,
+        mut claims: BTreeMap<ValidatorIndex, Problem>,
+    ) -> Problem {
+        let (mut pruned_height, deadline) = (Height(1), Instant::now() + self.timeout);
+        loop {
+            let candidates = claims.values().filter_map(|claim| Some((claim.first_height?, claim)));
+            let candidates = BTreeMap::from_iter(candidates.filter(|&(height, _)| {
+                pruned_height < height && Some(height) < bound.first_height
+            }));
+            let Some((&height, &claim)) = candidates.iter().nth(candidates.len() / 2) else {
+                return bound;
+            };
+            let (cursor, to_height) = (Some(Cursor { height, index: 0 }), Some(height));
+            let query = FeedQuery { cursor, to_height, limit: Some(1), ..FeedQuery::default() };
+            let path = super::append_query(&paths::format_feed(MemberIndex(0)), &query);
+            match self.collect_answers::<FeedPage>(&path, deadline).await {
+                Ok(Agreement::Pruned { mut refusals, .. }) => {
+                    refusals.append(&mut claims);
+                    (pruned_height, claims) = (height, refusals);
+                }
+                // A failure does not show that `height` is pruned.
+                Ok(Agreement::Reached(_)) | Err(_) => bound = claim.clone(),
+            }
+        }
+    }
+
+    async fn collect_answers<T: DeserializeOwned + Eq>(
+        &self,
+        path: &str,
+        deadline: Instant,
+    ) -> Result<Agreement<T>, ClientError> {
+        let (client, trusted) = (&self.client, self.trusted_validator);
+        let is_suspended = |validator| client.shared.suspensions.get_fault(validator).is_some();
+        let trusted_deadline = Instant::now() + TRUSTED_TIMEOUT;
+        if let Some(validator) = trusted.filter(|&validator| !is_suspended(validator))
+            && let Ok(Ok(answer)) =
+                timeout(TRUSTED_TIMEOUT, self.read_answer(validator, path)).await
+            && !is_pruned(&answer)
+        {
+            return Ok(Agreement::Reached(answer));
+        }
+        let (committee, last_error) = (client.committee(), LastError::default());
         // A removed validator never answers, so its retries would occupy a concurrent call for ever.
         let mut validators = client.route.list_validators().to_vec();
         validators.retain(|&validator| committee.contains(validator));
-        let validator_count = validators.len();
-        let mut pending_weight: usize = validators.iter().copied().map(get_weight).sum();
+        let (threshold, validator_count) = (committee.max_faulty() + 1, validators.len());
+        let mut tally = Tally::new(&validators, trusted, threshold);
+        let trusted_failure = Notify::new();
+        let record_error = |validator, error| {
+            if Some(validator) == trusted && is_outage(&error) {
+                trusted_failure.notify_one();
+            }
+            *last_error.lock() = Some((validator, error));
+        };
         // The faulty validators may stay silent, and must leave room for `threshold` others.
         let mut answers = stream::iter(validators)
-            .map(|validator| self.retry_until_answered(validator, path, &last_error))
+            .map(|validator| self.retry_until_answered(validator, path, &record_error))
             .buffer_unordered(2 * threshold - 1);
-        let mut tally = Tally { answers: Vec::new(), pruned: Vec::new() };
-        while pending_weight + tally.count_leading_votes() >= threshold {
-            if is_trusted_down && tally.pruned.len() >= committee.quorum() {
-                break;
+        let mut trusted_outage = pin!(async {
+            tokio::select! {
+                () = trusted_failure.notified() => {}
+                true = async {
+                    sleep_until(trusted_deadline).await;
+                    trusted.is_some_and(is_suspended)
+                } => {}
             }
-            let Ok(Some((validator, answer))) = timeout_at(deadline, answers.next()).await else {
-                tally.check_not_pruned(threshold)?;
-                let last_error = last_error.lock().clone();
-                return Err(ClientError::Timeout { timeout: self.timeout, last_error });
-            };
-            pending_weight -= get_weight(validator);
-            if let Some(answer) = tally.add_votes(answer, get_weight(validator), threshold) {
-                return answer.map_err(ClientError::Refused);
+        });
+        let (mut is_trusted_down, mut is_timed_out) = (false, false);
+        loop {
+            let bound = tally.find_pruned_bound();
+            let ignores_trusted =
+                is_trusted_down && bound.is_some_and(|bound| self.may_ignore_trusted(bound));
+            if !tally.can_reach_threshold(ignores_trusted) {
+                let bound = bound
+                    .cloned()
+                    .ok_or(ClientError::NoAgreement { threshold, validator_count })?;
+                return Ok(Agreement::Pruned { bound, refusals: tally.into_refusals() });
+            } else if is_timed_out {
+                return Err(match bound.and_then(|bound| bound.first_height) {
+                    Some(first_height) => ClientError::UnconfirmedPruning { first_height },
+                    None => {
+                        let last_error = last_error.lock().clone();
+                        ClientError::Timeout { timeout: self.timeout, last_error }
+                    }
+                });
+            }
+            tokio::select! {
+                biased;
+                Some((validator, answer)) = answers.next() => {
+                    if Some(validator) == trusted && let Err(problem) = &answer {
+                        *self.trusted_first_height.lock() = problem.first_height;
+                    }
+                    if let Some(answer) = tally.add_answer(validator, answer) {
+                        return Ok(Agreement::Reached(answer));
+                    }
+                }
+                () = &mut trusted_outage, if !is_trusted_down => is_trusted_down = true,
+                () = sleep_until(deadline) => (is_trusted_down, is_timed_out) = (true, true),
             }
         }
-        tally.check_not_pruned(threshold)?;
-        Err(ClientError::NoAgreement { threshold, validator_count })
+    }
+
+    /// Whether the heights below `bound` may count as pruned while the trusted validator is down.
+    fn may_ignore_trusted(&self, bound: &Problem) -> bool {
+        !self.is_trusted_required
+            || self.trusted_first_height.lock().is_some_and(|own| Some(own) >= bound.first_height)
     }
 
     async fn retry_until_answered<T: DeserializeOwned>(
         &self,
         validator: ValidatorIndex,
         path: &str,
-        last_error: &LastError,
+        record_error: &(dyn Fn(ValidatorIndex, CallError) + Sync),
     ) -> (ValidatorIndex, Answer<T>) {
         loop {
             match self.read_answer(validator, path).await {
                 Ok(answer) => return (validator, answer),
-                Err(error) => *last_error.lock() = Some((validator, error)),
+                Err(error) => record_error(validator, error),
             }
             sleep(add_jitter(Duration::from_millis(RETRY_DELAY_MS))).await;
         }
@@ -103,6 +182,9 @@ impl HistoryReader {
             Ok(bytes) => serde_json::from_slice(&bytes)
                 .map(Ok)
                 .map_err(|error| ProofError::Malformed(error.to_string()).into()),
+            Err(CallError::Refused(problem)) if Some(problem.code) == self.disproved_refusal => {
+                Err(problem.into())
+            }
             Err(CallError::Refused(problem)) if matches!(problem.status, 400 | 404 | 410) => {
                 Ok(Err(problem))
             }
@@ -111,63 +193,14 @@ impl HistoryReader {
     }
 }
 
-impl<T: Eq> Tally<T> {
-    /// Returns `answer` if it reaches `threshold`.
-    fn add_votes(
-        &mut self,
-        answer: Answer<T>,
-        count: usize,
-        threshold: usize,
-    ) -> Option<Answer<T>> {
-        let get_code = |problem: &Problem| problem.code;
-        let is_same = |other: &mut (Answer<T>, _)| {
-            other.0.as_ref().map_err(get_code) == answer.as_ref().map_err(get_code)
-        };
-        if is_pruned(&answer) {
-            self.pruned.extend(std::iter::repeat_n(answer.err()?, count));
-            return None;
-        }
-        let count = count + self.answers.extract_if(.., is_same).map(|same| same.1).sum::<usize>();
-        if count >= threshold {
-            return Some(answer);
-        }
-        self.answers.push((answer, count));
-        None
-    }
-
-    fn count_leading_votes(&self) -> usize {
-        self.answers.iter().map(|(_, count)| *count).max().unwrap_or(0)
-    }
-
-    /// The refusal names the lowest first height from which `threshold` of the votes can answer.
-    fn check_not_pruned(&mut self, threshold: usize) -> Result<(), ClientError> {
-        self.pruned.sort_by_key(|problem| problem.first_height);
-        self.pruned
-            .get(threshold - 1)
-            .map_or(Ok(()), |problem| Err(ClientError::Pruned(problem.clone())))
-    }
-}
-
-fn is_pruned<T>(answer: &Answer<T>) -> bool {
-    answer.as_ref().is_err_and(|problem| problem.code == ErrorCode::HistoryPruned)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_equal_answers_count_towards_the_threshold() {
-        let refuse = |code| Err(Problem::new(code, ""));
-        let (pruned, unknown) =
-            (refuse(ErrorCode::HistoryPruned), refuse(ErrorCode::UnknownAccount));
-        let mut tally = Tally { answers: Vec::new(), pruned: Vec::new() };
-        for answer in [Ok(1), unknown, Ok(2), pruned.clone()] {
-            assert_eq!(tally.add_votes(answer, 1, 2), None);
-        }
-        assert!(tally.check_not_pruned(2).is_ok());
-        assert_eq!(tally.add_votes(pruned, 1, 2), None);
-        assert!(tally.check_not_pruned(2).is_err());
-        assert_eq!(tally.add_votes(Ok(2), 1, 2), Some(Ok(2)));
-    }
+/// False if the validator is running and only asks to wait.
+fn is_outage(error: &CallError) -> bool {
+    use ErrorCode::{HeightNotReached, HistoryIncomplete, Overloaded, RateLimited};
+    !matches!(
+        error,
+        CallError::Refused(Problem {
+            code: HeightNotReached | HistoryIncomplete | Overloaded | RateLimited,
+            ..
+        })
+    )
 }

@@ -24,10 +24,12 @@ impl HistoryReader {
         {
             (result, first_height) = (self.read_feed_page(member, &kept).await, Some(height));
         }
-        match first_height {
-            Some(height) => result?.mark_pruned(query, height).map_err(ClientError::Refused),
-            None => result,
+        let mut page = result?;
+        let Some(first_height) = first_height else { return Ok(page) };
+        while let Some(next_query) = page.continue_search(query) {
+            page = self.read_feed_page(member, &next_query).await?;
         }
+        page.mark_pruned(query, first_height).map_err(ClientError::Refused)
     }
 
     /// Without a cursor, the page starts at genesis.

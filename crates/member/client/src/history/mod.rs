@@ -7,6 +7,7 @@ mod agreement;
 mod feed;
 mod past;
 mod period;
+mod tally;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,11 @@ use crate::{Client, ClientError};
 pub struct HistoryReader {
     client: Client,
     trusted_validator: Option<ValidatorIndex>,
+    is_trusted_required: bool,
+    /// A proof contradicts this refusal, so it counts as no answer.
+    disproved_refusal: Option<ErrorCode>,
+    /// The `first_height` of the trusted validator's last refusal.
+    trusted_first_height: Arc<parking_lot::Mutex<Option<Height>>>,
     timeout: Duration,
     /// Held by the one call that waits at a validator for the next height, on behalf of all.
     height_poll: Arc<Mutex<()>>,
@@ -42,6 +48,9 @@ impl HistoryReader {
         Self {
             client: client.copy_route(),
             trusted_validator,
+            is_trusted_required: false,
+            disproved_refusal: None,
+            trusted_first_height: Arc::default(),
             timeout,
             height_poll: Arc::default(),
         }
@@ -50,6 +59,13 @@ impl HistoryReader {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// For a read that guards a payment: heights that the trusted validator may keep never count as
+    /// pruned because it is down. The read fails with [`ClientError::UnconfirmedPruning`] instead.
+    #[must_use]
+    pub fn require_trusted_validator(self) -> Self {
+        Self { is_trusted_required: true, ..self }
     }
 
     /// Reads one page. For the next, repeat `query` with the page's `to_height` and `next_cursor`.
@@ -77,8 +93,7 @@ impl HistoryReader {
             StatementQuery { from_height: query.from_height.or(Some(Height(0))), ..query };
         let mut first_height = None;
         loop {
-            let result =
-                self.read_agreed(&append_query(&paths::format_statement(account), &attempt)).await;
+            let result = self.read_statement_page(account, attempt).await;
             let later = find_later_start(&result, first_height);
             match later.and_then(|height| query.skip_pruned(height)) {
                 Some(kept) => (attempt, first_height) = (kept, later),
@@ -89,6 +104,24 @@ impl HistoryReader {
                     });
                 }
             }
+        }
+    }
+
+    /// A validator that is behind may not know `account`, so only a proof shows that it is unknown.
+    async fn read_statement_page(
+        &self,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementPage, ClientError> {
+        let path = append_query(&paths::format_statement(account), &query);
+        match self.read_agreed(&path).await {
+            Err(ClientError::Refused(Problem {
+                code: code @ ErrorCode::UnknownAccount, ..
+            })) => {
+                self.client.get_account(account, Height(0), self.timeout).await?.to_record()?;
+                Self { disproved_refusal: Some(code), ..self.clone() }.read_agreed(&path).await
+            }
+            result => result,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Past heights: finding them by time or date, and reading their balances.
 
 use silverbrook_api::{AccountRecord, Certified, ErrorCode, StatementQuery, TimeQuery, paths};
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{AccountId, FinalityCertificate, Height};
 
 use super::{HistoryReader, LedgerPoint, Period, append_query};
@@ -49,10 +50,21 @@ impl HistoryReader {
             {
                 return Err(ProofError::OtherHeight(last.height).into());
             }
-            Ok(Some(last.height))
+            Ok(Some((last.height, next)))
         };
-        let schedule = Schedule::new(self.timeout, MIN_HEDGE_DELAY);
-        self.client.call_with_failover(schedule, &LastError::default(), call).await
+        let (client, schedule) = (&self.client, Schedule::new(self.timeout, MIN_HEDGE_DELAY));
+        loop {
+            let epoch = client.epochs().get_latest().epoch();
+            let (height, next) =
+                client.call_with_failover(schedule, &LastError::default(), call).await?;
+            // A seal that the client lacks may have repaired a ledger time that ran ahead.
+            if client.compute_ordered_ms(&next) > get_unix_time_ms() + MAX_CLOCK_DRIFT_MS {
+                client.confirm_latest_epoch().await?;
+            }
+            if client.epochs().get_latest().epoch() == epoch {
+                return Ok(height);
+            }
+        }
     }
 
     /// A period that has not begun is refused.
@@ -81,10 +93,9 @@ impl HistoryReader {
         let height = self.find_height(point).await?;
         self.require_height(height, Some(self.timeout.as_millis() as u64)).await?;
         let call = move |client: Client, validator| async move {
-            let (path, max_bytes) =
-                (paths::format_past_accounts(height), client.get_max_table_bytes());
+            let path = paths::format_past_accounts(height);
             let Certified { certificate, value } =
-                client.get_endpoint(validator).get_borsh(&path, max_bytes).await?;
+                client.fetch_certified(validator, &path, Client::get_max_table_bytes).await?;
             if certificate.statement.height != height {
                 return Err(ProofError::OtherHeight(certificate.statement.height).into());
             }

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use silverbrook_access::{AccessKey, ExpectedServer, KeyDirectory};
 use silverbrook_api::{BORSH_CONTENT_TYPE, Problem};
 use silverbrook_types::limits::MAX_MEMBERS;
-use silverbrook_types::{Ed25519PublicKey, EpochHistory, ValidatorIndex};
+use silverbrook_types::{Ed25519PublicKey, Epoch, EpochHistory, EpochState, ValidatorIndex};
 use tokio::time::Instant;
 
 use self::credentials::Credentials;
@@ -63,6 +63,16 @@ impl Client {
         if self.get_credentials().get_public_key() == Some(old_key) {
             self.set_access_key(key);
         }
+    }
+
+    /// Whether the access key was a member's transfer key, and no longer is.
+    pub(crate) fn is_access_key_retired(&self) -> bool {
+        let Some(key) = self.get_credentials().get_public_key() else { return false };
+        let has_key = |state: Arc<EpochState>| {
+            state.descriptor.find_member(|record| record.transfer_key == Some(key)).is_some()
+        };
+        let mut epochs = (0..).map_while(|epoch| self.epochs().get_epoch(Epoch(epoch)).ok());
+        !has_key(self.epochs().get_latest()) && epochs.any(has_key)
     }
 
     fn get_credentials(&self) -> &Credentials {
@@ -152,6 +162,14 @@ impl Endpoint {
         self.post_attempt(path, body, false).await
     }
 
+    pub async fn post_bytes(&self, path: &str, body: Bytes) -> Result<Vec<u8>, CallError> {
+        self.send_call(self.create_post(path), body, MAX_SMALL_BODY_BYTES).await
+    }
+
+    fn create_post(&self, path: &str) -> Builder {
+        Request::post(format!("{}{path}", self.url())).header(CONTENT_TYPE, BORSH_CONTENT_TYPE)
+    }
+
     /// `is_retry` says that `body` has been sent before, to any validator.
     pub(crate) async fn post_attempt<T: BorshDeserialize>(
         &self,
@@ -159,9 +177,8 @@ impl Endpoint {
         body: Bytes,
         is_retry: bool,
     ) -> Result<T, CallError> {
-        let call = Request::post(format!("{}{path}", self.url()));
+        let call = self.create_post(path);
         let call = if is_retry { call.header(silverbrook_api::RETRY_HEADER, "1") } else { call };
-        let call = call.header(CONTENT_TYPE, BORSH_CONTENT_TYPE);
         Ok(decode_borsh(&self.send_call(call, body, MAX_SMALL_BODY_BYTES).await?)?)
     }
 

@@ -293,6 +293,25 @@ async fn validator_cannot_hold_a_new_client_at_an_old_height() {
 }
 
 #[tokio::test]
+async fn validator_cannot_hold_a_lane_reader_at_an_old_height() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    submit_transfer(&client, &signer).await;
+    ledger.records.lock().behaviours[0] = Replays;
+    let reader = LaneReader::new(&ledger.create_client(), MemberIndex(0), Lane::Keys);
+    let read = reader.read_page(LaneStart { after: Height(0), since_ms: 0 }, Duration::ZERO).await;
+    assert_eq!(read.unwrap().header.height, Height(1));
+}
+
+#[tokio::test]
+async fn balance_proof_is_the_earlier_output_only_on_its_own_ledger() {
+    let (_ledger, client, _) = start_ledger([Honest; 4]).await;
+    let read = client.get_account(AccountId(1), Height(0), TIMEOUT).await.unwrap();
+    let bytes = ProofFile::from_account(client.epochs(), &read).encode();
+    assert!(ProofFile::holds_balance(&bytes, client.epochs().genesis_root(), AccountId(1)));
+    assert!(!ProofFile::holds_balance(&bytes, GenesisRoot::default(), AccountId(1)));
+}
+
+#[tokio::test]
 async fn missing_account_is_proved_absent() {
     let (_ledger, client, _) = start_ledger([Honest; 4]).await;
     let read = client.get_account(AccountId(u32::MAX), Height(0), TIMEOUT).await.unwrap();

@@ -1,0 +1,107 @@
+//! A file with one decimal number, which several processes may raise.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use crate::files::sync_parent;
+
+/// A command still works without the file, as in a read-only directory.
+pub(crate) struct CounterFile {
+    path: PathBuf,
+    /// The last value that this process has read or stored. `None` for a missing or damaged file.
+    value: Option<u64>,
+    has_warned: bool,
+}
+
+impl CounterFile {
+    pub fn load(path: PathBuf) -> Self {
+        let result = File::open(&path).and_then(|file| {
+            file.lock_shared()?;
+            read_value(&file)
+        });
+        let mut counter = Self { path, value: None, has_warned: false };
+        match result {
+            Ok(value) => counter.value = value,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => counter.warn_once(&error),
+        }
+        counter
+    }
+
+    pub fn get_value(&self) -> Option<u64> {
+        self.value
+    }
+
+    pub fn raise_value(&mut self, value: u64) {
+        if Some(value) > self.value {
+            self.store_value(value, |current| Some(value) > current);
+        }
+    }
+
+    /// Leaves a file that another process has changed meanwhile.
+    pub fn lower_value(&mut self, value: u64) {
+        let expected = self.value.replace(value);
+        self.store_value(value, |current| current == expected);
+    }
+
+    fn store_value(&mut self, value: u64, is_replaced: impl Fn(Option<u64>) -> bool) {
+        let write_file = || {
+            let mut options = File::options();
+            let file =
+                options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
+            file.lock()?;
+            let current = read_value(&file)?;
+            if is_replaced(current) {
+                let text = format!("{value}\n");
+                file.write_all_at(text.as_bytes(), 0)?;
+                if current.is_none_or(|current| current > value) {
+                    // The file is new, or its text may be longer.
+                    file.set_len(text.len() as u64)?;
+                    sync_parent(&self.path)?;
+                }
+            }
+            // Other processes need not wait for the disk.
+            file.unlock()?;
+            file.sync_data()
+        };
+        match write_file() {
+            Ok(()) => self.value = Some(value),
+            Err(error) => self.warn_once(&error),
+        }
+    }
+
+    fn warn_once(&mut self, error: &io::Error) {
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(
+                "cannot use {}: {error}; pass --min-height to keep reads monotonic",
+                self.path.display()
+            );
+        }
+    }
+}
+
+fn read_value(mut file: &File) -> io::Result<Option<u64>> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).trim().parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stale_process_lowers_nothing_and_damaged_text_is_replaced() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, b"damaged \xff text").unwrap();
+        let [mut first, mut second] = [(); 2].map(|()| CounterFile::load(file.path().into()));
+        first.raise_value(12);
+        second.raise_value(9);
+        second.lower_value(3);
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "12\n");
+        first.lower_value(3);
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "3\n");
+    }
+}

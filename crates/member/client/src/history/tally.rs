@@ -1,0 +1,109 @@
+//! Counts the validators' answers to one query that has no proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_types::ValidatorIndex;
+
+/// A value, or a refusal that a retry does not change.
+pub(super) type Answer<T> = Result<T, Problem>;
+
+pub(super) struct Tally<T> {
+    trusted_validator: Option<ValidatorIndex>,
+    /// One more than the number of validators that may be faulty.
+    threshold: usize,
+    /// The validators that have not answered.
+    pending: BTreeSet<ValidatorIndex>,
+    /// The distinct answers so far, each with its number of votes.
+    answers: Vec<(Answer<T>, usize)>,
+    /// Of the validators that claim to have pruned the answer. Others may still have it.
+    refusals: BTreeMap<ValidatorIndex, Problem>,
+}
+
+impl<T: Eq> Tally<T> {
+    pub fn new(
+        validators: &[ValidatorIndex],
+        trusted_validator: Option<ValidatorIndex>,
+        threshold: usize,
+    ) -> Self {
+        let pending = validators.iter().copied().collect();
+        Self {
+            trusted_validator,
+            threshold,
+            pending,
+            answers: Vec::new(),
+            refusals: BTreeMap::new(),
+        }
+    }
+
+    /// Returns `answer` if it is the trusted validator's, or reaches the threshold.
+    pub fn add_answer(
+        &mut self,
+        validator: ValidatorIndex,
+        answer: Answer<T>,
+    ) -> Option<Answer<T>> {
+        self.pending.remove(&validator);
+        if is_pruned(&answer) {
+            self.refusals.insert(validator, answer.err()?);
+            return None;
+        }
+        let get_code = |problem: &Problem| problem.code;
+        let is_same = |other: &mut (Answer<T>, _)| {
+            other.0.as_ref().map_err(get_code) == answer.as_ref().map_err(get_code)
+        };
+        let count = 1 + self.answers.extract_if(.., is_same).map(|same| same.1).sum::<usize>();
+        if count >= self.threshold || Some(validator) == self.trusted_validator {
+            return Some(answer);
+        }
+        self.answers.push((answer, count));
+        None
+    }
+
+    /// Whether the pending validators could still make an answer acceptable.
+    pub fn can_reach_threshold(&self, ignores_trusted: bool) -> bool {
+        let is_trusted_pending =
+            self.trusted_validator.is_some_and(|validator| self.pending.contains(&validator));
+        let leading_count = self.answers.iter().map(|(_, count)| *count).max().unwrap_or(0);
+        is_trusted_pending && !ignores_trusted
+            || self.pending.len() - usize::from(is_trusted_pending) + leading_count
+                >= self.threshold
+    }
+
+    /// A refusal such that a correct validator has pruned all heights below its `first_height`: the
+    /// trusted validator's, or the greatest that `threshold` refusals reach.
+    pub fn find_pruned_bound(&self) -> Option<&Problem> {
+        self.trusted_validator.and_then(|validator| self.refusals.get(&validator)).or_else(|| {
+            let mut refusals = Vec::from_iter(self.refusals.values());
+            refusals.sort_by_key(|problem| problem.first_height);
+            refusals.into_iter().nth_back(self.threshold - 1)
+        })
+    }
+
+    pub fn into_refusals(self) -> BTreeMap<ValidatorIndex, Problem> {
+        self.refusals
+    }
+}
+
+pub(super) fn is_pruned<T>(answer: &Answer<T>) -> bool {
+    answer.as_ref().is_err_and(|problem| problem.code == ErrorCode::HistoryPruned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_equal_answers_count_towards_the_threshold() {
+        let refuse = |code| Err(Problem::new(code, ""));
+        let (pruned, unknown) =
+            (refuse(ErrorCode::HistoryPruned), refuse(ErrorCode::UnknownAccount));
+        let mut tally = Tally::new(&[], None, 2);
+        for (answer, index) in [Ok(1), unknown, Ok(2), pruned.clone()].into_iter().zip(0..) {
+            assert_eq!(tally.add_answer(ValidatorIndex(index), answer), None);
+        }
+        assert!(tally.find_pruned_bound().is_none());
+        assert_eq!(tally.add_answer(ValidatorIndex(4), pruned), None);
+        assert!(tally.find_pruned_bound().is_some());
+        assert_eq!(tally.add_answer(ValidatorIndex(5), Ok(2)), Some(Ok(2)));
+    }
+}

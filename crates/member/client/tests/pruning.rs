@@ -1,0 +1,133 @@
+//! Reads without a proof, from mock validators that have pruned different heights.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use axum::extract::Query;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, paths};
+use silverbrook_client::{Client, ClientError, HistoryReader};
+use silverbrook_mock_ledger::{Behaviour, start_ledger};
+use silverbrook_types::{Height, MemberIndex, Reference, ValidatorIndex};
+use tokio::net::TcpListener;
+
+use self::Mock::*;
+
+const LAST_HEIGHT: Height = Height(1_000_000);
+const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug)]
+enum Mock {
+    /// Keeps the heights from this one on. A search takes two pages, and has no match.
+    Keeps(u64),
+    /// Like `Keeps`, but answers last.
+    Slow(u64),
+    /// Claims to keep the heights from one above the requested one.
+    Evades,
+    Down,
+}
+
+async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
+    let Height(height) = query["cursor"].parse::<Cursor>().unwrap().height.max(Height(1));
+    let first_height = match mock {
+        Keeps(first_height) => first_height,
+        Slow(first_height) => {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            first_height
+        }
+        Evades => height + 1,
+        Down => return StatusCode::BAD_GATEWAY.into_response(),
+    };
+    if height < first_height {
+        let problem = Problem::new(ErrorCode::HistoryPruned, "pruned");
+        let first_height = Some(Height(first_height));
+        return (StatusCode::GONE, Json(Problem { first_height, ..problem })).into_response();
+    }
+    let next_cursor = Cursor { height: LAST_HEIGHT.max(Height(height + 1)), index: 0 };
+    let (entries, is_caught_up) = (Vec::new(), next_cursor.height > LAST_HEIGHT);
+    Json(FeedPage { entries, next_cursor, height: LAST_HEIGHT, is_caught_up, pruned_height: None })
+        .into_response()
+}
+
+/// Validator 0 is the trusted one. Its certificate route sends junk.
+async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryReader) {
+    let mut urls = Vec::new();
+    for mock in mocks {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        let router = Router::new()
+            .route(paths::FEED, get(move |Query(query)| serve_feed(mock, query)))
+            .route(paths::CERTIFICATE, get("junk"));
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
+    let client = Client::new(ledger.genesis.clone(), &urls).unwrap();
+    let client = client.prefer_validator(ValidatorIndex(0)).unwrap();
+    client.raise_verified_height(LAST_HEIGHT);
+    let reader = HistoryReader::new(&client, Some(ValidatorIndex(0)), timeout);
+    (client, reader)
+}
+
+async fn search_from(
+    reader: &HistoryReader,
+    cursor: Option<Cursor>,
+) -> Result<FeedPage, ClientError> {
+    let (to_height, reference) = (Some(LAST_HEIGHT), Some(Reference::Number(7)));
+    let query = FeedQuery { cursor, to_height, reference, ..FeedQuery::default() };
+    let search = reader.read_feed(MemberIndex(0), &query);
+    tokio::time::timeout(Duration::from_secs(60), search).await.expect("the search still waits")
+}
+
+/// The height from which a search from genesis is told to start.
+async fn find_first_height(reader: &HistoryReader) -> Result<u64, ClientError> {
+    match search_from(reader, Some(Cursor::default())).await {
+        Err(ClientError::Pruned(problem)) => Ok(problem.first_height.unwrap().0),
+        result => result.map(|_| 1),
+    }
+}
+
+#[tokio::test]
+async fn read_skips_only_to_the_lowest_height_that_enough_validators_keep() {
+    for (mocks, expected) in [
+        ([Down, Keeps(6), Keeps(12), Keeps(1)], 6),
+        ([Down, Keeps(6), Keeps(12), Keeps(9)], 9),
+        ([Keeps(12), Keeps(6), Keeps(12), Slow(8)], 8),
+        ([Keeps(12), Keeps(9), Keeps(6), Keeps(1)], 6),
+        ([Slow(4), Keeps(9), Keeps(9), Keeps(9)], 4),
+        ([Keeps(900), Evades, Keeps(700), Keeps(1)], 700),
+    ] {
+        let (_, reader) = start_reader(mocks, LONG_TIMEOUT).await;
+        assert_eq!(find_first_height(&reader).await.unwrap(), expected, "{mocks:?}");
+    }
+}
+
+#[tokio::test]
+async fn suspension_of_the_trusted_validator_hides_no_kept_history() {
+    let (client, reader) = start_reader([Keeps(6), Keeps(6), Slow(1), Slow(1)], LONG_TIMEOUT).await;
+    let trusted = client.pin_validator(ValidatorIndex(0)).unwrap();
+    trusted.get_certificate(Height(0), LONG_TIMEOUT).await.unwrap_err();
+    assert_eq!(find_first_height(&reader).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn history_that_an_unreachable_validator_may_keep_does_not_count_as_pruned() {
+    for mocks in [
+        [Keeps(6), Down, Down, Down],
+        [Keeps(6), Keeps(6), Keeps(1), Down],
+        [Down, Keeps(6), Keeps(6), Keeps(6)],
+    ] {
+        let (_, reader) = start_reader(mocks, Duration::from_secs(1)).await;
+        let result = find_first_height(&reader.require_trusted_validator()).await;
+        assert!(result.is_err(), "{mocks:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn search_without_a_match_fails_after_pruning_however_many_pages_it_takes() {
+    let (_, reader) = start_reader([Keeps(6); 4], LONG_TIMEOUT).await;
+    let error = search_from(&reader, None).await.unwrap_err();
+    assert!(error.to_string().contains("accept that with the cursor 6-0"), "{error}");
+}
