@@ -67,8 +67,10 @@ impl BorshDeserialize for TextReference {
 
 impl Reference {
     /// The reference of a transfer that has the numeric reference `number`, and maybe a `text`.
+    /// References that print the same are equal, so a `text` with the form of a number is `Number`.
     pub fn new(number: u64, text: Option<&TextReference>) -> Self {
-        text.cloned().map_or(Self::Number(number), Self::Text)
+        let Some(text) = text else { return Self::Number(number) };
+        parse_number(text.as_str()).map_or_else(|| Self::Text(text.clone()), Self::Number)
     }
 }
 
@@ -102,9 +104,11 @@ impl TryFrom<String> for Reference {
     type Error = ReferenceError;
 
     fn try_from(text: String) -> Result<Self, ReferenceError> {
-        match text.parse::<u64>() {
-            Ok(number) if number.to_string() == text => Ok(Self::Number(number)),
-            _ => text.parse().map(Self::Text),
-        }
+        parse_number(&text).map(Self::Number).map_or_else(|| text.parse().map(Self::Text), Ok)
     }
+}
+
+/// The number that prints as `text`.
+fn parse_number(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|_| text == "0" || !text.starts_with(['0', '+']))
 }

@@ -1,5 +1,6 @@
 //! Queries over the history: request look-up, account statements and member feeds.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -225,11 +226,13 @@ impl Storage {
         let next = start.max(Cursor { height: to_height.next(), index: 0 });
         let mut page = FeedPage { entries: Vec::new(), next };
         let (limit, mut cost) = (query.limit.clamp(1, MAX_PAGE_ENTRIES), 0);
-        let key = reference.as_ref().and_then(compute_reference_key);
-        let key = key.unwrap_or(get_chain_key(ChainIndex::from_feed(member)));
         // The cost ends the page before this many heights are read.
         let height_limit = MAX_PAGE_COST / BATCH_COST + 2;
-        for height in self.find_heights(key, start.height..=to_height, height_limit)? {
+        let mut heights = BTreeSet::new();
+        for key in list_feed_keys(member, reference.as_ref()) {
+            heights.extend(self.find_heights(key, start.height..=to_height, height_limit)?);
+        }
+        for height in heights {
             if cost >= MAX_PAGE_COST {
                 page.next = Cursor { height, index: 0 };
                 break;
@@ -342,6 +345,19 @@ fn select_transfers(
             })
         })
     })
+}
+
+/// The index keys of the batches that may hold an entry. Index files of earlier releases have a text
+/// with the form of a number under the key of that text.
+fn list_feed_keys(member: MemberIndex, reference: Option<&Reference>) -> Vec<u64> {
+    let Some(key) = reference.and_then(compute_reference_key) else {
+        return vec![get_chain_key(ChainIndex::from_feed(member))];
+    };
+    let text = match reference {
+        Some(Reference::Number(number)) => number.to_string().parse().map(Reference::Text).ok(),
+        _ => None,
+    };
+    std::iter::once(key).chain(text.as_ref().and_then(compute_reference_key)).collect()
 }
 
 /// In units of one decoded operation.
