@@ -182,6 +182,11 @@ impl LeaderQueue {
         (!group.is_empty()).then_some(group)
     }
 
+    /// Drops a delivery of [`Self::start_check`] that [`Self::finish_check`] does not get.
+    pub fn discard_delivery<T>(&mut self, now: Time, delivery: &Delivery<T>) {
+        self.release_delivery(now, delivery, false);
+    }
+
     /// A delivery is `None` if its request is invalid.
     pub fn finish_check(
         &mut self,

@@ -1,17 +1,20 @@
 //! Takes a submitted request to the replica: checks its signature, then whether history already
 //! decides it. It runs on its own thread, so that a flood of requests takes no time from voting.
 
+mod saved_ids;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
 use parking_lot::RwLock;
 use silverbrook_replica::SubmitError;
-use silverbrook_storage::{RequestLookup, Storage};
+use silverbrook_storage::{RequestLookup, Storage, StorageError};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedRequest};
 use tokio::sync::watch;
 
+pub(crate) use self::saved_ids::StoredRequestIds;
 use crate::clock::get_timestamp_ms;
 use crate::driver_handle::{DriverHandle, Input};
 use crate::finalized::FinalizedHead;
@@ -26,7 +29,7 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_GROUP_REQUESTS: usize = 256;
 /// A reused id is refused for this long. The bound keeps each new request's look-up within the
 /// index files that are in the page cache. The ledger itself deduplicates only until the expiry.
-const CONFLICT_WINDOW_MS: u64 = 600_000;
+pub(crate) const CONFLICT_WINDOW_MS: u64 = 600_000;
 
 impl RequestSummary {
     fn is_for(self, request: &Request, handles: &Handles) -> bool {
@@ -67,7 +70,8 @@ pub(crate) fn run_admission(handles: &Handles, queue: &Receiver<(SignedRequest, 
                 }
                 Ok((_, admission)) => reply.send(admission),
                 Err(RequestError::Signature(member))
-                    if !members.has_same_key(&genesis_members, member) =>
+                    if member.as_usize() >= genesis_members.member_count()
+                        || !members.has_same_key(&genesis_members, member) =>
                 {
                     let admission = look_up_retired_request(handles, reply.summary);
                     reply.send(admission);
@@ -105,20 +109,23 @@ pub(crate) fn look_up_request(handles: &Handles, summary: RequestSummary) -> Adm
 }
 
 /// A retired key orders nothing, but its requests must not stay unknown for ever.
-fn look_up_retired_request(handles: &Handles, summary: RequestSummary) -> Admission {
+pub(crate) fn look_up_retired_request(handles: &Handles, summary: RequestSummary) -> Admission {
+    let seal_height = handles.identity.epochs.get_latest().committee.start_header().height;
+    let has_reached_seal = handles.storage.get_finalized_height() >= seal_height;
     match look_up_request(handles, summary) {
-        Admission::Undecided | Admission::Unsearched
-            if summary.expiry_ms >= get_timestamp_ms(&handles.identity.epochs) =>
-        {
+        admission if summary.expiry_ms < get_timestamp_ms(&handles.identity.epochs) => admission,
+        Admission::Undecided if has_reached_seal => {
             Admission::Refused(SubmitError::Invalid(RequestError::Signature(summary.key.member)))
         }
+        // A height that this validator lacks may hold the request.
+        Admission::Undecided | Admission::Unsearched => Admission::Refused(SubmitError::NotReady),
         admission => admission,
     }
 }
 
 /// Also detects a reused id. A conflict ends at the expiry, so that the client can learn for
 /// certain whether its own contents executed.
-fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission {
+pub(crate) fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission {
     let now_ms = get_timestamp_ms(&handles.identity.epochs);
     if summary.expiry_ms < now_ms {
         return look_up_request(handles, summary);
@@ -136,9 +143,21 @@ fn look_up_new_request(handles: &Handles, summary: RequestSummary) -> Admission 
             Admission::Saved { batch, request_index }
         }
         Ok(RequestLookup::Found { .. }) => match look_up_request(handles, summary) {
-            Admission::Undecided => Admission::Conflict,
+            Admission::Undecided | Admission::Unsearched => Admission::Conflict,
             decided => decided,
         },
-        Err(_) => look_up_request(handles, summary),
+        Err(error) => {
+            // A gap may be on every validator, so it stops only a request that is probably in it.
+            // The leader checks the others.
+            let is_forwarded =
+                matches!(error, StorageError::Missing { .. } | StorageError::Pruned { .. })
+                    && !handles.request_filter.read().may_contain(summary.key);
+            match look_up_request(handles, summary) {
+                Admission::Undecided | Admission::Unsearched if !is_forwarded => {
+                    Admission::Withheld
+                }
+                admission => admission,
+            }
+        }
     }
 }

@@ -20,6 +20,7 @@ use self::epochs::{ChainView, rebuild_replica};
 pub(crate) use self::epochs::{NextReplica, run_replicas};
 use self::poll_limiter::PollLimiter;
 use crate::NodeError;
+use crate::admission::StoredRequestIds;
 #[cfg(feature = "adversary")]
 use crate::adversary::{self, Kind, Participant, wrap_replica};
 use crate::aggregation::AggregationHandle;
@@ -53,6 +54,7 @@ pub(crate) struct Handles {
     pub network: Network,
     pub driver: DriverHandle,
     pub receipts: Arc<Receipts>,
+    pub saved_ids: StoredRequestIds,
     pub replica_view: Arc<RwLock<ReplicaView>>,
     pub finalized_events: broadcast::Sender<FinalizedEvent>,
     pub finalized_head: watch::Sender<FinalizedHead>,
@@ -283,7 +285,11 @@ impl<'a> Driver<'a> {
                     let is_long = job.is_long();
                     let run_job = move || {
                         let (name, start) = (job.get_name(), Instant::now());
-                        let result = Box::new(job.run(&context));
+                        let result = Box::new(job.run_with_ids(
+                            &context,
+                            |request| handles.saved_ids.is_reused(request),
+                            |request| handles.saved_ids.may_be_reused(request),
+                        ));
                         handles.metrics.record_job(name, start.elapsed());
                         if let Some(tree) = result.get_receipt_tree() {
                             handles.receipts.insert_proved_tree(tree.clone());

@@ -87,9 +87,13 @@ impl RequestFilter {
 
     /// Whether it is certain that no batch from the time `since_ms` up to the last inserted one holds `key`.
     pub fn is_absent(&self, key: RequestKey, since_ms: u64) -> bool {
-        since_ms > self.covered_after_ms
-            && !self.current.filter.contains(&key)
-            && !self.previous.iter().any(|(generation, _)| generation.filter.contains(&key))
+        since_ms > self.covered_after_ms && !self.may_contain(key)
+    }
+
+    /// True for every retained key, and rarely for another.
+    pub fn may_contain(&self, key: RequestKey) -> bool {
+        self.current.filter.contains(&key)
+            || self.previous.iter().any(|(generation, _)| generation.filter.contains(&key))
     }
 
     /// Sizes the next generation by the rate of the current one, and drops those past the retention.

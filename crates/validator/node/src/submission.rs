@@ -37,6 +37,8 @@ pub(crate) enum Admission {
     Undecided,
     /// Like `Undecided`, but history that is still being fetched or indexed may hold the request.
     Unsearched,
+    /// Not forwarded, because history that cannot be read yet may hold its id.
+    Withheld,
     Saved {
         batch: Arc<FinalizedBatch>,
         request_index: usize,

@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
+use crate::admission::StoredRequestIds;
 use crate::admission::{self, create_request_filter};
 use crate::aggregation::{self, AggregationHandle, run_aggregation};
 use crate::driver::{self, NextReplica, Workers, run_replicas};
@@ -152,6 +153,11 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
 
     let handles = Arc::new(driver::Handles {
         factory: resources.factory,
+        saved_ids: StoredRequestIds {
+            epochs: identity.epochs.clone(),
+            storage: storage.clone(),
+            request_filter: request_filter.clone(),
+        },
         membership: membership.clone(),
         supervisor: supervisor.clone(),
         metrics: metrics.clone(),

@@ -22,7 +22,7 @@ use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use super::limits::compute_deadline;
 use super::response::{ApiError, Binary, Borsh};
 use super::{Api, ApiState};
-use crate::admission::look_up_request;
+use crate::admission::{look_up_new_request, look_up_request, look_up_retired_request};
 use crate::clock::get_unix_ms;
 use crate::submission::{Admission, Reply, RequestSummary};
 
@@ -72,19 +72,34 @@ pub(super) async fn submit_request(
 
     let search =
         || api.run_blocking(move |handles| Ok(look_up_request(&handles.admission, summary)));
-    while matches!(admission, Admission::Undecided | Admission::Unsearched) {
+    while matches!(admission, Admission::Undecided | Admission::Unsearched | Admission::Withheld) {
         let receipt = tokio::select! {
             biased;
             receipt = waiter.wait_for_receipt() => receipt,
             error = conflict.wait_for_conflict() => return Err(error.into()),
             () = api.wait_for_timestamp(summary.expiry_ms) => None,
             () = api.wait_for_key_change(members, summary.key.member) => {
-                return Err(RequestError::Signature(summary.key.member).into());
+                let search = api.run_blocking(move |handles| {
+                    Ok(look_up_retired_request(&handles.admission, summary))
+                });
+                admission = search.await?;
+                break;
             }
             () = sleep_until(deadline) => break,
             // No event announces a batch that fills a gap in the history.
             () = sleep(SEARCH_INTERVAL), if matches!(admission, Admission::Unsearched) => {
                 admission = search().await?;
+                continue;
+            }
+            () = sleep(SEARCH_INTERVAL), if matches!(admission, Admission::Withheld) => {
+                let search = api.run_blocking(move |handles| {
+                    Ok(look_up_new_request(&handles.admission, summary))
+                });
+                admission = match search.await? {
+                    // Only a new call has the request forwarded.
+                    Admission::Undecided | Admission::Unsearched => return Err(ApiError::new_not_ready()),
+                    admission => admission,
+                };
                 continue;
             }
         };
@@ -204,7 +219,9 @@ impl Api {
     ) -> Result<RequestStatus, ApiError> {
         let identity = &self.handles.identity;
         match admission {
-            Admission::Undecided | Admission::Unsearched => Ok(RequestStatus::Pending),
+            Admission::Undecided | Admission::Unsearched | Admission::Withheld => {
+                Ok(RequestStatus::Pending)
+            }
             Admission::Saved { batch, request_index } => {
                 Ok(RequestStatus::Saved(Box::new(self.build_receipt(batch, request_index).await?)))
             }
