@@ -14,6 +14,8 @@ const SIGNING_DOMAIN: &str = "silverbrook access token 1";
 /// An operator cannot revoke a member's token, so only its expiry ends a former employee's access.
 pub const MAX_MEMBER_TOKEN_DAYS: u16 = 31;
 const DAY_MS: u64 = 86_400_000;
+/// How far the clock of a token's signer may be ahead of the validator's.
+const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
 /// A member's transfer key, or a reader's key, which has the same form and owns no account.
 pub type AccessKey = TransferKey;
@@ -72,9 +74,9 @@ impl AccessToken {
         }
     }
 
-    /// For a token that a member's key signed. Only whole days count, which allows for clock drift.
+    /// For a token that a member's key signed.
     pub fn check_member_lifetime(&self, now_ms: u64) -> Result<(), TokenError> {
-        let day_count = self.expiry_ms.saturating_sub(now_ms) / DAY_MS;
+        let day_count = self.expiry_ms.saturating_sub(now_ms + MAX_CLOCK_ERROR_MS).div_ceil(DAY_MS);
         (day_count <= MAX_MEMBER_TOKEN_DAYS.into())
             .then_some(())
             .ok_or(TokenError::Lifetime { day_count })
@@ -116,7 +118,7 @@ mod tests {
         let token: AccessToken = create_token().to_string().parse().unwrap();
         assert_eq!((token.verify_signature(AUDIENCE), token.check_expiry(4_999)), (Ok(()), Ok(())));
         assert_eq!(token.check_expiry(7_000), Err(TokenError::Expired { age_seconds: 2 }));
-        let lasting = AccessToken { expiry_ms: 32 * DAY_MS, ..token };
+        let lasting = AccessToken { expiry_ms: 31 * DAY_MS + 60_001, ..token };
         assert_eq!(lasting.check_member_lifetime(0), Err(TokenError::Lifetime { day_count: 32 }));
         assert_eq!(lasting.check_member_lifetime(1), Ok(()));
         for audience in [

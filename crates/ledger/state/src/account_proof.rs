@@ -17,6 +17,10 @@ pub struct AccountProof {
     siblings: [[u8; 32]; STATE_ROOT_LEVEL],
 }
 
+/// The two children of a state root. Every account proof yields them, and they show no account.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootPreimage([StateRoot; 2]);
+
 impl State {
     /// Proves the content of account `id`, or that it does not exist.
     pub fn prove_account(&self, id: AccountId) -> AccountProof {
@@ -38,19 +42,31 @@ impl AccountProof {
         state_root: StateRoot,
         id: AccountId,
     ) -> Result<Option<Account>, AccountProofError> {
-        let leaf_index = get_leaf_index(id);
-        let slots = self.leaf.map(|account| account.map(Slot::from_account).unwrap_or_default());
-        let mut node = encode_leaf(slots);
-        for (level, &sibling) in self.siblings.iter().enumerate() {
-            let sibling = decode_state_root(&StateRoot(sibling))?;
-            let is_left = leaf_index >> level & 1 == 0;
-            node = hash_pair(if is_left { [node, sibling] } else { [sibling, node] });
-        }
-        let actual = encode_state_root(node);
+        let actual = self.compute_root_preimage(id)?.compute_root()?;
         if actual != state_root {
             return Err(AccountProofError::RootMismatch { id, expected: state_root, actual });
         }
         Ok(self.leaf[id.0 as usize % SLOTS_PER_LEAF].filter(|_| id.0 < MAX_ACCOUNTS))
+    }
+
+    pub fn compute_root_preimage(&self, id: AccountId) -> Result<RootPreimage, AccountProofError> {
+        let leaf_index = get_leaf_index(id);
+        let slots = self.leaf.map(|account| account.map(Slot::from_account).unwrap_or_default());
+        let mut children = None;
+        for (level, &sibling) in self.siblings.iter().enumerate() {
+            let node = children.map_or_else(|| encode_leaf(slots), hash_pair);
+            let sibling = decode_state_root(&StateRoot(sibling))?;
+            let is_left = leaf_index >> level & 1 == 0;
+            children = Some(if is_left { [node, sibling] } else { [sibling, node] });
+        }
+        Ok(RootPreimage(children.expect("the tree has levels").map(encode_state_root)))
+    }
+}
+
+impl RootPreimage {
+    pub fn compute_root(&self) -> Result<StateRoot, AccountProofError> {
+        let [left, right] = self.0.each_ref().map(decode_state_root);
+        Ok(encode_state_root(hash_pair([left?, right?])))
     }
 }
 

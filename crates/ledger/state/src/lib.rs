@@ -12,7 +12,7 @@ mod lazy_state;
 mod state;
 mod tree;
 
-pub use account_proof::AccountProof;
+pub use account_proof::{AccountProof, RootPreimage};
 pub use error::{AccountProofError, StateError};
 pub use lazy_state::LazyState;
 pub use state::{State, Undo, compute_state_root, derive_quotas};

@@ -102,6 +102,17 @@ impl State {
         encode_state_root(self.accounts.get_root()).0
     }
 
+    /// The root that these accounts would have with other `quotas`.
+    pub fn compute_root_with_quotas(&self, quotas: &[u32]) -> StateRoot {
+        let account_root = decode_state_root(&StateRoot(self.account_root()));
+        let quota_root = Tree::new(quotas.to_vec(), COUNT_NODE_LEVEL).get_root();
+        hash_state_root(
+            account_root.expect("it was just encoded"),
+            quota_root,
+            self.account_count(),
+        )
+    }
+
     pub fn accounts(&self) -> &[Account] {
         &self.accounts.values
     }

@@ -135,7 +135,7 @@ impl CallReceipt {
 }
 
 impl CallLeaf {
-    fn compute_digest(&self) -> Digest {
+    pub fn compute_digest(&self) -> Digest {
         Digest::compute(CALL_LEAF_DOMAIN, self)
     }
 }

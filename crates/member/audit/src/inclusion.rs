@@ -34,6 +34,11 @@ pub enum InclusionError {
          batches than the certified ones, so the quorum has lied"
     )]
     OtherBatches(Height),
+    #[error(
+        "history header: the history has another header at height {0} than the file, so the quorum \
+         or that history's source has lied"
+    )]
+    OtherHeader(Height),
     #[error("history path: {0}")]
     Format(FormatError),
     #[error("history path: {0}")]

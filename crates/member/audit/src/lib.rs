@@ -9,6 +9,7 @@
 //! - No input causes a panic, and an error names the check that failed.
 
 mod error;
+mod evidence;
 mod follower;
 mod history;
 mod inclusion;
@@ -25,6 +26,7 @@ use silverbrook_types::{
 };
 
 pub use self::error::AuditError;
+pub use self::evidence::HeightEvidence;
 pub use self::follower::{AuditedHeader, FollowError, Follower, HistoryViolation};
 pub use self::history::{HistoryError, HistoryVerifier, RuleViolation};
 pub use self::inclusion::{InclusionError, MAX_PATH_BYTES, decode_path, encode_path};

@@ -1,9 +1,37 @@
 //! All balances at a past height, from those at a later one, and the index or archives.
 
-use silverbrook_types::{AccountId, CertifiedSeal, EpochHistory, FinalizedBatch, Height, Outcome};
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use silverbrook_state::State;
+use silverbrook_types::{
+    AccountId, CertifiedSeal, EpochHistory, FinalizedBatch, Height, MemberIndex, Outcome, StateRoot,
+};
 
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
 use crate::{Result, Snapshot, Storage};
+
+/// Each costs one hash of all quotas.
+const MAX_QUOTA_CANDIDATES: usize = 100_000;
+
+/// A quota as genesis or a seal set it.
+struct QuotaGrant {
+    member: MemberIndex,
+    quota: u32,
+    /// The accounts that `member` has opened since genesis, in increasing order.
+    opened_ids: Vec<usize>,
+}
+
+impl QuotaGrant {
+    fn count_opened(&self, first_id: usize) -> u32 {
+        (self.opened_ids.len() - self.opened_ids.partition_point(|&id| id < first_id)) as u32
+    }
+
+    /// The accounts from `first_id` on were opened after the grant.
+    fn restore_quota(&self, quotas: &mut [u32], first_id: usize) {
+        quotas[self.member.as_usize()] = self.quota - self.count_opened(first_id);
+    }
+}
 
 impl Storage {
     /// Moves `snapshot` towards the lower `height`, by the heights of one index file. Call it until
@@ -40,34 +68,74 @@ impl Snapshot {
         start_height: Height,
         count_opened: impl Fn(Height) -> Result<usize>,
     ) -> Result<()> {
-        let seals = epochs.list_all_seals();
+        for (grant_height, grants) in self.undo_grants(epochs, start_height) {
+            let first_id = match grant_height {
+                Some(height) => self.accounts.len() - count_opened(height)?,
+                None => 0,
+            };
+            grants.iter().for_each(|grant| grant.restore_quota(&mut self.quotas, first_id));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::undo_seals`], if the opened accounts cannot be counted because heights are pruned.
+    /// It searches for the counts that give `state_root`, and returns whether it found them.
+    pub fn undo_seals_to_root(
+        &mut self,
+        epochs: &EpochHistory,
+        start_height: Height,
+        state_root: StateRoot,
+    ) -> bool {
+        let groups = self.undo_grants(epochs, start_height);
+        let Ok(state) = State::new(self.accounts.clone(), vec![0; self.quotas.len()]) else {
+            return false;
+        };
+        // Each earlier seal has one unknown: the id of the first account that was opened after it.
+        let candidates = groups.iter().map(|(grant_height, grants)| {
+            let ids = grants.iter().flat_map(|grant| &grant.opened_ids).map(|id| id + 1);
+            let ids = std::iter::once(0).chain(ids.filter(|_| grant_height.is_some()).sorted());
+            ids.filter(|&id| grants.iter().all(|grant| grant.count_opened(id) <= grant.quota))
+                .collect_vec()
+        });
+        candidates.multi_cartesian_product().take(MAX_QUOTA_CANDIDATES).any(|first_ids| {
+            for (grants, first_id) in groups.values().zip(first_ids) {
+                grants.iter().for_each(|grant| grant.restore_quota(&mut self.quotas, first_id));
+            }
+            state.compute_root_with_quotas(&self.quotas) == state_root
+        })
+    }
+
+    /// Removes the members that joined above the snapshot's height. Returns the grants that seals
+    /// have replaced since, by the height of their own seal, or `None` for genesis.
+    fn undo_grants(
+        &mut self,
+        epochs: &EpochHistory,
+        start_height: Height,
+    ) -> BTreeMap<Option<Height>, Vec<QuotaGrant>> {
+        let (seals, genesis) = (epochs.list_all_seals(), epochs.genesis());
         let count_through = |height| seals.partition_point(|seal| seal.header().height <= height);
         let (kept, undone) =
             seals[..count_through(start_height)].split_at(count_through(self.height));
-        let new_member_count: usize =
-            undone.iter().map(|undone| undone.seal.count_new_members()).sum();
-        self.quotas.truncate(self.quotas.len() - new_member_count);
-        for change in undone.iter().flat_map(|undone| undone.seal.list_quota_changes()) {
-            let (member, genesis) = (change.member, epochs.genesis());
-            let Some(quota) = self.quotas.get_mut(member.as_usize()) else { continue };
+        let new_member_count: usize = kept.iter().map(|kept| kept.seal.count_new_members()).sum();
+        self.quotas.truncate(genesis.members.len() + new_member_count);
+        let changes = undone.iter().flat_map(|undone| undone.seal.list_quota_changes());
+        let members = changes.map(|change| change.member).unique();
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for member in members.filter(|member| member.as_usize() < self.quotas.len()) {
             let find_change = |earlier: &CertifiedSeal| {
                 let mut changes = earlier.seal.list_quota_changes().into_iter();
-                Some((
-                    changes.rfind(|change| change.member == member)?.quota,
-                    earlier.header().height,
-                ))
+                let change = changes.rfind(|change| change.member == member)?;
+                Some((change.quota, Some(earlier.header().height)))
             };
-            let (granted, opened_count) = match kept.iter().rev().find_map(find_change) {
-                Some((granted, height)) => (granted, count_opened(height)?),
-                None => (
-                    genesis.members.get(member.as_usize()).map_or(0, |entry| entry.account_quota),
-                    self.accounts.len() - genesis.account_count as usize,
-                ),
-            };
-            let opened = self.accounts.iter().rev().take(opened_count);
-            *quota = granted - opened.filter(|account| account.owner == member).count() as u32;
+            let genesis_quota =
+                genesis.members.get(member.as_usize()).map_or(0, |entry| entry.account_quota);
+            let (quota, height) =
+                kept.iter().rev().find_map(find_change).unwrap_or((genesis_quota, None));
+            let ids = genesis.account_count as usize..self.accounts.len();
+            let opened_ids = ids.filter(|&id| self.accounts[id].owner == member).collect();
+            groups.entry(height).or_default().push(QuotaGrant { member, quota, opened_ids });
         }
-        Ok(())
+        groups
     }
 
     /// Undoes consecutive certified `batches`, the last of which has the snapshot's height.

@@ -3,16 +3,16 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
-use silverbrook_api::paths;
+use anyhow::{Context, ensure};
+use silverbrook_api::{ErrorCode, paths};
 use silverbrook_audit::{
-    AuditReport, Bundle, InclusionError, InclusionProof, MAX_BUNDLE_BYTES, MAX_PATH_BYTES,
-    decode_path, encode_path,
+    AuditReport, Bundle, HeightEvidence, InclusionError, InclusionProof, MAX_BUNDLE_BYTES,
+    MAX_PATH_BYTES, decode_path, encode_path,
 };
 use silverbrook_cli_support::output_guard::has_header;
-use silverbrook_client::Endpoint;
+use silverbrook_client::{CallError, Endpoint, parse_api_url};
 use silverbrook_storage::search_archives;
-use silverbrook_types::{EpochHistory, GenesisRoot, Height, HistoryEntry};
+use silverbrook_types::{EpochHistory, FinalityHeader, GenesisRoot, Height, HistoryEntry, encode};
 
 use super::block_on;
 use super::export_proof::fetch_bundle;
@@ -20,6 +20,13 @@ use crate::arguments::{ReadArguments, parse_seconds};
 use crate::error::InputContext;
 use crate::files::{OutputFile, read_limited_file};
 use crate::history::retry_call;
+use crate::session::LedgerArguments;
+
+/// What a receipt or balance proof says about its height.
+pub struct CertifiedHeight {
+    pub header: FinalityHeader,
+    pub evidence: HeightEvidence,
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Audited history (without these, the result rests on the quorum)")]
@@ -43,6 +50,8 @@ pub struct InclusionArguments {
     /// Fail after this long
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
+    #[command(flatten)]
+    ledger: LedgerArguments,
 }
 
 impl InclusionArguments {
@@ -52,6 +61,7 @@ impl InclusionArguments {
         &self,
         genesis_root: GenesisRoot,
         height: Height,
+        certified: Option<&CertifiedHeight>,
         verify_path: impl FnOnce(&AuditReport, Option<&[u8]>) -> Result<(), InclusionError>,
     ) -> anyhow::Result<Option<Height>> {
         let endpoint =
@@ -69,14 +79,88 @@ impl InclusionArguments {
         let mut path = None;
         if report.has_path(height) {
             path = self
-                .read_path(endpoint.as_ref(), &epochs, height, report.height)
+                .read_path(endpoint.as_ref(), &epochs, height, report.height, certified)
                 .context(InclusionError::MissingPath(height))?;
         }
         verify_path(&report, path.as_deref())?;
+        // A path does not cover the header's receipt root or timestamp.
+        if let Some(CertifiedHeight { header, .. }) = certified
+            && (Height(1)..report.height).contains(&height)
+            && let Some(stored) = self.read_header(endpoint.as_ref(), &epochs, height)?
+        {
+            ensure!(stored == *header, InclusionError::OtherHeader(height));
+        }
         if let Some(output) = output {
             output.commit_bytes(&path.unwrap_or_default())?;
         }
         Ok(Some(report.height))
+    }
+
+    /// The header of `height` in the archives, or else at the validator.
+    fn read_header(
+        &self,
+        endpoint: Option<&Endpoint>,
+        epochs: &EpochHistory,
+        height: Height,
+    ) -> anyhow::Result<Option<FinalityHeader>> {
+        if let Some(archives) = &self.archive
+            && let Some((_, header)) =
+                search_archives(archives, epochs, Some(height), |batch| Some(*batch.header()))?
+        {
+            return Ok(Some(header));
+        }
+        let Some(endpoint) = endpoint else { return Ok(None) };
+        let path = format!("{}?from={height}&limit=1", paths::HEADERS);
+        let fetch_headers = async || endpoint.get_borsh(&path, MAX_PATH_BYTES).await;
+        let mut headers: Vec<FinalityHeader> = block_on(retry_call(self.timeout, fetch_headers))?;
+        Ok(Some(headers.pop().ok_or(InclusionError::OtherHeader(height))?))
+    }
+
+    /// A path needs a credential: the evidence of its own height, or else the token of a profile.
+    fn fetch_path(
+        &self,
+        endpoint: &Endpoint,
+        height: Height,
+        audited_height: Height,
+        certified: Option<&CertifiedHeight>,
+    ) -> anyhow::Result<Vec<u8>> {
+        let query = format!("?height={height}&audited_height={audited_height}");
+        let is_unauthorized = |result: &anyhow::Result<_>| {
+            let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+            matches!(error, Some(CallError::Refused(problem)) if problem.code == ErrorCode::Unauthorized)
+        };
+        let get_path = async |endpoint: &Endpoint| {
+            let path = format!("{}{query}", paths::HISTORY_PATH);
+            retry_call(self.timeout, async || endpoint.get_bytes(&path, MAX_PATH_BYTES).await).await
+        };
+        block_on(async {
+            let mut result = get_path(endpoint).await;
+            if is_unauthorized(&result)
+                && let Some(certified) = certified.filter(|own| own.header.height == height)
+            {
+                let path = format!("{}{query}", paths::EVIDENCE_PATH);
+                let post_evidence =
+                    async || endpoint.post_bytes(&path, encode(&certified.evidence).into()).await;
+                result = retry_call(self.timeout, post_evidence).await;
+            }
+            let has_profile = self.ledger.profile.is_some() || self.ledger.cluster.is_some();
+            if is_unauthorized(&result) && has_profile {
+                result = get_path(&self.find_profile_endpoint(endpoint)?).await;
+            }
+            result
+        })
+    }
+
+    /// The same validator as `endpoint`, called with a token and a check of its identity key.
+    fn find_profile_endpoint(&self, endpoint: &Endpoint) -> anyhow::Result<Endpoint> {
+        let get_address = |endpoint: &Endpoint| {
+            let url = parse_api_url(&endpoint.url()).ok()?;
+            Some((url.host_str()?.to_owned(), url.port_or_known_default()))
+        };
+        let session = self.ledger.open_session()?;
+        let mut endpoints = session.client.endpoints().iter();
+        let found = endpoints.find(|known| get_address(known) == get_address(endpoint));
+        found.cloned().context("the profile has no validator with the host and port of --url")
     }
 
     fn read_path(
@@ -85,13 +169,10 @@ impl InclusionArguments {
         epochs: &EpochHistory,
         height: Height,
         audited_height: Height,
+        certified: Option<&CertifiedHeight>,
     ) -> anyhow::Result<Option<Vec<u8>>> {
         let fetch_path = |endpoint: &Endpoint, height, audited_height| {
-            let path =
-                format!("{}?height={height}&audited_height={audited_height}", paths::HISTORY_PATH);
-            block_on(retry_call(self.timeout, async || {
-                endpoint.get_bytes(&path, MAX_PATH_BYTES).await
-            }))
+            self.fetch_path(endpoint, height, audited_height, certified)
         };
         if let Some(file) = &self.path {
             return Ok(Some(read_limited_file(file, MAX_PATH_BYTES)?));

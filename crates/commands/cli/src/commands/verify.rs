@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use itertools::Itertools;
 use serde_json::{Value, json};
+use silverbrook_audit::HeightEvidence;
 use silverbrook_client::{ProofFile, VerifiedCall, VerifiedClaim, VerifiedReceipt};
 use silverbrook_runs::explain_rejection;
 
@@ -12,7 +13,7 @@ use silverbrook_types::{
     Call, FinalityHeader, GenesisRoot, Height, Operation, Outcome, RequestKey, StateRoot,
 };
 
-use super::inclusion::InclusionArguments;
+use super::inclusion::{CertifiedHeight, InclusionArguments};
 use crate::error::InputError;
 use crate::files::{print_json, read_limited_file};
 
@@ -50,18 +51,22 @@ impl Arguments {
         let (mut description, audited_height) = match &self.file {
             Some(path) => {
                 let file = ProofFile::decode(&read_limited_file(path, ProofFile::MAX_BYTES)?)?;
-                let (description, header) = describe_claim(&file.verify(genesis_root)?);
-                let audited_height =
-                    inclusion.verify_height(genesis_root, header.height, |report, path| {
-                        report.verify_header(&header, path)
-                    })?;
+                let claim = file.verify(genesis_root)?;
+                let (description, header) = describe_claim(&claim);
+                let certified = CertifiedHeight { header, evidence: extract_evidence(&claim)? };
+                let audited_height = inclusion.verify_height(
+                    genesis_root,
+                    header.height,
+                    Some(&certified),
+                    |report, path| report.verify_header(&header, path),
+                )?;
                 (description, audited_height)
             }
             None => {
                 let (height, root) =
                     self.height.zip(self.state_root).context("give FILE or --height")?;
                 let audited_height =
-                    inclusion.verify_height(genesis_root, height, |report, path| {
+                    inclusion.verify_height(genesis_root, height, None, |report, path| {
                         report.verify_inclusion(height, root, path)
                     })?;
                 (
@@ -73,6 +78,19 @@ impl Arguments {
         description["audited_height"] = json!(audited_height);
         Ok(description)
     }
+}
+
+fn extract_evidence(claim: &VerifiedClaim) -> anyhow::Result<HeightEvidence> {
+    Ok(match claim {
+        VerifiedClaim::Receipt(receipt) => HeightEvidence::Request(receipt.receipt().clone()),
+        VerifiedClaim::Call(call) => HeightEvidence::Call {
+            leaf_digest: call.receipt().leaf.compute_digest(),
+            path: call.receipt().path.clone(),
+        },
+        VerifiedClaim::Account(account) => {
+            HeightEvidence::State(account.get_proof().compute_root_preimage(account.id())?)
+        }
+    })
 }
 
 fn describe_claim(claim: &VerifiedClaim) -> (Value, FinalityHeader) {

@@ -20,7 +20,7 @@ const PUBLIC_PATHS: &[&str] = &[
     "/v1/epochs",
     "/v1/genesis",
     "/v1/headers",
-    "/v1/history-path",
+    "/v1/history-path/by-evidence",
     "/v1/members",
     "/v1/status",
     "/v1/status/activity",

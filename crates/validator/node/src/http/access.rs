@@ -13,22 +13,19 @@ use itertools::Itertools;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use silverbrook_access::{AccessToken, ApiCertificate, KeyDirectory};
-use silverbrook_api::server::ProblemResponse;
-use silverbrook_api::{ErrorCode, Problem, paths};
+use silverbrook_api::server::{ProblemResponse, Query};
+use silverbrook_api::{EmptyQuery, ErrorCode, Problem, paths};
 use silverbrook_http_server::{Application, CallClass, Peer, TlsIdentity, get_bearer_token};
 use silverbrook_types::Ed25519PublicKey;
 
 use super::operator::ASSETS;
+use super::rate_limit::{Caller, VERIFICATION_COST};
 use super::{Api, ApiState};
 use crate::clock::get_unix_ms;
 use crate::identity::Identity;
 use crate::{NodeConfig, NodeError};
 
 const MAX_VERIFIED_TOKENS: usize = 4096;
-/// What a signature check counts against `max_calls_per_second`, in calls.
-const VERIFICATION_COST: u64 = 20;
-/// A change can have a signature of each member.
-const CHANGE_COST: u64 = 50 * VERIFICATION_COST;
 
 pub(crate) struct AccessControl {
     directory: KeyDirectory,
@@ -48,7 +45,7 @@ fn classify_public_path(path: &str) -> Option<CallClass> {
         paths::ACTIVITY
         | paths::AUDIT_BUNDLE
         | paths::HEADERS
-        | paths::HISTORY_PATH
+        | paths::EVIDENCE_PATH
         | paths::EPOCHS
         | paths::CHANGES
         | paths::MEMBERS
@@ -65,7 +62,10 @@ fn classify_public_path(path: &str) -> Option<CallClass> {
 #[utoipa::path(get, path = paths::TLS_CERTIFICATE, tag = "operations",
     responses(ProblemResponse, (status = 200, description = "The certificate", body = String,
         content_type = "application/x-pem-file")))]
-pub(super) async fn get_tls_certificate(State(api): ApiState) -> impl IntoResponse {
+pub(super) async fn get_tls_certificate(
+    State(api): ApiState,
+    _: Query<EmptyQuery>,
+) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/x-pem-file")], api.access.certificate.pem.clone())
 }
 
@@ -123,15 +123,20 @@ impl AccessControl {
 
 impl Application for Api {
     fn admit_call(&self, head: &mut Parts, peer: Peer) -> Result<CallClass, Problem> {
-        let cost = if head.uri.path() == paths::CHANGES { CHANGE_COST } else { 1 };
-        self.limits.rate.acquire(peer.address, cost)?;
-        match classify_public_path(head.uri.path()) {
+        let result = match classify_public_path(head.uri.path()) {
             Some(CallClass::Monitoring) => Ok(CallClass::Monitoring),
             public_class => match self.authenticate_call(head, peer) {
                 Ok(()) => Ok(CallClass::Authenticated),
                 Err(problem) => public_class.ok_or(problem),
             },
+        };
+        let class = result.as_ref().copied().unwrap_or(CallClass::Anonymous);
+        let caller = Caller { address: peer.address, class };
+        self.limits.rate.acquire(caller, 1)?;
+        if head.uri.path() == paths::CHANGES {
+            head.extensions.insert(caller);
         }
+        result
     }
 
     fn record_response(&self, status: StatusCode) {
@@ -160,7 +165,8 @@ impl Api {
         })?;
         let token: AccessToken = token.parse().map_err(create_refusal)?;
         if access.verified_tokens.get(&token).is_none() {
-            self.limits.rate.acquire(peer.address, VERIFICATION_COST)?;
+            let caller = Caller { address: peer.address, class: CallClass::Anonymous };
+            self.limits.token_rate.acquire(caller, VERIFICATION_COST)?;
             let audience = access.directory.get_audience(self.handles.identity.index);
             let audience = audience.ok_or_else(|| create_refusal("this validator was removed"))?;
             token.verify_signature(audience).map_err(create_refusal)?;

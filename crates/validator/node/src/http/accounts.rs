@@ -158,7 +158,12 @@ impl Api {
                 handles.storage.rewind_snapshot(&mut snapshot, height)?;
             }
             let count_opened = |after| handles.storage.count_opened_accounts(after, height);
-            snapshot.undo_seals(&handles.identity.epochs, start_height, count_opened)?;
+            let (epochs, state_root) = (&handles.identity.epochs, certificate.statement.state_root);
+            if let Err(error) = snapshot.undo_seals(epochs, start_height, count_opened)
+                && !snapshot.undo_seals_to_root(epochs, start_height, state_root)
+            {
+                return Err(error.into());
+            }
             let Snapshot { accounts, quotas, .. } = snapshot;
             let bytes =
                 encode(&Certified { certificate, value: AccountTable { accounts, quotas } });

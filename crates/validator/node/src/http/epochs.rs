@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::{Extension, Json};
 use silverbrook_api::server::{ProblemResponse, Query};
-use silverbrook_api::{ErrorCode, WaitQuery, paths};
+use silverbrook_api::{EmptyQuery, ErrorCode, WaitQuery, paths};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{ApprovedChange, Epoch, EpochPage};
 use tokio::time::timeout_at;
 
 use super::ApiState;
 use super::limits::compute_deadline;
+use super::rate_limit::{Caller, VERIFICATION_COST};
 use super::response::{ApiError, Binary, Borsh};
 use crate::clock::get_timestamp_ms;
 use crate::driver_handle::Input;
@@ -51,7 +52,10 @@ pub(super) async fn get_epochs(
 /// List the members of the latest epoch
 #[utoipa::path(get, path = paths::MEMBERS, tag = "epochs",
     responses(ProblemResponse, (status = 200, description = "By index", body = Vec<MemberSummary>)))]
-pub(super) async fn get_members(State(api): ApiState) -> Json<Vec<MemberSummary>> {
+pub(super) async fn get_members(
+    State(api): ApiState,
+    _: Query<EmptyQuery>,
+) -> Json<Vec<MemberSummary>> {
     let latest = api.handles.identity.epochs.get_latest();
     let members = latest.descriptor.members.iter().map(|record| MemberSummary {
         name: record.name.clone(),
@@ -71,6 +75,7 @@ pub(super) async fn get_members(State(api): ApiState) -> Json<Vec<MemberSummary>
 pub(super) async fn submit_change(
     State(api): ApiState,
     Query(query): Query<WaitQuery>,
+    Extension(caller): Extension<Caller>,
     body: Bytes,
 ) -> Result<(), ApiError> {
     let change: ApprovedChange = borsh::from_slice(&body).map_err(|error| {
@@ -79,12 +84,19 @@ pub(super) async fn submit_change(
     let latest = api.handles.identity.epochs.get_latest();
     // The leader answers for the change, so it must be valid by every tolerable clock.
     let (now_ms, descriptor) = (get_timestamp_ms(&api.handles.identity.epochs), &latest.descriptor);
-    let result = (descriptor.apply_proposal(&change.proposal, now_ms + 2 * MAX_CLOCK_DRIFT_MS))
-        .and_then(|_| {
-            latest.members.check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
-        })
-        .and_then(|_| api.handles.identity.epochs.check_new_keys(&change.proposal));
-    result.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
+    let refuse = |error| ApiError::new(ErrorCode::InvalidRequest, error);
+    descriptor.apply_proposal(&change.proposal, now_ms + 2 * MAX_CLOCK_DRIFT_MS).map_err(refuse)?;
+    // Each approval has a signature, and each action may have a new key's proof of possession.
+    let check_count = change.approvals.len() + change.proposal.actions.len();
+    api.limits
+        .change_rate
+        .acquire(caller, VERIFICATION_COST * check_count as u64)
+        .map_err(ApiError)?;
+    latest
+        .members
+        .check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
+        .map_err(refuse)?;
+    api.handles.identity.epochs.check_new_keys(&change.proposal).map_err(refuse)?;
     let _permit = api.limits.waiting_reads.try_acquire()?;
     api.handles.driver.send(Input::Change(latest.epoch(), Arc::new(change)));
     let mut epochs = api.handles.membership.subscribe_epoch();

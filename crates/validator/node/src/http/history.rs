@@ -8,9 +8,9 @@ use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
 use silverbrook_api::{
-    AccountRecord, DEFAULT_PAGE_ENTRIES, ErrorCode, FeedEntry, FeedPage, FeedQuery, HeadersQuery,
-    MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord, StatementPage,
-    StatementQuery, TransferFields, paths,
+    AccountRecord, DEFAULT_PAGE_ENTRIES, EmptyQuery, ErrorCode, FeedEntry, FeedPage, FeedQuery,
+    HeadersQuery, MAX_HEADER_COUNT, OperationRecord, Problem, ReadQuery, RequestRecord,
+    StatementPage, StatementQuery, TransferFields, paths,
 };
 use silverbrook_audit::Bundle;
 use silverbrook_storage::{self as storage, BalanceAnchor};
@@ -32,6 +32,7 @@ use super::{Api, ApiState, Handles};
 pub(super) async fn get_request(
     State(api): ApiState,
     Path((member, id)): Path<(MemberIndex, RequestId)>,
+    _: Query<EmptyQuery>,
 ) -> Result<Json<RequestRecord>, ApiError> {
     let key = RequestKey { member, id };
     let (finalized, request_index) =
@@ -145,7 +146,10 @@ pub(super) async fn get_feed(
     else {
         return read_feed_page(&api, member, query).await.map(Json);
     };
-    let page = read_feed_page(&api, member, query.clone()).await?;
+    let mut page = read_feed_page(&api, member, query.clone()).await?;
+    while let Some(next_query) = page.continue_search(&query) {
+        page = read_feed_page(&api, member, next_query).await?;
+    }
     page.mark_pruned(&query, first_height).map(Json).map_err(ApiError)
 }
 

@@ -1,13 +1,16 @@
-//! Paths in the history accumulator. They hold only digests, so anyone may read them.
+//! Paths in the history accumulator. A path lets its holder test guesses of the transfers of its
+//! height, so it needs a token, or evidence of that height.
 
+use axum::body::Bytes;
 use axum::extract::State;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, HistoryPathQuery, paths};
-use silverbrook_audit::encode_path;
+use silverbrook_audit::{HeightEvidence, encode_path};
 use silverbrook_circuit2::history::{InclusionProof, PathError};
 use silverbrook_types::Height;
 
 use super::ApiState;
+use super::history::read_certificate;
 use super::response::{ApiError, Binary};
 
 /// Read the path of a height in an audited history
@@ -36,6 +39,38 @@ pub(super) async fn get_history_path(
         })
     });
     Ok(encode_path(&read.await?))
+}
+
+/// Read the path of a height, as the holder of one of its receipts or balance proofs
+///
+/// The body is a Borsh `HeightEvidence`, which is the credential.
+#[utoipa::path(post, path = paths::EVIDENCE_PATH, tag = "ledger", params(HistoryPathQuery),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(ProblemResponse, (status = 200, description = "The path, for `verify --path`",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn get_evidence_path(
+    State(api): ApiState,
+    Query(query): Query<HistoryPathQuery>,
+    body: Bytes,
+) -> Result<Vec<u8>, ApiError> {
+    let evidence: HeightEvidence = borsh::from_slice(&body).map_err(|error| {
+        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh HeightEvidence: {error}"))
+    })?;
+    api.get_ready_height()?;
+    let check = api.run_blocking(move |handles| {
+        let genesis_state_root = read_certificate(handles, Height(0))?.statement.state_root;
+        let header = read_certificate(handles, query.height)?.statement;
+        Ok(evidence.matches_header(&header, genesis_state_root))
+    });
+    if !check.await? {
+        let detail = format!(
+            "this validator has no such receipt or state at height {}; either it is false, or its \
+             path needs a token",
+            query.height
+        );
+        return Err(ApiError::new(ErrorCode::Unauthorized, detail));
+    }
+    get_history_path(State(api), Query(query)).await
 }
 
 impl From<PathError> for ApiError {

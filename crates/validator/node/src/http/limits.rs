@@ -22,6 +22,10 @@ const MAX_LANE_READS: usize = 8;
 
 pub(super) struct Limits {
     pub rate: AddressRateLimit,
+    /// Signature checks of tokens that are not cached.
+    pub token_rate: AddressRateLimit,
+    /// Signature checks of changes.
+    pub change_rate: AddressRateLimit,
     pub unverified_requests: Capacity,
     pub waiters: Capacity,
     pub waiting_reads: Capacity,
@@ -41,8 +45,11 @@ pub(super) struct Capacity {
 
 impl Limits {
     pub fn new(config: ApiLimits) -> Self {
+        let create_rate_limit = || AddressRateLimit::new(config.max_calls_per_second.get().into());
         Self {
-            rate: AddressRateLimit::new(config.max_calls_per_second.get().into()),
+            rate: create_rate_limit(),
+            token_rate: create_rate_limit(),
+            change_rate: create_rate_limit(),
             unverified_requests: Capacity::new(
                 "max_unverified_requests",
                 config.max_unverified_requests.get(),

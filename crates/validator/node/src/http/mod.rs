@@ -162,6 +162,7 @@ fn build_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(history::get_feed))
         .routes(routes!(history::get_headers))
         .routes(routes!(history_path::get_history_path))
+        .routes(routes!(history_path::get_evidence_path))
         .routes(routes!(lanes::get_key_page))
         .routes(routes!(lanes::get_transfer_page))
         .routes(routes!(lanes::get_call_receipt))

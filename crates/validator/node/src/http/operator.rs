@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
-use silverbrook_api::server::ProblemResponse;
-use silverbrook_api::{Activity, ErrorCode, NodeStatus, paths};
+use silverbrook_api::server::{ProblemResponse, Query};
+use silverbrook_api::{Activity, EmptyQuery, ErrorCode, NodeStatus, paths};
 use silverbrook_types::GenesisDescriptor;
 
 use super::response::ApiError;
@@ -38,7 +38,7 @@ pub(super) fn build_asset_routes() -> Router<Arc<Api>> {
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         ];
-        router.route(path, get((headers, body)))
+        router.route(path, get(move |_: Query<EmptyQuery>| async { (headers, body) }))
     })
 }
 
@@ -47,21 +47,24 @@ pub(super) fn build_asset_routes() -> Router<Arc<Api>> {
 /// Its digest is the genesis root, so a client that knows the root can check it.
 #[utoipa::path(get, path = paths::GENESIS, tag = "ledger",
     responses(ProblemResponse, (status = 200, description = "The descriptor", body = Object)))]
-pub(super) async fn get_genesis(State(api): ApiState) -> Json<GenesisDescriptor> {
+pub(super) async fn get_genesis(
+    State(api): ApiState,
+    _: Query<EmptyQuery>,
+) -> Json<GenesisDescriptor> {
     Json(api.handles.identity.epochs.genesis().clone())
 }
 
 /// Read the validator's status, with the diagnosis of any stall
 #[utoipa::path(get, path = paths::STATUS, tag = "operations",
     responses(ProblemResponse, (status = 200, description = "The status", body = NodeStatus)))]
-pub(super) async fn get_status(State(api): ApiState) -> Json<NodeStatus> {
+pub(super) async fn get_status(State(api): ApiState, _: Query<EmptyQuery>) -> Json<NodeStatus> {
     Json(build_status(&api.handles.status))
 }
 
 /// Read the throughput and latency of the last five minutes
 #[utoipa::path(get, path = paths::ACTIVITY, tag = "operations",
     responses(ProblemResponse, (status = 200, description = "The samples", body = Activity)))]
-pub(super) async fn get_activity(State(api): ApiState) -> Json<Activity> {
+pub(super) async fn get_activity(State(api): ApiState, _: Query<EmptyQuery>) -> Json<Activity> {
     let activity = api.handles.health.activity.lock();
     Json(activity.get_activity(api.handles.started_at.elapsed().as_millis() as u64))
 }
@@ -70,7 +73,10 @@ pub(super) async fn get_activity(State(api): ApiState) -> Json<Activity> {
 #[utoipa::path(get, path = paths::METRICS, tag = "operations",
     responses(ProblemResponse, (status = 200, description = "The metrics", body = String,
         content_type = "application/openmetrics-text")))]
-pub(super) async fn get_metrics(State(api): ApiState) -> Result<impl IntoResponse, ApiError> {
+pub(super) async fn get_metrics(
+    State(api): ApiState,
+    _: Query<EmptyQuery>,
+) -> Result<impl IntoResponse, ApiError> {
     let metrics = &api.handles.metrics;
     metrics.connections.set(api.server.get_usage().connection_count as i64);
     metrics.waiters.set(api.limits.waiters.count_in_use() as i64);
@@ -82,14 +88,17 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Result<impl IntoRespons
 /// Check that the process is running
 #[utoipa::path(get, path = paths::HEALTH, tag = "operations",
     responses(ProblemResponse, (status = 200, description = "Running", body = String)))]
-pub(super) async fn get_health() -> &'static str {
+pub(super) async fn get_health(_: Query<EmptyQuery>) -> &'static str {
     "ok\n"
 }
 
 /// Check that the validator has caught up, has a quorum and has no other critical problem
 #[utoipa::path(get, path = paths::READY, tag = "operations",
     responses(ProblemResponse, (status = 200, description = "Ready", body = String)))]
-pub(super) async fn get_readiness(State(api): ApiState) -> Result<&'static str, ApiError> {
+pub(super) async fn get_readiness(
+    State(api): ApiState,
+    _: Query<EmptyQuery>,
+) -> Result<&'static str, ApiError> {
     match build_status(&api.handles.status).find_critical_problem() {
         Some(cause) => Err(ApiError::new_retryable(ErrorCode::NotReady, cause)),
         None => Ok("ready\n"),

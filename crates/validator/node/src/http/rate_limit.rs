@@ -1,6 +1,8 @@
-//! `max_calls_per_second`, for each client address.
+//! `max_calls_per_second`, for each client address and class of call. Behind a proxy all clients share
+//! an address, and callers without a token must not use up the limit of members or probes.
 
 use std::convert::Infallible;
+use std::mem::{Discriminant, discriminant};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,15 +10,23 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silverbrook_api::{ErrorCode, Problem};
-use silverbrook_http_server::get_address_prefix;
+use silverbrook_http_server::{CallClass, get_address_prefix};
 use silverbrook_peers::TokenBucket;
 
 /// Beyond this, a rarely seen address starts again with a full bucket.
 const MAX_ADDRESSES: usize = 16_384;
+/// What a signature check counts against `max_calls_per_second`, in calls.
+pub(super) const VERIFICATION_COST: u64 = 20;
+
+#[derive(Clone, Copy)]
+pub(super) struct Caller {
+    pub address: IpAddr,
+    pub class: CallClass,
+}
 
 pub(super) struct AddressRateLimit {
     calls_per_second: u64,
-    buckets: Cache<IpAddr, Arc<Mutex<TokenBucket>>>,
+    buckets: Cache<(IpAddr, Discriminant<CallClass>), Arc<Mutex<TokenBucket>>>,
     started_at: Instant,
 }
 
@@ -25,10 +35,11 @@ impl AddressRateLimit {
         Self { calls_per_second, buckets: Cache::new(MAX_ADDRESSES), started_at: Instant::now() }
     }
 
-    pub fn acquire(&self, address: IpAddr, call_count: u64) -> Result<(), Problem> {
-        let (prefix, limit) = (get_address_prefix(address), self.calls_per_second);
+    pub fn acquire(&self, caller: Caller, call_count: u64) -> Result<(), Problem> {
+        let (prefix, limit) = (get_address_prefix(caller.address), self.calls_per_second);
         let create_bucket = || Ok::<_, Infallible>(Arc::new(TokenBucket::new(limit, limit).into()));
-        let Ok(bucket) = self.buckets.get_or_insert_with(&prefix, create_bucket);
+        let key = (prefix, discriminant(&caller.class));
+        let Ok(bucket) = self.buckets.get_or_insert_with(&key, create_bucket);
         let (mut bucket, now_ms) = (bucket.lock(), self.started_at.elapsed().as_millis() as u64);
         if !bucket.has_tokens(now_ms) {
             let detail = format!("{prefix} exceeded max_calls_per_second, which is {limit}");

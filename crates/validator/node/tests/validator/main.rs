@@ -9,3 +9,4 @@ mod lifecycle;
 mod limits;
 mod operator;
 mod requests;
+mod routes;
