@@ -10,7 +10,9 @@ use itertools::Itertools;
 use silverbrook_client::LedgerPoint;
 use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{self as storage, ArchiveReader, Snapshot, list_archives};
-use silverbrook_types::{Account, AccountOwners, FinalityHeader, FinalizedBatch, Height};
+use silverbrook_types::{
+    Account, AccountId, AccountOwners, FinalityHeader, FinalizedBatch, Height, Outcome,
+};
 
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::session::Session;
@@ -80,9 +82,12 @@ impl<'a> ArchiveReplay<'a> {
         Some(self.series.heights.start.previous()).filter(|&height| height > Height(0))
     }
 
-    /// Fails unless the archives start early enough to hold every height after `point`.
+    /// Fails if the archives start after `point`, or if it is a height above their last.
     pub fn check_start(&self, point: LedgerPoint) -> anyhow::Result<()> {
         let clock = self.series.session.client.epochs().get_clock();
+        if matches!(point, LedgerPoint::Height(height) if height >= self.series.heights.end) {
+            return Err(self.create_early_end_error().into());
+        }
         let is_covered = match (self.get_omitted_height(), point) {
             (None, _) => true,
             (Some(omitted), LedgerPoint::Height(height)) => omitted <= height,
@@ -90,6 +95,10 @@ impl<'a> ArchiveReplay<'a> {
                 .is_some_and(|first| point.includes(first.header(), &clock)),
         };
         if is_covered { Ok(()) } else { Err(self.series.create_late_start_error().into()) }
+    }
+
+    pub fn create_early_end_error(&self) -> InputError {
+        self.series.create_early_end_error()
     }
 
     /// Applies the batches through `last`, and returns the verified accounts with their header. `visit`
@@ -108,12 +117,9 @@ impl<'a> ArchiveReplay<'a> {
         let (mut state, mut batches) = (LazyState::new(state), series.read_batches());
         while header.is_none_or(|header| last != LedgerPoint::Height(header.height)) {
             let Some(finalized) = batches.next().transpose()? else {
-                ensure_input!(
-                    last == LedgerPoint::Latest,
-                    "{} ends at height {}, before the requested height or time; add the next archive",
-                    series.path.display(),
-                    series.heights.end.previous()
-                );
+                if last != LedgerPoint::Latest {
+                    return Err(series.create_early_end_error().into());
+                }
                 break;
             };
             let next = *finalized.header();
@@ -179,6 +185,14 @@ impl<'a> ArchiveSeries<'a> {
         self.session.client.epochs().get_genesis_certificate().statement
     }
 
+    fn create_early_end_error(&self) -> InputError {
+        InputError(format!(
+            "{} ends at height {}, before the requested height or time; add the next archive",
+            self.path.display(),
+            self.heights.end.previous()
+        ))
+    }
+
     fn create_late_start_error(&self) -> InputError {
         InputError(format!(
             "{} starts at height {}, after the requested height or time; add the previous archive",
@@ -186,6 +200,18 @@ impl<'a> ArchiveSeries<'a> {
             self.heights.start
         ))
     }
+}
+
+/// Whether a batch of the archives at `path` opens `account`.
+pub fn is_opened_in_archives(
+    session: &Session,
+    path: &Path,
+    account: AccountId,
+) -> anyhow::Result<bool> {
+    let series = ArchiveSeries::open(session, path)?;
+    Ok(series.read_batches().process_results(|mut batches| {
+        batches.any(|finalized| finalized.outcomes.contains(&Outcome::Opened(account)))
+    })?)
 }
 
 fn check_state_root(state: &State, header: &FinalityHeader) -> anyhow::Result<()> {

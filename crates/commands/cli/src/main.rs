@@ -9,6 +9,7 @@ mod archive_replay;
 mod byzantine;
 mod commands;
 mod paying;
+mod repeated_keys;
 mod submitter;
 
 use std::io::{IsTerminal, Write};

@@ -69,6 +69,8 @@ pub enum AuditError {
          seals give"
     )]
     EpochMismatch,
+    #[display("freshness: the bundle ends at height {height}, below {min_height}")]
+    Freshness { height: Height, min_height: Height },
     #[display("no check ran, because a thread could not be started: {_0}")]
     Thread(String),
 }

@@ -32,11 +32,11 @@ pub enum HistoryViolation {
     #[error("rollback: {url} served height {actual} after height {previous}")]
     Rollback { url: String, previous: Height, actual: Height },
     #[error(
-        "fork: the headers {first} and {second} are both certified, or ancestors of a certified header, at height {height}"
+        "fork: the headers {first} of {first_url} and {second} of {second_url} are both certified, or ancestors of a certified header, at height {height}"
     )]
-    Fork { height: Height, first: Digest, second: Digest },
-    #[error("the validator sent a false header for height {0}")]
-    FalseHeader(Height),
+    Fork { height: Height, first: Digest, first_url: String, second: Digest, second_url: String },
+    #[error("{url} sent a false header for height {height}")]
+    FalseHeader { url: String, height: Height },
 }
 
 /// `E` is the error of fetching headers.
@@ -44,8 +44,8 @@ pub enum HistoryViolation {
 pub enum FollowError<E> {
     #[error(transparent)]
     Violation(#[from] HistoryViolation),
-    #[error("the validator sent no header for height {0}")]
-    MissingHeader(Height),
+    #[error("{url} sent no header for height {height}")]
+    MissingHeader { url: String, height: Height },
     #[error("cannot fetch headers: {0:#}")]
     Fetch(E),
 }
@@ -71,11 +71,13 @@ impl Follower {
     }
 
     /// Accepts `header` from `url`, and returns whether there was an earlier one to link it to.
-    /// `fetch_headers(url, from, count)` returns untrusted headers. After an error, nothing changed.
+    /// `fetch_headers(url, from, count)` returns untrusted headers, and is called only for `url` and
+    /// `callable_urls`. After an error, nothing changed.
     pub async fn accept_header<E>(
         &mut self,
         url: &str,
         header: AuditedHeader,
+        callable_urls: &[String],
         fetch_headers: impl AsyncFn(&str, Height, u64) -> Result<Vec<FinalityHeader>, E>,
     ) -> Result<bool, FollowError<E>> {
         if let Some(previous) = self.last_by_url.get(url).filter(|last| header.height < last.height)
@@ -87,14 +89,16 @@ impl Follower {
         let is_linked = self.head.is_some();
         let mut pair = [self.head.clone().unwrap_or(served.clone()), served];
         pair.sort_by_key(|(header, _)| header.height);
-        let [(lower, _), (higher, higher_url)] = pair;
-        let fetch_page = async |from, count| fetch_headers(&higher_url, from, count).await;
-        let ancestor = find_ancestor(higher, lower.height, fetch_page).await?;
+        let [(lower, lower_url), (higher, higher_url)] = pair;
+        let source_url = if callable_urls.contains(&higher_url) { &higher_url } else { url };
+        let ancestor = find_ancestor(higher, lower.height, source_url, fetch_headers).await?;
         if ancestor != lower.digest {
             return Err(HistoryViolation::Fork {
                 height: lower.height,
                 first: lower.digest,
+                first_url: lower_url,
                 second: ancestor,
+                second_url: higher_url,
             }
             .into());
         }
@@ -108,18 +112,24 @@ impl Follower {
 async fn find_ancestor<E>(
     mut descendant: AuditedHeader,
     height: Height,
-    fetch_page: impl AsyncFn(Height, u64) -> Result<Vec<FinalityHeader>, E>,
+    url: &str,
+    fetch_page: impl AsyncFn(&str, Height, u64) -> Result<Vec<FinalityHeader>, E>,
 ) -> Result<Digest, FollowError<E>> {
     const PAGE_LENGTH: u64 = 1024;
     while descendant.height > height {
         let count = (descendant.height.0 - height.0).min(PAGE_LENGTH);
-        let mut page = fetch_page(Height(descendant.height.0 - count + 1), count)
+        let page = fetch_page(url, Height(descendant.height.0 - count + 1), count)
             .await
             .map_err(FollowError::Fetch)?;
-        for _ in 0..count {
-            let header = page.pop().ok_or(FollowError::MissingHeader(descendant.height))?;
+        // A validator that is behind ends the page at its own height.
+        let page = page.get(..count as usize).ok_or_else(|| FollowError::MissingHeader {
+            url: url.to_owned(),
+            height: descendant.height,
+        })?;
+        for header in page.iter().rev() {
             if header.compute_digest() != descendant.digest {
-                return Err(HistoryViolation::FalseHeader(descendant.height).into());
+                let (url, height) = (url.to_owned(), descendant.height);
+                return Err(HistoryViolation::FalseHeader { url, height }.into());
             }
             descendant =
                 AuditedHeader { height: descendant.height.previous(), digest: header.parent };
@@ -175,7 +185,7 @@ mod tests {
                 let served = if source == url && url != "faulty" { branch } else { 0 };
                 Ok(chains[served][from.0 as usize..][..count as usize].to_vec())
             };
-            follower.accept_header(url, header, fetch_headers).await?;
+            follower.accept_header(url, header, &["a".to_owned()], fetch_headers).await?;
         }
         Ok(())
     }
@@ -201,6 +211,29 @@ mod tests {
     async fn headers_of_another_branch_do_not_link_a_fork() {
         let error = follow_bundles(&[("a", 0, 200), ("faulty", 1, 300)]).await.unwrap_err();
         assert!(error.to_string().contains("false header for height 300"));
+    }
+
+    #[tokio::test]
+    async fn validator_that_is_behind_is_blamed_neither_for_a_short_page_nor_for_a_false_one() {
+        let (chain, false_chain) = (create_chain(0), create_chain(1));
+        let get_header = |height: u64| AuditedHeader {
+            height: Height(height),
+            digest: chain[height as usize].compute_digest(),
+        };
+        let fetch_headers = async |url: &str, from: Height, _| {
+            let headers = if url == "behind" { &chain[..=150] } else { &false_chain[..=200] };
+            Ok::<_, Infallible>(headers[from.0 as usize..].to_vec())
+        };
+        let mut follower = Follower::new(GenesisRoot::default());
+        follower.accept_header("faulty", get_header(200), &[], fetch_headers).await.unwrap();
+        for (callable_urls, expected) in [
+            (vec![], "behind sent no header for height 200"),
+            (vec!["faulty".to_owned()], "faulty sent a false header for height 200"),
+        ] {
+            let accept =
+                follower.accept_header("behind", get_header(120), &callable_urls, fetch_headers);
+            assert_eq!(accept.await.unwrap_err().to_string(), expected);
+        }
     }
 
     #[tokio::test]

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use silverbrook_api::paths;
@@ -71,6 +70,10 @@ impl BundleVerifier<'_> {
         };
         let report = bundle.verify_with(epochs)?;
         cache.iter_mut().for_each(|cache| cache.store(Default::default()));
+        let (height, min_height) = (report.height, self.arguments.read.min_height);
+        if height < min_height {
+            return Err(AuditError::Freshness { height, min_height });
+        }
         Ok(report)
     }
 }
@@ -88,13 +91,7 @@ impl Arguments {
             None => block_on(fetch_bundle(&endpoints[0], self.read)),
         };
         let result = bytes.and_then(|bytes| {
-            let report = BundleVerifier { arguments: &self, known: None }.verify_bundle(&bytes)?;
-            let (height, min_height) = (report.height, self.read.min_height);
-            ensure!(
-                height >= min_height,
-                "freshness: the bundle ends at height {height}, below {min_height}"
-            );
-            Ok(report)
+            Ok(BundleVerifier { arguments: &self, known: None }.verify_bundle(&bytes)?)
         });
         print_json(&describe_result(&result))?;
         result.map(drop)
@@ -126,7 +123,10 @@ impl Arguments {
                         print_json(&line)?;
                     }
                     Err(error) if is_violation(&error) => {
-                        let result = Err(error.context(url.clone()));
+                        // A violation of the history names its own URLs, which may be others.
+                        let is_bundle_error = error.is::<AuditError>();
+                        let result =
+                            Err(if is_bundle_error { error.context(url.clone()) } else { error });
                         print_json(&describe_result(&result))?;
                         return result.map(drop);
                     }
@@ -147,18 +147,16 @@ impl Arguments {
         if follower.is_known(url, (&report).into()) {
             return Ok(None);
         }
-        // The URL of the higher header may be one that only `--state` names, which is not called.
         let fetch_headers = async |source: &str, from, count| {
-            let endpoint = Endpoint::new(
-                self.url.iter().find(|given| *given == source).map_or(url, |_| source),
-            )?;
+            let endpoint = Endpoint::new(source)?;
             let path = format!("{}?from={from}&limit={count}", paths::HEADERS);
             retry_call(self.read.timeout, async || {
                 endpoint.get_borsh(&path, MAX_HEADER_PAGE_BYTES).await
             })
             .await
         };
-        let is_linked = follower.accept_header(url, (&report).into(), fetch_headers).await?;
+        let is_linked =
+            follower.accept_header(url, (&report).into(), &self.url, fetch_headers).await?;
         let mut line = describe_result(&Ok(report));
         line["url"] = url.into();
         line["linked"] = is_linked.into();

@@ -37,19 +37,23 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_read_session(self.source.archive.as_deref())?;
-        let member = self.member.map(|member| session.resolve_member(member)).transpose()?;
+        let resolve_member =
+            || self.member.map(|member| session.resolve_member(member)).transpose();
         let (point, output) = (
             self.point.find_point()?,
             OutputFile::create(&self.output, has_header("account,balance\n"))?,
         );
         if let Some(path) = &self.source.archive {
             let replay = ArchiveReplay::open(&session, path, self.read.timeout).await?;
+            // The seals in the archives may name the member or its key.
+            let member = resolve_member()?;
             let (accounts, header) = replay.apply_batches(point, |_, _, _| Ok(()))?;
             let height = header.height;
             anyhow::ensure!(height >= self.read.min_height, "--archive ends at height {height}");
             return write_result(output, member, &accounts, &header);
         }
         let ReadArguments { min_height, timeout } = self.read;
+        let member = resolve_member()?;
         let table = match point {
             LedgerPoint::Latest => {
                 session.select_client(self.validator)?.get_all_accounts(min_height, timeout).await?

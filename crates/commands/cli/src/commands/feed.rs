@@ -55,10 +55,11 @@ struct Summary {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (session, reader) = self.history.open_reader(self.source.archive.as_deref())?;
-        let member = session.resolve_member(self.member)?;
         let summary = match &self.source.archive {
-            Some(path) => self.print_from_archives(&session, member, path).await?,
-            None => self.print_from_validators(&reader, member).await?,
+            Some(path) => self.print_from_archives(&session, path).await?,
+            None => {
+                self.print_from_validators(&reader, session.resolve_member(self.member)?).await?
+            }
         };
         print_json(&summary)
     }
@@ -88,13 +89,10 @@ impl Arguments {
         }
     }
 
-    async fn print_from_archives(
-        &self,
-        session: &Session,
-        member: MemberIndex,
-        path: &Path,
-    ) -> anyhow::Result<Summary> {
+    async fn print_from_archives(&self, session: &Session, path: &Path) -> anyhow::Result<Summary> {
         let replay = ArchiveReplay::open(session, path, self.history.timeout).await?;
+        // The seals in the archives may name the member or its key.
+        let member = session.resolve_member(self.member)?;
         if let Some(cursor) = self.cursor {
             replay.check_start(LedgerPoint::Height(cursor.height.previous()))?;
         }

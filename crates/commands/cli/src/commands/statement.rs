@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use jiff::tz::TimeZone;
 use serde::Serialize;
 use silverbrook_api::{
@@ -14,9 +14,9 @@ use silverbrook_storage::list_statement_entries;
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{AccountId, Amount, EpochHistory, Height};
 
-use crate::archive_replay::ArchiveReplay;
+use crate::archive_replay::{ArchiveReplay, is_opened_in_archives};
 use crate::arguments::{ArchiveArguments, resolve_time_zone};
-use crate::error::{InputContext, ensure_input};
+use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, StandardOutput, print_json};
 use crate::history::{HistoryArguments, warn_if_pruned};
 use crate::session::Session;
@@ -39,7 +39,7 @@ pub struct Arguments {
     /// The first day of the statement
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "from_height")]
     from_date: Option<Day>,
-    /// The last day of the statement. Until it has ended, the result has "is_final": false
+    /// The last day of the statement. Until it has ended, CSV is refused, and JSON has "is_final": false
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "to_height")]
     to_date: Option<Day>,
     /// The time zone of dates and of each entry's `time`, such as Europe/Berlin [default: this host's]
@@ -190,6 +190,13 @@ impl Arguments {
         writer: &mut EntryWriter<'_>,
     ) -> anyhow::Result<Summary> {
         let heights = reader.find_heights(period).await?;
+        // A CSV file cannot say that it is not final.
+        ensure_input!(
+            heights.is_final
+                || period.last == LedgerPoint::Latest
+                || self.get_format() == StatementFormat::Json,
+            "--to-date has not ended; omit it for a statement up to now"
+        );
         let mut query = StatementQuery {
             from_height: self.from_height.or(self.has_start().then_some(heights.first)),
             to_height: Some(heights.last),
@@ -235,7 +242,8 @@ impl Arguments {
         }
         let (account, members) =
             (self.account, &session.client.epochs().get_latest().descriptor.members);
-        let omitted_height = replay.get_omitted_height();
+        let (omitted_height, early_end_error) =
+            (replay.get_omitted_height(), replay.create_early_end_error());
         let mut from_height = omitted_height.map_or(Height(0), Height::next);
         let (accounts, header) =
             replay.apply_batches(period.last, |finalized, accounts, owners| {
@@ -250,14 +258,30 @@ impl Arguments {
                     entries.iter().map(|entry| entry.describe_entry(members)),
                 ))
             })?;
-        let content = accounts.get(account.0 as usize).with_context(|| {
-            format!("account {account} does not exist at height {}", header.height)
-        })?;
+        // Only a later batch shows that none is missing before the start. An end time has one.
+        if self.has_start()
+            && period.after != period.last
+            && period.after.includes(&header, &writer.epochs.get_clock())
+        {
+            match period.last {
+                LedgerPoint::Latest => return Err(early_end_error.into()),
+                LedgerPoint::Height(height) => {
+                    return Err(InputError(format!("--from-date is after height {height}")).into());
+                }
+                LedgerPoint::Time(_) => {}
+            }
+        }
+        let balance = accounts.get(account.0 as usize).map(|content| content.balance);
+        ensure!(
+            balance.is_some() || is_opened_in_archives(session, path, account)?,
+            "account {account} does not exist at the last height of --archive"
+        );
+        let closing_balance = balance.unwrap_or_default();
         Ok(Summary {
             from_height,
             to_height: header.height,
-            opening_balance: Amount((i128::from(content.balance.0) - writer.change).try_into()?),
-            closing_balance: content.balance,
+            opening_balance: Amount((i128::from(closing_balance.0) - writer.change).try_into()?),
+            closing_balance,
             is_final: period.last != LedgerPoint::Latest,
             pruned_height: omitted_height.filter(|_| !self.has_start()),
             ..Summary::default()

@@ -1,8 +1,9 @@
 //! `history verify`: checks archives offline, trusting only the genesis root.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use serde::Serialize;
@@ -19,6 +20,9 @@ use silverbrook_types::{
 
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, print_json, read_file, read_json};
+use crate::repeated_keys::{KeyLog, RepeatedKey};
+
+const KEY_LOG_ERROR: &str = "cannot use temporary files for the keys; set TMPDIR to a larger disk";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,7 +32,7 @@ pub struct Arguments {
     /// The genesis descriptor, in JSON
     #[arg(long, value_name = "FILE")]
     genesis_file: PathBuf,
-    /// The genesis accounts. If given, archives that cannot be replayed are refused [default: accounts.bin beside --genesis-file]
+    /// The genesis accounts [default: accounts.bin beside --genesis-file]
     #[arg(long, value_name = "FILE")]
     genesis_accounts: Option<PathBuf>,
     /// Repeat it for consecutive archives, oldest first. A replay needs all from height 1
@@ -37,6 +41,12 @@ pub struct Arguments {
     /// Also write the archives' transfers to this file
     #[arg(long, value_name = "CSV")]
     transfers: Option<PathBuf>,
+    /// Check no outcome and no state root. It needs neither the genesis accounts nor height 1
+    #[arg(long, conflicts_with = "genesis_accounts")]
+    no_replay: bool,
+    /// Only count the idempotency keys and request ids that took effect twice, instead of failing
+    #[arg(long)]
+    allow_repeated_keys: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -51,6 +61,9 @@ struct Report {
     replayed: bool,
     /// Of the last height, if replayed.
     state_root: Option<StateRoot>,
+    /// Present with `--allow-repeated-keys`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repeated_key_count: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -86,37 +99,52 @@ impl Arguments {
         let mut writer =
             output.map(|output| create_csv_writer().has_headers(true).from_writer(output));
         let (mut verifier, progress) = (None, ProgressBar::new_spinner());
+        let archives = self.archive.iter().map(|path| storage::list_archives(path, &epochs));
+        let archives: Vec<_> = archives.flatten_ok().try_collect()?;
+        // Each archive is a hash chain, so overlapping ones agree if they do at each one's last height.
+        let mut last_digests =
+            BTreeMap::from_iter(archives.iter().map(|(_, heights)| (heights.end.previous(), None)));
+        let (mut report, mut key_log) = (Report::default(), KeyLog::new().context(KEY_LOG_ERROR)?);
         let mut verify_batch = |batch: &FinalizedBatch| -> anyhow::Result<()> {
             let height = batch.header().height;
+            if let Some(known_digest) = last_digests.get_mut(&height) {
+                let digest = batch.header().compute_digest();
+                ensure!(
+                    *known_digest.get_or_insert(digest) == digest,
+                    "two archives have different certified headers at height {height}"
+                );
+            }
+            if (report.first_height..=report.last_height).contains(&Some(height)) {
+                return Ok(());
+            }
             let current = match verifier.take() {
                 Some(current) => current,
                 None => self.create_verifier(&epochs, height)?,
             };
             check_adjacent(&current, height)?;
             verifier = Some(current.verify_batch(batch)?);
+            key_log.append_batch(batch).context(KEY_LOG_ERROR)?;
+            report.first_height.get_or_insert(height);
+            report.last_height = Some(height);
+            report.operation_count += batch.outcomes.len() as u64;
             progress.set_message(format!("verified height {height}"));
             let Some(writer) = &mut writer else { return Ok(()) };
             let mut rows = storage::list_transfers(batch).map(TransferRow::from);
             rows.try_for_each(|row| writer.serialize(row)).context("cannot write --transfers")
         };
 
-        let mut report = Report::default();
-        let archives = self.archive.iter().map(|path| storage::list_archives(path, &epochs));
-        for archive in archives.flatten_ok() {
+        for (path, _) in &archives {
             let mut result = Ok(());
-            let summary = storage::verify_archive(&archive?.0, &epochs, |batch| {
+            let summary = storage::verify_archive(path, &epochs, |batch| {
                 if result.is_ok() {
                     result = verify_batch(batch);
                 }
             });
             result?;
-            let summary = summary?;
-            report.first_height.get_or_insert(summary.first_height);
-            report.last_height = Some(summary.last_height);
-            report.operation_count += summary.operation_count;
-            report.bytes += summary.bytes;
+            report.bytes += summary?.bytes;
         }
         progress.finish_and_clear();
+        report.repeated_key_count = self.check_repeated_keys(key_log)?;
         if let Some(writer) = writer {
             let output = writer.into_inner().map_err(|error| error.into_error());
             output.context("cannot write --transfers")?.commit()?;
@@ -128,23 +156,42 @@ impl Arguments {
         print_json(&report)
     }
 
+    /// Returns the number of repeats, if they are allowed.
+    fn check_repeated_keys(&self, key_log: KeyLog) -> anyhow::Result<Option<u64>> {
+        let (repeat_count, earliest) = key_log.find_repeats().context(KEY_LOG_ERROR)?;
+        if let Some(RepeatedKey { height, index, member, first_height }) = earliest {
+            let message = format!(
+                "operation {index} at height {height} repeats an idempotency key or request id that \
+                 member {member} used at height {first_height}; repeats in all: {repeat_count}"
+            );
+            if !self.allow_repeated_keys {
+                bail!("{message}; all other checks passed, and --allow-repeated-keys accepts this");
+            }
+            tracing::warn!("{message}");
+        }
+        Ok(self.allow_repeated_keys.then_some(repeat_count))
+    }
+
     fn create_verifier(
         &self,
         epochs: &EpochHistory,
         first_height: Height,
     ) -> Result<HistoryVerifier, InputError> {
-        let default_path = self.genesis_file.with_file_name(ACCOUNTS_FILE);
-        let path = self.genesis_accounts.as_ref().unwrap_or(&default_path);
-        let missing_input = if first_height != Height(1) {
-            Some(format!("an --archive for every height below {first_height}"))
-        } else {
-            (!path.exists()).then(|| format!("the genesis accounts in {}", path.display()))
-        };
-        if let Some(input) = missing_input {
-            ensure_input!(self.genesis_accounts.is_none(), "a replay needs {input}");
-            tracing::warn!("outcomes and state roots are not checked: a replay needs {input}");
+        if self.no_replay {
             return Ok(HistoryVerifier::without_replay(epochs.clone()));
         }
+        let default_path = self.genesis_file.with_file_name(ACCOUNTS_FILE);
+        let path = self.genesis_accounts.as_ref().unwrap_or(&default_path);
+        let alternative = "--no-replay makes only the other checks";
+        ensure_input!(
+            first_height == Height(1),
+            "a replay needs an --archive for every height below {first_height}; {alternative}"
+        );
+        ensure_input!(
+            path.exists(),
+            "a replay needs the genesis accounts in {}; {alternative}",
+            path.display()
+        );
         let accounts =
             decode_accounts_file(&read_file(path)?).with_input_context(path.display())?;
         let state = State::new(accounts, epochs.genesis().get_quotas())

@@ -222,9 +222,10 @@ impl<'a> HistoryOperator<'a> {
         heights: &RangeInclusive<Height>,
     ) -> anyhow::Result<Vec<LedgerEntry>> {
         let archive = self.export_archive(validator, config_file, heights).await?;
+        let replay_option = if *heights.start() > Height(1) { " --no-replay" } else { "" };
         let arguments = format!(
             "history verify --genesis-root {} --genesis-file genesis.json --archive {archive} \
-             --transfers transfers.csv",
+             --transfers transfers.csv{replay_option}",
             self.run.manifest.genesis_root
         );
         let result = self.run_command(&arguments).await;

@@ -23,11 +23,25 @@ fn consecutive_archives_replay_to_the_audited_root_and_a_partial_check_says_so()
         "state_root": audit["state_root"],
     });
     assert_contains(&workspace.expect_json(0, &verify_all), &expected);
-    workspace.expect_error(2, &format!("{verify_all} --archive second"), "ends at height 3");
+    let overlapping =
+        format!("{verify} --archive first --archive history.archive --archive second");
+    assert_contains(&workspace.expect_json(0, &overlapping), &expected);
+    workspace.expect_json(0, &format!("{export} --from-height 3 --output third"));
+    workspace.expect_error(
+        2,
+        &format!("{verify} --archive first --archive third"),
+        "ends at height 1",
+    );
+    let reversed = format!("{verify} --no-replay --archive second --archive first");
+    workspace.expect_error(2, &reversed, "ends at height 3");
 
     let not_replayed = json!({ "replayed": false, "state_root": Value::Null });
     let verify_second = format!("{verify} --archive second");
-    assert_contains(&workspace.expect_json(0, &verify_second), &not_replayed);
+    workspace.expect_error(2, &verify_second, "--no-replay");
+    assert_contains(
+        &workspace.expect_json(0, &format!("{verify_second} --no-replay")),
+        &not_replayed,
+    );
     let accounts = "--genesis-accounts net/accounts.bin";
     workspace.expect_error(2, &format!("{verify_second} {accounts}"), "every height below 2");
 
@@ -37,6 +51,7 @@ fn consecutive_archives_replay_to_the_audited_root_and_a_partial_check_says_so()
     workspace.write_file("net/accounts.bin", bytes);
     workspace.expect_error(2, &verify_all, "another genesis");
     std::fs::remove_file(path).unwrap();
-    assert_contains(&workspace.expect_json(0, &verify_all), &not_replayed);
+    workspace.expect_error(2, &verify_all, "--no-replay");
+    assert_contains(&workspace.expect_json(0, &format!("{verify_all} --no-replay")), &not_replayed);
     workspace.expect_error(2, &format!("{verify_all} {accounts}"), "needs the genesis accounts");
 }

@@ -158,13 +158,14 @@ fn statement_has_every_row_and_an_open_period_is_not_final() {
     let tomorrow = now.to_zoned_datetime(TimeZone::UTC).date().tomorrow().unwrap();
     let statement = "statement --cluster net --account 0 --output statement.csv --to-date";
     for (date, is_final, entries) in [
-        (&*tomorrow.to_string(), false, 2100),
+        (&*format!("{tomorrow} --format json"), false, 2100),
         ("9999-12-31", false, 2100),
         ("2020-01-31", true, 0),
     ] {
         let summary = workspace.expect_json(0, &format!("{statement} {date} --time-zone UTC"));
         assert_eq!(json!([summary["is_final"], summary["entries"]]), json!([is_final, entries]));
     }
+    workspace.expect_error(2, &format!("{statement} {tomorrow} --time-zone UTC"), "has not ended");
     let close =
         format!("balances --cluster net --output close.csv --at-date {tomorrow} --time-zone UTC");
     workspace.expect_error(2, &close, "are not final");

@@ -6,18 +6,11 @@ use serde_json::json;
 use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
-/// Pays account 0 with a profile in the directory `payer`, which stores its heights there.
+/// Pays account 0 with member 1's profile, which stores its heights in its own directory.
 fn pay_with_other_profile(workspace: &Workspace, devnet: &Devnet) -> u64 {
-    let urls = json!([0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url")));
-    let profile = format!(
-        "genesis_root = '{}'\ngenesis_file = '../net/genesis.json'\n\
-         transfer_key_file = '../net/validator-1/transfer.key'\nvalidator_urls = {urls}\n",
-        devnet.get_genesis_root()
-    );
-    std::fs::create_dir_all(workspace.get_path("payer")).unwrap();
-    workspace.write_file("payer/profile.toml", profile);
-    let transfer = "transfer --profile payer/profile.toml --from 1 --to 0 --amount 5 --timeout 300";
-    workspace.expect_json(0, transfer)["height"].as_u64().unwrap()
+    let profile = super::write_profile(workspace, devnet, 1);
+    let transfer = format!("transfer {profile} --from 1 --to 0 --amount 5 --timeout 300");
+    workspace.expect_json(0, &transfer)["height"].as_u64().unwrap()
 }
 
 fn read_stored_height(workspace: &Workspace, devnet: &Devnet) -> u64 {

@@ -1,0 +1,62 @@
+//! What an auditor without a token can check, and what it cannot read.
+
+use silverbrook_audit::HeightEvidence;
+use silverbrook_types::merkle::MerklePath;
+use silverbrook_types::{FinalityHeader, encode};
+
+use crate::epochs::submit_transfer;
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+#[test]
+fn history_path_needs_a_token_or_evidence_of_its_height() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
+    let (root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+    let height = submit_transfer(&workspace, 0, "--receipt trade.receipt");
+    workspace.expect_json(0, "balance --cluster net --account 0 --proof balance.proof");
+    let table = workspace.expect_json(0, "balances --cluster net --output balances.csv");
+    let source = format!("--genesis-root {root} --url {url} --timeout 300");
+    let last_height = submit_transfer(&workspace, 1, "");
+    workspace.expect_json(0, &format!("audit {source} --min-height {last_height}"));
+
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let query = format!("?height={height}&audited_height={height}");
+    assert_eq!(http.get(format!("{url}/v1/history-path{query}")).send().unwrap().status(), 401);
+    let response = http.get(format!("{url}/v1/headers?from={height}")).send().unwrap();
+    let headers: Vec<FinalityHeader> = borsh::from_slice(&response.bytes().unwrap()).unwrap();
+    for siblings in [vec![], vec![headers[0].receipt_root]] {
+        let path = MerklePath { index: 0, siblings };
+        let evidence = HeightEvidence::Call { leaf_digest: headers[0].receipt_root, path };
+        let call = http.post(format!("{url}/v1/history-path/by-evidence{query}"));
+        assert_eq!(call.body(encode(&evidence)).send().unwrap().status(), 401);
+    }
+
+    let state_root = table["state_root"].as_str().unwrap();
+    let header = format!("--height {} --state-root {state_root}", table["height"]);
+    workspace.expect_error(1, &format!("verify {source} {header}"), "use a profile");
+    for claim in ["trade.receipt", "balance.proof", &format!("{header} --cluster net")] {
+        let result = workspace.expect_json(0, &format!("verify {source} {claim}"));
+        assert!(result["audited_height"].as_u64() >= Some(last_height), "{claim}");
+    }
+}
+
+#[test]
+fn follower_refuses_a_bundle_below_min_height() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+    workspace.expect_json(0, &format!("export-proof --url {url} --output bundle --timeout 300"));
+    let bundle = std::fs::read(workspace.get_path("bundle")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(move || async { bundle });
+    runtime.spawn(axum::serve(listener, router).into_future());
+
+    let mut audit = workspace.start_command(&format!(
+        "audit --follow --genesis-root {root} --url {url} --min-height 99"
+    ));
+    wait_until("the audit prints a result", || audit.read_log().contains("\"valid\""));
+    assert!(audit.read_log().contains("freshness"), "{}", audit.read_log());
+    assert_eq!(audit.wait_for_exit(), Some(1));
+}

@@ -1,0 +1,122 @@
+//! Requests that only a member's own client signs: reused ids and keys, and numbers as text.
+
+use rustix::process::Signal;
+use silverbrook_api::{ErrorCode, Problem, RequestStatus};
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_types::*;
+
+use super::export_archive;
+use crate::epochs::{CLUSTER, submit_transfer};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+
+/// Signs as member 0, and posts to one validator.
+pub struct RequestSender<'a> {
+    devnet: &'a Devnet,
+    key: TransferKey,
+}
+
+impl<'a> RequestSender<'a> {
+    pub fn new(workspace: &Workspace, devnet: &'a Devnet) -> Self {
+        let path = workspace.get_path("net/validator-0/transfer.key");
+        Self {
+            devnet,
+            key: TransferKey::from_seed(&read_key_file(&path, KeyKind::Transfer).unwrap()),
+        }
+    }
+
+    /// Repeats the call until its result is final. Returns the height, or `None` after the expiry.
+    pub fn send_request(
+        &self,
+        validator: usize,
+        request: &Request,
+    ) -> Result<Option<u64>, ErrorCode> {
+        let signed =
+            request.clone().sign(self.devnet.get_genesis_root().parse().unwrap(), &self.key);
+        let url = format!("{}/v1/requests", self.devnet.get_field(validator, "api_url"));
+        let (http, mut result) =
+            (reqwest::blocking::Client::builder().no_proxy().build().unwrap(), None);
+        wait_until("the request has a result", || {
+            let body = http.post(&url).body(encode(&signed)).send().unwrap().bytes().unwrap();
+            result = match serde_json::from_slice::<Problem>(&body) {
+                Ok(problem) => problem.retry_after_ms.is_none().then_some(Err(problem.code)),
+                Err(_) => match borsh::from_slice(&body).unwrap() {
+                    RequestStatus::Saved(receipt) => Some(Ok(Some(receipt.value.height.0))),
+                    RequestStatus::Absent(_) => Some(Ok(None)),
+                    RequestStatus::Pending => None,
+                },
+            };
+            result.is_some()
+        });
+        result.unwrap()
+    }
+}
+
+pub fn create_request(call: Call, checked_height: u64, lifetime_ms: u64) -> Request {
+    let key = RequestKey { member: MemberIndex(0), id: RequestId(rand::random()) };
+    let (expiry_ms, salt) = (get_unix_time_ms() + lifetime_ms, Salt(rand::random()));
+    Request::from_calls(key, expiry_ms, Lane::Keys, Height(checked_height), salt, [call])
+}
+
+fn create_payment(key: Option<KeyDigest>, text_reference: &str) -> Call {
+    let (from, to, mut call) = (AccountId(0), AccountId(1), Call { key, ..Call::default() });
+    let transfer = Transfer { from, to, amount: Amount(500), reference: 0, linked: false };
+    call.push_transfer(transfer, Reference::Text(text_reference.parse().unwrap()));
+    call
+}
+
+#[test]
+fn search_finds_a_number_that_was_sent_as_text_and_an_audit_finds_a_key_that_paid_twice() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (sender, mut height) = (RequestSender::new(&workspace, &devnet), 0);
+    for reference in ["7001", "07001"] {
+        let call = create_payment(Some(KeyDigest::compute("test", &0)), reference);
+        height = sender.send_request(0, &create_request(call, height, 110_000)).unwrap().unwrap();
+    }
+    export_archive(&workspace, height, "archive");
+    for source in ["", " --archive archive"] {
+        let search = format!("feed {CLUSTER} --member 1 --reference 7001{source}");
+        assert_eq!(
+            workspace.run_command(&search).stdout.matches("reference").count(),
+            1,
+            "{search}"
+        );
+    }
+
+    let root = devnet.get_genesis_root();
+    let verify = format!(
+        "history verify --genesis-root {root} --genesis-file net/genesis.json --archive archive"
+    );
+    workspace.expect_error(1, &verify, &format!("at height {height} repeats an idempotency key"));
+    let report = workspace.expect_json(0, &format!("{verify} --allow-repeated-keys"));
+    assert_eq!(report["repeated_key_count"], 1);
+}
+
+#[test]
+fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
+    let (sender, paused) = (RequestSender::new(&workspace, &devnet), (leader + 2) % 4);
+    devnet.send_signal(paused, Signal::STOP);
+    // A backlog, so that the resumed validator takes the request before it has caught up.
+    for _ in 0..30 {
+        submit_transfer(&workspace, leader as u32, "");
+    }
+    let mut attempts =
+        (1..).map(|count| create_request(create_payment(None, "ONCE"), 0, count * 2_000));
+    let first = attempts.find(|request| sender.send_request(leader, request).unwrap().is_some());
+    let first = first.unwrap();
+    wait_until("the first request has expired", || get_unix_time_ms() > first.expiry_ms);
+    submit_transfer(&workspace, leader as u32, "");
+
+    let second = Request { expiry_ms: get_unix_time_ms() + 110_000, ..first };
+    devnet.send_signal(paused, Signal::CONT);
+    assert_eq!(sender.send_request(paused, &second), Err(ErrorCode::RequestConflict));
+    let later = create_request(create_payment(None, "LATER"), 0, 110_000);
+    let height = sender.send_request(paused, &later).unwrap().unwrap();
+    workspace.expect_json(0, &format!("balance {CLUSTER} --account 0 --min-height {height}"));
+    let feed = workspace.run_command(&format!("feed {CLUSTER} --member 0")).stdout;
+    assert_eq!(feed.matches("ONCE").count(), 1, "{feed}");
+}
