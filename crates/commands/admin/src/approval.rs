@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use silverbrook_cli_support::error::InputError;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_types::{
-    AdminKey, Approval, ApprovalSignature, ApprovedChange, Authority, Digest, Ed25519PublicKey,
-    EpochDescriptor, FormatVersion, TransferKey, ValidatorKeys, ValidatorSigner,
+    AdminKey, Approval, ApprovalSignature, ApprovedChange, Authority, BlsSignature, Digest,
+    Ed25519PublicKey, EpochDescriptor, FormatVersion, TransferKey, ValidatorIndex, ValidatorKeys,
+    ValidatorSigner,
 };
 
 use crate::change_file::ChangeFile;
@@ -21,7 +22,12 @@ pub(crate) struct ApprovalFile {
     /// Identifies the member: its admin key, or the transfer key of one that has none.
     public_key: Ed25519PublicKey,
     signature: ApprovalSignature,
+    /// For a restart: the votes of the member's validator for the unfinalized heights, lowest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub finality_votes: Vec<BlsSignature>,
 }
+
+pub(crate) type FinalityVotes = BTreeMap<ValidatorIndex, Vec<BlsSignature>>;
 
 impl ApprovalFile {
     pub fn sign_with_admin_key(change: &ChangeFile, path: &Path) -> Result<Self, InputError> {
@@ -53,10 +59,11 @@ impl ApprovalFile {
             change_digest,
             public_key,
             signature: sign(change_digest),
+            finality_votes: Vec::new(),
         }
     }
 
-    fn verify(
+    pub fn verify(
         &self,
         change: &ChangeFile,
         descriptor: &EpochDescriptor,
@@ -98,4 +105,16 @@ pub(crate) fn select_approvals(
         proposal: change.proposal.clone(),
         approvals: approvals.into_values().collect(),
     }
+}
+
+/// The votes in the valid approvals. The votes themselves are unverified.
+pub(crate) fn select_finality_votes(
+    change: &ChangeFile,
+    descriptor: &EpochDescriptor,
+    files: &[(String, ApprovalFile)],
+) -> FinalityVotes {
+    let votes = files.iter().filter_map(|(_, file)| {
+        Some((file.verify(change, descriptor).ok()?.member.into(), file.finality_votes.clone()))
+    });
+    votes.collect()
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use itertools::Itertools;
 use serde_json::json;
-use silverbrook_cli_support::error::{InputError, ensure_input};
+use silverbrook_cli_support::error::InputError;
 use silverbrook_cli_support::files::{list_json_files, print_json, read_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, EpochDescriptor};
@@ -15,7 +15,7 @@ use crate::description::{describe_change, describe_notice};
 use crate::key_files::MemberKeyFiles;
 use crate::pending_key::PendingKey;
 use crate::proposal::{JoinArguments, ProposeArguments};
-use crate::restart::{install_restart, prepare_restart};
+use crate::restart::RestartArguments;
 use crate::submission::{AppliedChange, SubmissionArguments};
 
 #[derive(clap::Subcommand)]
@@ -52,9 +52,8 @@ pub struct ApproveArguments {
     /// For a member that has not registered an admin key
     #[arg(long, num_args = 2, value_names = ["TRANSFER_KEY", "VALIDATOR_KEY"], conflicts_with = "admin_key")]
     online_keys: Vec<PathBuf>,
-    /// For a restart: the node.toml of the member's stopped validator, which then votes no more before the restart
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    restart: RestartArguments,
     /// The approval, to send to the member that applies the change
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -67,9 +66,8 @@ pub struct ApplyArguments {
     /// Approval files, or directories whose *.json files are approvals [default with --cluster: sign with its keys]
     #[arg(long, value_name = "PATH", num_args = 1.., required_unless_present = "cluster")]
     approvals: Vec<PathBuf>,
-    /// For a restart: the node.toml of the stopped validator on which to install it
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    restart: RestartArguments,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -112,11 +110,7 @@ impl ApproveArguments {
     async fn run(self) -> anyhow::Result<()> {
         let (change, session) = self.file.open_change()?;
         eprintln!("{}", fetch_description(&change, session.as_ref()));
-        if let Some(config_path) = select_restart_config(&change, self.config)? {
-            let verified_height = session.map(|session| session.client.get_verified_height());
-            prepare_restart(&change, &config_path, verified_height.unwrap_or_default()).await?;
-        }
-        let approval = match &self.admin_key {
+        let mut approval = match &self.admin_key {
             Some(path) => ApprovalFile::sign_with_admin_key(&change, path)?,
             None => ApprovalFile::sign_with_online_keys(
                 &change,
@@ -124,6 +118,11 @@ impl ApproveArguments {
                 &self.online_keys[1],
             )?,
         };
+        let profile = session.as_ref().map(|session| &session.client);
+        if let Some(step) = self.restart.select_step(&change, profile)? {
+            let key_path = self.admin_key.as_ref().unwrap_or_else(|| &self.online_keys[0]);
+            step.prepare_restart(&mut approval, key_path).await?;
+        }
         write_output(&self.output, &approval)?;
         print_json(&json!({ "approval": self.output, "digest": change.compute_digest() }))
     }
@@ -132,18 +131,19 @@ impl ApproveArguments {
 impl ApplyArguments {
     async fn run(self) -> anyhow::Result<()> {
         let (change, session) = self.file.open_change()?;
-        let collect_approvals = |descriptor: &EpochDescriptor| {
-            let files = match &session {
-                Some(session) if self.approvals.is_empty() => {
-                    approve_for_all(&change, session, descriptor)?
-                }
-                _ => self.read_approvals()?,
-            };
-            Ok(select_approvals(&change, descriptor, &files))
+        let read_approvals = |descriptor: &EpochDescriptor| match &session {
+            Some(session) if self.approvals.is_empty() => {
+                approve_for_all(&change, session, descriptor)
+            }
+            _ => self.read_approvals(),
         };
-        if let Some(config_path) = select_restart_config(&change, self.config.clone())? {
-            return print_json(&install_restart(&change, &config_path, collect_approvals)?);
+        let profile = session.as_ref().map(|session| &session.client);
+        if let Some(step) = self.restart.select_step(&change, profile)? {
+            return print_json(&step.install_restart(read_approvals)?);
         }
+        let collect_approvals = |descriptor| {
+            read_approvals(descriptor).map(|files| select_approvals(&change, descriptor, &files))
+        };
         let session = session
             .as_ref()
             .ok_or_else(|| InputError("give --cluster DIR or --profile FILE".into()))?;
@@ -183,18 +183,6 @@ fn fetch_description(change: &ChangeFile, session: Option<&Session>) -> String {
     let known = session.map(Session::fetch_latest_epoch);
     let is_latest = session.is_some_and(Session::refresh_epochs);
     describe_change(change, known.as_ref().map(|known| &*known.descriptor), is_latest)
-}
-
-/// Returns `config` if `change` is a restart, which alone needs it.
-fn select_restart_config(
-    change: &ChangeFile,
-    config: Option<PathBuf>,
-) -> Result<Option<PathBuf>, InputError> {
-    ensure_input!(
-        change.proposal.find_restart().is_some() == config.is_some(),
-        "give --config with the validator's node.toml for a restart, and for no other change"
-    );
-    Ok(config)
 }
 
 /// In a devnet, signs as every member whose approval counts and whose keys are there.

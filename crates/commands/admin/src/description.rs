@@ -109,6 +109,7 @@ fn describe_action(
         Action::SwitchCircuit => {
             "Prove all later heights with circuit 2. This cannot be undone.".into()
         }
+        Action::BindSignatures => "Bind the validators' later signatures to this restart.".into(),
         Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
              transfer that was saved at a greater height is lost.{}",

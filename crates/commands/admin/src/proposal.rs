@@ -28,9 +28,12 @@ pub struct ProposeArguments {
     ledger: LedgerArguments,
     #[command(flatten)]
     actions: ActionArguments,
-    /// Restart a halted ledger from the last finalized height of the validator with this node.toml
+    /// Restart a halted ledger from the last height of the validator with this node.toml
     #[arg(long, value_name = "FILE", conflicts_with = "ActionArguments")]
     restart_from: Option<PathBuf>,
+    /// Leave out the heights that are ordered but have no certificate, although they may be saved
+    #[arg(long, requires = "restart_from")]
+    finalized_only: bool,
     #[command(flatten)]
     validity: ValidityArguments,
     /// The change file, to send to the members
@@ -92,7 +95,7 @@ struct MemberFile {
 impl ProposeArguments {
     pub fn run(self) -> anyhow::Result<()> {
         let (change, latest) = match &self.restart_from {
-            Some(config_path) => propose_restart(config_path, self.validity)?,
+            Some(config_path) => propose_restart(config_path, self.finalized_only, self.validity)?,
             None => {
                 let actions = self.actions.list_actions()?;
                 let latest = self.ledger.open_session()?.fetch_latest_epoch();

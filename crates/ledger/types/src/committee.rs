@@ -17,6 +17,7 @@ use crate::{
 pub struct Committee {
     ledger: LedgerId,
     epoch: Epoch,
+    restart_digest: Option<Digest>,
     /// In increasing order.
     validators: Arc<[ValidatorIndex]>,
     /// Of the last height before the epoch.
@@ -67,8 +68,17 @@ impl Committee {
         let start_certificate =
             Arc::new(Certificate::without_signers(FinalityHeader::genesis(ledger)));
         let validators = (0..size).map(ValidatorIndex).collect();
-        let (epoch, sealing_leader, newcomers) = Default::default();
-        Self { ledger, epoch, validators, start_certificate, sealing_leader, newcomers, scheme }
+        let (epoch, restart_digest, sealing_leader, newcomers) = Default::default();
+        Self {
+            ledger,
+            epoch,
+            restart_digest,
+            validators,
+            start_certificate,
+            sealing_leader,
+            newcomers,
+            scheme,
+        }
     }
 
     /// The committee of the next epoch, which follows the height of `last_certificate`.
@@ -81,9 +91,13 @@ impl Committee {
     ) -> Self {
         let validators: Arc<[_]> = BTreeSet::from_iter(validators).into_iter().collect();
         let admitted = validators.iter().copied().filter(|&validator| !self.contains(validator));
+        let restart_digest = seal.find_binding_restart().map(|proposal| {
+            Digest::compute("restart", &(self.domain().get_root(), self.epoch, proposal))
+        });
         Self {
             ledger: self.ledger,
             epoch: self.epoch.next(),
+            restart_digest: restart_digest.or(self.restart_digest),
             start_certificate: Arc::new(last_certificate),
             sealing_leader: Some(seal.leader),
             newcomers: admitted.chain(seal.iterate_rekeyed()).collect(),
@@ -109,7 +123,11 @@ impl Committee {
     }
 
     pub fn domain(&self) -> SigningDomain {
-        SigningDomain { genesis_root: self.genesis_root(), epoch: self.epoch }
+        SigningDomain {
+            genesis_root: self.genesis_root(),
+            epoch: self.epoch,
+            restart_digest: self.restart_digest,
+        }
     }
 
     /// The header that the epoch's first height extends: that of genesis, or the previous epoch's last.

@@ -23,6 +23,15 @@ pub fn deserialize_requests(reader: &mut impl Read) -> Result<Vec<SignedRequest>
     (0..request_count).map(read_request).collect()
 }
 
+/// Decodes a last field that earlier versions of its format lack.
+pub fn deserialize_or_default<T: BorshDeserialize + Default>(reader: &mut impl Read) -> Result<T> {
+    let mut bytes = Vec::new();
+    match reader.read_to_end(&mut bytes)? {
+        0 => Ok(T::default()),
+        _ => borsh::from_slice(&bytes),
+    }
+}
+
 pub(crate) fn deserialize_operations(reader: &mut impl Read) -> Result<Vec<Operation>> {
     read_vector(reader, "operation count", MAX_REQUEST_OPERATIONS)
 }

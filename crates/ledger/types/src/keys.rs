@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use crate::bls::{self, SIGNATURE_DOMAIN, VotingKeys, parse_vote};
 use crate::ed25519_batch::{DecompressedKey, verify_batch};
 use crate::{
-    ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
+    Action, ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
     SignatureScheme, ValidatorIndex, ValidatorPublicKey, ValidatorSigner,
 };
@@ -236,7 +236,9 @@ impl RequestScheme for EpochKeys {
     ) -> Vec<Result<(), ChangeError>> {
         let mut descriptor = (*self.descriptor).clone();
         let check_change = |change: &ApprovedChange| {
-            if change.proposal.find_restart().is_some() {
+            if change.proposal.find_restart().is_some()
+                || change.proposal.actions.contains(&Action::BindSignatures)
+            {
                 return Err(ChangeError::Restart);
             }
             let next = descriptor.apply_proposal(&change.proposal, now_ms)?;

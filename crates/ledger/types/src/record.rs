@@ -75,6 +75,13 @@ pub struct RecoveredState {
     pub owners: AccountOwners,
 }
 
+impl SafetyRecord {
+    /// Rule S6: whether the record shows that the validator has signed nothing in a later epoch.
+    pub fn is_complete(&self) -> bool {
+        !self.is_recovering && !self.may_have_lost_later_epoch
+    }
+}
+
 impl BorshSerialize for SafetyRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.last_voted_round, self.last_proposed_round).serialize(writer)?;

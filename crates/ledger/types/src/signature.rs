@@ -23,6 +23,8 @@ define_bytes!(
 pub struct SigningDomain {
     pub genesis_root: GenesisRoot,
     pub epoch: Epoch,
+    /// Of all restarts before the epoch that have bound signatures to themselves (rule D6).
+    pub restart_digest: Option<Digest>,
 }
 
 /// A value that a validator can sign. No two types share a `NAMESPACE`.
@@ -33,15 +35,21 @@ pub trait Signable: BorshSerialize + Sized {
 
     /// The digest that a signature of `self` covers.
     fn get_signing_digest(&self, domain: SigningDomain) -> Digest {
-        let epoch = if Self::IS_BOUND_TO_EPOCH { domain.epoch } else { Epoch(0) };
-        SigningDomain { epoch, ..domain }.compute_digest(Self::NAMESPACE, self)
+        let unbound = SigningDomain::from_genesis(domain.genesis_root);
+        let domain = if Self::IS_BOUND_TO_EPOCH { domain } else { unbound };
+        domain.compute_digest(Self::NAMESPACE, self)
     }
 }
 
 impl SigningDomain {
     /// Epoch 0. Members sign in it for ever, so that a retry sends the same bytes in every epoch.
     pub fn from_genesis(genesis_root: GenesisRoot) -> Self {
-        Self { genesis_root, epoch: Epoch(0) }
+        Self { genesis_root, epoch: Epoch(0), restart_digest: None }
+    }
+
+    /// Identifies the history in signatures and peer links: the genesis root, until a restart.
+    pub fn get_root(self) -> GenesisRoot {
+        self.restart_digest.map_or(self.genesis_root, |digest| GenesisRoot(digest.0))
     }
 
     pub(crate) fn compute_digest(self, namespace: &str, value: &impl BorshSerialize) -> Digest {
@@ -57,7 +65,7 @@ impl SigningDomain {
     }
 
     fn bind_value(self, value: impl BorshSerialize) -> impl BorshSerialize {
-        (FORMAT_VERSION, self.epoch, self.genesis_root, value)
+        (FORMAT_VERSION, self.epoch, self.get_root(), value)
     }
 }
 

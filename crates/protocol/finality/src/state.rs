@@ -9,7 +9,7 @@ use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
     AccountOwners, Batch, BatchId, BatchRef, ChainBatch, Digest, Epoch, FinalityCertificate,
     FinalityHeader, FinalizedBatch, HeaderVersion, Height, HistoryEntry, LaneError, LaneState,
-    Lock, ProvedBatch, Record, SignedProof, Throttle, Time, ValidatorIndex, Verified,
+    Lock, Record, SignedProof, Throttle, Time, ValidatorIndex, Verified,
 };
 
 use crate::proof_inbox::{ProofInbox, QueuedProof};
@@ -387,18 +387,7 @@ impl Finality {
                     batch.version_1_block().map_or(HeaderVersion::V2, |_| HeaderVersion::V1);
                 let history_root;
                 (*history, history_root) = append_history(parent_history.as_deref(), proof)?;
-                let proved = ProvedBatch {
-                    epoch: self.epoch,
-                    batch_id: batch.id,
-                    round: batch.round,
-                    timestamp_ms: batch.timestamp_ms,
-                    batch: &batch.batch,
-                    batch_digest: batch.batch_digest,
-                    outcomes: &proof.signed().value.outcomes,
-                    state_root: proof.transition().new_root,
-                    receipt_root: proof.receipt_root(),
-                    history_root,
-                };
+                let proved = proof.create_proved_batch(self.epoch, batch, history_root);
                 self.owners.record_opened(proved.batch, proved.outcomes);
                 let input = (parent.header, proof.signed().clone());
                 let derive = || parent.derive_next(version, proved, &mut self.owners).map(Arc::new);

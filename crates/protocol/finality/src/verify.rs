@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    Batch, BatchProof, Committee, Digest, Epoch, FinalityCertificate, FinalizedBatch, HistoryLeaf,
-    MemberOperation, ReceiptTree, SignedProof, Transition, VerificationError, Verified,
+    Batch, BatchProof, ChainBatch, Committee, Digest, Epoch, FinalityCertificate, FinalizedBatch,
+    HistoryLeaf, MemberOperation, ProvedBatch, ReceiptTree, SignedProof, Transition,
+    VerificationError, Verified,
 };
 
 /// The batch circuit, as the protocol sees it. The simulator substitutes a cheap one.
@@ -99,8 +100,29 @@ impl VerifiedProof {
         &self.proof.value.transition
     }
 
-    pub(crate) fn history_leaf(&self) -> Option<HistoryLeaf> {
+    pub fn history_leaf(&self) -> Option<HistoryLeaf> {
         self.history_leaf.as_deref().copied()
+    }
+
+    /// What the header of `batch`, which this proof is for, derives from.
+    pub fn create_proved_batch<'a>(
+        &'a self,
+        epoch: Epoch,
+        batch: &'a ChainBatch,
+        history_root: Option<Digest>,
+    ) -> ProvedBatch<'a> {
+        ProvedBatch {
+            epoch,
+            batch_id: batch.id,
+            round: batch.round,
+            timestamp_ms: batch.timestamp_ms,
+            batch: &batch.batch,
+            batch_digest: batch.batch_digest,
+            outcomes: &self.proof.value.outcomes,
+            state_root: self.transition().new_root,
+            receipt_root: self.receipt_root(),
+            history_root,
+        }
     }
 
     pub fn receipt_root(&self) -> Digest {

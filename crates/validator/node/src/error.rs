@@ -25,7 +25,7 @@ pub enum NodeError {
         if *is_final {
             "they were rotated, the member was removed or has not been added yet, or they belong to another ledger"
         } else {
-            "a later epoch may have them, but no peer has answered"
+            "a later epoch may have them, but too few peers have answered"
         }
     )]
     NotValidator { key_file: PathBuf, epoch: Epoch, is_final: bool },
@@ -34,10 +34,13 @@ pub enum NodeError {
     )]
     RulesVersion { epoch: Epoch, actual: u16, max: u16 },
     #[error(
-        "data_dir has finalized height {height}, but a quorum has restarted the ledger after height \
-         {restart_height}; move data_dir aside, because it alone holds the discarded transfers, and start again"
+        "a quorum has restarted the ledger after height {restart_height}, and so has discarded the seal \
+         of epoch {epoch} in data_dir; move data_dir aside, because it alone may hold the discarded \
+         transfers, and start again"
     )]
-    DiscardedHeight { height: Height, restart_height: Height },
+    DiscardedSeal { epoch: Epoch, restart_height: Height },
+    #[error("the unfinalized heights of the restart are invalid: {0}")]
+    UnfinalizedHeights(String),
     #[error("cannot listen on {address}: {reason}")]
     Listen { address: SocketAddr, reason: io::Error },
     #[error(transparent)]

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use silverbrook_key_file::KeyKind;
 use silverbrook_selector::CircuitSelector;
+use silverbrook_storage::VotingIdentity;
 use silverbrook_types::{
-    Account, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
+    Account, Digest, EpochHistory, EpochState, GenesisDescriptor, ValidatorIndex, ValidatorKeys,
     decode_accounts_file,
 };
 
@@ -18,6 +19,9 @@ pub(crate) struct Identity {
     pub circuits: CircuitSelector,
     pub index: ValidatorIndex,
     pub keys: Arc<ValidatorKeys>,
+    /// That of the latest epoch at the start. The voting record and the peer links are bound to it, so
+    /// the node also starts again when it changes.
+    pub restart_digest: Option<Digest>,
 }
 
 impl Identity {
@@ -34,8 +38,24 @@ impl Identity {
                 circuits: circuits.clone(),
                 index,
                 keys: keys.clone(),
+                restart_digest: latest.get_restart_digest(),
             })
         })
+    }
+
+    pub fn can_sign_in(&self, epoch: &EpochState) -> bool {
+        self.has_key_in(epoch) && epoch.get_restart_digest() == self.restart_digest
+    }
+
+    pub fn get_voting_identity(&self) -> VotingIdentity {
+        let get_key = |state: Arc<EpochState>| {
+            state.descriptor.get_member(self.index.into()).ok()?.get_identity_key()
+        };
+        VotingIdentity {
+            index: self.index,
+            identity_key: self.keys.get_identity_key(),
+            other_keys: self.epochs.iterate_epochs().filter_map(get_key).collect(),
+        }
     }
 
     pub fn has_key_in(&self, epoch: &EpochState) -> bool {

@@ -45,12 +45,13 @@ pub struct Node {
 /// Never call it for a validator that has run before: it could contradict its earlier votes. On an
 /// empty `data_dir` that was not initialized, a validator recovers safely from its peers.
 pub fn init_data_dir(config: &NodeConfig) -> Result<(), NodeError> {
-    Ok(Storage::init(&config.data_dir, read_genesis(config)?.genesis_root())?)
+    let (genesis_root, keys) = (read_genesis(config)?.genesis_root(), read_validator_keys(config)?);
+    Ok(Storage::init(&config.data_dir, genesis_root, keys[0].get_identity_key())?)
 }
 
 /// Runs a validator until SIGINT or SIGTERM, or until a fatal error, which it returns. SIGHUP
 /// reloads the readers and the published addresses from `config_path`. When the validator's key is
-/// replaced, it starts again with the new one.
+/// replaced, it starts again with the new one. It also does when it learns of a restart of the ledger.
 pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeError> {
     let describe_error = |error: std::io::Error| NodeError::from_system("handle signals", error);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build();
@@ -83,9 +84,9 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
             }
         });
         signal_name.inspect(|name| tracing::info!("stopping on {name}"));
-        let is_key_retired = !node.identity.has_key_in(&node.identity.epochs.get_latest());
+        let is_outdated = !node.identity.can_sign_in(&node.identity.epochs.get_latest());
         node.stop()?;
-        if signal_name.is_some() || !is_key_retired {
+        if signal_name.is_some() || !is_outdated {
             return Ok(());
         }
         config = NodeConfig::load(config_path)?;
@@ -109,13 +110,17 @@ impl Node {
         let membership = Arc::new(Membership::load(epochs.clone(), &storage)?);
         let api_runtime = build_runtime("api", Priority::Serving, threads.get_io_count())?;
         let find_identity = || Identity::find(&circuits, &keys);
-        let has_answer = api_runtime
+        let is_confirmed = api_runtime
             .block_on(fetch_epochs_until(&membership, &config, || find_identity().is_some()));
         let identity = Arc::new(find_identity().ok_or_else(|| NodeError::NotValidator {
             key_file: config.key_file.clone(),
             epoch: epochs.get_latest().epoch(),
-            is_final: has_answer || keys.iter().all(|keys| is_retired(&epochs, keys)),
+            is_final: is_confirmed || keys.iter().all(|keys| is_retired(&epochs, keys)),
         })?);
+        storage.write_epochs(&epochs)?;
+        let min_voting_epoch;
+        (min_voting_epoch, recovered.state.safety) =
+            storage.prepare_voting_record(&identity.get_voting_identity(), &epochs)?;
         membership.publish_addresses(&identity, &config.advertise);
         let access = Arc::new(AccessControl::new(&config, &identity)?);
         let head = get_finalized_head(&recovered.state);
@@ -133,7 +138,7 @@ impl Node {
             config: config.clone(),
             identity: identity.clone(),
             proof_system: Arc::new(proof_system),
-            min_voting_epoch: storage.read_min_voting_epoch()?,
+            min_voting_epoch,
         };
         let now = get_replica_time(started_at, &identity.epochs);
         let replica = factory.recover_replica(now, recovered.state)?;
@@ -268,7 +273,7 @@ fn start_network(
 ) -> Result<(Network, Inboxes), NodeError> {
     let server = membership.clone();
     let network_config = NetworkConfig {
-        genesis_root: identity.epochs.genesis_root(),
+        genesis_root: identity.epochs.get_latest().committee.domain().get_root(),
         index: identity.index,
         identity_secret: identity.keys.get_identity_secret(),
         peers: membership.list_peers(config),

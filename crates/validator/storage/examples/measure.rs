@@ -26,7 +26,7 @@ fn main() -> std::result::Result<(), Box<dyn Error>> {
     let transfer_count = arguments.get(2).map_or(Ok(50_000_000), |text| text.parse::<u64>())?;
     let request_length = arguments.get(3).map_or(Ok(100), |text| text.parse::<u64>())?;
     let last_height = transfer_count / BATCH_TRANSFERS;
-    Storage::init(directory, ROOT)?;
+    Storage::init(directory, ROOT, Default::default())?;
     let (storage, _) = Storage::open(directory, ROOT, Options::default())?;
     let create_account = |id| Account { owner: MemberIndex((id % 400) as u16), balance: Amount(0) };
     storage.record_owners(&(0..ACCOUNT_COUNT).map(create_account).collect::<Vec<_>>());

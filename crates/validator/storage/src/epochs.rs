@@ -2,10 +2,8 @@
 
 use std::path::Path;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{
-    AddressBook, CertifiedSeal, Epoch, EpochHistory, FinalityCertificate, Height, Record,
-    SafetyRecord,
+    AddressBook, CertifiedSeal, Epoch, EpochHistory, FinalityCertificate, Height,
 };
 
 use crate::disk::Directory;
@@ -16,16 +14,6 @@ use crate::{Result, Storage, StorageError};
 
 pub(crate) const EPOCHS_NAME: &str = "epochs";
 const ADDRESSES_NAME: &str = "addresses";
-const RESTART_NAME: &str = "restart";
-
-/// The member has approved a restart. No backup holds this file.
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-struct RestartApproval {
-    /// The epoch that the restart begins. It did not exist at the approval, so this directory has
-    /// every vote of the validator in it.
-    epoch: Epoch,
-    is_installed: bool,
-}
 
 impl Storage {
     /// Appends the stored seals to `epochs`.
@@ -33,8 +21,14 @@ impl Storage {
         self.store.history.load_epochs(epochs)
     }
 
-    /// Replaces the stored chain. Only one thread may call it.
+    /// Extends the stored chain to `epochs`, unless that adds a restart that discards any stored data (rule D7).
+    /// Only one thread may call it.
     pub fn write_epochs(&self, epochs: &EpochHistory) -> Result<()> {
+        let stored_count = read_seals(&self.store.root)?.len();
+        if stored_count == epochs.get_latest().epoch().as_usize() {
+            return Ok(());
+        }
+        self.check_new_restarts(epochs, stored_count)?;
         write_value(&self.store.root, EPOCHS_NAME, &epochs.list_all_seals()).map(drop)
     }
 
@@ -44,48 +38,6 @@ impl Storage {
 
     pub fn write_addresses(&self, addresses: &AddressBook) -> Result<()> {
         write_value(&self.store.root, ADDRESSES_NAME, addresses).map(drop)
-    }
-
-    /// Call it before the member approves the restart that begins `epoch`.
-    pub fn record_restart_approval(&self, epoch: Epoch) -> Result<()> {
-        if self.read_min_voting_epoch()? < epoch {
-            let approval = RestartApproval { epoch, is_installed: false };
-            write_value(&self.store.root, RESTART_NAME, &approval)?;
-        }
-        Ok(())
-    }
-
-    /// An approved restart stays valid, and would discard any later height of the epoch that it ends.
-    /// So its approvers never vote in that epoch again.
-    pub fn read_min_voting_epoch(&self) -> Result<Epoch> {
-        Ok(self.read_restart_approval()?.map_or(Epoch(0), |approval| approval.epoch))
-    }
-
-    /// Writes an empty safety record for `epoch`, at most once, if this directory has recorded the
-    /// approval of its restart. `stored` is the present record. Returns whether the validator has an
-    /// intact record of that epoch or a later one.
-    pub fn start_restarted_epoch(
-        &self,
-        epoch: Epoch,
-        stored: Option<SafetyRecord>,
-    ) -> Result<bool> {
-        let is_due =
-            self.read_restart_approval()? == Some(RestartApproval { epoch, is_installed: false });
-        if is_due {
-            let approval = RestartApproval { epoch, is_installed: true };
-            write_value(&self.store.root, RESTART_NAME, &approval)?;
-        }
-        if let Some(record) = stored.filter(|record| record.epoch >= epoch) {
-            return Ok(!record.is_recovering);
-        } else if is_due {
-            let record = SafetyRecord { epoch, ..SafetyRecord::default() };
-            self.append(&[Record::Safety(Box::new(record))])?;
-        }
-        Ok(is_due)
-    }
-
-    fn read_restart_approval(&self) -> Result<Option<RestartApproval>> {
-        tolerate_loss(read_value(&self.store.root, RESTART_NAME))
     }
 }
 

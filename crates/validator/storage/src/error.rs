@@ -18,6 +18,12 @@ pub type Result<T> = std::result::Result<T, StorageError>;
 pub enum StorageError {
     #[error("invalid epoch chain: {0}")]
     EpochChain(#[from] silverbrook_types::SealError),
+    #[error(
+        "data_dir holds data of height {height}, but a quorum has restarted the ledger after height \
+         {restart_height}; move data_dir aside, because it alone may hold the discarded transfers, and \
+         start again"
+    )]
+    DiscardedHeight { height: Height, restart_height: Height },
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("an earlier write failed; free disk space or repair the disk, then restart")]

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - What [`Storage::append`] acknowledged is durable. After one failed append, all later ones fail.
 //! - Recovery trims only a tail that was never acknowledged. Damage to the acknowledged voting log
-//!   yields no safety record, never an older one. Only [`Storage::init`] creates a default one.
+//!   yields no safety record, never an older one. Only [`Storage::init`] and an approved restart
+//!   create an empty one.
 //! - Damaged history is reported as missing, never as absent, until peers supply it again.
 //! - History is deleted only after an archive of it was verified. A backup never loses a height.
 //! - Indexes are derived from the history in the background. No append waits for them or for a read.
@@ -29,6 +30,7 @@ mod log_copy;
 mod pruning;
 mod query;
 mod recovery;
+mod restart;
 mod rewind;
 mod scan;
 mod segment;
@@ -56,6 +58,7 @@ pub use lanes::LaneQuery;
 pub use pruning::{DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history};
 pub use query::*;
 pub use recovery::Recovered;
+pub use restart::{ApprovedRestart, LockedDirectory, StoredLedger, VotingIdentity};
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};
 pub use verification::decode_certified_batch;

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use serde::Serialize;
 use silverbrook_types::{
-    Account, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Outcome, Record,
-    SignedProof, encode,
+    Account, Ed25519PublicKey, FinalityCertificate, FinalizedBatch, GenesisRoot, Height, Outcome,
+    Record, SignedProof, encode,
 };
 
 use crate::backup::check_not_backup;
@@ -79,7 +79,7 @@ pub(crate) struct Store {
     pub lane_tables: TableCache,
     /// Held while the aggregate is replaced and while obsolete snapshots are removed.
     pub aggregate_height: Mutex<Option<Height>>,
-    voting_log: Mutex<VotingLog>,
+    pub voting_log: Mutex<VotingLog>,
     /// Held while the finalized height changes.
     finalizing: Mutex<()>,
     is_poisoned: AtomicBool,
@@ -102,10 +102,14 @@ impl Default for Options {
 impl Storage {
     /// Prepares `directory` for a validator that has never voted on this ledger. A validator that
     /// lost its directory must only [`open`](Self::open) a new one.
-    pub fn init(directory: &Path, genesis_root: GenesisRoot) -> Result<()> {
+    pub fn init(
+        directory: &Path,
+        genesis_root: GenesisRoot,
+        identity_key: Ed25519PublicKey,
+    ) -> Result<()> {
         let root = Directory::new(directory, genesis_root);
         let _lock = lock_unused(&root)?;
-        VotingLog::init(&root)?;
+        VotingLog::init(&root, identity_key)?;
         write_value(&root, MARKER_NAME, &()).map(drop)
     }
 
@@ -169,8 +173,11 @@ impl Storage {
         }
         let finalized = recovered.state.finalized.as_ref().map(|last| last.statement);
         store.history.set_finalized(finalized);
-        let voting = &mut store.voting_log.lock().state;
-        voting.evict_finalized(finalized);
+        let mut log = store.voting_log.lock();
+        if log.state.evict_finalized(finalized) {
+            self.run_or_poison(|| log.write_checkpoint())?;
+        }
+        let voting = &log.state;
         recovered.state.safety = voting.safety.clone();
         recovered.state.batches = voting.batches.values().cloned().collect();
         recovered.state.proved = voting.proved.values().map(|(header, _)| *header).collect();

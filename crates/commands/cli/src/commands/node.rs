@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use silverbrook_node::{NodeConfig, NodeError, run_node, wait_for_resources};
+use silverbrook_storage::StorageError;
 
 use crate::error::{InputContext, InputError};
 use crate::process::stop_on_stdin_eof;
@@ -37,7 +38,8 @@ impl Arguments {
             // A service manager must not restart the validator for these.
             Err(
                 error @ (NodeError::Config(_)
-                | NodeError::DiscardedHeight { .. }
+                | NodeError::DiscardedSeal { .. }
+                | NodeError::Storage(StorageError::DiscardedHeight { .. })
                 | NodeError::File { .. }
                 | NodeError::Genesis(_)
                 | NodeError::NotValidator { is_final: true, .. }

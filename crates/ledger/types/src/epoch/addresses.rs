@@ -101,6 +101,16 @@ impl EpochPage {
         let latest_epoch = epochs.get_latest().epoch();
         Self { latest_epoch, seals: epochs.get_seal_page(known_epoch), addresses }
     }
+
+    /// Prepends those of `seals` that end an epoch before `known_epoch`. A reader that has another
+    /// seal of such an epoch then gets [`SealError::Conflict`](crate::SealError::Conflict).
+    pub fn with_earlier_seals(mut self, known_epoch: Epoch, mut seals: Vec<CertifiedSeal>) -> Self {
+        seals.retain(|link| link.seal.epoch < known_epoch);
+        seals.sort_by_key(|link| link.seal.epoch);
+        seals.dedup_by_key(|link| link.seal.epoch);
+        self.seals.splice(..0, seals);
+        self
+    }
 }
 
 /// Splits `HOST:PORT`. Whatever accepts, stores or dials a peer's address checks it with this.

@@ -104,6 +104,9 @@ pub enum Action {
     CancelAdminKey {
         member: MemberIndex,
     },
+    /// Follows a restart, and binds the signatures of all later epochs to it (rule D6). The restarts
+    /// of release 2 lack it.
+    BindSignatures,
 }
 
 /// Sets the number of accounts that `member` may still open.
@@ -231,6 +234,7 @@ impl Action {
             | Self::SetSetting { .. }
             | Self::SetRulesVersion { .. }
             | Self::SwitchCircuit
+            | Self::BindSignatures
             | Self::Restart { .. } => None,
         }
     }

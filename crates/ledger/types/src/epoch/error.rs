@@ -134,6 +134,9 @@ pub enum SealError {
     Header(Height),
     #[error(transparent)]
     Certificate(#[from] VerificationError),
-    #[error("epoch {0} has two different valid seals: a quorum has forked the ledger")]
+    #[error(
+        "epoch {0} has two different valid seals: a restart has discarded one of them, or a quorum has \
+         forked the ledger"
+    )]
     Conflict(Epoch),
 }

@@ -8,9 +8,9 @@ use rayon::prelude::*;
 use crate::keys::EpochKeys;
 use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
-    CertifiedSeal, Committee, Epoch, EpochDescriptor, FinalityCertificate, GenesisDescriptor,
-    GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry, RequestError,
-    SealChain, SealError, SignedRequest, VerificationError, Verified,
+    CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate,
+    GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry,
+    RequestError, SealChain, SealError, SignedRequest, VerificationError, Verified,
 };
 
 const SEALS_PER_CHUNK: usize = 64;
@@ -41,6 +41,13 @@ impl EpochHistory {
         let first = EpochState::from_genesis(&genesis)?;
         let (ledger, epochs) = (first.committee.ledger(), RwLock::new(vec![Arc::new(first)]));
         Ok(Self(Arc::new(Shared { genesis, ledger, epochs })))
+    }
+
+    /// A separate history of the same ledger, with only the epochs up to `last`.
+    pub fn copy_through(&self, last: Epoch) -> Self {
+        let epochs = self.0.epochs.read().iter().take(last.as_usize() + 1).cloned().collect();
+        let (genesis, ledger) = (self.0.genesis.clone(), self.0.ledger);
+        Self(Arc::new(Shared { genesis, ledger, epochs: RwLock::new(epochs) }))
     }
 
     pub fn genesis(&self) -> &GenesisDescriptor {
@@ -117,6 +124,21 @@ impl EpochHistory {
 
     pub fn list_all_seals(&self) -> Vec<CertifiedSeal> {
         self.list_seals(Epoch(0), Epoch(u32::MAX))
+    }
+
+    /// The first seal of this chain that `other` lacks or contradicts.
+    pub fn find_seal_absent_from(&self, other: &Self) -> Option<CertifiedSeal> {
+        let others = other.list_all_seals();
+        self.list_all_seals().into_iter().find(|link| {
+            others.get(link.seal.epoch.as_usize()).is_none_or(|other| !other.is_equivalent_to(link))
+        })
+    }
+
+    /// The seals of the restarts to which signatures are bound, oldest first.
+    pub fn list_binding_restarts(&self) -> Vec<CertifiedSeal> {
+        let epochs = self.0.epochs.read();
+        let links = epochs.iter().filter_map(|state| state.previous_seal.as_ref());
+        links.filter(|link| link.seal.find_binding_restart().is_some()).cloned().collect()
     }
 
     /// The seals that a reader with only genesis needs for a certificate of `epoch`.
@@ -220,6 +242,15 @@ impl EpochState {
 
     pub fn epoch(&self) -> Epoch {
         self.descriptor.epoch
+    }
+
+    pub fn follows_restart(&self) -> bool {
+        self.previous_seal.as_ref().is_some_and(|link| link.seal.find_restart().is_some())
+    }
+
+    /// See [`SigningDomain::restart_digest`](crate::SigningDomain::restart_digest).
+    pub fn get_restart_digest(&self) -> Option<Digest> {
+        self.committee.domain().restart_digest
     }
 
     /// Checks everything but signatures.

@@ -13,6 +13,7 @@ mod error;
 mod history;
 mod key_history;
 mod seal;
+mod unfinalized;
 
 pub use addresses::*;
 pub use change::*;
@@ -21,3 +22,4 @@ pub use descriptor::*;
 pub use error::*;
 pub use history::*;
 pub use seal::*;
+pub use unfinalized::*;

@@ -81,6 +81,7 @@ impl Seal {
             Action::SetSetting { .. }
             | Action::SetRulesVersion { .. }
             | Action::SwitchCircuit
+            | Action::BindSignatures
             | Action::Restart { .. } => false,
         })
     }
@@ -109,6 +110,12 @@ impl Seal {
     /// The height and digest of the header at which a restart ends the epoch.
     pub fn find_restart(&self) -> Option<(Height, Digest)> {
         self.changes.iter().find_map(|change| change.proposal.find_restart())
+    }
+
+    /// The proposal of a restart to which later signatures are bound.
+    pub fn find_binding_restart(&self) -> Option<&ChangeProposal> {
+        let mut proposals = self.changes.iter().map(|change| &change.proposal);
+        proposals.find(|proposal| proposal.is_binding_restart())
     }
 
     /// A seal that passes is provable. `member_count` is that of the epoch that ends.
@@ -141,6 +148,10 @@ impl ChangeProposal {
             Action::SetValidatorKey { member, .. } => Some(member.into()),
             _ => None,
         })
+    }
+
+    pub fn is_binding_restart(&self) -> bool {
+        matches!(self.actions[..], [Action::Restart { .. }, Action::BindSignatures])
     }
 
     pub fn find_restart(&self) -> Option<(Height, Digest)> {

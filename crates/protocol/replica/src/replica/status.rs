@@ -72,6 +72,8 @@ impl Replica {
             self.boot_height.is_some() && self.changes.is_epoch_new(self.last_tick_ms);
         Status {
             phase: match self.shared.consensus.get_phase() {
+                // Rule S6: it would recover again if it missed a seal, so it still counts against `f`.
+                _ if !self.shared.consensus.record().is_complete() => Phase::Recovering,
                 silverbrook_consensus::Phase::Booting if is_handing_over => Phase::Active,
                 silverbrook_consensus::Phase::Booting => Phase::Booting,
                 silverbrook_consensus::Phase::Recovering => Phase::Recovering,

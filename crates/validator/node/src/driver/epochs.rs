@@ -159,14 +159,14 @@ impl Driver<'_> {
         let last_certificate = FinalityCertificate::genesis(&next.committee).into_inner();
         if self.replica.is_sealed() && !self.replica.has_later_record() {
             tracing::info!(epoch = %next.epoch(), height = %last_certificate.statement.height, "new epoch");
-            let has_key = handles.factory.identity.has_key_in(&next);
+            let has_key = handles.factory.identity.can_sign_in(&next);
             return has_key
                 .then(|| handles.factory.continue_replica(now, &mut self.replica, &next))
                 .transpose()
                 .map(Some);
         }
         let finalized_height = handles.finalized_head.borrow().height;
-        if finalized_height >= last_certificate.statement.height {
+        if finalized_height >= last_certificate.statement.height || next.follows_restart() {
             // A restart has ended the epoch, or storage has votes of a later one.
             return rebuild_replica(handles, self.workers).map(Some);
         }

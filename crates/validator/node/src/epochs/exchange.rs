@@ -1,14 +1,15 @@
 //! Asks peers for newer seals and addresses, outside the authenticated links.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 use silverbrook_network::call_public_handler;
 use silverbrook_types::{
-    AddressRecord, Digest, Epoch, EpochHistory, EpochPage, SealError, Signed, ValidatorIndex,
-    encode,
+    AddressRecord, Committee, Digest, Epoch, EpochHistory, EpochPage, Height, SealError, Signed,
+    ValidatorIndex, deserialize_or_default, encode,
 };
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,8 +23,11 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Peers that start at the same time get this long to listen.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
-/// With a third of the peers faulty or behind, all of these are once in 43 million starts.
-const STARTUP_ANSWER_COUNT: usize = 16;
+/// The further addresses that a starting validator asks in each interval.
+const STARTUP_QUERY_COUNT: usize = 4;
+const STARTUP_QUERY_INTERVAL: Duration = Duration::from_millis(25);
+/// Bounds how often one peer with another chain makes this validator ask all peers.
+const CONFLICT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Query {
@@ -31,6 +35,27 @@ struct Query {
     address_digest: Digest,
     /// Nobody can ask a validator that has moved, so it tells those that it asks.
     own_record: Option<Signed<AddressRecord>>,
+    /// The epoch that the caller's last restart has ended, and its restart digest. Without one the
+    /// field takes no bytes, so release 2 decodes the query.
+    #[borsh(
+        serialize_with = "serialize_last_restart",
+        deserialize_with = "deserialize_or_default"
+    )]
+    last_restart: Option<(Epoch, Digest)>,
+}
+
+struct Answer {
+    /// The latest epoch that the peer claims.
+    latest_epoch: Epoch,
+    /// The epoch and the height of the peer's valid seal that contradicts the own chain.
+    conflict: Option<(Epoch, Height)>,
+}
+
+fn serialize_last_restart(
+    restart: &Option<(Epoch, Digest)>,
+    writer: &mut impl std::io::Write,
+) -> std::io::Result<()> {
+    restart.map_or(Ok(()), |_| restart.serialize(writer))
 }
 
 impl Membership {
@@ -48,15 +73,28 @@ impl Membership {
             false => addresses.list_records(),
         };
         drop(addresses);
-        encode(&EpochPage::new(&self.epochs, query.known_epoch, records))
+        let page = EpochPage::new(&self.epochs, query.known_epoch, records);
+        if query.last_restart == self.find_last_restart() {
+            return encode(&page);
+        }
+        // Two chains diverge at a restart of one of them.
+        let mut seals = self.epochs.list_binding_restarts();
+        if let Some((epoch, _)) = query.last_restart.filter(|last| last.0 < page.latest_epoch) {
+            seals.extend(self.epochs.list_seals(epoch, epoch.next()));
+        }
+        encode(&page.with_earlier_seals(query.known_epoch, seals))
     }
 
-    /// Returns the latest epoch that the peer at `address` claims, if it answered.
+    fn find_last_restart(&self) -> Option<(Epoch, Digest)> {
+        let digest = self.epochs.get_latest().get_restart_digest()?;
+        Some((self.epochs.list_binding_restarts().last()?.seal.epoch, digest))
+    }
+
     async fn query_peer(
         self: Arc<Self>,
         address: String,
         own_index: Option<ValidatorIndex>,
-    ) -> Option<Epoch> {
+    ) -> Option<Answer> {
         loop {
             let (known_epoch, addresses) =
                 (self.epochs.get_latest().epoch(), self.addresses.lock().clone());
@@ -65,14 +103,18 @@ impl Membership {
                 known_epoch,
                 address_digest: addresses.compute_digest(),
                 own_record,
+                last_restart: self.find_last_restart(),
             });
             let response =
                 call_public_handler(&address, &query, EpochPage::MAX_BYTES).await.ok()?;
             let page: EpochPage = borsh::from_slice(&response).ok()?;
+            let mut conflict = None;
             match self.append_seals(&page.seals) {
                 Ok(()) => self.merge_addresses(page.addresses),
-                Err(error @ SealError::Conflict(_)) => {
-                    tracing::error!(address, %error, "a peer follows another history")
+                Err(SealError::Conflict(epoch)) => {
+                    let link = page.seals.iter().find(|link| link.seal.epoch == epoch);
+                    conflict = link.map(|link| (epoch, link.header().height));
+                    self.conflict_found.notify_one();
                 }
                 Err(error) => {
                     tracing::debug!(address, %error, "a peer sent an invalid epoch chain")
@@ -80,7 +122,7 @@ impl Membership {
             }
             let epoch = self.epochs.get_latest().epoch();
             if epoch >= page.latest_epoch || epoch == known_epoch {
-                return Some(page.latest_epoch);
+                return Some(Answer { latest_epoch: page.latest_epoch, conflict });
             }
         }
     }
@@ -91,17 +133,17 @@ impl Membership {
         let committee = self.epochs.get_latest().committee.clone();
         loop {
             let addresses = self.list_peers(config).into_iter().filter_map(|peer| peer?.address);
-            let mut epochs = self.query_peers(addresses).await;
-            epochs.retain(|&epoch| epoch >= committee.epoch());
-            if epochs.len() > self.epochs.get_latest().committee.max_faulty() {
+            let mut answers = self.query_peers(addresses).await;
+            answers.retain(|answer| answer.latest_epoch >= committee.epoch());
+            if answers.len() > self.epochs.get_latest().committee.max_faulty() {
                 return;
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Returns the latest epoch of each peer that answers in time.
-    async fn query_peers(self: &Arc<Self>, addresses: impl Iterator<Item = String>) -> Vec<Epoch> {
+    /// Returns the answers that arrive in time.
+    async fn query_peers(self: &Arc<Self>, addresses: impl Iterator<Item = String>) -> Vec<Answer> {
         let queries: JoinSet<_> = addresses
             .map(|address| timeout(QUERY_TIMEOUT, self.clone().query_peer(address, None)))
             .collect();
@@ -145,30 +187,73 @@ pub(super) async fn poll_peers(handles: Arc<Handles>) -> Result<(), NodeError> {
     }
 }
 
-/// Before the links start: asks peers until `is_done` holds, or enough have shown nothing new. Returns
-/// whether any has answered.
+/// Stops the validator once a quorum of its peers contradicts its chain. One valid seal does not
+/// suffice, because any member may hold the approvals of a superseded restart.
+pub(super) async fn check_conflicts(handles: Arc<Handles>) -> Result<(), NodeError> {
+    let Handles { config, membership, .. } = &*handles;
+    loop {
+        membership.conflict_found.notified().await;
+        let addresses = membership.list_peers(config).into_iter().filter_map(|peer| peer?.address);
+        let answers = membership.query_peers(addresses).await;
+        let conflicts: Vec<_> = answers.iter().filter_map(|answer| answer.conflict).collect();
+        if let Some(&(epoch, restart_height)) = conflicts.iter().min()
+            && let Ok(sealed) = membership.epochs.get_epoch(epoch)
+        {
+            if conflicts.len() >= count_required_peers(&sealed.committee) {
+                return Err(NodeError::DiscardedSeal { epoch, restart_height });
+            }
+            tracing::error!(%epoch, peer_count = conflicts.len(), "peers follow another history");
+        }
+        sleep(CONFLICT_CHECK_INTERVAL).await;
+    }
+}
+
+/// A quorum, or all other validators if a quorum is the whole committee.
+fn count_required_peers(committee: &Committee) -> usize {
+    committee.quorum().min(committee.size() - 1).max(1)
+}
+
+/// Before the links start: asks peers until `is_done` holds. Returns whether a quorum of them has
+/// answered, so that no later epoch is to be expected.
 pub(crate) async fn fetch_epochs_until(
     membership: &Arc<Membership>,
     config: &NodeConfig,
     is_done: impl Fn() -> bool,
 ) -> bool {
-    let (deadline, mut queries, mut answer_count) =
-        (Instant::now() + STARTUP_TIMEOUT, JoinSet::new(), 0);
-    while !is_done() && answer_count < STARTUP_ANSWER_COUNT && Instant::now() < deadline {
-        // A stored address may be older than the configured one.
-        let configured = config.peers.iter().choose(&mut rand::rng()).cloned();
-        for address in configured.into_iter().chain(membership.choose_address(config, None, None)) {
-            queries.spawn(membership.clone().query_peer(address, None));
+    let (deadline, mut queries) = (Instant::now() + STARTUP_TIMEOUT, JoinSet::new());
+    let (mut asked, mut answered) = (BTreeSet::new(), BTreeSet::new());
+    while !is_done() && Instant::now() < deadline {
+        let latest = membership.epochs.get_latest();
+        let answer_count = answered.iter().filter(|&&peer| latest.committee.contains(peer)).count();
+        if answer_count >= count_required_peers(&latest.committee) {
+            return true;
         }
-        sleep(MIN_POLL_INTERVAL / 4).await;
-        let results = std::iter::from_fn(|| queries.try_join_next());
-        answer_count += results.filter(|result| matches!(result, Ok(Some(_)))).count();
+        // A stored address may be older than the configured one.
+        let published = (0..).zip(membership.list_peers(config));
+        let mut peers: Vec<_> = (published
+            .filter_map(|(index, peer)| Some((index, peer?.address?))))
+        .chain((0..).zip(config.peers.iter().cloned()))
+        .collect();
+        peers.shuffle(&mut rand::rng());
+        let unasked = peers.into_iter().filter(|peer| asked.insert(peer.clone()));
+        for (index, address) in unasked.take(STARTUP_QUERY_COUNT) {
+            let membership = membership.clone();
+            queries.spawn(async move {
+                while membership.clone().query_peer(address.clone(), None).await.is_none() {
+                    sleep(MIN_POLL_INTERVAL).await;
+                }
+                ValidatorIndex(index)
+            });
+        }
+        sleep(STARTUP_QUERY_INTERVAL).await;
+        answered.extend(std::iter::from_fn(|| queries.try_join_next()).flatten());
     }
-    answer_count > 0
+    false
 }
 
-/// For a stopped validator: appends the seals that its configured peers have beyond `epochs`.
-pub async fn fetch_peer_epochs(config: &NodeConfig, epochs: &EpochHistory) {
+/// For a stopped validator: appends the seals that the peers at `addresses` have beyond `epochs`.
+/// Returns whether any has answered.
+pub async fn fetch_peer_epochs(addresses: &[String], epochs: &EpochHistory) -> bool {
     let membership = Arc::new(Membership::new(epochs.clone(), Default::default()));
-    membership.query_peers(config.peers.iter().cloned()).await;
+    !membership.query_peers(addresses.iter().cloned()).await.is_empty()
 }

@@ -53,6 +53,8 @@ pub(crate) struct Membership {
     latest_epoch: watch::Sender<Epoch>,
     /// Signals that the chain or the address book may have changed.
     changed: Notify,
+    /// Signals that a peer has shown a valid seal that contradicts the chain.
+    conflict_found: Notify,
     /// The last peer that claimed to be in an unknown epoch.
     suggested_peer: watch::Sender<Option<ValidatorIndex>>,
 }
@@ -70,6 +72,7 @@ impl Membership {
             addresses: Mutex::new(addresses),
             latest_epoch: watch::Sender::new(epochs.get_latest().epoch()),
             changed: Notify::new(),
+            conflict_found: Notify::new(),
             suggested_peer: watch::Sender::new(None),
             epochs,
         }
@@ -90,6 +93,7 @@ impl Membership {
 
     pub fn get_page(&self, known_epoch: Epoch) -> EpochPage {
         EpochPage::new(&self.epochs, known_epoch, self.addresses.lock().list_records())
+            .with_earlier_seals(known_epoch, self.epochs.list_binding_restarts())
     }
 
     pub fn publish_addresses(&self, identity: &Identity, advertised: &AdvertiseConfig) {
@@ -138,10 +142,16 @@ impl Membership {
 
 pub(crate) fn start_epoch_service(handles: &Arc<Handles>, runtime: &Handle) {
     handles.supervisor.spawn_task("epoch exchange", runtime, exchange::poll_peers(handles.clone()));
+    handles.supervisor.spawn_task(
+        "epoch conflicts",
+        runtime,
+        exchange::check_conflicts(handles.clone()),
+    );
     handles.supervisor.spawn_task("epoch updates", runtime, apply_changes(handles.clone()));
 }
 
-/// Stops the node once its key is retired. It then starts again if it has the new one.
+/// Stops the node once its key is retired or the ledger is restarted. It then starts again, if it has
+/// the key of the latest epoch.
 async fn apply_changes(handles: Arc<Handles>) -> Result<(), NodeError> {
     let Handles { config, identity, supervisor, storage, network, membership } = &*handles;
     let (mut stored_epoch, mut stored_digest) = (Epoch(0), AddressBook::default().compute_digest());
@@ -160,7 +170,11 @@ async fn apply_changes(handles: Arc<Handles>) -> Result<(), NodeError> {
         if std::mem::replace(&mut stored_digest, digest) != digest {
             tokio::task::block_in_place(|| storage.write_addresses(&addresses))?;
         }
-        if !has_key {
+        if has_key && !identity.can_sign_in(&latest) {
+            tracing::info!(%epoch, "a quorum has restarted the ledger; starting again");
+            supervisor.request_stop();
+            return Ok(());
+        } else if !has_key {
             let is_removed = !latest.committee.contains(identity.index);
             tracing::info!(%epoch, is_removed, "this validator's key is retired");
             if is_removed {

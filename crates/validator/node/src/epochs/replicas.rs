@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use silverbrook_replica::{Context, ProofSystem, Replica, Time};
+use silverbrook_storage::StorageError;
 use silverbrook_types::{Epoch, EpochState, FinalityHeader, RecoveredState, ValidatorIndex};
 
 use super::rules::configure_replica;
@@ -23,8 +24,12 @@ impl ReplicaFactory {
     pub fn find_epoch(&self, last: &FinalityHeader) -> Option<Arc<EpochState>> {
         let state = self.identity.epochs.get_epoch_at(last.height.next());
         let min_epoch = if last.is_seal { last.epoch.next() } else { last.epoch };
-        (state.epoch() >= min_epoch.max(self.min_voting_epoch) && self.identity.has_key_in(&state))
-            .then_some(state)
+        // A replica does not know where a restart has ended its epoch, and would finalize beyond it.
+        let next = self.identity.epochs.get_epoch(state.epoch().next());
+        (state.epoch() >= min_epoch.max(self.min_voting_epoch)
+            && self.identity.can_sign_in(&state)
+            && !next.is_ok_and(|next| next.follows_restart()))
+        .then_some(state)
     }
 
     pub fn recover_replica(
@@ -39,7 +44,9 @@ impl ReplicaFactory {
             && let restart_height = next.committee.start_header().height
             && restart_height < last.height
         {
-            return Err(NodeError::DiscardedHeight { height: last.height, restart_height });
+            return Err(
+                StorageError::DiscardedHeight { height: last.height, restart_height }.into()
+            );
         } else if self.identity.epochs.get_latest().epoch() < self.min_voting_epoch {
             tracing::warn!(
                 "the member has approved a restart, so this validator votes only after it"

@@ -36,7 +36,7 @@ fn only_init_creates_a_safety_record() {
     for _ in 0..2 {
         assert_eq!(ledger.open(&missing).1.state.safety, None);
     }
-    let error = Storage::init(&missing, ledger.get_root()).unwrap_err();
+    let error = Storage::init(&missing, ledger.get_root(), Default::default()).unwrap_err();
     assert!(matches!(error, StorageError::AlreadyInitialized { .. }), "{error}");
     assert_eq!(ledger.open(ledger.init().path()).1.state.safety, Some(SafetyRecord::default()));
 }

@@ -138,7 +138,7 @@ impl Ledger {
 
     pub fn init(&self) -> TempDir {
         let directory = TempDir::new().unwrap();
-        Storage::init(directory.path(), self.get_root()).unwrap();
+        Storage::init(directory.path(), self.get_root(), Default::default()).unwrap();
         directory
     }
 

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use silverbrook_access::{AccessKey, AccessToken, Audience};
 use silverbrook_cli_support::keys::KeyKind;
-use silverbrook_storage::Options;
+use silverbrook_storage::{Options, VotingIdentity};
 use silverbrook_types::{
     AbsenceStatement, AddressBook, ChangeProposal, Epoch, Signed, ValidatorIndex,
 };
@@ -45,7 +45,11 @@ fn epoch_chain_addresses_and_restart_approval_are_read_intact() {
     std::fs::remove_dir_all(workspace.get_path("net/validator-0/data/history")).unwrap();
     let (epochs, storage) = open_storage(&workspace, Options::default());
     let (latest, epoch) = (epochs.get_latest(), Epoch(expected["epoch"].as_u64().unwrap() as u32));
-    assert_eq!((latest.epoch(), storage.read_min_voting_epoch().unwrap()), (epoch, epoch));
+    let identity_key = latest.descriptor.members[0].get_identity_key().unwrap();
+    let identity =
+        VotingIdentity { index: ValidatorIndex(0), identity_key, other_keys: Vec::new() };
+    let (min_voting_epoch, _) = storage.prepare_voting_record(&identity, &epochs).unwrap();
+    assert_eq!((latest.epoch(), min_voting_epoch), (epoch, epoch));
     let mut verified = AddressBook::default();
     verified.merge_records(&latest, storage.read_addresses().unwrap().list_records());
     assert!(verified.get_record(ValidatorIndex(3)).unwrap().value.api_url.is_some());

@@ -1,0 +1,280 @@
+//! Restarts a ledger whose validators have lost too many voting records to recover by themselves.
+//! `docs/epochs.md` has the rules, D1 to D7.
+
+mod approval_log;
+mod proof;
+mod time_repair;
+mod validator;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_client::Client;
+use silverbrook_node::{NodeConfig, UnfinalizedHeights, fetch_peer_epochs, load_validator_keys};
+use silverbrook_storage::{ApprovedRestart, Options, Storage, StoredLedger};
+use silverbrook_types::{
+    Action, Authority, Epoch, EpochDescriptor, EpochHistory, EpochState, FinalityCertificate,
+    FinalizedBatch, Height, Record, ValidatorIndex, encode,
+};
+
+use self::approval_log::ApprovalLog;
+use self::proof::{RestartProof, VerifiedRestart};
+use self::time_repair::{check_time_repair, compute_restart_timestamp_ms, plan_time_repair};
+use self::validator::{MemberEvidence, StoppedValidator, load_config};
+use crate::approval::{ApprovalFile, select_approvals, select_finality_votes};
+use crate::change_file::{ChangeFile, ValidityArguments};
+use crate::submission::AppliedChange;
+
+#[derive(clap::Args)]
+pub(crate) struct RestartArguments {
+    /// For a restart: the node.toml of the member's stopped validator, which after an approval votes no more before a restart
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// For a restart: accept the loss of the saved heights up to this one, which no validator or backup has
+    #[arg(long, value_name = "HEIGHT", requires = "config")]
+    discard_through: Option<Height>,
+}
+
+/// One member's step of a restart.
+pub(crate) struct RestartStep<'a> {
+    change: &'a ChangeFile,
+    config_path: &'a Path,
+    profile: Option<&'a Client>,
+    discard_through: Option<Height>,
+}
+
+impl RestartArguments {
+    /// Returns `None` unless `change` is a restart, which alone needs `--config`.
+    pub fn select_step<'a>(
+        &'a self,
+        change: &'a ChangeFile,
+        profile: Option<&'a Client>,
+    ) -> Result<Option<RestartStep<'a>>, InputError> {
+        let Self { config, discard_through } = self;
+        ensure_input!(
+            change.proposal.find_restart().is_some() == config.is_some(),
+            "give --config with the validator's node.toml for a restart, and for no other change"
+        );
+        let discard_through = *discard_through;
+        Ok(config.as_deref().map(|config_path| RestartStep {
+            change,
+            config_path,
+            profile,
+            discard_through,
+        }))
+    }
+}
+
+pub(crate) fn propose_restart(
+    config_path: &Path,
+    is_finalized_only: bool,
+    validity: ValidityArguments,
+) -> anyhow::Result<(ChangeFile, Arc<EpochState>)> {
+    let (config, known_epochs) = load_config(config_path)?;
+    let mut stored = StoredLedger::read(&config.data_dir, &known_epochs)?;
+    if is_finalized_only {
+        stored.voting.certificates.clear();
+    }
+    let certificate = stored.get_last_certificate(&known_epochs);
+    // A peer may have shown seals that the history has not reached.
+    let epoch = known_epochs.get_epoch_at(certificate.statement.height.next()).epoch();
+    let epochs = known_epochs.copy_through(epoch);
+    let unfinalized = UnfinalizedHeights::prove_stored(&config, &epochs, &stored)?;
+    let proof = RestartProof { seals: epochs.list_all_seals(), certificate, unfinalized };
+    let restart = VerifiedRestart::new(proof, &epochs)?;
+    let (header, sealed) = (restart.get_header(), restart.kept_epochs.get_latest());
+    let action = Action::Restart {
+        height: header.height,
+        header_digest: header.compute_digest(),
+        time_repair: plan_time_repair(&sealed, &header),
+    };
+    let (actions, now_ms) =
+        (vec![action, Action::BindSignatures], compute_restart_timestamp_ms(&sealed, &header));
+    let change =
+        ChangeFile::with_start_time(&sealed, Authority::Quorum, actions, validity, now_ms)?;
+    Ok((ChangeFile { restart_proof: encode(&restart.proof), ..change }, sealed))
+}
+
+impl RestartStep<'_> {
+    /// Must succeed before `approval`, signed with the key at `key_path`, leaves. Ends the validator's
+    /// voting before a restart, and adds its votes for the unfinalized heights to `approval`.
+    pub async fn prepare_restart(
+        &self,
+        approval: &mut ApprovalFile,
+        key_path: &Path,
+    ) -> anyhow::Result<()> {
+        let Self { change, profile, discard_through, .. } = *self;
+        let (config, epochs) = load_config(self.config_path)?;
+        let restart = VerifiedRestart::from_change(change, &epochs)?;
+        let (sealed, header) = (restart.kept_epochs.get_latest(), restart.get_header());
+        // A seal among the unfinalized heights may have replaced the key, and the old one may be erased.
+        let voter = load_validator_keys(&config, &restart.finalized_epochs);
+        let votes = voter.as_ref().map(|(_, keys)| restart.sign_votes(keys)).unwrap_or_default();
+        let (identity, _) = (voter.or_else(|_| load_validator_keys(&config, &restart.kept_epochs)))
+            .with_input_context("--config must be that of the validator itself, on its host")?;
+        let (index, signer) = (identity.index, approval.verify(change, &sealed.descriptor));
+        let member = signer.with_input_context(key_path.display())?.member;
+        ensure_input!(
+            index == member.into(),
+            "--config is that of validator {index}, but {} is the key of member {member}",
+            key_path.display()
+        );
+
+        let validator = StoppedValidator::open(config, epochs)?;
+        let StoppedValidator { config, epochs, directory, .. } = &validator;
+        let peer_epochs = query_peers(config, epochs, index).await?;
+        let mut chains = [epochs, &peer_epochs].into_iter().chain(profile.map(Client::epochs));
+        ensure_input!(
+            chains.all(|epochs| AppliedChange::find(epochs, &change.proposal).is_none()),
+            "the ledger has already restarted; start the validator, which recovers from its peers"
+        );
+        let log = ApprovalLog::new(change.genesis_root, index, &[&config.key_file, key_path]);
+        let stored_restarts = directory.list_approved_restarts(index)?;
+        let mut restarts = log.read_restarts(&stored_restarts)?;
+        let evidence = MemberEvidence {
+            profile,
+            peer_epochs: Some(&peer_epochs),
+            approved_restarts: &restarts,
+            discard_through,
+        };
+        validator.check_restart(change, &restart, &evidence)?;
+        check_time_repair(change, plan_time_repair(&sealed, &header))?;
+        validator.list_next_batches(&restart)?;
+
+        let (digest, epoch) = (change.compute_digest(), sealed.epoch().next());
+        let approved = ApprovedRestart { digest, epoch, height: header.height };
+        if restarts.contains(&approved) {
+            ensure_input!(
+                stored_restarts.contains(&approved),
+                "the member has approved this restart with a data_dir that is lost, so its validator may \
+                 have voted since; start the validator, which recovers from its peers, or propose a new restart"
+            );
+        } else {
+            restarts.push(approved);
+        }
+        directory
+            .record_restart_approval(index, epochs, &restarts, || log.write_restarts(&restarts))?;
+        approval.finality_votes = votes;
+        Ok(())
+    }
+
+    /// A repeat completes an interrupted call.
+    pub fn install_restart(
+        &self,
+        read_approvals: impl FnOnce(&EpochDescriptor) -> Result<Vec<(String, ApprovalFile)>, InputError>,
+    ) -> anyhow::Result<AppliedChange> {
+        let Self { change, profile, discard_through, .. } = *self;
+        let (config, epochs) = load_config(self.config_path)?;
+        let restart = VerifiedRestart::from_change(change, &epochs)?;
+        let (sealed, height) = (restart.kept_epochs.get_latest(), restart.get_header().height);
+        let files = read_approvals(&sealed.descriptor)?;
+        let approved = select_approvals(change, &sealed.descriptor, &files);
+        (sealed.descriptor.verify_change(&approved, change.genesis_root))
+            .with_input_context("the restart is invalid")?;
+        let certificates =
+            restart.aggregate_votes(&select_finality_votes(change, &sealed.descriptor, &files))?;
+
+        let validator = StoppedValidator::open(config, epochs)?;
+        let is_stored = AppliedChange::find(&validator.epochs, &change.proposal).is_some();
+        let epochs = match is_stored {
+            true => validator.epochs.clone(),
+            false => restart.create_chain(approved, &certificates)?,
+        };
+        let (identity, _) =
+            load_validator_keys(&validator.config, &epochs).with_input_context("--config")?;
+        let records =
+            create_records(&restart, validator.list_next_batches(&restart)?, certificates);
+        if !is_stored {
+            let log = ApprovalLog::new(
+                change.genesis_root,
+                identity.index,
+                &[&validator.config.key_file],
+            );
+            let approved_restarts =
+                &log.read_restarts(&validator.directory.list_approved_restarts(identity.index)?)?;
+            let evidence =
+                MemberEvidence { profile, peer_epochs: None, approved_restarts, discard_through };
+            validator.check_restart(change, &restart, &evidence)?;
+            move_discarded_data(&validator, &restart, change)?;
+        }
+
+        let StoppedValidator { config, directory, .. } = validator;
+        drop(directory);
+        let (storage, _) =
+            Storage::open(&config.data_dir, change.genesis_root, Options::default())?;
+        storage.append(&records)?;
+        storage.write_epochs(&epochs)?;
+        let applied = AppliedChange { epoch: sealed.epoch().next(), height };
+        let (_, record) = storage.prepare_voting_record(&identity, &epochs)?;
+        if record.is_none_or(|record| record.epoch < applied.epoch || record.is_recovering) {
+            tracing::warn!(
+                "this data_dir gets no new voting record: only one that approved the restart does, once. \
+                 Without an intact record, the validator votes once a quorum of the others runs"
+            );
+        }
+        tracing::info!(
+            "start the validator with `silverbrook node --config {}`",
+            self.config_path.display()
+        );
+        Ok(applied)
+    }
+}
+
+/// Returns the chain that the running peers show. Fails if the member's own validator is among them.
+async fn query_peers(
+    config: &NodeConfig,
+    ledger: &EpochHistory,
+    own_index: ValidatorIndex,
+) -> Result<EpochHistory, InputError> {
+    let (epochs, index) = (ledger.copy_through(Epoch(0)), own_index.as_usize());
+    let own_address = config.advertise.peer_address.as_ref().or(config.peers.get(index)).cloned();
+    let (is_running, _) = tokio::join!(
+        fetch_peer_epochs(own_address.as_slice(), &epochs),
+        fetch_peer_epochs(&config.peers, &epochs)
+    );
+    ensure_input!(
+        !is_running,
+        "validator {own_index} answers at {}, so it runs with another data_dir; stop it, and approve with its node.toml",
+        own_address.unwrap_or_default()
+    );
+    Ok(epochs)
+}
+
+/// `batches` are the last of the restart's unfinalized heights, and `certificates` are of all.
+fn create_records(
+    restart: &VerifiedRestart,
+    batches: Vec<FinalizedBatch>,
+    certificates: Vec<FinalityCertificate>,
+) -> Vec<Record> {
+    let stored_count = certificates.len() - batches.len();
+    let proofs = restart.proof.unfinalized.iter().flat_map(|heights| heights.proofs.clone());
+    let parts = certificates.into_iter().zip(proofs).skip(stored_count).zip(batches);
+    let records = parts.map(|((certificate, proof), batch)| Record::Finalized {
+        batch: Arc::new(FinalizedBatch { certificate, ..batch }),
+        proof,
+    });
+    records.collect()
+}
+
+/// Rule D7.
+fn move_discarded_data(
+    validator: &StoppedValidator,
+    restart: &VerifiedRestart,
+    change: &ChangeFile,
+) -> anyhow::Result<()> {
+    let (mut epoch, mut height) =
+        (restart.kept_epochs.get_latest().epoch(), restart.get_header().height);
+    if let Some(link) = validator.epochs.find_seal_absent_from(&restart.kept_epochs) {
+        // The histories agree only up to the lower of their two ends of this epoch.
+        let kept_end = restart.kept_epochs.get_epoch(link.seal.epoch.next());
+        let kept_end = kept_end.map_or(height, |next| next.committee.start_header().height);
+        (epoch, height) = (link.seal.epoch, kept_end.min(link.header().height));
+    }
+    if let Some(path) =
+        validator.directory.move_discarded_data(epoch, height, change.compute_digest())?
+    {
+        tracing::warn!("the data above height {height} is now in {}", path.display());
+    }
+    Ok(())
+}

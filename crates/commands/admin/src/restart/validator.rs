@@ -1,0 +1,156 @@
+//! A member's stopped validator, and the check that a restart keeps all that the member knows (rule D3).
+
+use std::path::Path;
+
+use itertools::Itertools;
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_client::Client;
+use silverbrook_node::{NodeConfig, read_genesis};
+use silverbrook_storage::{ApprovedRestart, LockedDirectory, StoredLedger};
+use silverbrook_types::{EpochHistory, FinalizedBatch, Height};
+
+use super::proof::VerifiedRestart;
+use super::time_repair::compute_restart_timestamp_ms;
+use crate::change_file::ChangeFile;
+
+pub(super) struct StoppedValidator {
+    pub config: NodeConfig,
+    /// The chain in `data_dir`.
+    pub epochs: EpochHistory,
+    pub stored: StoredLedger,
+    pub directory: LockedDirectory,
+}
+
+/// What a member knows besides its `data_dir`, and what it accepts to lose.
+pub(super) struct MemberEvidence<'a> {
+    pub profile: Option<&'a Client>,
+    pub peer_epochs: Option<&'a EpochHistory>,
+    /// Oldest first.
+    pub approved_restarts: &'a [ApprovedRestart],
+    pub discard_through: Option<Height>,
+}
+
+pub(super) fn load_config(path: &Path) -> Result<(NodeConfig, EpochHistory), InputError> {
+    let config = NodeConfig::load(path).with_input_context("the validator's configuration")?;
+    let epochs = read_genesis(&config).with_input_context(path.display())?;
+    Ok((config, epochs))
+}
+
+impl StoppedValidator {
+    /// Fails while the validator runs.
+    pub fn open(config: NodeConfig, epochs: EpochHistory) -> anyhow::Result<Self> {
+        let directory = LockedDirectory::open(&config.data_dir, epochs.genesis_root())?;
+        let stored = StoredLedger::read(&config.data_dir, &epochs)?;
+        Ok(Self { config, epochs, stored, directory })
+    }
+
+    /// See [`UnfinalizedHeights::list_next_batches`](silverbrook_node::UnfinalizedHeights::list_next_batches).
+    pub fn list_next_batches(
+        &self,
+        restart: &VerifiedRestart,
+    ) -> Result<Vec<FinalizedBatch>, InputError> {
+        let Some(unfinalized) = &restart.proof.unfinalized else { return Ok(Vec::new()) };
+        (unfinalized.list_next_batches(&self.config, &restart.finalized_epochs, &self.stored))
+            .with_input_context("restart_proof")
+    }
+
+    /// Refuses a restart that has expired, is superseded, or loses a height without consent.
+    pub fn check_restart(
+        &self,
+        change: &ChangeFile,
+        restart: &VerifiedRestart,
+        evidence: &MemberEvidence,
+    ) -> Result<(), InputError> {
+        self.check_finalized_height(restart)?;
+        let (sealed, header) = (restart.kept_epochs.get_latest(), restart.get_header());
+        let now_ms = compute_restart_timestamp_ms(&sealed, &header);
+        (sealed.descriptor.apply_proposal(&change.proposal, now_ms))
+            .with_input_context("the ledger would refuse this restart")?;
+        if let Some((last, earlier)) = evidence.approved_restarts.split_last() {
+            let digest = change.compute_digest();
+            ensure_input!(
+                earlier.iter().all(|approved| approved.digest != digest),
+                "the member has since approved the restart {}, after height {}, which supersedes this \
+                 one; use that change file, or propose again",
+                last.digest,
+                last.height
+            );
+            if last.digest == digest {
+                // The member gave any consent with that approval, and its validator has not voted since.
+                return Ok(());
+            }
+        }
+        let losses = self.list_losses(restart, evidence);
+        let Some(last_height) = losses.iter().map(|loss| loss.0).max() else { return Ok(()) };
+        let reasons = losses
+            .iter()
+            .map(|(height, source)| format!("{source} height {height}"))
+            .join(", and ");
+        ensure_input!(
+            evidence.discard_through >= Some(last_height),
+            "the restart is after height {}, but {reasons}. Propose it from a validator or a restored \
+             backup that has those heights. If none has them, `--discard-through {last_height}` gives up \
+             every transfer and every change of keys or members in them",
+            header.height
+        );
+        tracing::warn!("restarting after height {}, although {reasons}", header.height);
+        Ok(())
+    }
+
+    /// No consent discards a height from which this validator could restart the ledger.
+    fn check_finalized_height(&self, restart: &VerifiedRestart) -> Result<(), InputError> {
+        let certificate = self.stored.get_last_certificate(&self.epochs);
+        let (own, base) = (certificate.statement, restart.proof.certificate.statement);
+        let (height, data_dir) = (restart.get_header().height, self.config.data_dir.display());
+        let is_kept = own == base
+            || restart.get_unfinalized_headers().contains(&own)
+            || (own.height < base.height
+                && restart.finalized_epochs.verify_certificate(certificate).is_ok());
+        ensure_input!(
+            is_kept,
+            "the restart is after height {height}, but {data_dir} has finalized height {}, which it \
+             discards; propose a restart from this validator instead",
+            own.height
+        );
+        Ok(())
+    }
+
+    /// The greatest omitted height of each source, and the words that precede it in a message.
+    fn list_losses(
+        &self,
+        restart: &VerifiedRestart,
+        evidence: &MemberEvidence,
+    ) -> Vec<(Height, String)> {
+        let (height, data_dir) = (restart.get_header().height, self.config.data_dir.display());
+        let heights = [
+            (Some(self.stored.highest_height), format!("{data_dir} holds data of")),
+            (evidence.profile.map(Client::get_verified_height), "this profile has verified".into()),
+            (
+                evidence.approved_restarts.last().map(|last| last.height),
+                "the member has approved a restart after".into(),
+            ),
+        ];
+        let heights =
+            heights.map(|(known, source)| (known.filter(|&known| known > height), source));
+        let chains = [
+            (Some(&self.epochs), data_dir.to_string()),
+            (evidence.profile.map(Client::epochs), "this profile".into()),
+            (evidence.peer_epochs, "a running peer".into()),
+        ];
+        let seals = chains.map(|(epochs, source)| {
+            let epochs = epochs
+                .filter(|epochs| epochs.find_seal_absent_from(&restart.kept_epochs).is_some());
+            let seal_height =
+                epochs.map(|epochs| epochs.get_latest().committee.start_header().height);
+            (seal_height, format!("{source} has verified a seal, which the restart omits, at"))
+        });
+        let voted_height = self.stored.voting.find_omitted_height(
+            restart.finalized_epochs.get_latest().epoch(),
+            restart.proof.certificate.statement.get_batch_ref(),
+            restart.proof.unfinalized.as_ref().map(|unfinalized| &unfinalized.branch),
+        );
+        let vote = (voted_height, "this validator has voted for a possibly saved batch at".into());
+        let losses = itertools::chain!([vote], heights, seals);
+        losses.filter_map(|(height, source)| Some((height?, source))).collect()
+    }
+}

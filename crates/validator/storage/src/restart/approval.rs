@@ -1,0 +1,167 @@
+//! Decides with which voting record a validator starts: its own, none, or after a restart that its
+//! member has approved, an empty one (rules D4 and D5).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_types::{
+    Digest, Ed25519PublicKey, Epoch, EpochHistory, Height, Record, SafetyRecord, ValidatorIndex,
+    deserialize_or_default,
+};
+
+use super::LockedDirectory;
+use crate::disk::Directory;
+use crate::error::tolerate_loss;
+use crate::frame::{read_value, write_value};
+use crate::{Result, Storage};
+
+const RESTART_NAME: &str = "restart";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ApprovedRestart {
+    /// Of the change.
+    pub digest: Digest,
+    /// The epoch that the restart begins.
+    pub epoch: Epoch,
+    /// The last height that it keeps.
+    pub height: Height,
+}
+
+/// The validator that is about to vote from a data directory.
+pub struct VotingIdentity {
+    pub index: ValidatorIndex,
+    pub identity_key: Ed25519PublicKey,
+    /// Its identity keys of other epochs.
+    pub other_keys: Vec<Ed25519PublicKey>,
+}
+
+/// The member has approved a restart. No backup holds this file.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RestartApproval {
+    /// The epoch that the restart begins.
+    epoch: Epoch,
+    /// Whether a restart is in force, and the voting record has been prepared for it.
+    is_installed: bool,
+    /// `None` in version 3, whose approvals only forbid votes before `epoch`.
+    #[borsh(deserialize_with = "deserialize_or_default")]
+    details: Option<ApprovalDetails>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ApprovalDetails {
+    validator: ValidatorIndex,
+    /// Oldest first. The last supersedes the others.
+    restarts: Vec<ApprovedRestart>,
+    /// That of the stored chain at the approval.
+    restart_digest: Option<Digest>,
+    /// Whether the approval is listed outside this directory too, so that no other can repeat it.
+    is_exclusive: bool,
+}
+
+impl LockedDirectory {
+    /// The restarts that the member of `validator` has approved, oldest first.
+    pub fn list_approved_restarts(
+        &self,
+        validator: ValidatorIndex,
+    ) -> Result<Vec<ApprovedRestart>> {
+        let details = read_approval(&self.root, validator)?.and_then(|approval| approval.details);
+        Ok(details.map(|details| details.restarts).unwrap_or_default())
+    }
+
+    /// Call it before the member's approval of the last of `restarts` leaves. `epochs` is the stored
+    /// chain. `write_copy` stores `restarts` where they survive the loss of this directory.
+    pub fn record_restart_approval<E: From<crate::StorageError>>(
+        &self,
+        validator: ValidatorIndex,
+        epochs: &EpochHistory,
+        restarts: &[ApprovedRestart],
+        write_copy: impl FnOnce() -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        let Some(last) = restarts.last() else { return Ok(()) };
+        let is_recorded = read_approval(&self.root, validator)?.is_some_and(|stored| {
+            stored.details.is_some_and(|details| {
+                details.restarts.last() == Some(last)
+                    && (details.is_exclusive || stored.is_installed)
+            })
+        });
+        if is_recorded {
+            return write_copy();
+        }
+        let write_approval = |is_exclusive| {
+            let (restarts, restart_digest) =
+                (restarts.to_vec(), epochs.get_latest().get_restart_digest());
+            let details =
+                Some(ApprovalDetails { validator, restarts, restart_digest, is_exclusive });
+            let approval = RestartApproval { epoch: last.epoch, is_installed: false, details };
+            write_value(&self.root, RESTART_NAME, &approval).map(drop)
+        };
+        // Without the first write, an interruption after the copy would look like a lost directory.
+        write_approval(false)?;
+        write_copy()?;
+        Ok(write_approval(true)?)
+    }
+}
+
+impl Storage {
+    /// Call it before `identity` signs under the restarts of `epochs`, and after they are stored.
+    /// Returns the first epoch in which it may vote, and its safety record.
+    pub fn prepare_voting_record(
+        &self,
+        identity: &VotingIdentity,
+        epochs: &EpochHistory,
+    ) -> Result<(Epoch, Option<SafetyRecord>)> {
+        self.assign_voting_log(identity)?;
+        let min_voting_epoch = match read_approval(&self.store.root, identity.index)? {
+            Some(approval) => self.apply_approval(approval, epochs)?,
+            None => Epoch(0),
+        };
+        Ok((min_voting_epoch, self.store.voting_log.lock().state.safety.clone()))
+    }
+
+    /// Another validator's record says nothing of this one's votes. A log of version 3 has no owner.
+    fn assign_voting_log(&self, identity: &VotingIdentity) -> Result<()> {
+        let mut log = self.store.voting_log.lock();
+        match log.state.extension.owner.replace(identity.identity_key) {
+            Some(owner) if owner == identity.identity_key => return Ok(()),
+            Some(owner) if !identity.other_keys.contains(&owner) => {
+                tracing::warn!(%owner, "the voting log belongs to another validator; rejoining");
+                log.state.replace_safety(None);
+            }
+            _ => {}
+        }
+        log.write_checkpoint()
+    }
+
+    /// The record is written before the approval is marked, and the validator votes only after both.
+    /// So a repeat after an interruption overwrites no vote.
+    fn apply_approval(&self, approval: RestartApproval, epochs: &EpochHistory) -> Result<Epoch> {
+        let Some(details) = approval.details.as_ref().filter(|_| !approval.is_installed) else {
+            return Ok(approval.epoch);
+        };
+        let mut restarts = epochs.list_binding_restarts();
+        restarts.retain(|link| link.seal.epoch.next() >= approval.epoch);
+        if restarts.is_empty() || epochs.get_latest().get_restart_digest() == details.restart_digest
+        {
+            return Ok(Epoch(u32::MAX));
+        }
+        let proposal = restarts[0].seal.find_binding_restart();
+        let digest = proposal.map(|proposal| proposal.get_signing_digest(epochs.genesis_root()));
+        if details.is_exclusive && digest == details.restarts.last().map(|last| last.digest) {
+            let record = SafetyRecord { epoch: approval.epoch, ..SafetyRecord::default() };
+            self.append(&[Record::Safety(Box::new(record))])?;
+        } else {
+            tracing::warn!("the restart in force is not the one that the member approved last");
+            let mut log = self.store.voting_log.lock();
+            log.state.replace_safety(None);
+            log.write_checkpoint()?;
+        }
+        let installed = RestartApproval { is_installed: true, ..approval };
+        write_value(&self.store.root, RESTART_NAME, &installed).map(|_| installed.epoch)
+    }
+}
+
+/// Ignores a file that was copied from another validator.
+fn read_approval(root: &Directory, validator: ValidatorIndex) -> Result<Option<RestartApproval>> {
+    let approval: Option<RestartApproval> = tolerate_loss(read_value(root, RESTART_NAME))?;
+    Ok(approval.filter(|approval| {
+        approval.details.as_ref().is_none_or(|details| details.validator == validator)
+    }))
+}

@@ -1,0 +1,33 @@
+//! What a data directory does for the restart of a halted ledger. `docs/epochs.md` numbers the rules.
+
+mod approval;
+mod discard;
+mod stored_ledger;
+
+use std::fs::File;
+use std::path::Path;
+
+use silverbrook_types::GenesisRoot;
+
+pub use self::approval::{ApprovedRestart, VotingIdentity};
+pub use self::stored_ledger::StoredLedger;
+use crate::Result;
+use crate::backup::check_not_backup;
+use crate::disk::Directory;
+
+/// The data directory of a stopped validator. Unlike [`Storage`](crate::Storage), it repairs nothing,
+/// so a refused restart leaves every file as it was.
+pub struct LockedDirectory {
+    root: Directory,
+    _lock: File,
+}
+
+impl LockedDirectory {
+    /// Creates `directory` if it is missing. Fails while a validator runs in it.
+    pub fn open(directory: &Path, genesis_root: GenesisRoot) -> Result<Self> {
+        let root = Directory::new(directory, genesis_root);
+        check_not_backup(&root)?;
+        root.create()?;
+        Ok(Self { _lock: root.lock()?, root })
+    }
+}

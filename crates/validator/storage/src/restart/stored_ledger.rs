@@ -1,0 +1,52 @@
+//! Reads all that a data directory shows of the ledger's last heights, and changes nothing.
+
+use std::path::Path;
+
+use silverbrook_types::{
+    EpochHistory, FinalityCertificate, FinalizedBatch, Height, VotingEvidence,
+};
+
+use super::discard::find_highest_stored_height;
+use crate::disk::Directory;
+use crate::height_log::HeightLog;
+use crate::history::{HISTORY_NAME, History};
+use crate::recovery::recover_history;
+use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
+use crate::voting_log::VotingState;
+use crate::{Recovered, Result};
+
+pub struct StoredLedger {
+    /// The state from which a validator would start, without the voting log's part.
+    pub recovered: Recovered,
+    pub voting: VotingEvidence,
+    /// Of any batch, proof, snapshot, index file or aggregate, whether or not it is usable.
+    pub highest_height: Height,
+    history: History,
+}
+
+impl StoredLedger {
+    /// `directory` may be empty or missing. Appends its seals to `epochs`.
+    pub fn read(directory: &Path, epochs: &EpochHistory) -> Result<Self> {
+        let root = Directory::new(directory, epochs.genesis_root());
+        // It comes first, because a running validator evicts from it what the history has gained.
+        let voting = VotingState::read(&root)?.0.collect_evidence();
+        let history =
+            History::new(&root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
+        history.load_epochs(epochs)?;
+        let snapshots = Snapshots(root.get_child(SNAPSHOTS_NAME));
+        let recovered = recover_history(&history, snapshots.list()?, |height| {
+            snapshots.read_if_intact(height)
+        })?;
+        Ok(Self { recovered, voting, highest_height: find_highest_stored_height(&root)?, history })
+    }
+
+    /// Of the highest height from which a validator can start.
+    pub fn get_last_certificate(&self, epochs: &EpochHistory) -> FinalityCertificate {
+        let last = self.recovered.state.finalized.clone();
+        last.unwrap_or_else(|| epochs.get_genesis_certificate().into_inner())
+    }
+
+    pub fn read_batch(&self, height: Height) -> Result<FinalizedBatch> {
+        self.history.read_batch(height)
+    }
+}
