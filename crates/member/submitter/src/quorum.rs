@@ -19,13 +19,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Result, State, SubmitterError};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Other validators are probed if the last usable one gives no usable report within this time.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const PROBE_SAMPLE_SIZE: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long one report keeps the submitter ready.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// The same, once its validator denies a quorum. That validator has already waited for its peers.
+const DENIED_REPORT_LIFETIME: Duration = Duration::from_millis(250);
 /// A validator whose work has waited this long cannot get a request saved.
 const MAX_STALL_MS: u64 = 10_000;
 /// The least time between two confirmations, per validator. Each calls every validator, so with one
@@ -51,6 +54,13 @@ struct ClockReport {
     unix_ms: u64,
     sent_at: Instant,
     received_at: Instant,
+    /// The end of the readiness that rests on this report.
+    expires_at: Instant,
+}
+
+enum StatusError {
+    QuorumDenied,
+    Unusable,
 }
 
 impl QuorumMonitor {
@@ -106,8 +116,21 @@ impl QuorumMonitor {
         is_agreeing(report)
     }
 
-    /// `None` unless the validator is in contact with a quorum that finalizes batches.
-    async fn fetch_status(&self, client: &Client, endpoint: &Endpoint) -> Option<NodeStatus> {
+    /// Leaves the other validators a short time to report a quorum.
+    fn retract_report(&self) {
+        self.report.send_modify(|stored| {
+            if let Some(report) = stored {
+                report.expires_at = report.expires_at.min(Instant::now() + DENIED_REPORT_LIFETIME);
+            }
+        });
+    }
+
+    /// Fails unless the validator is in contact with a quorum that finalizes batches.
+    async fn fetch_status(
+        &self,
+        client: &Client,
+        endpoint: &Endpoint,
+    ) -> std::result::Result<NodeStatus, StatusError> {
         let (url, read) = (endpoint.url(), endpoint.get_json::<NodeStatus>(paths::STATUS));
         let result = timeout(STATUS_TIMEOUT, read).await;
         if let Ok(Ok(status)) = &result
@@ -115,6 +138,7 @@ impl QuorumMonitor {
         {
             self.epoch_reported.notify_one();
         }
+        let is_denied = matches!(&result, Ok(Ok(status)) if status.validators.quorum_margin < 0);
         let error = match result {
             Err(_) => format!("{url} did not respond within {STATUS_TIMEOUT:?}"),
             Ok(Err(error)) => error.to_string(),
@@ -123,7 +147,7 @@ impl QuorumMonitor {
                     && status.validators.quorum_margin >= 0
                     && status.stalled_ms < MAX_STALL_MS =>
             {
-                return Some(status);
+                return Ok(status);
             }
             Ok(Ok(status)) => {
                 format!(
@@ -133,13 +157,13 @@ impl QuorumMonitor {
             }
         };
         *self.last_error.lock() = Some(error);
-        None
+        Err(if is_denied { StatusError::QuorumDenied } else { StatusError::Unusable })
     }
 }
 
 impl ClockReport {
     fn is_recent(self) -> bool {
-        self.received_at.elapsed() < REPORT_LIFETIME
+        Instant::now() < self.expires_at
     }
 
     fn check_clock(self, expiry: Duration) -> Result<()> {
@@ -167,23 +191,27 @@ pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
             endpoints.sample(&mut rand::rng(), PROBE_SAMPLE_SIZE).cloned().collect();
         let first = preferred.take().filter(Endpoint::has_url);
         let hedge_delay = if first.is_some() { PROBE_HEDGE_DELAY } else { Duration::ZERO };
-        let start_probe = |endpoint: Endpoint, delay| {
+        let start_probe = |endpoint: Endpoint, is_last_reporter: bool| {
             Box::pin(async move {
-                sleep(delay).await;
+                sleep(if is_last_reporter { Duration::ZERO } else { hedge_delay }).await;
                 let sent_at = Instant::now();
-                let unix_ms =
-                    monitor.fetch_status(client, &endpoint).await.ok_or(())?.clock.unix_ms;
-                let report = ClockReport { unix_ms, sent_at, received_at: Instant::now() };
+                let status = monitor.fetch_status(client, &endpoint).await.map_err(|error| {
+                    if is_last_reporter && matches!(error, StatusError::QuorumDenied) {
+                        monitor.retract_report();
+                    }
+                })?;
+                let (unix_ms, received_at) = (status.clock.unix_ms, Instant::now());
+                let expires_at = received_at + REPORT_LIFETIME;
+                let report = ClockReport { unix_ms, sent_at, received_at, expires_at };
                 monitor.record_report(report, expiry).then_some(endpoint).ok_or(())
             })
         };
-        let mut probes =
-            Vec::from_iter(first.map(|endpoint| start_probe(endpoint, Duration::ZERO)));
-        probes.extend(sample.into_iter().map(|endpoint| start_probe(endpoint, hedge_delay)));
+        let mut probes = Vec::from_iter(first.map(|endpoint| start_probe(endpoint, true)));
+        probes.extend(sample.into_iter().map(|endpoint| start_probe(endpoint, false)));
         if !probes.is_empty() {
             preferred = select_ok(probes).await.ok().map(|(endpoint, _)| endpoint);
         }
-        sleep(if preferred.is_some() { PROBE_INTERVAL } else { PROBE_INTERVAL / 2 }).await;
+        sleep(PROBE_INTERVAL).await;
     }
 }
 
@@ -215,23 +243,40 @@ pub(crate) async fn confirm_heights(state: Arc<State>) -> Result<()> {
 async fn reach_ordered_height(state: &State, endpoint: &Endpoint) {
     let mut target = Height(u64::MAX);
     loop {
-        let Some(NodeStatus { heights, .. }) =
+        let Ok(NodeStatus { heights, .. }) =
             state.quorum.fetch_status(&state.client, endpoint).await
         else {
-            sleep(PROBE_INTERVAL).await;
+            sleep(CONFIRMATION_RETRY_DELAY).await;
             continue;
         };
         target = target.min(heights.ordered.max(heights.finalized));
-        if timeout(2 * PROBE_INTERVAL, state.wait_for_height(target)).await.is_ok() {
+        if timeout(2 * CONFIRMATION_RETRY_DELAY, state.wait_for_height(target)).await.is_ok() {
             return;
         }
     }
 }
 
 /// Those of the current validators that have a URL.
-fn list_endpoints(state: &State) -> Vec<Endpoint> {
+pub(crate) fn list_endpoints(state: &State) -> Vec<Endpoint> {
     let (committee, endpoints) = (state.client.committee(), state.client.endpoints());
     let current =
         committee.validators().filter_map(|validator| endpoints.get(validator.as_usize()));
     current.filter(|endpoint| endpoint.has_url()).cloned().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn denied_quorum_ends_the_readiness_before_the_report_would() {
+        let (monitor, now) = (QuorumMonitor::default(), Instant::now());
+        let (unix_ms, expires_at) = (get_unix_time_ms(), now + REPORT_LIFETIME);
+        let report = ClockReport { unix_ms, sent_at: now, received_at: now, expires_at };
+        monitor.record_report(report, Duration::from_secs(60));
+        monitor.retract_report();
+        assert!(monitor.check_quorum().is_ok());
+        sleep(DENIED_REPORT_LIFETIME).await;
+        assert!(monitor.check_quorum().is_err());
+    }
 }

@@ -313,8 +313,11 @@ async fn signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_resu
     assert_eq!(submitter.get_status().pending_call_count, 0);
 }
 
-/// Makes `client` know of a restart at `certificate`.
 fn append_restart(client: &Client, certificate: &FinalityCertificate) {
+    client.epochs().append_trusted_seals(&[create_restart(certificate)]).unwrap();
+}
+
+fn create_restart(certificate: &FinalityCertificate) -> CertifiedSeal {
     let (height, header_digest) =
         (certificate.statement.height, certificate.statement.compute_digest());
     let actions = vec![Action::Restart { height, header_digest, time_repair: None }];
@@ -322,8 +325,7 @@ fn append_restart(client: &Client, certificate: &FinalityCertificate) {
         ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
     let changes = vec![ApprovedChange { proposal, approvals: Vec::new() }];
     let seal = Arc::new(Seal { changes, ..Seal::default() });
-    let link = CertifiedSeal { certificate: certificate.clone(), seal };
-    client.epochs().append_trusted_seals(&[link]).unwrap();
+    CertifiedSeal { certificate: certificate.clone(), seal }
 }
 
 #[tokio::test]
@@ -355,4 +357,17 @@ async fn payment_that_a_restart_discarded_is_not_reported_as_saved() {
     );
     let handle = queue_key(&submitter, "discarded");
     assert_eq!(submitter.wait_for_resolution(&handle, Duration::ZERO).await, None);
+}
+
+#[tokio::test]
+async fn restart_below_a_known_seal_fails_the_submitter() {
+    let ((ledger, client, signer), directory) =
+        (start_ledger([Honest; 4]).await, tempdir().unwrap());
+    let restart = create_restart(&client.epochs().get_genesis_certificate());
+    client.epochs().append_seals(&[ledger.retire_keys([2, 3])]).unwrap();
+    ledger.records.lock().seals = vec![restart];
+    let cache = KeyCache::open(directory.path()).unwrap();
+    let submitter = Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+    let failure = tokio::time::timeout(TIMEOUT, submitter.wait_for_failure()).await;
+    assert!(matches!(failure, Ok(SubmitterError::DiscardedHeight(_))));
 }

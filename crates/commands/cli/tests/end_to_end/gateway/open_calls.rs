@@ -64,3 +64,17 @@ fn result_is_logged_after_a_disconnection_a_timeout_or_a_restart() {
         });
     }
 }
+
+#[test]
+fn list_of_accounts_at_a_future_height_delays_no_other_list() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let (_process, desk) = start_with_token(&workspace, "data", &add_token(&workspace, "desk"));
+    desk.wait_until_ready();
+    let calls =
+        (0..20).map(|_| RUNTIME.spawn(send_call(desk.create_get("/v1/accounts?at_height=999"))));
+    let (first_response, _, _others) = RUNTIME.block_on(select_all(calls));
+    assert_eq!(first_response.unwrap().unwrap()["code"], "height_not_reached");
+    let call = desk.create_get("/v1/accounts").timeout(Duration::from_secs(50));
+    assert_eq!(send_once(call)["accounts"].as_array().unwrap().len(), 2);
+}

@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use super::{COMMAND, CREATE, RESTART, connect_caller, create_body, send_once, start_gateway};
+use crate::epochs::restart::{approve_highest_restart, install_restart};
 use crate::harness::{BINARY, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
 
@@ -133,6 +134,41 @@ fn daily_limit_holds_on_each_day_of_the_ledger_although_the_gateways_clocks_diff
         }
     }
     assert!(days.is_sorted_by(|earlier, later| earlier < later), "{days:?}");
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn running_gateway_reads_and_pays_before_any_batch_follows_a_time_repair() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let wrapper = wrap_clock(86_400);
+    let validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
+    let command = format!("{wrapper} {} {transfer}", BINARY.as_str());
+    let height = workspace.start_process(command.split(' ')).expect_json(0)["height"].take();
+    wait_until("the gateway has the height", || {
+        caller.get_json("/v1/accounts/1")["height"].as_u64() >= height.as_u64()
+    });
+    let expected = caller.get_balance(1);
+    drop(validators);
+
+    approve_highest_restart(&workspace);
+    let path = format!("/v1/accounts/1?at_time={}", jiff::Timestamp::now());
+    let _validators = [0, 1, 2, 3].map(|index| {
+        install_restart(&workspace, index);
+        devnet.start_validator(&workspace, index, &[])
+    });
+    caller.wait_until_ready();
+    wait_until("the past balance is read", || {
+        let balance = caller.get_json(&path)["balance"].take();
+        assert!(balance.is_null() || balance == expected.to_string().as_str(), "{balance}");
+        !balance.is_null()
+    });
+    assert_eq!(
+        caller.post_transfers("key", create_body(0, 1, 2))["results"][0]["status"],
+        "applied"
+    );
 }
 
 /// The prefix of a command whose clock is `offset_s` ahead.
