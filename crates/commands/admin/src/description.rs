@@ -3,7 +3,10 @@
 use std::fmt::Write;
 
 use silverbrook_types::limits::ADMIN_KEY_NOTICE_MS;
-use silverbrook_types::{Action, Authority, EpochDescriptor, MemberIndex, QuotaChange, TimeRepair};
+use silverbrook_types::{
+    Action, Authority, EpochDescriptor, MemberIndex, NewMember, NewValidatorKey, QuotaChange,
+    TimeRepair,
+};
 
 use crate::change_file::ChangeFile;
 
@@ -66,8 +69,8 @@ fn describe_action(
             )
         }
         Action::SetValidatorKey { key, .. } => format!(
-            "Let the validator with the identity key {} vote for {member}, in place of any other.",
-            key.identity_key.public_key
+            "Let the validator with {} vote for {member}, in place of any other.",
+            describe_validator_key(key)
         ),
         Action::SetAdminKey { key, .. } if authority == Authority::Quorum => format!(
             "Let the holder of {} replace the admin key of {member} after {} days, and so control all of \
@@ -84,8 +87,8 @@ fn describe_action(
             key.public_key
         ),
         Action::AddMember(new_member) => format!(
-            "Add the member {:?} and its validator, with the admin key {}.",
-            new_member.name, new_member.admin_key.public_key
+            "Add {}. Confirm all four keys with that member.",
+            describe_new_member(new_member)
         ),
         Action::RemoveMember { .. } => format!(
             "Remove {member}. Its validator and its approvals no longer count. It can still empty its \
@@ -93,7 +96,7 @@ fn describe_action(
         ),
         Action::SetFrozen { is_frozen: true, .. } => {
             format!(
-                "Freeze {member}. It cannot pay or change its keys, and still receives credits."
+                "Freeze {member}. It cannot pay or replace its keys, and still receives credits."
             )
         }
         Action::SetFrozen { is_frozen: false, .. } => format!("Unfreeze {member}."),
@@ -116,6 +119,24 @@ fn describe_action(
             time_repair.map(describe_time_repair).unwrap_or_default()
         ),
     }
+}
+
+/// Nothing binds these keys together, so the proposer could have replaced any that is not shown.
+pub(crate) fn describe_new_member(member: &NewMember) -> String {
+    let NewMember { name, admin_key, transfer_key, validator_key } = member;
+    format!(
+        "the member {name:?}, with the admin key {}, the transfer key {}, {}",
+        admin_key.public_key,
+        transfer_key.public_key,
+        describe_validator_key(validator_key)
+    )
+}
+
+fn describe_validator_key(key: &NewValidatorKey) -> String {
+    format!(
+        "the identity key {} and the voting key {}",
+        key.identity_key.public_key, key.voting_key
+    )
 }
 
 fn describe_time_repair(repair: TimeRepair) -> String {

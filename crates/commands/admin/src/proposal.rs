@@ -9,7 +9,8 @@ use silverbrook_ceremony::first_start::FirstStartMarker;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{print_json, read_json, write_json};
 use silverbrook_cli_support::keys::{
-    ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, load_or_generate_key,
+    ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, check_published_keys,
+    load_or_generate_key,
 };
 use silverbrook_cli_support::session::LedgerArguments;
 use silverbrook_types::{
@@ -19,7 +20,7 @@ use silverbrook_types::{
 };
 
 use crate::change_file::{ChangeFile, ValidityArguments, write_output};
-use crate::description::describe_change;
+use crate::description::{describe_change, describe_new_member};
 use crate::restart::propose_restart;
 
 #[derive(clap::Args)]
@@ -135,6 +136,14 @@ impl JoinArguments {
         let Self { dir, name, genesis_root } = self;
         ensure_input!(is_valid_member_name(&name), "--name: {}", ChangeError::Name);
         std::fs::create_dir_all(&dir).with_input_context(dir.display())?;
+        let path = dir.join("member.json");
+        if path.exists() {
+            check_published_keys(
+                &dir,
+                &path,
+                &[ADMIN_KEY_FILE, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE],
+            )?;
+        }
         if !dir.join(VALIDATOR_KEY_FILE).exists() {
             FirstStartMarker::new(&dir).add_launch(Some(Digest(genesis_root.0)))?;
         }
@@ -148,7 +157,8 @@ impl JoinArguments {
             validator_key: NewValidatorKey::new(&keys, purpose),
             name,
         };
-        let (path, admin_key) = (dir.join("member.json"), member.admin_key.public_key);
+        let admin_key = member.admin_key.public_key;
+        eprintln!("Each approver must see {}.", describe_new_member(&member));
         write_json(&path, &MemberFile { format_version: FormatVersion, member })?;
         tracing::info!(
             "send {} to a member; back up the three key files, and move {ADMIN_KEY_FILE} offline",

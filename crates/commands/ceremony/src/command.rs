@@ -9,7 +9,8 @@ use silverbrook_cli_support::error::{InputContext, ensure_input};
 use silverbrook_cli_support::files::{list_json_files, print_json, read_json, write_json};
 use silverbrook_cli_support::genesis_directory::GenesisDirectory;
 use silverbrook_cli_support::keys::{
-    ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, load_or_generate_key,
+    ADMIN_KEY_FILE, KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, check_published_keys,
+    load_or_generate_key,
 };
 use silverbrook_cli_support::table::accounts::read_accounts;
 use silverbrook_types::{AdminKey, Digest, Member, MemberIndex, TransferKey, ValidatorKeys};
@@ -83,17 +84,14 @@ impl ContributeArguments {
         let Self { dir, index, name, api_url, peer_address, account_quota } = self;
         std::fs::create_dir_all(&dir).with_input_context(dir.display())?;
         let path = dir.join("contribution.json");
-        let key_paths = [VALIDATOR_KEY_FILE, TRANSFER_KEY_FILE].map(|name| dir.join(name));
-        for key_path in &key_paths {
-            // A second key under the same name could later be copied over the one in genesis.
-            ensure_input!(
-                key_path.exists() || !path.exists(),
-                "{} exists, but {} does not; put the key back, or use a new --dir for new keys",
-                path.display(),
-                key_path.display()
-            );
+        if path.exists() {
+            check_published_keys(&dir, &path, &[VALIDATOR_KEY_FILE, TRANSFER_KEY_FILE])?;
+            if read_json::<Contribution>(&path)?.declaration.admin_key.is_some() {
+                check_published_keys(&dir, &path, &[ADMIN_KEY_FILE])?;
+            }
         }
-        let [validator_path, transfer_path] = key_paths;
+        let [validator_path, transfer_path] =
+            [VALIDATOR_KEY_FILE, TRANSFER_KEY_FILE].map(|name| dir.join(name));
         let keys =
             ValidatorKeys::from_seed(&load_or_generate_key(&validator_path, KeyKind::Validator)?);
         let transfer_key =

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Context;
 pub use silverbrook_key_file::{KeyKind, Seed, get_pending_key_path};
 
-use crate::error::InputError;
+use crate::error::{InputError, ensure_input};
 use crate::files::sync_parent;
 
 pub const VALIDATOR_KEY_FILE: &str = "validator.key";
@@ -35,4 +35,22 @@ pub fn load_or_generate_key(path: &Path, kind: KeyKind) -> anyhow::Result<Seed> 
         write_key_file(path, kind, &rand::random())?;
     }
     Ok(read_key_file(path, kind)?)
+}
+
+/// Fails unless `directory` has all `file_names`, whose public keys are in `published_path`. A second
+/// key under such a name would pass for the one that the member has published and stored offline.
+pub fn check_published_keys(
+    directory: &Path,
+    published_path: &Path,
+    file_names: &[&str],
+) -> Result<(), InputError> {
+    for path in file_names.iter().map(|name| directory.join(name)) {
+        ensure_input!(
+            path.exists(),
+            "{} exists, but {} does not; put the key back, or use a new --dir for new keys",
+            published_path.display(),
+            path.display()
+        );
+    }
+    Ok(())
 }

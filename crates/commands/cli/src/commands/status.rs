@@ -86,12 +86,15 @@ impl Arguments {
     async fn show_all_validators(&self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
         let (endpoints, committee) = (session.client.endpoints(), session.client.committee());
+        let genesis_count = session.client.epochs().genesis().members.len();
+        let mut indexes = committee.validators().map(ValidatorIndex::as_usize);
         ensure_input!(
-            committee.validators().all(|validator| endpoints[validator.as_usize()].has_url()),
+            indexes.all(|index| index >= genesis_count || endpoints[index].has_url()),
             "--all needs the URL of every validator in validator_urls"
         );
         let calls = (0..).zip(endpoints).map(async |(index, endpoint)| {
             ensure!(committee.validators().contains(&ValidatorIndex(index)), "removed");
+            ensure!(endpoint.has_url(), "no published api_url");
             self.fetch_status(endpoint).await
         });
         let results = join_all(calls).await;

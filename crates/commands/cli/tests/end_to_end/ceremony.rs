@@ -116,6 +116,23 @@ fn launch_after_a_rehearsal_gets_another_genesis_root() {
 }
 
 #[test]
+fn repeated_contribution_or_join_generates_no_second_key() {
+    let join = format!("change join --dir m0 --name utility-0 --genesis-root {}", "0".repeat(64));
+    for command in [CONTRIBUTE, &join] {
+        let workspace = Workspace::new();
+        let first_result = workspace.expect_json(0, command);
+        for name in ["m0/admin.key", "m0/transfer.key", "m0/validator.key"] {
+            let [path, offline_path] = [name, "offline.key"].map(|name| workspace.get_path(name));
+            std::fs::rename(&path, &offline_path).unwrap();
+            workspace.expect_error(2, command, "put the key back");
+            assert!(!path.exists());
+            std::fs::rename(offline_path, path).unwrap();
+        }
+        assert_eq!(workspace.expect_json(0, command), first_result);
+    }
+}
+
+#[test]
 fn quota_that_would_exhaust_memory_needs_consent_and_is_shown() {
     let workspace = Workspace::new();
     workspace.write_file("accounts.csv", "account,member,balance\n0,0,10\n");

@@ -8,8 +8,8 @@ use silverbrook_storage::Storage;
 use silverbrook_types::*;
 
 use super::members::move_validator;
-use super::{rotate_key, submit_transfer, wait_until_voting};
-use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+use super::{apply_change, rotate_key, submit_transfer, wait_until_voting};
+use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 #[test]
 fn stored_address_without_a_host_or_port_keeps_no_validator_from_starting() {
@@ -49,23 +49,19 @@ fn validator_withdraws_the_address_of_its_lost_host() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     let genesis_config = workspace.read_file("net/validator-3/node.toml");
-    let run_validator = |url: &str| {
-        let _process = devnet.start_validator(&workspace, 3, &[]);
-        wait_until_voting(&workspace, url);
-        wait_until("a command has learned the address", || {
-            let token = workspace.expect_json(0, "access token --cluster net --validator 3");
-            token["url"].as_str().unwrap().ends_with(url.trim_start_matches("http"))
-        });
-    };
     devnet.kill_validators(&[3]);
     for is_key_lost in [false, true] {
-        run_validator(&move_validator(&workspace, 3, 3, find_free_ports(2).unwrap()));
+        run_until_published(
+            &workspace,
+            &devnet,
+            &move_validator(&workspace, 3, 3, find_free_ports(2).unwrap()),
+        );
         std::fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
         workspace.write_file("net/validator-3/node.toml", &genesis_config);
         if is_key_lost {
             rotate_key(&workspace, 3, "validator");
         }
-        run_validator(devnet.get_field(3, "api_url"));
+        run_until_published(&workspace, &devnet, devnet.get_field(3, "api_url"));
     }
 }
 
@@ -96,4 +92,43 @@ fn init_configures_the_given_addresses_for_publication() {
         workspace.read_file("m1/node.toml").replace("localhost:7401", ":7401"),
     );
     assert!(load_config().unwrap_err().to_string().contains("[advertise]"));
+}
+
+#[test]
+fn validator_that_stopped_at_the_seal_of_its_new_key_publishes_its_address_again() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[3]);
+    let url = move_validator(&workspace, 3, 3, find_free_ports(2).unwrap());
+    run_until_published(&workspace, &devnet, &url);
+    rotate_key(&workspace, 3, "validator");
+    let [source, target] =
+        [0, 3].map(|index| format!("{}/epochs", devnet.get_field(index, "data_dir")));
+    submit_transfer(&workspace, 0, "");
+    std::fs::copy(source, target).unwrap();
+    run_until_published(&workspace, &devnet, &url);
+}
+
+#[test]
+fn status_of_all_validators_lists_a_new_one_without_a_url() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let root = devnet.get_genesis_root();
+    workspace.expect_json(0, &format!("change join --dir new --name new --genesis-root {root}"));
+    apply_change(&workspace, "--add-member new/member.json");
+    wait_until("four validators are ready", || {
+        let output = workspace.run_command("status --cluster net --all");
+        assert!(output.stderr.contains("4 no published api_url"), "{}", output.stderr);
+        output.code == 0
+    });
+}
+
+/// Runs validator 3 until commands call it at `url`.
+fn run_until_published(workspace: &Workspace, devnet: &Devnet, url: &str) {
+    let _process = devnet.start_validator(workspace, 3, &[]);
+    wait_until_voting(workspace, url);
+    wait_until("a command has learned the address", || {
+        let token = workspace.expect_json(0, "access token --cluster net --validator 3");
+        token["url"].as_str().unwrap().ends_with(url.trim_start_matches("http"))
+    });
 }

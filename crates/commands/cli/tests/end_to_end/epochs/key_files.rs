@@ -140,6 +140,30 @@ fn frozen_member_revokes_its_key_and_cannot_replace_it() {
     workspace.expect_error(2, &transfer, "rotated or revoked");
 }
 
+#[test]
+fn approver_and_new_member_see_every_key_of_that_member() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let root = devnet.get_genesis_root();
+    let join =
+        workspace.run_command(&format!("change join --dir new --name new --genesis-root {root}"));
+    workspace.expect_json(
+        0,
+        "change propose --cluster net --add-member new/member.json --output change.json",
+    );
+    let description = workspace.run_command("change show change.json").stdout;
+    let file: serde_json::Value = workspace.read_file("new/member.json").parse().unwrap();
+    for path in [
+        "admin_key/public_key",
+        "transfer_key/public_key",
+        "validator_key/identity_key/public_key",
+        "validator_key/voting_key",
+    ] {
+        let key = file.pointer(&format!("/member/{path}")).unwrap().as_str().unwrap();
+        assert!(description.contains(key) && join.stderr.contains(key), "{path}: {description}");
+    }
+}
+
 fn copy_file(workspace: &Workspace, source: &str, target: &str) {
     std::fs::copy(workspace.get_path(source), workspace.get_path(target)).unwrap();
 }
