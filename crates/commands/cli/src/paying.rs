@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use silverbrook_client::RequestSigner;
-use silverbrook_runs::{ClientLedger, Index, RunError};
+use silverbrook_runs::{ClientLedger, Index, RunError, get_index_directory};
 use silverbrook_types::KeyDigest;
 
 use crate::error::InputError;
@@ -27,9 +27,8 @@ impl PaymentContext {
         timeout: Duration,
     ) -> anyhow::Result<Self> {
         let (root, member) = (session.client.committee().genesis_root(), signer.member());
-        let name = format!("payment-index/{:.16}-{member}", root.to_string());
-        let directory = create_state_directory(session, &name);
-        let index_path = directory.as_ref().map(|directory| directory.join("index.sqlite"));
+        let directory = create_state_directory(session, &get_index_directory(root, member));
+        let index_path = directory.as_ref().map(|directory| directory.join(Index::FILE_NAME));
         let index = Index::open(&index_path.unwrap_or_default(), timeout)?;
         let (client, history) =
             (session.get_member_client(member)?, session.open_history(None, timeout)?);
@@ -65,6 +64,10 @@ pub fn create_state_directory(session: &Session, name: &str) -> Option<PathBuf> 
     let path = session.state_directory.join(name);
     DirBuilder::new().recursive(true).mode(0o700).create(&path).ok()?;
     tempfile::tempfile_in(&path).is_ok().then_some(path)
+}
+
+pub fn warn_of_skipped_check(error: &RunError) {
+    tracing::warn!("cannot check for other payments that were made at the same time: {error}");
 }
 
 /// A doubt has the exit code of bad input.

@@ -45,7 +45,8 @@ pub fn compute_call_key(call: &Call) -> KeyDigest {
     KeyDigest::compute("keyless call", &call.compute_content_digest())
 }
 
-/// Passes each request to `report_request` before it is sent.
+/// Passes the first signature of each request to `report_request` before it is sent. A later one may
+/// execute instead, which [`find_replacement`](crate::find_replacement) shows.
 pub async fn pay_call(
     ledger: &impl Ledger,
     index: &Index,
@@ -80,7 +81,7 @@ pub async fn pay_call(
             Err(error) => return Err(error),
         }
         let checkpoint = index
-            .read_snapshot(|| index.create_checkpoint(checked.height, ledger.get_time_ms()))?;
+            .read_snapshot(|| index.create_checkpoint(checked.height, ledger.get_time_ms(), 1))?;
         let mut calls = vec![Call { key: Some(key), ..call.clone() }];
         calls.extend(Header::Call(checkpoint).encode_calls(&guard_keys));
         index.add_attempt(key, checked)?;
@@ -95,23 +96,33 @@ pub async fn pay_call(
     }
 }
 
-/// Follows the report of `end`, after which an equal command on this host is a new payment.
-pub async fn finish_call(
+/// Reads the result of `call` into the index, unless `end` is unknown.
+pub async fn index_call(
     ledger: &impl Ledger,
     index: &Index,
     call: &Call,
     end: &CallEnd,
 ) -> Result<()> {
+    match (end, convert_to_file(call).filter(has_reference)) {
+        (CallEnd::Unknown(_), _) => Ok(()),
+        (_, Some(_)) => index.synchronize_payments(ledger).await.map(drop),
+        (_, None) => index.synchronize_runs(ledger).await.map(drop),
+    }
+}
+
+/// Must be a command's last step, since an equal command on this host is a new payment from then on.
+pub fn finish_call(index: &Index, call: &Call, end: &CallEnd) -> Result<()> {
     let saved = match end {
         CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => Some(saved),
         CallEnd::Expired => None,
         CallEnd::Unknown(_) => return Ok(()),
     };
-    index.mark_call_reported(compute_call_key(call), saved)?;
-    match convert_to_file(call).filter(has_reference) {
-        Some(_) => index.synchronize_payments(ledger).await.map(drop),
-        None => index.synchronize_runs(ledger).await.map(drop),
-    }
+    index.mark_call_reported(compute_call_key(call), saved)
+}
+
+/// The index has this id as reported once `--repeat` has declared `call` a new payment.
+pub(crate) fn compute_repeat_id(call: &Call) -> KeyDigest {
+    KeyDigest::compute("repeated call", &compute_call_key(call))
 }
 
 /// For a call whose idempotency key is unused. Returns the earlier payment that `skips_paid` selects.
@@ -123,6 +134,7 @@ pub async fn check_keyed_call(
 ) -> Result<Option<SavedCall>> {
     let checked = index.synchronize_runs(ledger).await?;
     if intent.is_repeat {
+        index.mark_reported(&compute_repeat_id(call).0)?;
         let key = compute_call_key(call);
         return index.mark_call_reported(key, index.find_call(key)?.as_ref()).map(|()| None);
     }
@@ -133,7 +145,7 @@ async fn find_payment(
     ledger: &impl Ledger,
     index: &Index,
     call: &Call,
-    identity: Identity,
+    identity: Identity<'_>,
     checked: LedgerTime,
     &Intent { skips_paid, earliest_payment_ms, .. }: &Intent,
 ) -> Result<Option<SavedCall>> {
@@ -182,7 +194,7 @@ fn has_reference(call: &PaymentFile) -> bool {
 }
 
 /// `None` unless the call consists of transfers.
-fn convert_to_file(call: &Call) -> Option<PaymentFile> {
+pub(crate) fn convert_to_file(call: &Call) -> Option<PaymentFile> {
     let rows = call.operations.iter().enumerate().map(|(index, operation)| {
         let (transfer, reference) = (*operation.as_transfer()?, call.get_reference(index)?);
         Some(PaymentRow { line_number: index + 1, transfer, reference, id: None })

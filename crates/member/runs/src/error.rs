@@ -20,8 +20,8 @@ pub enum RunError {
     #[error("cannot predict the outcomes: {0}")]
     Prediction(String),
     #[error(
-        "the payment index failed: {0}. If it is damaged, delete payment-index/ beside the profile; \
-         it is rebuilt from the ledger"
+        "the payment index failed: {0}. If it is damaged, delete payment-index/ beside the profile or \
+         in the gateway's directory; it is rebuilt from the ledger"
     )]
     Index(rusqlite::Error),
 }

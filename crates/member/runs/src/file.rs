@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use itertools::Itertools;
 use silverbrook_table::{Row, Schema, parse_table};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
@@ -11,6 +10,7 @@ use silverbrook_types::{
 
 use crate::RunName;
 use crate::payment::Payment;
+use crate::reference::strip_zero_fraction;
 
 const SCHEMA: Schema = Schema {
     required: &["from", "to", "amount"],
@@ -42,6 +42,8 @@ pub(crate) struct Origin {
     /// `None` for a file of format version 2.
     pub run: Option<RunName>,
     pub height: Height,
+    /// The rows were compared with the payments outside the run through this height.
+    pub checked_height: Height,
 }
 
 impl PaymentFile {
@@ -142,9 +144,16 @@ impl PaymentFile {
                     group.len()
                 ));
             }
-            if let Some(other) = payment.id.and_then(|id| id_lines.insert(id.key, line_number)) {
-                let id = group.iter().filter_map(|row| row.id.as_deref()).take(1).join("");
-                return Err(format!("line {line_number}: `id` is {id:?}, as on line {other}"));
+            for (row, row_index) in group.iter().zip(start..) {
+                let key = payment.get_row_id(row_index).map(|id| id.key);
+                // The rows of one linked group may share an id.
+                if let Some((id, key)) = row.id.as_ref().zip(key.or(payment.id.map(|id| id.key)))
+                    && let other = *id_lines.entry(key).or_insert(row.line_number)
+                    && other < line_number
+                {
+                    let line_number = row.line_number;
+                    return Err(format!("line {line_number}: `id` is {id:?}, as on line {other}"));
+                }
             }
             start += group.len();
             payments.push(payment);
@@ -154,6 +163,12 @@ impl PaymentFile {
 
     pub(crate) fn get_rows(&self, payment: &Payment) -> &[PaymentRow] {
         &self.rows[payment.rows.clone()]
+    }
+
+    /// The height through which an earlier command has compared `payment` with other payments.
+    pub(crate) fn get_checked_height(&self, payment: &Payment) -> Height {
+        let origin = self.origin.as_ref().filter(|_| payment.id.is_some_and(|id| id.is_unchanged));
+        origin.map_or(Height(0), |origin| origin.checked_height)
     }
 }
 
@@ -209,12 +224,19 @@ fn parse_origin(row: &Row) -> Result<Option<Origin>, String> {
     let text = parse_text(row.get_text("source_run"));
     if text.is_empty() {
         let is_rejected_row = row.has_column("source_line");
-        return Ok(is_rejected_row.then_some(Origin { run: None, height: Height(0) }));
+        return Ok(is_rejected_row.then_some(Origin {
+            run: None,
+            height: Height(0),
+            checked_height: Height(0),
+        }));
     }
-    let origin = text.rsplit_once('@').and_then(|(name, height)| {
-        Some(Origin { run: Some(name.parse().ok()?), height: height.parse().ok()? })
+    let origin = text.rsplit_once('@').and_then(|(name, heights)| {
+        // Format version 3 wrote no checked height.
+        let (height, checked_height) = heights.split_once('/').unwrap_or((heights, "0"));
+        let (height, checked_height) = (height.parse().ok()?, checked_height.parse().ok()?);
+        Some(Origin { run: Some(name.parse().ok()?), height, checked_height })
     });
-    origin.map(Some).ok_or(format!("`source_run` is {text:?}, expected NAME@HEIGHT"))
+    origin.map(Some).ok_or(format!("`source_run` is {text:?}, expected NAME@HEIGHT/HEIGHT"))
 }
 
 /// Keeps the text, unless it is what a spreadsheet makes of a number.
@@ -229,11 +251,9 @@ fn parse_reference(cell: &str) -> Result<Reference, String> {
                 .to_owned(),
         );
     }
-    let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| cell.strip_suffix(suffix));
-    match (integer.map(str::parse), parse_text(cell)) {
-        (Some(Ok(number @ Reference::Number(_))), _) => Ok(number),
-        (_, text) if text.is_empty() => Ok(Reference::default()),
-        (_, text) => text.parse::<Reference>().map_err(|error| error.to_string()),
+    match parse_text(strip_zero_fraction(cell).unwrap_or(cell)) {
+        text if text.is_empty() => Ok(Reference::default()),
+        text => text.parse::<Reference>().map_err(|error| error.to_string()),
     }
 }
 

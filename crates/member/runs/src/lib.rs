@@ -11,34 +11,46 @@
 
 mod call;
 mod client_ledger;
+mod comparison;
 mod concurrent;
 mod doubt;
 mod error;
 mod file;
 mod fingerprint;
+mod identity;
 mod index;
 mod ledger;
 mod name;
 mod output;
+mod pairing;
 mod payment;
 mod plan;
 mod prediction;
 mod record;
+mod reference;
+mod replacement;
+mod row_id;
 mod run;
 mod sender;
 mod similarity;
+mod spelling;
+mod spreadsheet;
 
-pub use call::{CallEnd, CallOptions, check_keyed_call, compute_call_key, finish_call, pay_call};
+pub use call::{
+    CallEnd, CallOptions, check_keyed_call, compute_call_key, finish_call, index_call, pay_call,
+};
 pub use client_ledger::ClientLedger;
 pub use concurrent::ConcurrentPayments;
 pub use doubt::{Choice, Doubt, Meaning, NEW_NAME, format_flags, format_time};
 pub use error::RunError;
 pub use file::{PaymentFile, PaymentRow, explain_rejection};
-pub use index::Index;
+pub use index::{Index, get_index_directory};
 pub use ledger::{Ledger, LedgerTime, Page};
 pub use name::RunName;
 pub use output::{REJECTED_COLUMNS, RowReport, WOULD_APPLY, list_report_columns};
 pub use plan::Intent;
 pub use prediction::predict_file;
 pub use record::{RunSummary, SavedCall};
-pub use run::{Payer, RowState, RunEnd, RunOptions, RunResult, finish_run, pay_run};
+pub use replacement::find_replacement;
+pub use run::{Payer, RowState, RunEnd, RunOptions, RunResult, finish_run, index_run, pay_run};
+pub use similarity::{SimilarRows, find_similar_rows};

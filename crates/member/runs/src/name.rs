@@ -30,7 +30,19 @@ impl RunId {
 
 impl PartialEq for RunName {
     fn eq(&self, other: &Self) -> bool {
-        self.id == other.id
+        match (self.compute_second_id(), other.compute_second_id()) {
+            (Some(id), Some(other_id)) => id == other_id,
+            _ => self.id == other.id,
+        }
+    }
+}
+
+impl RunName {
+    /// The id of this run if a run with another name has its first one. The first id of a UUIDv7 has
+    /// only 16 bits besides its time. `None` for a generated name.
+    pub(crate) fn compute_second_id(&self) -> Option<RunId> {
+        let key: IdempotencyKey = self.text.as_ref()?.parse().ok()?;
+        Some(RunId::compute("second run id", &key.compute_digest()))
     }
 }
 

@@ -72,7 +72,8 @@ impl PaymentFile {
         run: Option<&RunResult>,
         output: impl Write,
     ) -> csv::Result<()> {
-        let origin = run.map(|run| format_cell(&format!("{}@{}", run.name, run.height)));
+        let origin = run
+            .map(|run| format_cell(&format!("{}@{}/{}", run.name, run.height, run.start_height)));
         let rows = self.payments.iter().enumerate().flat_map(|(payment_index, payment)| {
             payment.rows.clone().map(move |row_index| (payment_index, payment, row_index))
         });

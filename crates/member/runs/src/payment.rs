@@ -4,17 +4,17 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
 
-use crate::fingerprint::{Fingerprint, compute_spelling_digest, get_prefix, is_stable_text};
+use crate::reference::list_spelling_fingerprints;
+use crate::row_id::{IdKind, RowId, count_id_calls, encode_ids, join_digests};
 use crate::{PaymentRow, RunName};
 
 /// With a key and a checksum, this spells the id of a rejected row that the user gave none.
 const GENERATED_PREFIX: &str = "row-";
-/// This many calls fit in a request beside the largest header.
-const MAX_REFERENCE_KEYS: usize = 128;
+/// This many calls fit in a request beside a header and the ids of the largest linked group.
+const MAX_REFERENCE_KEYS: usize = 256;
 
 /// A row, or a group of linked rows.
 pub(crate) struct Payment {
@@ -22,6 +22,8 @@ pub(crate) struct Payment {
     pub contents: KeyDigest,
     /// That of the first row which has one.
     pub id: Option<PaymentId>,
+    /// For each row, or empty if the user gave none an id.
+    row_ids: Vec<Option<RowId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,46 +35,50 @@ pub(crate) struct PaymentId {
     pub is_unchanged: bool,
 }
 
-/// The annotation of a call whose key is a user's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum IdKind {
-    /// Two rows with different ids of this kind are different payments.
-    Stable,
-    /// A spreadsheet may rewrite it, or it is one of several in a linked group.
-    Unstable,
-}
-
 type RowContents = ((String, AccountId, AccountId), Amount);
 
 impl Payment {
     pub fn new(start: usize, rows: &[PaymentRow]) -> Self {
         let contents =
             compute_contents(rows.iter().map(|row| (&row.transfer, row.reference.clone())));
-        let text = rows.iter().find_map(|row| row.id.as_deref());
-        let id = text.map(|text| {
-            let generated =
-                text.strip_prefix(GENERATED_PREFIX).and_then(|rest| rest.split_once('-'));
-            if let Some(key) = generated.and_then(|(key, _)| key.parse().ok()) {
+        let parse_id = |row: &PaymentRow| {
+            row.id.as_deref().filter(|text| parse_generated_id(text).is_none()).map(RowId::new)
+        };
+        let row_ids = Some(rows.iter().map(parse_id).collect_vec());
+        let row_ids = row_ids.filter(|ids| ids.iter().any(Option::is_some)).unwrap_or_default();
+        let id = rows.iter().find_map(|row| row.id.as_deref()).and_then(|text| {
+            if let Some(key) = parse_generated_id(text) {
                 let is_unchanged = text == format_generated_id(key, contents);
-                return PaymentId { key, kind: None, is_unchanged };
+                return Some(PaymentId { key, kind: None, is_unchanged });
             }
-            let key = join_digests(
-                compute_spelling_digest(text, ()),
-                KeyDigest::compute("row id", &text),
-            );
-            let is_stable = rows.len() == 1 && is_stable_text(text);
+            let RowId { key, recorded, .. } = *row_ids.iter().flatten().next()?;
+            let is_stable = rows.len() == 1 && recorded.is_stable;
             let kind = Some(if is_stable { IdKind::Stable } else { IdKind::Unstable });
-            PaymentId { key, kind, is_unchanged: false }
+            Some(PaymentId { key, kind, is_unchanged: false })
         });
-        Self { rows: start..start + rows.len(), contents, id }
+        Self { rows: start..start + rows.len(), contents, id, row_ids }
     }
 
     pub fn get_id_kind(&self) -> Option<IdKind> {
         self.id?.kind
     }
 
-    pub fn has_stable_id(&self) -> bool {
-        self.get_id_kind() == Some(IdKind::Stable)
+    /// `row_index` counts the rows of the file.
+    pub fn get_row_id(&self, row_index: usize) -> Option<&RowId> {
+        self.row_ids.get(row_index - self.rows.start)?.as_ref()
+    }
+
+    pub fn iterate_row_ids(&self) -> impl Iterator<Item = &RowId> {
+        self.row_ids.iter().flatten()
+    }
+
+    pub fn has_row_ids(&self) -> bool {
+        !self.row_ids.is_empty()
+    }
+
+    /// The keys that its ids give it in any order of its rows. One may occur several times.
+    pub fn iterate_id_keys(&self) -> impl Iterator<Item = KeyDigest> {
+        self.id.map(|id| id.key).into_iter().chain(self.iterate_row_ids().map(|id| id.key))
     }
 
     /// The key of a payment without an id. Format version 2 has the same, so the ledger orders only
@@ -89,11 +95,31 @@ impl Payment {
         join_digests(prefix, KeyDigest::compute("row", &(self.contents, occurrence, scope)))
     }
 
-    pub fn create_call(&self, rows: &[PaymentRow], key: KeyDigest) -> Call {
+    /// The call with the transfers, and those that record their ids.
+    pub fn create_calls(
+        &self,
+        rows: &[PaymentRow],
+        key: KeyDigest,
+    ) -> impl Iterator<Item = Call> + use<> {
         let annotation = self.get_id_kind().map(|kind| encode(&kind)).unwrap_or_default();
         let mut call = Call { key: Some(key), annotation, ..Call::default() };
         rows.iter().for_each(|row| call.push_transfer(row.transfer, row.reference.clone()));
-        call
+        let id_keys = self.needs_id_calls().then(|| encode_ids(key, &self.row_ids));
+        std::iter::once(call).chain(id_keys.into_iter().flatten().map(create_empty_call))
+    }
+
+    /// The length of [`Self::create_calls`].
+    pub fn count_calls(&self) -> usize {
+        1 + if self.needs_id_calls() { count_id_calls(self.rows.len()) } else { 0 }
+    }
+
+    /// Bounds the number of its calls, with those of its reference keys.
+    pub fn compute_max_call_count(&self) -> usize {
+        self.count_calls() + MAX_REFERENCE_KEYS.min(2 * self.rows.len())
+    }
+
+    fn needs_id_calls(&self) -> bool {
+        self.row_ids.len() > 1 || self.iterate_row_ids().any(|id| !id.is_spelled_by_key())
     }
 
     /// The id under which `row`, of this payment with `key`, is written to a file of rejected rows.
@@ -105,11 +131,15 @@ impl Payment {
     }
 }
 
-/// A key for each payee and reference of a linked group. A file's row and a command's call both
-/// carry it, so the ledger orders the second only if its command has seen the first.
+pub(crate) fn create_empty_call(key: KeyDigest) -> Call {
+    Call { key: Some(key), ..Call::default() }
+}
+
+/// Keys for each payee and reference of a linked group. A file's row and a command's call both
+/// carry one, so the ledger orders the second only if its command has seen the first.
 pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
     let fingerprints =
-        rows.iter().filter_map(|row| Fingerprint::from_reference(&row.transfer, &row.reference));
+        rows.iter().flat_map(|row| list_spelling_fingerprints(&row.transfer, &row.reference));
     let distinct = fingerprints.sorted_unstable().dedup().take(MAX_REFERENCE_KEYS);
     distinct.map(|fingerprint| KeyDigest::compute("reference guard", &fingerprint))
 }
@@ -137,8 +167,6 @@ fn format_generated_id(key: KeyDigest, contents: KeyDigest) -> String {
     format!("{GENERATED_PREFIX}{key}-{:.8}", contents.to_string())
 }
 
-fn join_digests(prefix: KeyDigest, mut suffix: KeyDigest) -> KeyDigest {
-    let prefix = get_prefix(prefix);
-    suffix.0[..prefix.len()].copy_from_slice(&prefix);
-    suffix
+fn parse_generated_id(text: &str) -> Option<KeyDigest> {
+    text.strip_prefix(GENERATED_PREFIX)?.split_once('-')?.0.parse().ok()
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. A row is paid if its run has paid a row with its identity and contents.
 //! 2. The file holds every row that its run has paid. Otherwise it was edited, or is another run.
-//! 3. No unpaid row resembles a payment outside the run.
+//! 3. No unpaid row resembles a payment outside the run, nor a corrected rejected row one within it.
 //! 4. No payment that could change these answers is unknown because of pruning.
 //!
 //! `--skip-paid` counts the resembling rows of rules 2 and 3 as paid. `--repeat` waives rule 3.
@@ -15,6 +15,7 @@ use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Transfer};
 
 use crate::doubt::DoubtBuilder;
 use crate::error::Result;
+use crate::identity::Unmatched;
 use crate::payment::{Payment, compute_contents};
 use crate::record::SavedTransfer;
 use crate::run::RowRecord;
@@ -54,7 +55,7 @@ pub(crate) struct Mismatch<'a> {
 }
 
 /// The rows of one call.
-type SavedGroup<'a> = &'a [SavedTransfer];
+pub(crate) type SavedGroup<'a> = &'a [SavedTransfer];
 
 /// `start_ms` is the ledger's time when the command started.
 pub(crate) fn plan_run(
@@ -77,7 +78,8 @@ pub(crate) fn plan_run(
         groups.partition(|group| group[0].outcome.is_payment());
     let mut plan = Plan { records: vec![None; file.rows.len()], keys: Vec::new() };
 
-    let (missing, mut edited) = plan.match_identities(file, &paid);
+    let Unmatched { missing, mut edited, earlier } =
+        plan.match_identities(file, run, &paid, &rejected);
     let unidentified = plan.list_unpaid(file, &edited);
     let similar = search_transfers(file, &unidentified, &list_unclaimed(&missing, &edited));
     edited.pairs.extend(similar.pairs);
@@ -92,6 +94,9 @@ pub(crate) fn plan_run(
         index.find_uncovered_gap()?
     } else {
         outside = search_outside()?;
+        let corrected = list_corrected(plan.list_unpaid(file, &outside), &rejected);
+        let similar = search_transfers(file, &corrected, &earlier);
+        outside.conflicts.extend(similar.pairs.into_iter().chain(similar.conflicts));
         // A pruned run that the file resembles is the more specific doubt.
         index.find_gap()?.filter(|_| outside.pruned.is_empty())
     };
@@ -125,60 +130,6 @@ impl Plan {
         self.records[payment.rows.start].is_some_and(|record| record.outcome.is_payment())
     }
 
-    /// Rule 1. Returns the paid rows that the file must hold but does not, and the rows that have
-    /// the id of one of them.
-    fn match_identities<'a>(
-        &mut self,
-        file: &PaymentFile,
-        paid: &[SavedGroup<'a>],
-    ) -> (Vec<&'a SavedTransfer>, Findings) {
-        let by_id: HashMap<_, _> =
-            file.payments.iter().filter_map(|payment| Some((payment.id?.key, payment))).collect();
-        let (mut missing, mut edited, mut unmatched) =
-            (Vec::new(), Findings::default(), Vec::new());
-        for &group in paid {
-            match group[0].key.and_then(|key| by_id.get(&key)) {
-                Some(payment) if payment.contents == compute_group_contents(group) => {
-                    self.set_records(file, payment, group);
-                }
-                Some(payment) => {
-                    missing.extend(group);
-                    let pairs = pair_by_amount(file, payment, group);
-                    match pairs {
-                        Some(pairs) => edited.pairs.extend(
-                            pairs.into_iter().map(|(index, saved)| (index, saved.clone().into())),
-                        ),
-                        None => {
-                            edited.conflicts.push((payment.rows.start, group[0].clone().into()))
-                        }
-                    }
-                }
-                None => unmatched.push(group),
-            }
-        }
-        if let Some(origin) = &file.origin {
-            // The rows that were paid before the file was written are not in it, even if equal.
-            unmatched.retain(|group| group[0].time.height > origin.height);
-        } else if !unmatched.is_empty() {
-            let unpaid = self.list_unpaid(file, &edited).into_iter().rev();
-            let mut by_contents =
-                unpaid.into_group_map_by(|payment| (payment.contents, payment.has_stable_id()));
-            // Two stable ids that differ name two payments, so those groups have fewer choices.
-            unmatched.sort_by_key(|group| !group[0].has_stable_id());
-            unmatched.retain(|group| {
-                let contents = compute_group_contents(group);
-                let mut choices =
-                    [false, true].into_iter().take(if group[0].has_stable_id() { 1 } else { 2 });
-                let payment = choices.find_map(|has_stable_id| {
-                    by_contents.get_mut(&(contents, has_stable_id))?.pop()
-                });
-                payment.map(|payment| self.set_records(file, payment, group)).is_none()
-            });
-        }
-        missing.extend(unmatched.into_iter().flatten());
-        (missing, edited)
-    }
-
     /// Numbers identical rows so that none gets the key of a paid one.
     fn assign_keys(&mut self, file: &PaymentFile, run: &RunName, paid: &[SavedGroup]) {
         let ids = file.payments.iter().filter_map(|payment| Some(payment.id?.key));
@@ -207,7 +158,7 @@ impl Plan {
     }
 
     /// The unpaid payments that have no row in `findings`.
-    fn list_unpaid<'a>(&self, file: &'a PaymentFile, findings: &Findings) -> Vec<&'a Payment> {
+    pub fn list_unpaid<'a>(&self, file: &'a PaymentFile, findings: &Findings) -> Vec<&'a Payment> {
         let found = findings.pairs.iter().chain(&findings.conflicts);
         let found_rows: HashSet<_> = found.map(|&(row_index, _)| row_index).collect();
         let is_unpaid = |payment: &&Payment| {
@@ -217,11 +168,23 @@ impl Plan {
     }
 
     /// `group` has the contents of `payment`.
-    fn set_records(&mut self, file: &PaymentFile, payment: &Payment, group: SavedGroup) {
+    pub fn set_records(&mut self, file: &PaymentFile, payment: &Payment, group: SavedGroup) {
         for (row_index, saved) in pair_by_amount(file, payment, group).into_iter().flatten() {
             self.records[row_index] = Some(RowRecord::new(saved));
         }
     }
+}
+
+/// The payments that differ from what their run has rejected under their ids.
+fn list_corrected<'a>(mut payments: Vec<&'a Payment>, rejected: &[SavedGroup]) -> Vec<&'a Payment> {
+    let rejections: HashSet<_> =
+        rejected.iter().map(|group| (group[0].key, compute_group_contents(group))).collect();
+    payments.retain(|payment| {
+        !payment.id.is_some_and(|id| {
+            id.is_unchanged || rejections.contains(&(Some(id.key), payment.contents))
+        })
+    });
+    payments
 }
 
 /// The transfers of `missing` that no row in `findings` resembles.
@@ -255,7 +218,7 @@ fn get_credit(transfer: &Transfer) -> (AccountId, Amount) {
 }
 
 /// Pairs the rows of `payment` with those of `group`, if they have the same payees and amounts.
-fn pair_by_amount<'a>(
+pub(crate) fn pair_by_amount<'a>(
     file: &PaymentFile,
     payment: &Payment,
     group: SavedGroup<'a>,
@@ -270,6 +233,6 @@ fn pair_by_amount<'a>(
     (payment.rows.len() == group.len() && pairs.iter().all(is_equal)).then_some(pairs)
 }
 
-fn compute_group_contents(group: SavedGroup) -> KeyDigest {
+pub(crate) fn compute_group_contents(group: SavedGroup) -> KeyDigest {
     compute_contents(group.iter().map(|saved| (&saved.transfer, saved.get_reference())))
 }

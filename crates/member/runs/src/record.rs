@@ -11,9 +11,10 @@ use silverbrook_types::{
     Transfer, encode,
 };
 
-use crate::fingerprint::{Fingerprint, ReferenceClass, classify_reference};
+use crate::fingerprint::{Fingerprint, classify_reference};
 use crate::name::RunId;
-use crate::payment::IdKind;
+use crate::reference::list_reference_fingerprints;
+use crate::row_id::{IdKind, RecordedId, RowId};
 use crate::{LedgerTime, RunName};
 
 /// A run's summary keeps this many fingerprints of each kind.
@@ -207,6 +208,22 @@ impl SavedTransfer {
 
     pub fn has_stable_id(&self) -> bool {
         self.id_kind == Some(IdKind::Stable)
+            || self.get_recorded_id().is_some_and(|id| id.is_stable)
+    }
+
+    /// Whether its id has the spelling of `id`.
+    pub fn has_id(&self, id: &RowId) -> bool {
+        match (self.get_recorded_id(), self.id_kind.and(self.key)) {
+            (Some(recorded), _) => recorded.fingerprint == id.recorded.fingerprint,
+            (None, Some(key)) => {
+                key == id.key || Fingerprint::from_id(key) == id.recorded.fingerprint
+            }
+            (None, None) => false,
+        }
+    }
+
+    pub fn get_recorded_id(&self) -> Option<RecordedId> {
+        if let Some(IdKind::Recorded(id)) = self.id_kind { Some(id) } else { None }
     }
 
     pub fn get_namespace(&self) -> Namespace {
@@ -224,18 +241,18 @@ impl SavedTransfer {
             return Vec::new();
         }
         let reference = self.get_reference();
-        let by_id = self.id_kind.and(self.key).map(Fingerprint::from_id);
-        let by_reference = Fingerprint::from_reference(&self.transfer, &reference);
-        let classes = classify_reference(&reference).filter_map(|class| match self.source {
-            Source::Program if self.text_reference.is_none() && class.leading_digits.is_none() => {
-                None
-            }
-            // A program's reference is an original, so only a lost or rewritten one stands for it.
-            Source::Program => Some(ReferenceClass { is_stable: true, ..class }),
-            _ => Some(class),
+        let by_key = (self.id_kind.and(self.key).into_iter())
+            .flat_map(|key| [Fingerprint::from_id(key), Fingerprint::from_exact_id(key)]);
+        let by_id = by_key.chain(self.get_recorded_id().map(|id| id.fingerprint));
+        let by_reference = list_reference_fingerprints(&self.transfer, &reference);
+        let classes = classify_reference(&reference).filter(|class| {
+            self.source != Source::Program
+                || self.text_reference.is_some()
+                || class.leading_digits.is_some()
         });
         let by_amount = classes.map(|class| Fingerprint::from_amount(&self.transfer, class));
-        [by_id, by_reference].into_iter().flatten().chain(by_amount).collect()
+        let by_reference = by_reference.into_iter().map(|(fingerprint, _)| fingerprint);
+        by_id.chain(by_reference).chain(by_amount).collect()
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::name::RunId;
-use crate::payment::iterate_reference_keys;
+use crate::payment::{Payment, create_empty_call, iterate_reference_keys};
 use crate::plan::plan_run;
 use crate::prediction::predict_outcomes;
 use crate::record::{Header, SavedTransfer};
@@ -109,6 +109,7 @@ struct DuePayment {
     payment_index: usize,
     /// Those that no earlier payment has, since requests that share a key exclude each other.
     reference_keys: Vec<KeyDigest>,
+    call_count: usize,
 }
 
 struct RunPayment<'a, L> {
@@ -164,13 +165,18 @@ pub async fn pay_run(
     }
 }
 
-/// Follows the report of `result`. Reads the run into the index, where it outlasts pruning.
-pub async fn finish_run(ledger: &impl Ledger, index: &Index, result: &RunResult) -> Result<()> {
-    if result.rows.iter().all(|row| row.get_payer().is_some()) {
-        index.mark_reported(&result.name.id.0)?;
-    }
+/// Reads a finished run into the index, where it outlasts pruning.
+pub async fn index_run(ledger: &impl Ledger, index: &Index, result: &RunResult) -> Result<()> {
     if matches!(result.end, RunEnd::Finished) {
         index.synchronize_payments(ledger).await?;
+    }
+    Ok(())
+}
+
+/// Must be a command's last step, since an unnamed repeat on this host is a new run from then on.
+pub fn finish_run(index: &Index, result: &RunResult) -> Result<()> {
+    if result.rows.iter().all(|row| row.get_payer().is_some()) {
+        index.mark_reported(&result.name.id.0)?;
     }
     Ok(())
 }
@@ -183,14 +189,18 @@ impl<L: Ledger> RunPayment<'_, L> {
         if self.start_ms.is_none() {
             self.result.start_height = checked.height;
         }
-        let (name, start_ms) =
-            (self.result.name.clone(), *self.start_ms.get_or_insert(checked.timestamp_ms));
-        let (plan, checkpoint) = index.read_snapshot(|| {
+        let start_ms = *self.start_ms.get_or_insert(checked.timestamp_ms);
+        let call_count =
+            file.payments.iter().map(Payment::compute_max_call_count).fold(0, Ord::max);
+        let (plan, checkpoint, name) = index.read_snapshot(|| {
+            let name = index.resolve_name(&self.result.name)?;
             Ok((
                 plan_run(index, file, &name, &options.intent, start_ms)?,
-                index.create_checkpoint(checked.height, ledger.get_time_ms())?,
+                index.create_checkpoint(checked.height, ledger.get_time_ms(), call_count)?,
+                name,
             ))
         })?;
+        self.result.name = name.clone();
         let unpaid = file.payments.iter().filter(|payment| !plan.is_paid(payment)).collect_vec();
         let prediction = predict_outcomes(ledger, file, &unpaid).await?;
 
@@ -205,8 +215,10 @@ impl<L: Ledger> RunPayment<'_, L> {
             } else {
                 rows.extend(predicted.map(RowState::Unsent));
                 let keys = iterate_reference_keys(file.get_rows(payment));
-                let reference_keys = keys.filter(|&key| self.reference_keys.insert(key)).collect();
-                due.push(DuePayment { payment_index, reference_keys });
+                let reference_keys =
+                    keys.filter(|&key| self.reference_keys.insert(key)).collect_vec();
+                let call_count = payment.count_calls() + reference_keys.len();
+                due.push(DuePayment { payment_index, reference_keys, call_count });
             }
         }
         (self.result.rows, self.result.keys, self.result.height) =
@@ -215,8 +227,9 @@ impl<L: Ledger> RunPayment<'_, L> {
             return Ok(Some(RunEnd::Finished));
         }
         let due_rows = due.iter().flat_map(|due| file.payments[due.payment_index].rows.clone());
+        let unpaid_rows = unpaid.iter().flat_map(|payment| payment.rows.clone());
         let is_partial =
-            !due_rows.clone().map(|index| prediction.outcomes[index].is_payment()).all_equal();
+            !unpaid_rows.map(|index| prediction.outcomes[index].is_payment()).all_equal();
         if is_partial && !options.allows_partial && self.latencies.is_empty() {
             return Ok(Some(RunEnd::Partial));
         }
@@ -298,9 +311,8 @@ impl<L: Ledger> RunPayment<'_, L> {
     fn create_calls(&self, due: &DuePayment) -> impl Iterator<Item = Call> {
         let (payment, key) =
             (&self.file.payments[due.payment_index], self.result.keys[due.payment_index]);
-        let guards =
-            due.reference_keys.iter().map(|&key| Call { key: Some(key), ..Call::default() });
-        std::iter::once(payment.create_call(self.file.get_rows(payment), key)).chain(guards)
+        let guards = due.reference_keys.iter().copied().map(create_empty_call);
+        payment.create_calls(self.file.get_rows(payment), key).chain(guards)
     }
 
     /// How many of `due` fit in one request beside the `call_count` calls of its header.
@@ -308,7 +320,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         let mut row_count = 0;
         let fitting = due.iter().take_while(|due| {
             row_count += self.file.payments[due.payment_index].rows.len();
-            call_count += due.count_calls();
+            call_count += due.call_count;
             row_count <= MAX_REQUEST_OPERATIONS && call_count <= MAX_REQUEST_CALLS
         });
         fitting.count()
@@ -346,15 +358,9 @@ impl<L: Ledger> RunPayment<'_, L> {
     }
 }
 
-impl DuePayment {
-    fn count_calls(&self) -> usize {
-        1 + self.reference_keys.len()
-    }
-}
-
 /// For `row_count` rows whose order cannot matter.
 fn select_concurrency(due: &[DuePayment], row_count: usize) -> usize {
-    let call_count: usize = due.iter().map(DuePayment::count_calls).sum();
+    let call_count: usize = due.iter().map(|due| due.call_count).sum();
     match row_count.div_ceil(MAX_REQUEST_OPERATIONS).max(call_count.div_ceil(MAX_REQUEST_CALLS)) {
         ..=MAX_SEQUENTIAL_REQUESTS => 1,
         request_count => MAX_ROWS_IN_FLIGHT * request_count / row_count,

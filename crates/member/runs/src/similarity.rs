@@ -1,58 +1,53 @@
-//! Finds the earlier payments that unpaid rows resemble, and pairs them one to one.
+//! Finds the earlier payments that unpaid rows resemble.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use itertools::Itertools;
-use silverbrook_types::{AccountId, Amount, Height};
+use silverbrook_types::{Height, Transfer};
 
+use crate::comparison::{Omission, Query, iterate_queries};
 use crate::error::Result;
-use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
+use crate::fingerprint::{Fingerprint, FingerprintKind};
 use crate::name::RunId;
+use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
-use crate::record::{Namespace, SavedTransfer};
-use crate::{Index, PaymentFile, PaymentRow, RunSummary};
+use crate::record::{Namespace, SavedTransfer, compute_position};
+use crate::{Index, LedgerTime, PaymentFile, RunSummary};
 
-/// A search reads this many more transfers than it has rows, since some have other amounts.
+/// A search first reads this many more transfers than it has rows, since some have other amounts.
 const EXTRA_CANDIDATES: usize = 3;
+const LIMIT_GROWTH_FACTOR: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Findings {
     /// Each row of these payments has an earlier transfer of its own, with its payee and amount.
     pub pairs: Vec<(usize, Rc<SavedTransfer>)>,
-    /// The rows of the other payments that resemble a transfer which is in no pair.
+    /// The rows of the other payments that resemble a transfer which no pair clearly accounts for.
     pub conflicts: Vec<(usize, Rc<SavedTransfer>)>,
     /// The rows that resemble the sample of a pruned run.
     pub pruned: Vec<(usize, Rc<RunSummary>)>,
-    /// The run of the newest result of each search, whether or not that is in a pair.
+    /// The newest run among the results of each search, whether or not that is in a pair.
     pub latest_runs: Vec<RunId>,
 }
 
 /// What identifies the payments of a command.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Identity {
+#[derive(Clone, Copy)]
+pub(crate) enum Identity<'a> {
     None,
     Key,
     Run(RunId),
+    /// A file that is paid as one keyed call, with the transfers that its caller may know of.
+    KeyedFile(&'a dyn Fn(&Transfer) -> bool),
 }
 
-/// A search, which all rows with the same parameters share.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Query {
-    fingerprint: Fingerprint,
-    /// A transfer with a stable id is a different payment.
-    excludes_stable_ids: bool,
-    /// The user has already decided about the transfers through this height.
-    after: Height,
-}
-
-/// The results of each query. The last of a list is preferred.
-#[derive(Default)]
-struct Candidates {
-    by_query: HashMap<Query, Vec<Rc<SavedTransfer>>>,
-    by_amount: HashMap<(Query, AccountId, Amount), Vec<Rc<SavedTransfer>>>,
-    paired_positions: HashSet<i64>,
+/// What stands against paying a file as one keyed call.
+pub struct SimilarRows {
+    /// The line number of each row that resembles a payment, in file order, with that one's height.
+    pub lines: Vec<(usize, Height)>,
+    /// The end of the pruned history with which the rows could not be compared.
+    pub gap: Option<LedgerTime>,
 }
 
 impl Findings {
@@ -64,6 +59,26 @@ impl Findings {
     pub fn is_paired(&self) -> bool {
         self.conflicts.is_empty() && self.pruned.is_empty()
     }
+
+    /// The indices of the rows that are in a pair or a conflict.
+    pub fn collect_row_indices(&self) -> HashSet<usize> {
+        self.pairs.iter().chain(&self.conflicts).map(|&(row_index, _)| row_index).collect()
+    }
+}
+
+/// Compares `file`, whose idempotency key is unused, with the payments that `is_visible` accepts.
+pub fn find_similar_rows(
+    index: &Index,
+    file: &PaymentFile,
+    is_visible: impl Fn(&Transfer) -> bool,
+) -> Result<SimilarRows> {
+    index.read_snapshot(|| {
+        let payments = file.payments.iter().collect_vec();
+        let findings = search_index(index, file, &payments, Identity::KeyedFile(&is_visible))?;
+        let lines = (findings.pairs.iter().chain(&findings.conflicts))
+            .map(|(row_index, saved)| (file.rows[*row_index].line_number, saved.time.height));
+        Ok(SimilarRows { lines: lines.sorted().collect(), gap: index.find_gap()? })
+    })
 }
 
 /// Compares `payments` with `transfers` alone.
@@ -72,19 +87,20 @@ pub(crate) fn search_transfers(
     payments: &[&Payment],
     transfers: &[&SavedTransfer],
 ) -> Findings {
-    let mut candidates = Candidates::default();
-    let heights = [Height(0), file.origin.as_ref().map_or(Height(0), |origin| origin.height)];
-    for saved in transfers.iter().rev().map(|&saved| Rc::new(saved.clone())) {
-        for (fingerprint, excludes_stable_ids, &after) in
-            itertools::iproduct!(saved.list_fingerprints(), [false, true], heights.iter().dedup())
-        {
-            if !(excludes_stable_ids && saved.has_stable_id()) {
-                candidates
-                    .insert_transfer(Query { fingerprint, excludes_stable_ids, after }, &saved);
-            }
-        }
+    if payments.is_empty() || transfers.is_empty() {
+        return Findings::default();
     }
-    candidates.pair_payments(file, payments)
+    let entries = transfers.iter().rev().flat_map(|&saved| {
+        saved.list_fingerprints().into_iter().zip(std::iter::repeat(Rc::new(saved.clone())))
+    });
+    let by_fingerprint = entries.into_group_map();
+    let candidates = count_queries(file, payments).filter_map(|(_, query)| {
+        let found = by_fingerprint.get(&query.fingerprint)?.iter().filter(|saved| {
+            !(query.excludes_stable_ids && saved.has_stable_id()) && query.accepts_reference(saved)
+        });
+        Some((query, found.cloned().collect()))
+    });
+    pair_payments(file, payments, &candidates.collect())
 }
 
 /// Compares `payments` with the member's payments outside their run.
@@ -95,38 +111,70 @@ pub(crate) fn search_index(
     identity: Identity,
 ) -> Result<Findings> {
     let (samples, gap) = (collect_samples(index)?, index.read_progress()?.gap);
-    let (mut candidates, mut pruned_runs) = (Candidates::default(), HashMap::new());
+    let (mut candidates, mut pruned_runs) = (Candidates::new(), HashMap::new());
     let (mut next_stored, mut latest_runs) = (Some(Fingerprint(i64::MIN)), Vec::new());
-    let queries = iterate_queries(file, payments).map(|(_, query)| query);
-    for (row_count, query) in queries.sorted_unstable().dedup_with_count() {
+    // The limits of the queries that may have further results.
+    let mut limits = HashMap::new();
+    for (row_count, query) in count_queries(file, payments) {
         if next_stored.is_some_and(|stored| stored < query.fingerprint) {
             next_stored = index.seek_fingerprint(query.fingerprint)?;
         }
+        let limit = row_count + EXTRA_CANDIDATES;
         if next_stored == Some(query.fingerprint)
-            && let found = list_candidates(index, query, identity, row_count + EXTRA_CANDIDATES)?
-            && let Some(newest) = found.last()
+            && let found = list_candidates(index, query, identity, limit)?
+            && !found.is_empty()
         {
-            latest_runs.extend(newest.get_run());
-            found.iter().for_each(|saved| candidates.insert_transfer(query, saved));
+            latest_runs.extend(found.iter().rev().find_map(|saved| saved.get_run()));
+            limits.extend((found.len() >= limit).then_some((query, limit)));
+            candidates.insert(query, found);
         } else if let Some(run) = samples.get(&query.fingerprint)
             && !query.excludes_stable_ids
+            && query.omission != Omission::NonAsciiLetters
             && query.after < gap.height
         {
             latest_runs.push(run.name.id);
             pruned_runs.insert(query, run.clone());
         }
     }
-    let mut findings = Findings { latest_runs, ..candidates.pair_payments(file, payments) };
+    // A payment resembles nothing only if each of its queries was read to the end.
+    let mut findings = loop {
+        let findings = pair_payments(file, payments, &candidates);
+        let found_rows = findings.collect_row_indices();
+        let is_unmatched = |payment: &&Payment| {
+            !limits.is_empty() && !payment.rows.clone().any(|index| found_rows.contains(&index))
+        };
+        let unmatched = payments.iter().copied().filter(is_unmatched).collect_vec();
+        let queries = count_queries(file, &unmatched);
+        let truncated = queries.filter_map(|(_, query)| limits.remove_entry(&query)).collect_vec();
+        if truncated.is_empty() {
+            break Findings { latest_runs, ..findings };
+        }
+        for (query, limit) in truncated {
+            let limit = limit * LIMIT_GROWTH_FACTOR;
+            let found = list_candidates(index, query, identity, limit)?;
+            limits.extend((found.len() >= limit).then_some((query, limit)));
+            candidates.insert(query, found);
+        }
+    };
     if !pruned_runs.is_empty() {
         let paired_rows: HashSet<_> =
             findings.pairs.iter().map(|(row_index, _)| row_index).collect();
-        findings.pruned = iterate_queries(file, payments)
+        findings.pruned = (payments.iter().flat_map(|payment| iterate_queries(file, payment)))
             .filter(|(row_index, _)| !paired_rows.contains(row_index))
             .filter_map(|(row_index, query)| Some((row_index, pruned_runs.get(&query)?.clone())))
             .dedup_by(|left, right| left.0 == right.0)
             .collect();
     }
     Ok(findings)
+}
+
+/// The distinct queries of `payments` in order, each after the number of rows that make it.
+fn count_queries(
+    file: &PaymentFile,
+    payments: &[&Payment],
+) -> impl Iterator<Item = (usize, Query)> + use<> {
+    let queries = payments.iter().flat_map(|payment| iterate_queries(file, payment));
+    queries.map(|(_, query)| query).sorted_unstable().dedup_with_count()
 }
 
 /// The newest results of `query`, up to `limit` of each namespace, in ledger order. The query's own
@@ -137,23 +185,41 @@ fn list_candidates(
     identity: Identity,
     limit: usize,
 ) -> Result<Vec<Rc<SavedTransfer>>> {
-    // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
-    let ignores_reported_calls = !matches!(identity, Identity::Run(_))
-        && query.fingerprint.kind() == FingerprintKind::Amount;
+    let kind = query.fingerprint.kind();
+    let is_by_amount_alone = query.omission == Omission::WholeReference;
+    let (reads_stable_ids, reads_keys) = match identity {
+        Identity::None | Identity::Run(_) => (!query.excludes_stable_ids, true),
+        Identity::Key => (!query.excludes_stable_ids, false),
+        // The ledger will not record the file's ids, so they cannot declare a reference new.
+        Identity::KeyedFile(_) => {
+            (!query.excludes_stable_ids || kind == FingerprintKind::Reference, !is_by_amount_alone)
+        }
+    };
+    let is_candidate = |saved: &SavedTransfer| match identity {
+        Identity::Run(id) => Ok(saved.get_run() != Some(id)),
+        // Only another file can have lost a row's reference.
+        Identity::KeyedFile(is_visible) => {
+            Ok(is_visible(&saved.transfer) && (!is_by_amount_alone || saved.get_run().is_some()))
+        }
+        // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
+        Identity::None | Identity::Key if kind == FingerprintKind::Amount => {
+            index.is_reported(&saved.request_id.0).map(|is_reported| !is_reported)
+        }
+        Identity::None | Identity::Key => Ok(true),
+    };
     let namespaces = [
         Some(Namespace::Anonymous),
-        (!query.excludes_stable_ids).then_some(Namespace::StableId),
-        (identity != Identity::Key).then_some(Namespace::IdempotencyKey),
+        reads_stable_ids.then_some(Namespace::StableId),
+        reads_keys.then_some(Namespace::IdempotencyKey),
     ];
     let mut found = Vec::new();
     for namespace in namespaces.into_iter().flatten() {
-        let max_count = found.len() + limit;
-        index.visit_transfers(query.fingerprint, namespace, |saved| {
-            if saved.time.height <= query.after || found.len() == max_count {
+        let (max_count, start) = (found.len() + limit, compute_position(query.after.next(), 0));
+        index.visit_transfers(query.fingerprint, namespace, start..i64::MAX, |saved| {
+            if found.len() == max_count {
                 return Ok(ControlFlow::Break(()));
             }
-            let is_own_row = saved.get_run().map(Identity::Run) == Some(identity);
-            if !(is_own_row || ignores_reported_calls && index.is_reported(&saved.request_id.0)?) {
+            if query.accepts_reference(&saved) && is_candidate(&saved)? {
                 found.push(Rc::new(saved));
             }
             Ok(ControlFlow::Continue(()))
@@ -161,77 +227,6 @@ fn list_candidates(
     }
     found.sort_by_key(|saved| saved.get_position());
     Ok(found)
-}
-
-impl Candidates {
-    fn insert_transfer(&mut self, query: Query, saved: &Rc<SavedTransfer>) {
-        self.by_query.entry(query).or_default().push(saved.clone());
-        let key = (query, saved.transfer.to, saved.transfer.amount);
-        self.by_amount.entry(key).or_default().push(saved.clone());
-    }
-
-    /// Stronger evidence is used first, so that no row takes the transfer with another's reference.
-    fn pair_payments(mut self, file: &PaymentFile, payments: &[&Payment]) -> Findings {
-        let mut findings = Findings::default();
-        if self.by_query.is_empty() {
-            return findings;
-        }
-        let list_hits = |payment| {
-            let queries = iterate_queries(file, std::slice::from_ref(payment));
-            let hits = queries.filter(|(_, query)| self.by_query.contains_key(query)).collect_vec();
-            (!hits.is_empty()).then_some((*payment, hits))
-        };
-        let mut unpaired = payments.iter().filter_map(list_hits).collect_vec();
-        for kind in FingerprintKind::ALL {
-            unpaired.retain(|(payment, hits)| {
-                let hits = hits.iter().filter(|(_, query)| query.fingerprint.kind() <= kind);
-                let pairs = self.pair_rows(file, payment, hits);
-                pairs.map(|pairs| findings.pairs.extend(pairs)).is_none()
-            });
-        }
-        for transfers in self.by_query.values_mut() {
-            transfers.retain(|saved| !self.paired_positions.contains(&saved.get_position()));
-        }
-        findings.conflicts = (unpaired.iter().flat_map(|(_, hits)| hits))
-            .filter_map(|(row_index, query)| {
-                Some((*row_index, self.by_query[query].last()?.clone()))
-            })
-            .dedup_by(|left, right| left.0 == right.0)
-            .collect();
-        findings.pairs.sort_by_key(|&(row_index, _)| row_index);
-        findings
-    }
-
-    /// Pairs all rows of `payment`, or none.
-    fn pair_rows<'a>(
-        &mut self,
-        file: &PaymentFile,
-        payment: &Payment,
-        hits: impl Iterator<Item = &'a (usize, Query)>,
-    ) -> Option<Vec<(usize, Rc<SavedTransfer>)>> {
-        let mut taken = Vec::new();
-        for &(row_index, query) in hits {
-            let transfer = &file.rows[row_index].transfer;
-            let key = (query, transfer.to, transfer.amount);
-            while taken.len() == row_index - payment.rows.start
-                && let Some(saved) = self.by_amount.get_mut(&key).and_then(Vec::pop)
-            {
-                if self.paired_positions.insert(saved.get_position()) {
-                    taken.push((key, saved));
-                }
-            }
-        }
-        if taken.len() == payment.rows.len() {
-            return Some(
-                payment.rows.clone().zip(taken.into_iter().map(|(_, saved)| saved)).collect(),
-            );
-        }
-        for (key, saved) in taken.into_iter().rev() {
-            self.paired_positions.remove(&saved.get_position());
-            self.by_amount.entry(key).or_default().push(saved);
-        }
-        None
-    }
 }
 
 /// The newest pruned run that has each fingerprint among its samples.
@@ -242,41 +237,4 @@ fn collect_samples(index: &Index) -> Result<HashMap<Fingerprint, Rc<RunSummary>>
         samples.extend(run.samples.iter().flatten().map(|&sample| (sample, run.clone())));
     }
     Ok(samples)
-}
-
-/// Each query of each row, with the row's index.
-fn iterate_queries(
-    file: &PaymentFile,
-    payments: &[&Payment],
-) -> impl Iterator<Item = (usize, Query)> {
-    payments.iter().flat_map(move |&payment| {
-        let origin = file.origin.as_ref().filter(|_| payment.id.is_some_and(|id| id.is_unchanged));
-        let after = origin.map_or(Height(0), |origin| origin.height);
-        payment.rows.clone().flat_map(move |row_index| {
-            iterate_fingerprints(payment, &file.rows[row_index]).map(move |fingerprint| {
-                let excludes_stable_ids =
-                    payment.has_stable_id() && fingerprint.kind() != FingerprintKind::Id;
-                (row_index, Query { fingerprint, excludes_stable_ids, after })
-            })
-        })
-    })
-}
-
-/// The fingerprints of the transfers that `row` may repeat.
-fn iterate_fingerprints(
-    payment: &Payment,
-    PaymentRow { transfer, reference, .. }: &PaymentRow,
-) -> impl Iterator<Item = Fingerprint> + use<> {
-    let by_id = payment.id.filter(|id| id.kind.is_some()).map(|id| Fingerprint::from_id(id.key));
-    let classes = classify_reference(reference).flat_map(|class| {
-        let stabilities =
-            [false, true].into_iter().filter(move |&other| !(class.is_stable && other));
-        stabilities.map(move |is_stable| ReferenceClass { is_stable, ..class })
-    });
-    let transfer = *transfer;
-    let by_amount = classes.map(move |class| Fingerprint::from_amount(&transfer, class));
-    [by_id, Fingerprint::from_reference(&transfer, reference)]
-        .into_iter()
-        .flatten()
-        .chain(by_amount)
 }

@@ -25,7 +25,7 @@ pub(crate) struct Header {
 
 /// Returns the header and the text below it.
 pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), TableError> {
-    let mut body_offset = 0;
+    let (mut body_offset, expected) = (0, schema.required.join(","));
     let mut closest: Option<(usize, Vec<&str>)> = None;
     for (line_number, line) in (1..).zip(text.split_inclusive('\n').take(MAX_TITLE_LINES + 1)) {
         body_offset += line.len();
@@ -42,6 +42,9 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
                 header
                     .check_names()
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
+                if text.lines().take(line_number - 1).any(|title| header.matches_row(title)) {
+                    return Err(TableError::MissingHeader { expected });
+                }
                 return Ok((header, &text[body_offset..]));
             }
             let fewest_missing =
@@ -55,7 +58,6 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
             break;
         }
     }
-    let expected = schema.required.join(",");
     let Some((line_number, missing)) = closest else {
         return Err(TableError::MissingHeader { expected });
     };
@@ -65,7 +67,7 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
 }
 
 /// Whether `line`, with its quotes ignored, has as many numbers as `schema` has required columns.
-pub(crate) fn resembles_row(line: &str, delimiter: u8, schema: Schema) -> bool {
+fn resembles_row(line: &str, delimiter: u8, schema: Schema) -> bool {
     let fields = line.split(char::from(delimiter));
     fields.filter(|field| resembles_number(field)).count() >= schema.required.len()
 }
@@ -73,6 +75,18 @@ pub(crate) fn resembles_row(line: &str, delimiter: u8, schema: Schema) -> bool {
 impl Header {
     pub fn find_column(&self, column: &str) -> Option<usize> {
         self.names.iter().position(|name| name == column)
+    }
+
+    /// Whether `line`, with its quotes ignored, may be a row. One of its required values may have a
+    /// unit or a typing error.
+    pub fn matches_row(&self, line: &str) -> bool {
+        let fields: Vec<_> = line.split(char::from(self.delimiter)).collect();
+        let indexes = self.schema.required.iter().filter_map(|column| self.find_column(column));
+        let values = indexes.map(|index| fields.get(index).copied().unwrap_or_default());
+        let has_digit = |value: &str| value.bytes().any(|byte| byte.is_ascii_digit());
+        resembles_row(line, self.delimiter, self.schema)
+            || values.clone().all(has_digit)
+                && values.filter(|value| !resembles_number(value)).count() <= 1
     }
 
     /// The index that follows the last required column.

@@ -36,9 +36,11 @@ pub(crate) fn parse_number(text: &str) -> Option<Number> {
     }
 }
 
-/// Whether `field` consists of digits and separators, apart from padding and quotes.
+/// Whether `field` is a number in any notation, even a refused one, apart from padding and quotes.
 pub(crate) fn resembles_number(field: &str) -> bool {
-    field.trim().trim_matches('"').split(THOUSANDS_SEPARATORS).all(is_digits)
+    let text = field.trim().trim_matches('"').trim();
+    let text = text.strip_prefix(['+', '-']).unwrap_or(text);
+    text.split(THOUSANDS_SEPARATORS).all(is_digits) || parse_number(text).is_some()
 }
 
 fn parse_scientific(mantissa: &str, exponent: usize) -> Option<Number> {

@@ -2,7 +2,6 @@
 
 use crate::Row;
 use crate::error::quote_text;
-use crate::header::resembles_row;
 
 pub(crate) fn check_shape(row: &Row) -> Result<(), String> {
     if row.source.contains('"') {
@@ -40,8 +39,7 @@ fn check_quotes(row: &Row) -> Result<(), String> {
 fn check_absorbed_rows(row: &Row) -> Result<(), String> {
     let header = &row.body.header;
     let lines = row.source.lines();
-    if lines.clone().filter(|line| resembles_row(line, header.delimiter, header.schema)).count() > 1
-    {
+    if lines.clone().filter(|line| header.matches_row(line)).count() > 1 {
         return Err(format!(
             "a quoted value contains the rows through line {}; close or remove its quote",
             row.line_number + lines.count() - 1

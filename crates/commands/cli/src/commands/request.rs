@@ -1,13 +1,16 @@
 //! `request`: the verified receipt of an earlier request.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use silverbrook_api::{Cursor, ErrorCode, OperationRecord, RequestRecord, paths};
 use silverbrook_client::{
-    CallError, Completion, ProofFile, ProofVerifier, VerifiedCall, VerifiedClaim, VerifiedReceipt,
+    CallError, Client, Completion, ProofFile, ProofVerifier, VerifiedCall, VerifiedClaim,
+    VerifiedReceipt,
 };
+use silverbrook_runs::find_replacement;
 use silverbrook_storage::search_archives;
 use silverbrook_types::{
     Height, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest, Transfer,
@@ -51,9 +54,7 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let source = self.history.open_source(self.archive.as_deref())?;
         let proof = match (&self.resubmit, self.position) {
-            (Some(signed), _) => {
-                Proof::Request(self.resubmit_request(&source, signed.clone()).await?)
-            }
+            (Some(signed), _) => self.resubmit_request(&source, signed.clone()).await?,
             _ if let Some(archives) = &self.archive => self.read_archived(&source, archives)?,
             (None, Some(position)) => Proof::Calls(vec![self.fetch_call(&source, position).await?]),
             (None, None) => self.look_up_request(&source).await?,
@@ -151,18 +152,25 @@ impl Arguments {
         &self,
         source: &HistorySource,
         signed: SignedRequest,
-    ) -> anyhow::Result<VerifiedReceipt> {
+    ) -> anyhow::Result<Proof> {
         let signed = source
             .session
             .client
             .epochs()
             .verify_past_request(signed)
             .with_input_context("--resubmit")?;
-        let client = source.session.get_member_client(signed.request.key.member)?;
-        let completion = client.submit_request(signed, self.history.timeout).await;
-        let (status, message) = match completion {
-            Completion::Saved(saved) => return Ok(saved.receipt().clone()),
-            Completion::Expired => ("expired", "the request expired and never executes".to_owned()),
+        let (request, timeout) = (signed.request.clone(), self.history.timeout);
+        let client = source.session.get_member_client(request.key.member)?;
+        let (status, message) = match client.submit_request(signed, timeout).await {
+            Completion::Saved(saved) => return Ok(Proof::Request(saved.receipt().clone())),
+            Completion::Expired => match fetch_replacement(&client, &request, timeout).await {
+                Ok(calls) if !calls.is_empty() => return Ok(Proof::Calls(calls)),
+                Ok(_) => ("expired", "the request expired and never executes".to_owned()),
+                Err(error) => (
+                    "unknown",
+                    format!("another signature of the request may have executed: {error:#}"),
+                ),
+            },
             Completion::Unknown { cause, .. } => ("unknown", cause),
         };
         print_json(&json!({ "status": status }))?;
@@ -208,6 +216,25 @@ impl Arguments {
         };
         Ok(Proof::Request(source.session.client.get_receipt(request, self.history.timeout).await?))
     }
+}
+
+/// The receipts of all calls of the expired `request`, or of none, if it was signed again.
+async fn fetch_replacement(
+    client: &Client,
+    request: &Request,
+    timeout: Duration,
+) -> anyhow::Result<Vec<VerifiedCall>> {
+    let mut calls = Vec::new();
+    for position in tokio::time::timeout(timeout, find_replacement(client, request)).await?? {
+        calls.push(client.get_call_receipt(request.key.member, position, timeout).await?);
+    }
+    let count: usize = calls.iter().map(|call| call.receipt().leaf.outcomes.len()).sum();
+    ensure!(
+        [0, request.operations.len()].contains(&count),
+        "{count} of its {} operations are saved under their keys; look up each key",
+        request.operations.len()
+    );
+    Ok(calls)
 }
 
 fn is_unknown_request(error: &anyhow::Error) -> bool {

@@ -6,14 +6,14 @@
 mod runs;
 mod sync;
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::types::FromSqlError;
 use rusqlite::{Connection, ErrorCode, Params, Row, Transaction, TransactionBehavior};
-use silverbrook_types::{Height, KeyDigest, encode};
+use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex, encode};
 
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
@@ -21,12 +21,17 @@ use crate::name::RunId;
 use crate::record::{Namespace, SavedTransfer, compute_position};
 use crate::{LedgerTime, SavedCall};
 
-/// Each column named `value` is in Borsh.
+/// SQLite takes milliseconds as a 32-bit integer.
+const MAX_BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
+
+/// Each column named `value` is in Borsh. `fingerprint_progress` equals `progress` unless format
+/// version 3, which has fewer fingerprints, was the last to write.
 const SCHEMA: &str = "
     PRAGMA synchronous = NORMAL;
     PRAGMA journal_mode = TRUNCATE;
     PRAGMA cache_size = -262144;
     CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS fingerprint_progress (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS transfers (position INTEGER PRIMARY KEY, run BLOB, value BLOB);
     CREATE INDEX IF NOT EXISTS transfers_by_run ON transfers (run) WHERE run IS NOT NULL;
     CREATE TABLE IF NOT EXISTS fingerprints (
@@ -46,7 +51,7 @@ pub struct Index {
 }
 
 /// How much of the ledger the index holds.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
     lane_height: Height,
     feed_height: Height,
@@ -58,13 +63,20 @@ pub(crate) struct Progress {
     covered_height: Height,
 }
 
+/// Where a host keeps the index of `member`, relative to its other state.
+pub fn get_index_directory(root: GenesisRoot, member: MemberIndex) -> String {
+    format!("payment-index/{:.16}-{member}", root.to_string())
+}
+
 impl Index {
+    pub const FILE_NAME: &str = "index.sqlite";
+
     /// Starts empty if the file is missing or damaged. An empty `path` gives a temporary index. A
     /// command waits up to `timeout` for another's transaction.
     pub fn open(path: &Path, timeout: Duration) -> Result<Self> {
         let open_connection = || {
             let connection = Connection::open(path)?;
-            connection.busy_timeout(timeout)?;
+            connection.busy_timeout(timeout.min(MAX_BUSY_TIMEOUT))?;
             connection.set_prepared_statement_cache_capacity(32);
             connection.execute_batch(SCHEMA).map(|()| connection)
         };
@@ -75,7 +87,8 @@ impl Index {
             }
             _ => Err(error),
         });
-        Ok(Self { connection: connection? })
+        let index = Self { connection: connection? };
+        index.migrate_fingerprints().map(|()| index)
     }
 
     /// Records that the user has seen that the run or request with `id` is paid.
@@ -138,26 +151,24 @@ impl Index {
         Ok(found.map(Fingerprint))
     }
 
-    /// Visits the paid transfers of `namespace` with `fingerprint`, newest first.
+    /// Visits the paid transfers of `namespace` with `fingerprint` within `positions`, newest first.
     pub(crate) fn visit_transfers(
         &self,
         fingerprint: Fingerprint,
         namespace: Namespace,
+        positions: Range<i64>,
         visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let query = "SELECT value FROM fingerprints CROSS JOIN transfers USING (position)
-                     WHERE fingerprint = ? AND namespace = ? ORDER BY fingerprints.position DESC";
-        self.visit_values(query, (fingerprint.0, namespace as u8), visit)
+                     WHERE fingerprint = ? AND namespace = ?
+                     AND fingerprints.position >= ? AND fingerprints.position < ?
+                     ORDER BY fingerprints.position DESC";
+        let parameters = (fingerprint.0, namespace as u8, positions.start, positions.end);
+        self.visit_values(query, parameters, visit)
     }
 
-    /// Visits the transfers above the height `after`, in ledger order.
-    pub(crate) fn visit_transfers_above(
-        &self,
-        after: Height,
-        visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
-    ) -> Result<()> {
-        let query = "SELECT value FROM transfers WHERE position >= ? ORDER BY position";
-        self.visit_values(query, [compute_position(after.next(), 0)], visit)
+    pub(crate) fn find_transfer(&self, position: i64) -> Result<Option<SavedTransfer>> {
+        self.read_value("SELECT value FROM transfers WHERE position = ?", [position])
     }
 
     /// Gives all reads of `read` one state of the index.

@@ -3,18 +3,21 @@
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_types::limits::{MAX_ANNOTATION_BYTES, MAX_REQUEST_CALLS};
 use silverbrook_types::{Height, encode};
 
 use super::Index;
 use crate::error::Result;
 use crate::name::RunId;
 use crate::record::Checkpoint;
-use crate::{LedgerTime, RunSummary};
+use crate::{LedgerTime, RunName, RunSummary};
 
 /// A run is recorded again once its last record is this old.
 const CHECKPOINT_INTERVAL_MS: u64 = 3_600_000;
 /// Holds about 150 runs, in three quarters of a request's calls.
 const MAX_CHECKPOINT_BYTES: usize = 24 << 10;
+/// These hold the rest of a header, with the longest name of a run.
+const MAX_HEADER_OVERHEAD_CALLS: usize = 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredRun {
@@ -51,10 +54,26 @@ impl Index {
         Ok(stored.unwrap_or(StoredRun { summary, is_pruned: false, recorded: None }))
     }
 
-    /// Takes the runs whose records are the oldest. The index holds the lane through `checked`.
-    pub(crate) fn create_checkpoint(&self, checked: Height, now_ms: u64) -> Result<Checkpoint> {
+    /// Gives `name` the id under which the ledger has its run, or else one that no other run has.
+    pub(crate) fn resolve_name(&self, name: &RunName) -> Result<RunName> {
+        let Some(second_id) = name.compute_second_id() else { return Ok(name.clone()) };
+        let uses_second_id = self.has_row("SELECT 1 FROM runs WHERE id = ?", [second_id.0])?
+            || self.read_run(name.id)?.summary.name != *name;
+        Ok(RunName { id: if uses_second_id { second_id } else { name.id }, ..name.clone() })
+    }
+
+    /// Takes the runs whose records are the oldest, as far as they fit in a request beside
+    /// `other_call_count` calls. The index holds the lane through `checked`.
+    pub(crate) fn create_checkpoint(
+        &self,
+        checked: Height,
+        now_ms: u64,
+        other_call_count: usize,
+    ) -> Result<Checkpoint> {
         let height = self.read_progress()?.lane_height.max(checked);
         let mut checkpoint = Checkpoint { height, covered_height: height, runs: Vec::new() };
+        let call_count = MAX_REQUEST_CALLS - MAX_HEADER_OVERHEAD_CALLS - other_call_count;
+        let max_byte_count = MAX_CHECKPOINT_BYTES.min(call_count * MAX_ANNOTATION_BYTES);
         let mut byte_count = 0;
         let query =
             "SELECT value FROM runs WHERE recorded_height NOT NULL ORDER BY recorded_height";
@@ -62,7 +81,7 @@ impl Index {
             let recorded = run.recorded.unwrap_or_default();
             byte_count += encode(&run.summary).len();
             if recorded.timestamp_ms + CHECKPOINT_INTERVAL_MS > now_ms
-                || byte_count > MAX_CHECKPOINT_BYTES
+                || byte_count > max_byte_count
             {
                 checkpoint.covered_height = recorded.height;
                 return Ok(ControlFlow::Break(()));

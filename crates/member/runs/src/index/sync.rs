@@ -3,6 +3,7 @@
 //! The lane `rows` says which transfers belong to which run, and the feed has their contents.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -14,10 +15,13 @@ use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::name::RunId;
 use crate::record::{Header, Namespace, SavedTransfer, Source, compute_position};
+use crate::row_id::{IdKind, decode_ids};
 use crate::{Ledger, LedgerTime, RunError, SavedCall};
 
 /// One transaction adds about this many transfers, which take 100 MB until then.
 const MAX_BUFFERED_TRANSFERS: usize = 1 << 19;
+/// These take as much memory.
+const MAX_BUFFERED_FINGERPRINTS: usize = 1 << 22;
 
 /// A request of the lane, with its rows if it belongs to a run.
 struct LaneRequest {
@@ -124,27 +128,54 @@ impl Index {
         })
     }
 
+    /// Adds the fingerprints that format version 3 lacks. The index is not read from the ledger again,
+    /// because it may hold pruned payments.
+    pub(super) fn migrate_fingerprints(&self) -> Result<()> {
+        if self.has_all_fingerprints()? { Ok(()) } else { self.apply_update(|_| Ok(())) }
+    }
+
+    fn has_all_fingerprints(&self) -> Result<bool> {
+        let progress = self.read_value("SELECT value FROM fingerprint_progress", [])?;
+        Ok(self.read_progress()? == progress.unwrap_or_default())
+    }
+
     fn apply_update(&self, change: impl FnOnce(&mut Update) -> Result<()>) -> Result<()> {
         self.run_transaction(TransactionBehavior::Immediate, || {
             let progress = self.read_progress()?;
             let mut update = Update { index: self, progress, fingerprints: Vec::new() };
-            change(&mut update)?;
-            update.fingerprints.sort_unstable();
-            let mut statement = self
-                .connection
-                .prepare_cached("INSERT OR IGNORE INTO fingerprints VALUES (?, ?, ?)")?;
-            for (fingerprint, namespace, position) in update.fingerprints {
-                statement.execute((fingerprint.0, namespace as u8, position))?;
+            if !self.has_all_fingerprints()? {
+                update.recompute_fingerprints()?;
             }
-            self.execute_statement(
-                "REPLACE INTO progress VALUES (0, ?)",
-                [encode(&update.progress)],
-            )
+            change(&mut update)?;
+            update.write_fingerprints()?;
+            let progress = encode(&update.progress);
+            self.execute_statement("REPLACE INTO progress VALUES (0, ?)", [&progress])?;
+            self.execute_statement("REPLACE INTO fingerprint_progress VALUES (0, ?)", [&progress])
         })
     }
 }
 
 impl Update<'_> {
+    fn recompute_fingerprints(&mut self) -> Result<()> {
+        self.index.visit_values("SELECT value FROM transfers", [], |saved| {
+            self.add_fingerprints(&saved);
+            if self.fingerprints.len() >= MAX_BUFFERED_FINGERPRINTS {
+                self.write_fingerprints()?;
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
+    fn write_fingerprints(&mut self) -> Result<()> {
+        self.fingerprints.sort_unstable();
+        let insertion = "INSERT OR IGNORE INTO fingerprints VALUES (?, ?, ?)";
+        let mut statement = self.index.connection.prepare_cached(insertion)?;
+        for (fingerprint, namespace, position) in self.fingerprints.drain(..) {
+            statement.execute((fingerprint.0, namespace as u8, position))?;
+        }
+        Ok(())
+    }
+
     /// Skips the heights that another command has added meanwhile.
     fn append_lane(
         &mut self,
@@ -215,16 +246,21 @@ impl Update<'_> {
 
     /// Stores `saved` if a run or a fingerprint leads to it, and returns its fingerprints.
     fn insert_transfer(&mut self, saved: &SavedTransfer) -> Result<Vec<Fingerprint>> {
-        let (position, fingerprints) = (saved.get_position(), saved.list_fingerprints());
+        let (position, fingerprints) = (saved.get_position(), self.add_fingerprints(saved));
         let run = saved.get_run().map(|id| id.0);
         if run.is_some() || !fingerprints.is_empty() {
             let columns = (position, run, encode(saved));
             self.index.execute_statement("REPLACE INTO transfers VALUES (?, ?, ?)", columns)?;
         }
-        let namespace = saved.get_namespace();
+        Ok(fingerprints)
+    }
+
+    fn add_fingerprints(&mut self, saved: &SavedTransfer) -> Vec<Fingerprint> {
+        let (namespace, position) = (saved.get_namespace(), saved.get_position());
+        let fingerprints = saved.list_fingerprints();
         self.fingerprints
             .extend(fingerprints.iter().map(|&fingerprint| (fingerprint, namespace, position)));
-        Ok(fingerprints)
+        fingerprints
     }
 }
 
@@ -247,7 +283,11 @@ async fn join_feed(
                         feed.flat_map(|link| link.entries).map(|entry| (entry.index, entry)),
                     );
                 }
-                for call in &request.calls {
+                for (call_index, call) in request.calls.iter().enumerate() {
+                    if call.outcomes.is_empty() {
+                        continue;
+                    }
+                    let mut ids = decode_ids(call, &request.calls[call_index + 1..]).into_iter();
                     let id_kind = call
                         .annotation
                         .first()
@@ -256,6 +296,7 @@ async fn join_feed(
                         let entry = entries.remove(&index);
                         let entry = entry.ok_or(RunError::PrunedDuringRead(time.height))?;
                         let saved = convert_entry(time, entry, Source::Run(run));
+                        let id_kind = ids.next().flatten().map(IdKind::Recorded).or(id_kind);
                         rows.push(SavedTransfer { key: Some(call.key), id_kind, ..saved });
                     }
                 }

@@ -102,7 +102,8 @@ impl Office {
                 let payment = pay_run(&ledger, index, &submit.file, &submit.options, drop);
                 let result = timeout(submit.kill_after, payment).await.ok()?;
                 if let (Ok(result), false) = (&result, submit.options.is_dry_run) {
-                    finish_run(&ledger, index, result).await.unwrap();
+                    index_run(&ledger, index, result).await.unwrap();
+                    finish_run(index, result).unwrap();
                 }
                 Some(result)
             }
@@ -145,7 +146,8 @@ impl Office {
         let payment = timeout(kill_after, pay_call(&ledger, index, call, options, drop));
         let exit = match ledger.run_beside(payment).await {
             Ok(Ok(end)) => {
-                finish_call(&ledger, index, call, &end).await.unwrap();
+                index_call(&ledger, index, call, &end).await.unwrap();
+                finish_call(index, call, &end).unwrap();
                 let is_saved = matches!(end, CallEnd::Saved(_) | CallEnd::SavedEarlier(_));
                 if is_saved { Exit::Success } else { Exit::Failure }
             }

@@ -14,6 +14,8 @@ const TYPO_OFFSET: u32 = 1000;
 /// The payees, amounts and references that recur in different jobs.
 const RECURRING_ROWS: [(u32, u64, &str); 4] =
     [(3, 12, "Grid fee"), (4, 8, "Meter rent"), (5, 5, ""), (3, 7, "0004711")];
+/// These recur too, but always with an id that tells them apart.
+const IDENTIFIED_ROWS: [(u32, u64, &str); 2] = [(6, 9, ""), (7, 11, "Lease")];
 
 /// A payee and an amount.
 pub type Credit = (u32, u64);
@@ -31,6 +33,8 @@ pub struct Job {
     /// Whether another run paid an earlier one.
     pub has_other_runs: bool,
     pub rejected_files: Vec<RejectedFile>,
+    /// With its typing errors, while it has all rows of the job and resembles no other job.
+    pub first_file: Option<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -57,25 +61,31 @@ impl Job {
     /// `serial` numbers the amounts and references that no other job has.
     pub fn draw_rows(rng: &mut StdRng, serial: &mut u64) -> Self {
         let mut rows = Vec::new();
-        if rng.random_bool(0.5) {
-            let recurring = RECURRING_ROWS.iter().filter(|_| rng.random_bool(0.8));
-            rows.extend(recurring.map(|&(to, amount, reference)| Row {
-                credit: (to, amount),
-                reference: reference.to_owned(),
-                ..Row::default()
-            }));
+        let id_prefix = ["", "", "", "T-", "00", "наем-"][rng.random_range(0..6)];
+        let identified: &[_] = if id_prefix.is_empty() { &[] } else { &IDENTIFIED_ROWS };
+        for recurring in [&RECURRING_ROWS, identified] {
+            if rng.random_bool(0.5) {
+                let drawn = recurring.iter().filter(|_| rng.random_bool(0.8));
+                rows.extend(drawn.map(|&(to, amount, reference)| Row {
+                    credit: (to, amount),
+                    reference: reference.to_owned(),
+                    ..Row::default()
+                }));
+            }
         }
         let is_large = rng.random_bool(0.03);
         let new_count =
             if is_large { 2_200 } else { rng.random_range(usize::from(rows.is_empty())..5) };
         for _ in 0..new_count {
             *serial += 1;
-            let reference = match rng.random_range(0..7) {
+            let reference = match rng.random_range(0..9) {
                 0 => String::new(),
                 1 => format!("{serial}.10"),
                 2 => format!("+49{serial}"),
                 3 => format!("{serial}-01"),
                 4 => format!("März {serial}"),
+                5 => format!("{}-17", format_cyrillic(*serial)),
+                6 => format!("INV-{serial}-77"),
                 _ => format!("INV-{serial}"),
             };
             let from = if !is_large && rng.random_bool(0.15) { SMALL_ACCOUNT } else { 0 };
@@ -84,14 +94,18 @@ impl Job {
             let row = Row { from, credit, reference, has_typo, ..Row::default() };
             rows.extend(std::iter::repeat_n(row, if rng.random_bool(0.25) { 2 } else { 1 }));
         }
-        let (id_prefix, row_count) = (["", "", "T-", "00"][rng.random_range(0..4)], rows.len());
+        let row_count = rows.len();
         for (index, row) in rows.iter_mut().enumerate() {
             *serial += 1;
             row.is_linked = index + 1 < row_count && rng.random_bool(0.1);
-            row.id =
-                if id_prefix.is_empty() { String::new() } else { format!("{id_prefix}{serial}") };
+            row.id = match id_prefix {
+                "" => String::new(),
+                "наем-" => format!("{id_prefix}{}-2027", format_cyrillic(*serial)),
+                _ => format!("{id_prefix}{serial}"),
+            };
         }
-        Self { rows, ..Self::default() }
+        let job = Self { rows, ..Self::default() };
+        Self { first_file: (!job.has_recurring_rows()).then(|| job.format_file(rng, 0.0)), ..job }
     }
 
     pub fn has_recurring_rows(&self) -> bool {
@@ -114,6 +128,7 @@ impl Job {
     pub fn remove_rows_paid_outside(&mut self) {
         self.rows.retain(|row| !row.is_paid_outside);
         self.rejected_files.clear();
+        self.first_file = None;
     }
 
     /// Leaves the unpaid rows, as a job that has no run yet.
@@ -130,7 +145,7 @@ impl Job {
 
     /// The whole file. Each alteration has the probability `alteration_rate`.
     pub fn format_file(&self, rng: &mut StdRng, alteration_rate: f64) -> String {
-        let [is_shuffled, is_resaved, has_other_payer, renames_column, has_semicolons] =
+        let [is_shuffled, is_resaved, is_compact, has_other_payer, renames_column, has_semicolons] =
             std::array::from_fn(|_| rng.random_bool(alteration_rate));
         let mut groups = self.rows.split_inclusive(|row| !row.is_linked).collect_vec();
         if is_shuffled {
@@ -141,6 +156,9 @@ impl Job {
             let to = row.credit.0 + if row.has_typo { TYPO_OFFSET } else { 0 };
             let [reference, id] = [&row.reference, &row.id]
                 .map(|text| if is_resaved { resave_cell(text) } else { text.clone() });
+            let is_invoice = reference.starts_with("INV");
+            let reference =
+                if is_compact && is_invoice { reference.replace('-', "") } else { reference };
             format!("{from},{to},{},{reference},{},{id}\n", row.credit.1, row.is_linked)
         });
         let reference_column = if renames_column { "Verwendungszweck" } else { "reference" };
@@ -161,6 +179,12 @@ impl RejectedFile {
         });
         Self { text: format!("{header}\n{}\n", lines.join("\n")), expected: paid }
     }
+}
+
+/// Spells each digit of `number` as a letter.
+pub fn format_cyrillic(number: u64) -> String {
+    let convert = |digit: char| char::from_u32('б' as u32 + digit.to_digit(10)?);
+    number.to_string().chars().filter_map(convert).collect()
 }
 
 pub fn is_recurring(credit: Credit) -> bool {

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use silverbrook_client::ClientError;
 use silverbrook_executor::compute_outcomes;
 use silverbrook_mempool::KeyWindow;
-use silverbrook_runs::{Ledger, LedgerTime, Page};
+use silverbrook_runs::{Ledger, LedgerTime, Page, SavedCall};
 use silverbrook_state::State;
 use silverbrook_types::*;
 use tokio::time::{Instant, sleep};
@@ -45,6 +45,7 @@ struct LedgerState {
     lane: Vec<LaneLink<KeyedRequest>>,
     feed: Vec<LaneLink<FeedTransfer>>,
     pruned_height: Height,
+    first_lane_height: Height,
     /// With the time of arrival and the command's index.
     mempool: Vec<(Instant, usize, Request)>,
     stall_end: Instant,
@@ -68,6 +69,7 @@ impl MockLedger {
             lane: Vec::new(),
             feed: Vec::new(),
             pruned_height: Height(0),
+            first_lane_height: Height(1),
             mempool: Vec::new(),
             stall_end: Instant::now(),
             payments: Vec::new(),
@@ -103,9 +105,24 @@ impl MockLedger {
     }
 
     /// Executes `call` at once, as a gateway would.
-    pub fn execute_call(&self, call: Call) {
+    pub fn execute_call(&self, call: Call) -> SavedCall {
         let request = self.sign_calls(vec![call], Height(0), u64::MAX).unwrap().request;
-        self.state.borrow_mut().append_batch(vec![(self.command_index, request)]);
+        let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
+        state.append_batch(vec![(self.command_index, request)]);
+        let LaneLink { height, timestamp_ms, ref entries } = *state.feed.last().unwrap();
+        let outcomes = entries.iter().map(|entry| entry.outcome).collect();
+        SavedCall {
+            time: LedgerTime { height, timestamp_ms },
+            first_index: 0,
+            request_id,
+            outcomes,
+        }
+    }
+
+    /// Makes the heights so far those of release 1, which had no lanes.
+    pub fn upgrade_from_release_1(&self) {
+        let mut state = self.state.borrow_mut();
+        state.first_lane_height = state.get_height().next();
     }
 
     pub fn stall_ordering(&self, duration: Duration) {
@@ -306,7 +323,7 @@ impl LedgerState {
             gap: (pruned.last().filter(|_| self.bug != Some(PlantedBug::IgnoresPruning)))
                 .map(|link| get_time(link.height)),
             is_caught_up: kept.len() <= link_count,
-            first_lane_height: Height(1),
+            first_lane_height: self.first_lane_height,
         }
     }
 }

@@ -7,6 +7,7 @@
 //! - The advice of a refusal leads to exit code 0, and a dry run shows the amount that is then paid.
 
 mod commands;
+mod incidents;
 mod job;
 mod ledger;
 mod office;
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 use self::office::Office;
 
 const SEED_COUNT: u64 = 150;
-const STEP_COUNT: usize = 100;
+const STEP_COUNT: usize = 118;
 
 /// The error describes a violation.
 type Check<T> = Result<T, String>;
@@ -84,6 +85,12 @@ fn each_command_does_what_was_meant_or_says_how_to() {
         "advice PrunedRemainder",
         "advice PaidCall",
         "advice NewCall",
+        "repeated job",
+        "equal rows",
+        "invoice series",
+        "key during a run",
+        "expired transfer",
+        "ledger of release 1",
     ] {
         assert!(counts.get(name) >= Some(&20), "{name}");
     }

@@ -21,7 +21,7 @@ pub const HOST_COUNT: usize = 3;
 const MAX_REFUSALS: usize = 4;
 /// The mock ledger rarely delays every signature of a request past its expiry.
 const MAX_EXPIRIES: usize = 1;
-const PRUNING_FLAG: &str = "--ignore-pruned-keys";
+pub const PRUNING_FLAG: &str = "--ignore-pruned-keys";
 
 pub struct Office {
     pub rng: StdRng,
@@ -34,7 +34,7 @@ pub struct Office {
     pub event_counts: BTreeMap<String, usize>,
     /// The indices of the jobs that are files.
     file_jobs: Vec<usize>,
-    serial: u64,
+    pub serial: u64,
 }
 
 impl Office {
@@ -54,12 +54,15 @@ impl Office {
     }
 
     pub async fn run_steps(&mut self, step_count: usize) -> Check<()> {
+        if self.rng.random_bool(0.25) {
+            self.start_with_release_1().await?;
+        }
         self.start_job().await?;
         for _ in 0..step_count {
             let recent_count = if self.rng.random_bool(0.8) { 2 } else { self.file_jobs.len() };
             let recent = &self.file_jobs[self.file_jobs.len().saturating_sub(recent_count)..];
             let job_index = *recent.choose(&mut self.rng).unwrap();
-            match self.rng.random_range(0..100) {
+            match self.rng.random_range(0..118) {
                 0..18 => self.start_job().await?,
                 18..40 => self.retry_job(job_index).await?,
                 40..62 => self.finish_job(job_index).await?,
@@ -67,7 +70,12 @@ impl Office {
                 76..84 => self.pay_urgent_row(job_index).await?,
                 84..92 => self.pay_transfer(Row { credit: (8, 3), ..Row::default() }).await?,
                 92..96 => self.hosts[self.draw_host()] = create_index(),
-                _ => self.pass_month().await?,
+                96..100 => self.pass_month().await?,
+                100..110 => self.repeat_first_file(job_index).await?,
+                110..112 => self.pay_invoice_series().await?,
+                112..114 => self.pay_key_during_run().await?,
+                114..116 => self.pay_equal_rows().await?,
+                _ => self.repeat_expired_transfer().await?,
             }
         }
         self.drain_mempool().await
@@ -338,17 +346,17 @@ impl Office {
     }
 
     /// Raises the balance of the small account to at least `amount`.
-    fn fund_account(&mut self, amount: u64) {
+    pub fn fund_account(&mut self, amount: u64) {
         let credit = (SMALL_ACCOUNT, amount.saturating_sub(self.ledger.get_balance(SMALL_ACCOUNT)));
         self.pay_through_gateway(None, &Row { credit, ..Row::default() });
     }
 
-    fn pay_through_gateway(&mut self, job_index: Option<usize>, row: &Row) {
+    pub fn pay_through_gateway(&mut self, job_index: Option<usize>, row: &Row) {
         let command_index = self.add_command(job_index, None);
         self.ledger.connect_command(command_index).execute_call(create_call(row));
     }
 
-    async fn drain_mempool(&mut self) -> Check<()> {
+    pub async fn drain_mempool(&mut self) -> Check<()> {
         self.ledger.stall_ordering(Duration::ZERO);
         self.ledger.drain_mempool().await;
         self.check_payments()

@@ -33,7 +33,8 @@ async fn submit_rows(
     };
     let result = ledger.run_beside(pay_run(ledger, index, &file, &options, drop)).await;
     let result = result.map_err(|error| error.to_string())?;
-    finish_run(ledger, index, &result).await.unwrap();
+    index_run(ledger, index, &result).await.unwrap();
+    finish_run(index, &result).unwrap();
     if let Some(concurrent) = ConcurrentPayments::find_for_run(index, &file, &result).unwrap() {
         return Err(concurrent.to_string());
     }
@@ -139,9 +140,10 @@ async fn file_and_keyed_transfer_never_both_succeed_for_one_invoice() {
             let check = check_keyed_call(&ledger, &transfer_host, &call, &intent).await;
             check.map_err(|error| error.to_string())?;
             sleep(Duration::from_millis(seed / 20 * 100)).await;
-            ledger.execute_call(call.clone());
+            let end = CallEnd::Saved(ledger.execute_call(call.clone()));
             transfer_host.synchronize_payments(&ledger).await.unwrap();
-            let found = ConcurrentPayments::find_for_call(&transfer_host, &call, true, Height(0));
+            let found =
+                ConcurrentPayments::find_for_call(&transfer_host, &call, &end, true, Height(0));
             found.unwrap().map_or(Ok(()), |concurrent| Err(concurrent.to_string()))
         };
         let run = submit_rows(&ledger, &file_host, "", "0,4,1,INV-9,\n1,3,5,inv 9,");

@@ -10,7 +10,7 @@ use anyhow::ensure;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_runs::{
     ConcurrentPayments, Intent, PaymentFile, RunEnd, RunName, RunOptions, RunResult, finish_run,
-    format_flags, pay_run,
+    format_flags, index_run, pay_run,
 };
 use silverbrook_types::MemberIndex;
 
@@ -19,7 +19,7 @@ use self::report::{OutputArguments, Report};
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, InputError};
 use crate::files::read_file;
-use crate::paying::{PaymentContext, convert_error};
+use crate::paying::{PaymentContext, convert_error, warn_of_skipped_check};
 use crate::progress::create_progress_bar;
 use crate::session::{LedgerArguments, Session};
 use crate::submitter::advise_on_expiry;
@@ -94,7 +94,7 @@ impl Arguments {
         progress.finish_and_clear();
         let result = result.map_err(convert_error)?;
         let report = Report { file: &file, result: &result, is_dry_run: self.dry_run };
-        let failure_count = report.publish(&self.transfers, outputs);
+        let failure_count = report.publish(&self.transfers, outputs)?;
         if self.dry_run {
             ensure!(
                 failure_count == 0,
@@ -104,15 +104,18 @@ impl Arguments {
             return Ok(());
         }
         // The exit code reports the payment: a failure here would invite a second one.
-        let concurrent = (finish_run(&context.ledger, &context.index, &result).await)
+        let concurrent = (index_run(&context.ledger, &context.index, &result).await)
             .and_then(|()| ConcurrentPayments::find_for_run(&context.index, &file, &result))
-            .inspect_err(|error| tracing::warn!("after the result: {error}"));
+            .inspect_err(warn_of_skipped_check);
         let mut failures = Vec::new();
         if failure_count > 0 {
             failures.push(self.describe_failure(&context, &result, failure_count).await);
         }
         failures
             .extend(concurrent.ok().flatten().filter(|_| !self.repeat).map(|it| it.to_string()));
+        if let Err(error) = finish_run(&context.index, &result) {
+            tracing::warn!("after the result: {error}");
+        }
         ensure!(failures.is_empty(), failures.join("\n"));
         Ok(())
     }

@@ -13,7 +13,7 @@ use silverbrook_runs::{
 use silverbrook_types::Outcome;
 
 use crate::error::InputError;
-use crate::files::OutputFile;
+use crate::files::{OutputFile, print_json};
 use crate::submitter::print_payment_result;
 use crate::table::receipts::{RowStatus, write_receipts};
 
@@ -68,13 +68,18 @@ impl OutputArguments {
 }
 
 impl Report<'_> {
-    /// Writes the files and the summary. Returns the number of rows that did not apply.
-    pub fn publish(&self, path: &Path, files: OutputFiles) -> usize {
+    /// Writes the files and the summary. Returns the number of rows that did not apply. Only a dry
+    /// run fails, because the exit code of another must report its payment.
+    pub fn publish(&self, path: &Path, files: OutputFiles) -> anyhow::Result<usize> {
         let name = &self.result.name;
         for (mut file, write) in files.0 {
             let written = write(self, &mut file).map_err(anyhow::Error::from);
-            if let Err(error) = written.and_then(|()| file.commit()) {
-                tracing::error!("{error:#}; a retry of the run {name} writes the file");
+            match written.and_then(|()| file.commit()) {
+                Ok(()) => {}
+                Err(error) if self.is_dry_run => return Err(error),
+                Err(error) => {
+                    tracing::error!("{error:#}; a retry of the run {name} writes the file")
+                }
             }
         }
         let rejections = self.iterate_rows().filter_map(|(row, state)| {
@@ -123,9 +128,11 @@ impl Report<'_> {
             result["height"] = json!(self.result.height);
             result["would_pay"] = due_count.into();
             result["would_pay_amount"] = due_amount.to_string().into();
+            print_json(&result)?;
+        } else {
+            print_payment_result(&result, &summary);
         }
-        print_payment_result(&result, &summary);
-        self.result.rows.len() - counts.get(Outcome::Applied.as_str()).unwrap_or(&0)
+        Ok(self.result.rows.len() - counts.get(Outcome::Applied.as_str()).unwrap_or(&0))
     }
 
     fn iterate_rows(&self) -> impl Iterator<Item = (&PaymentRow, RowState)> {

@@ -9,10 +9,12 @@ use std::time::Duration;
 use anyhow::{anyhow, bail};
 use serde_json::{Value, json};
 use silverbrook_api::Cursor;
-use silverbrook_client::{DEFAULT_EXPIRY, ProofFile, RequestSigner, get_unix_time_ms};
+use silverbrook_client::{
+    DEFAULT_EXPIRY, ProofFile, RequestSigner, VerifiedClaim, get_unix_time_ms,
+};
 use silverbrook_runs::{
     CallEnd, CallOptions, ConcurrentPayments, Doubt, Intent, Ledger, RunError, SavedCall,
-    check_keyed_call, compute_call_key, explain_rejection, finish_call, pay_call,
+    check_keyed_call, compute_call_key, explain_rejection, finish_call, index_call, pay_call,
 };
 use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
 use silverbrook_types::{
@@ -25,11 +27,13 @@ use self::pending::{PendingFile, find_paid_command};
 use crate::arguments::parse_seconds;
 use crate::error::{InputContext, InputError};
 use crate::files::OutputFile;
-use crate::paying::{PaymentContext, convert_error};
+use crate::paying::{PaymentContext, convert_error, warn_of_skipped_check};
 use crate::session::{LedgerArguments, Session};
 use crate::submitter::{
     CommandSubmitter, RetentionArguments, advise_on_expiry, print_payment_result,
 };
+
+const ANY_HOST: &str = "any host";
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -107,6 +111,7 @@ impl SubmissionArguments {
     ) -> anyhow::Result<()> {
         let is_own_receipt = |bytes: &[u8]| {
             self.key.iter().any(|key| ProofFile::holds_call(bytes, key.compute_digest()))
+                && is_receipt_of_member(bytes, session, signer.member())
         };
         let create_file = |path| OutputFile::create(path, is_own_receipt);
         let receipt_file = self.receipt.as_deref().map(create_file).transpose()?;
@@ -149,22 +154,22 @@ impl SubmissionArguments {
         );
 
         // The exit code reports the transfer: a failure below would invite a second payment.
-        let concurrent = finish_call(ledger, index, &call, &end).await.and_then(|()| match &end {
-            CallEnd::Saved(saved) if saved.is_applied() && !self.repeat => {
-                ConcurrentPayments::find_for_call(index, &call, self.key.is_some(), start_height)
-            }
-            _ => Ok(None),
+        let concurrent = index_call(ledger, index, &call, &end).await.and_then(|()| {
+            ConcurrentPayments::find_for_call(index, &call, &end, self.key.is_some(), start_height)
         });
-        let concurrent =
-            concurrent.inspect_err(|error| tracing::warn!("after the result: {error}"));
-        let failure = failure.or(concurrent.ok().flatten().map(|found| found.to_string()));
+        let concurrent = concurrent.inspect_err(warn_of_skipped_check).ok().flatten();
+        let failure =
+            failure.or(concurrent.filter(|_| !self.repeat).map(|found| found.to_string()));
         if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
-            pending_file.into_iter().for_each(PendingFile::remove);
             if let Some(file) = receipt_file
                 && let Err(error) = self.write_receipt(file, &context, saved).await
             {
                 tracing::error!("{error:#}; fetch the receipt with `silverbrook request`");
             }
+            pending_file.into_iter().for_each(PendingFile::remove);
+        }
+        if let Err(error) = finish_call(index, &call, &end) {
+            tracing::warn!("after the result: {error}");
         }
         failure.map_or(Ok(()), |message| Err(anyhow!(message)))
     }
@@ -181,15 +186,20 @@ impl SubmissionArguments {
         let config = self.retention.create_config(self.get_expiry());
         let CommandSubmitter { submitter, .. } = &CommandSubmitter::start(session, signer, config)?;
         if let Err(error) = submitter.synchronize_cache(self.timeout).await {
-            return Ok(advise_retry(error));
+            return Ok(advise_retry(error, ANY_HOST));
         }
         let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
         if let Some(similar) = similar.transpose() {
-            // The key's own record decides before any resemblance.
-            match submitter.find_call(key, self.timeout).await {
-                Ok(Some(_)) => {}
-                Ok(None) => return convert_end(similar.map(CallEnd::SavedEarlier)),
-                Err(error) => return Ok(advise_retry(error)),
+            // Only the ledger's record of the key decides before a resemblance.
+            let resolution = match submitter.find_call(key, self.timeout).await {
+                Ok(Some(handle)) => submitter.wait_for_resolution(&handle, self.timeout).await,
+                Ok(None) => return convert_end(similar.map(CallEnd::SavedEarlier), ANY_HOST),
+                Err(error) => return Ok(advise_retry(error, ANY_HOST)),
+            };
+            match resolution {
+                Some(Resolution::Saved(_)) => {}
+                Some(_) => return convert_end(similar.map(CallEnd::SavedEarlier), ANY_HOST),
+                None => return Ok(advise_retry("an earlier attempt has no result yet", ANY_HOST)),
             }
         }
         let submission = Submission::new(key, call.clone());
@@ -213,7 +223,7 @@ impl SubmissionArguments {
                     .to_owned(),
             ),
             Some(Resolution::LimitExceeded { .. }) => unreachable!("the submission has no limit"),
-            None => advise_retry(format!("no result within {:?}", self.timeout)),
+            None => advise_retry(format!("no result within {:?}", self.timeout), ANY_HOST),
         })
     }
 
@@ -236,7 +246,9 @@ impl SubmissionArguments {
             let signed_request = last_request.insert(hex::encode(encode(&signed)));
             tracing::info!(%signed_request, "submitting");
         };
-        let end = convert_end(pay_call(ledger, index, call, options, log_request).await)?;
+        // All commands that open an account are equal, so only their own host knows a retry.
+        let host = if call.operations == [Operation::OpenAccount] { "this host" } else { ANY_HOST };
+        let end = convert_end(pay_call(ledger, index, call, options, log_request).await, host)?;
         if let CallEnd::Unknown(_) = end {
             result["signed_request"] = last_request.into();
         }
@@ -276,17 +288,24 @@ impl SubmissionArguments {
     }
 }
 
+/// A key names a payment only for one member of one ledger.
+fn is_receipt_of_member(bytes: &[u8], session: &Session, member: MemberIndex) -> bool {
+    let root = session.client.committee().genesis_root();
+    let claim = ProofFile::decode(bytes).and_then(|file| file.verify(root));
+    matches!(claim, Ok(VerifiedClaim::Call(call)) if call.receipt().leaf.request.member == member)
+}
+
 /// If the ledger cannot be read, an earlier attempt may have been applied.
-fn convert_end(end: Result<CallEnd, RunError>) -> anyhow::Result<CallEnd> {
+fn convert_end(end: Result<CallEnd, RunError>, host: &str) -> anyhow::Result<CallEnd> {
     match end {
-        Ok(CallEnd::Unknown(cause)) => Ok(advise_retry(cause)),
-        Err(RunError::Client(error)) => Ok(advise_retry(error)),
+        Ok(CallEnd::Unknown(cause)) => Ok(advise_retry(cause, host)),
+        Err(RunError::Client(error)) => Ok(advise_retry(error, host)),
         end => end.map_err(convert_error),
     }
 }
 
-fn advise_retry(cause: impl Display) -> CallEnd {
-    CallEnd::Unknown(format!("{cause}. Repeat this command, on any host: it executes at most once"))
+fn advise_retry(cause: impl Display, host: &str) -> CallEnd {
+    CallEnd::Unknown(format!("{cause}. Repeat this command, on {host}: it executes at most once"))
 }
 
 /// Fills `result`, and returns the message for a rejection.

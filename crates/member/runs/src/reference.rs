@@ -1,0 +1,181 @@
+//! When two references of one payee may name one invoice.
+
+use itertools::Itertools;
+use silverbrook_types::{Reference, Transfer};
+
+use crate::fingerprint::Fingerprint;
+use crate::spelling::{Charset, Spelling, join_text};
+use crate::spreadsheet::list_cell_values;
+
+/// How closely a row resembles a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Match {
+    /// It only refuses the row.
+    Loose,
+    /// `--skip-paid` may count the row as that payment.
+    Close,
+}
+
+/// The forms in which a reference is compared.
+struct ReferenceForms {
+    text: String,
+    spelling: Spelling,
+    joined: Spelling,
+}
+
+impl ReferenceForms {
+    /// `None` without a reference.
+    fn new(reference: &Reference) -> Option<Self> {
+        let text = Some(reference).filter(|&it| *it != Reference::default())?.to_string();
+        // A file cannot hold a reference with this suffix, so it is compared as a file would have it.
+        let cell = strip_zero_fraction(text.trim()).unwrap_or(&text);
+        Some(Self { spelling: Spelling::new(cell), joined: Spelling::from_joined_text(cell), text })
+    }
+
+    fn list_values(&self) -> Vec<Spelling> {
+        list_cell_values(&self.text).iter().map(|value| Spelling::new(value)).collect()
+    }
+
+    /// For references that are equal without their separators.
+    fn compare_separators(&self, other: &Self, is_amount_equal: bool) -> Option<Match> {
+        let [numbers, other_numbers] =
+            [self, other].map(|forms| forms.spelling.iterate_numbers().collect_vec());
+        let is_compact = |forms: &Self| forms.text.trim().chars().all(char::is_alphanumeric);
+        if numbers == other_numbers
+            || (is_compact(self) || is_compact(other))
+                && join_text(&self.text) == join_text(&other.text)
+        {
+            return Some(Match::Close);
+        }
+        // `1-12` and `11-2` are two invoices of one series, unless the amount agrees too.
+        (is_amount_equal || numbers.len() != other_numbers.len()).then_some(Match::Loose)
+    }
+
+    /// Whether a wrong encoding, or a filter for ASCII, may have made one text of the other.
+    fn may_differ_by_encoding(&self, other: &Self) -> bool {
+        let texts = [&self.text, &other.text];
+        texts.iter().map(|text| Spelling::from_ascii_characters(text)).all_equal()
+            && matches!(
+                texts.map(|text| Charset::classify_text(text)),
+                [Charset::Damaged, _]
+                    | [_, Charset::Damaged]
+                    | [Charset::Ascii, Charset::Ascii | Charset::Latin]
+                    | [Charset::Latin, Charset::Ascii]
+            )
+    }
+
+    /// Whether a spreadsheet may store both as one number or date.
+    fn has_common_value(&self, other: &Self) -> bool {
+        let (values, other_values) = (self.list_values(), other.list_values());
+        other_values.contains(&self.spelling)
+            || values.iter().any(|value| *value == other.spelling || other_values.contains(value))
+    }
+}
+
+/// `None` if the references differ, or either is missing.
+pub(crate) fn compare_references(
+    left: &Reference,
+    right: &Reference,
+    is_amount_equal: bool,
+) -> Option<Match> {
+    let (left, right) = (ReferenceForms::new(left)?, ReferenceForms::new(right)?);
+    if left.spelling == right.spelling {
+        Some(Match::Close)
+    } else if left.joined == right.joined {
+        left.compare_separators(&right, is_amount_equal)
+    } else {
+        (left.may_differ_by_encoding(&right) || is_amount_equal && left.has_common_value(&right))
+            .then_some(Match::Loose)
+    }
+}
+
+/// Two references that [`compare_references`] relates share one of these. Each comes with whether it
+/// omits letters, and so can only lead to a reference that has lost them.
+pub(crate) fn list_reference_fingerprints(
+    transfer: &Transfer,
+    reference: &Reference,
+) -> Vec<(Fingerprint, bool)> {
+    let Some(forms) = ReferenceForms::new(reference) else { return Vec::new() };
+    let (ascii, values) = (Spelling::from_ascii_characters(&forms.text), forms.list_values());
+    let mut spellings = vec![(&forms.spelling, false)];
+    for spelling in std::iter::once(&forms.joined).chain(&values).chain([&ascii]) {
+        if spellings.iter().all(|&(other, _)| other != spelling) {
+            let omits_letters = std::ptr::eq(spelling, &ascii)
+                && Charset::classify_text(&forms.text).has_intact_letters();
+            spellings.push((spelling, omits_letters));
+        }
+    }
+    let convert = |(spelling, omits_letters)| {
+        (Fingerprint::from_reference(transfer, spelling), omits_letters)
+    };
+    spellings.into_iter().map(convert).collect()
+}
+
+/// Two references that differ only in letter case and punctuation share one of these.
+pub(crate) fn list_spelling_fingerprints(
+    transfer: &Transfer,
+    reference: &Reference,
+) -> Vec<Fingerprint> {
+    let forms = ReferenceForms::new(reference);
+    let spellings = forms.iter().flat_map(|forms| [&forms.spelling, &forms.joined]).dedup();
+    spellings.map(|spelling| Fingerprint::from_reference(transfer, spelling)).collect()
+}
+
+/// The integer in `text`, if a spreadsheet has added a fraction of zeros to one.
+pub(crate) fn strip_zero_fraction(text: &str) -> Option<&str> {
+    let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| text.strip_suffix(suffix))?;
+    matches!(integer.parse(), Ok(Reference::Number(_))).then_some(integer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn references_match_symmetrically_and_then_share_a_fingerprint() {
+        let (close, loose) = (Some(Match::Close), Some(Match::Loose));
+        for (left, right, expected, expected_with_other_amount) in [
+            ("INV-2027-0153", "inv 2027/153", close, close),
+            ("INV-2027-0153", "INV20270153", close, close),
+            ("RF18 5390 0754 7034", "RF18539007547034", close, close),
+            ("O'Neill 12", "ONeill 12", close, close),
+            ("Müller 7", "MU\u{308}LLER 7", close, close),
+            ("Straße 7", "STRASSE 7", close, close),
+            ("İZMİR 7", "izmir 7", close, close),
+            ("Счет №017", "счет 17", close, close),
+            ("ＩＮＶ－１７", "INV-17\u{a0}", close, close),
+            ("4711.00 ", "4711", close, close),
+            ("INV-1-12", "INV-112", loose, loose),
+            ("INV-1-12", "INV-11-2", loose, None),
+            ("Zähler 7", "Z?hler 7", loose, loose),
+            ("Zähler 7", "ZÃ¤hler 7", loose, loose),
+            ("Zähler 7", "Z_hler 7", loose, loose),
+            ("Β-17", "?-17", loose, loose),
+            ("2027-02-01", "46419", loose, None),
+            ("2027-02-01", "2/1/27", loose, None),
+            ("Oktober 2027", "2027-10", loose, None),
+            ("12E3", "12000", loose, None),
+            ("2027.10", "2027.1", loose, None),
+            ("Α-17", "Β-17", None, None),
+            ("INV-17", "INV-17Б", None, None),
+            ("Müller 7", "Möller 7", None, None),
+            ("ไม่ 7", "ไม้ 7", None, None),
+            ("INV-١٧", "INV-١٨", None, None),
+            ("0004711", "0004712", None, None),
+            ("March 2027", "April 2027", None, None),
+            ("0", "0", None, None),
+        ] {
+            let [left, right] = [left, right].map(|text| text.parse::<Reference>().unwrap());
+            for (left, right) in [(&left, &right), (&right, &left)] {
+                let actual =
+                    [true, false].map(|is_equal| compare_references(left, right, is_equal));
+                assert_eq!(actual, [expected, expected_with_other_amount], "{left} and {right}");
+            }
+            let lists = [&left, &right]
+                .map(|reference| list_reference_fingerprints(&Transfer::default(), reference));
+            let is_shared =
+                !lists.iter().flatten().map(|(fingerprint, _)| fingerprint).all_unique();
+            assert!(is_shared || expected.is_none(), "{left} and {right}");
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The words and numbers of a reference or an id, which remain when it is typed or saved again.
+
+use borsh::BorshSerialize;
+use encoding_rs::{MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
+use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_properties::CodePointMapData;
+use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
+use itertools::Itertools;
+use silverbrook_types::KeyDigest;
+
+/// The Latin letters with diacritics that European languages use are below this code point.
+const LATIN_END: char = '\u{250}';
+
+/// Equal for texts that differ in letter case, Unicode normalization, leading zeros or the kind of
+/// punctuation. The ledger holds digests of this encoding.
+#[derive(PartialEq, Eq, BorshSerialize)]
+pub(crate) struct Spelling(Vec<Token>);
+
+#[derive(PartialEq, Eq, BorshSerialize)]
+enum Token {
+    /// In lower case.
+    Word(String),
+    /// Without leading zeros.
+    Number(String),
+}
+
+/// Which letters a text has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Charset {
+    Ascii,
+    Latin,
+    Other,
+    /// A wrong encoding may have replaced some.
+    Damaged,
+}
+
+impl Spelling {
+    pub fn new(text: &str) -> Self {
+        Self::split_text(&fold_text(text), text)
+    }
+
+    /// That of `text` without its spaces and punctuation.
+    pub fn from_joined_text(text: &str) -> Self {
+        Self::split_text(&join_text(text), text)
+    }
+
+    /// Treats other letters than ASCII ones as punctuation, so no wrong encoding changes it. Format
+    /// version 3 has no other spelling.
+    pub fn from_ascii_characters(text: &str) -> Self {
+        Self::split_text(&fold_ascii_text(text), text)
+    }
+
+    pub fn compute_digest(&self, scope: impl BorshSerialize) -> KeyDigest {
+        KeyDigest::compute("row spelling", &(self, scope))
+    }
+
+    pub fn iterate_numbers(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter_map(|token| match token {
+            Token::Number(digits) => Some(digits.as_str()),
+            Token::Word(_) => None,
+        })
+    }
+
+    pub fn iterate_words(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter_map(|token| match token {
+            Token::Word(word) => Some(word.as_str()),
+            Token::Number(_) => None,
+        })
+    }
+
+    /// If `folded` has only spaces, `original` is the one token.
+    fn split_text(folded: &str, original: &str) -> Self {
+        let is_same_class = |left: &u8, right: &u8| left.is_ascii_digit() == right.is_ascii_digit();
+        let parts = folded.split(' ').flat_map(|word| word.as_bytes().chunk_by(is_same_class));
+        let create_token = |part: &str| match part.as_bytes()[0].is_ascii_digit() {
+            true => {
+                let start = part.find(|digit| digit != '0').unwrap_or(part.len() - 1);
+                Token::Number(part[start..].to_owned())
+            }
+            false => Token::Word(part.to_owned()),
+        };
+        let mut tokens = parts.flat_map(str::from_utf8).map(create_token).collect_vec();
+        if tokens.is_empty() {
+            tokens.push(Token::Word(original.to_lowercase()));
+        }
+        Self(tokens)
+    }
+}
+
+impl Charset {
+    pub fn classify_text(text: &str) -> Self {
+        if text.contains(['?', char::REPLACEMENT_CHARACTER]) || is_misdecoded_utf8(text) {
+            return Self::Damaged;
+        }
+        match fold_text(text).chars().max().unwrap_or_default() {
+            letter if letter.is_ascii() => Self::Ascii,
+            ..LATIN_END => Self::Latin,
+            _ => Self::Other,
+        }
+    }
+
+    /// Whether the text has other letters than ASCII ones, and none was replaced.
+    pub fn has_intact_letters(self) -> bool {
+        matches!(self, Self::Latin | Self::Other)
+    }
+}
+
+/// The letters and digits of `text`, in NFKC and lower case.
+pub(crate) fn join_text(text: &str) -> String {
+    fold_text(text).replace(' ', "")
+}
+
+/// Like [`join_text`], with a space in place of each other character.
+fn fold_text(text: &str) -> String {
+    if text.is_ascii() {
+        return fold_ascii_text(text);
+    }
+    let blank_punctuation = |character: char| {
+        let category = CodePointMapData::<GeneralCategory>::new().get(character);
+        let is_kept = character.is_alphanumeric() || GeneralCategoryGroup::Mark.contains(category);
+        // Unicode counts the ordinal indicators and the modifier apostrophe as letters.
+        if is_kept && !matches!(character, 'º' | 'ª' | 'ʼ') { character } else { ' ' }
+    };
+    // NFKC would turn a symbol such as `№` into letters, and a change of case can decompose a letter.
+    let normalizer = ComposingNormalizerBorrowed::new_nfkc();
+    let normalized = normalizer.normalize_iter(text.chars().map(blank_punctuation));
+    let lowercase = normalized.flat_map(char::to_uppercase).flat_map(char::to_lowercase);
+    let folded: String = normalizer.normalize_iter(lowercase).map(blank_punctuation).collect();
+    // The lower case of the Turkish `İ` has a combining dot.
+    folded.replace("i\u{307}", "i")
+}
+
+fn fold_ascii_text(text: &str) -> String {
+    text.to_ascii_lowercase().replace(|character: char| !character.is_ascii_alphanumeric(), " ")
+}
+
+/// Whether `text` is UTF-8 that was read in a code page, as `MÃ¤rz` is.
+fn is_misdecoded_utf8(text: &str) -> bool {
+    let encodings = [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, WINDOWS_1253, MACINTOSH];
+    !text.is_ascii()
+        && encodings.iter().any(|encoding| {
+            let (bytes, _, has_errors) = encoding.encode(text);
+            !has_errors && str::from_utf8(&bytes).is_ok()
+        })
+}

@@ -1,0 +1,134 @@
+//! What a spreadsheet makes of a reference or an id.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use itertools::Itertools;
+use jiff::civil::{Date, date};
+
+use crate::spelling::Spelling;
+
+/// A spreadsheet keeps this many digits of a number.
+pub(crate) const SPREADSHEET_DIGITS: usize = 15;
+/// The date whose serial number is 0.
+const SERIAL_EPOCH: Date = date(1899, 12, 30);
+/// In English, German, French, Spanish, Italian, Portuguese, Dutch and the Nordic languages.
+const MONTHS: [&str; 12] = [
+    "january jänner janvier enero gennaio janeiro januari",
+    "february février febrero febbraio fevereiro februari",
+    "march märz mrz mars marzo março maart mrt marts",
+    "april avril abril aprile",
+    "may mayo maggio maio mei maj",
+    "june juin junio giugno junho",
+    "july juillet julio luglio julho",
+    "august août agosto augustus augusti",
+    "september septembre septiembre settembre setembro",
+    "october oktober octobre octubre ottobre outubro",
+    "november novembre noviembre novembro",
+    "december dezember décembre diciembre dicembre dezembro desember",
+];
+/// The words that follow digits in a number or time that a spreadsheet parses.
+const SUFFIX_WORDS: [&str; 5] = ["e", "t", "z", "am", "pm"];
+
+/// Whether a spreadsheet saves `text` unchanged, and cannot have lost a part of it. That holds for
+/// a plain integer that was not rounded, and for a text that is no number, date or formula.
+pub(crate) fn is_stable_text(text: &str) -> bool {
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        let is_rounded = text.len() > SPREADSHEET_DIGITS
+            && text.bytes().skip(SPREADSHEET_DIGITS).all(|digit| digit == b'0');
+        return !text.starts_with('0') && !is_rounded;
+    }
+    let lowercase = text.to_lowercase();
+    let is_plain_word = |word: &str| {
+        let is_suffix = SUFFIX_WORDS.contains(&word) && !lowercase.starts_with(word);
+        !(word.is_empty()
+            || is_suffix
+            || word.parse::<bool>().is_ok()
+            || find_month(word).is_some())
+    };
+    !text.starts_with(['=', '+', '-', '#'])
+        && lowercase.split(|character: char| !character.is_alphabetic()).any(is_plain_word)
+}
+
+/// The numbers as which a spreadsheet may store `text`, if that is not stable. That of a date is its
+/// serial number.
+pub(crate) fn list_cell_values(text: &str) -> Vec<String> {
+    if is_stable_text(text) {
+        return Vec::new();
+    }
+    let number = text.trim().replace(',', ".").parse::<f64>().ok();
+    let number = number.filter(|number| number.abs() < 10f64.powi(SPREADSHEET_DIGITS as i32));
+    let serials = list_dates(text).into_iter().map(|date| (date - SERIAL_EPOCH).get_days().into());
+    number.into_iter().chain(serials).map(|value| value.to_string()).collect()
+}
+
+/// Each reading of `text` as a date. A month stands for its first day.
+fn list_dates(text: &str) -> Vec<Date> {
+    let spelling = Spelling::new(text);
+    // Further numbers are a time of day.
+    let numbers = spelling.iterate_numbers().take(3).map(|digits| digits.parse().unwrap_or(-1));
+    let readings = match (spelling.iterate_words().find_map(find_month), &numbers.collect_vec()[..])
+    {
+        (Some(month), &[year])
+        | (None, &[year @ 1900..=9999, month] | &[month, year @ 1900..=9999]) => {
+            vec![(year, month, 1)]
+        }
+        (Some(month), &[year @ 1900..=9999, day, ..] | &[day, year, ..])
+        | (None, &[year @ 1900..=9999, month, day]) => vec![(year, month, day)],
+        (None, &[first, second, year]) if text.contains('/') => {
+            vec![(year, first, second), (year, second, first)]
+        }
+        (None, &[day, month, year]) => vec![(year, month, day)],
+        _ => Vec::new(),
+    };
+    let create_date = |(year, month, day): (i16, i16, i16)| {
+        let year = if (0..100).contains(&year) { 2000 + year } else { year };
+        let date = Date::new(year, month.try_into().ok()?, day.try_into().ok()?).ok()?;
+        (date > SERIAL_EPOCH).then_some(date)
+    };
+    readings.into_iter().filter_map(create_date).collect()
+}
+
+/// The month, from 1, that `word` names or abbreviates.
+fn find_month(word: &str) -> Option<i16> {
+    static NAMES: LazyLock<BTreeMap<&str, i16>> = LazyLock::new(|| {
+        let months = MONTHS.iter().zip(1..);
+        months.flat_map(|(names, month)| names.split(' ').map(move |name| (name, month))).collect()
+    });
+    let (name, &month) = NAMES.range(word..).next()?;
+    (word.chars().count() >= 3 && name.starts_with(word)).then_some(month)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_that_a_spreadsheet_rewrites_is_not_stable() {
+        for text in [
+            "0",
+            "0004711",
+            "2027.10",
+            "12E3",
+            "+4912345",
+            "2027-01",
+            "Jan-27",
+            "März 2027",
+            "Okt 27",
+            "févr.-27",
+            "1/2",
+            "10:30 PM",
+            "true",
+            "=A1",
+            "#NAME?",
+            "5%",
+            "(12)",
+            "1234567890123450000",
+        ] {
+            assert!(!is_stable_text(text), "{text}");
+        }
+        for text in ["4711", "1000", "INV-9", "Grid fee", "rent March", "1234567890123456789"] {
+            assert!(is_stable_text(text), "{text}");
+        }
+    }
+}
