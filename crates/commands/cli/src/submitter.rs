@@ -9,10 +9,13 @@ use silverbrook_submitter::{
 };
 use silverbrook_types::Height;
 use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
 
 use crate::files::print_json;
 use crate::paying::create_state_directory;
 use crate::session::Session;
+
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct RetentionArguments {
@@ -31,6 +34,7 @@ pub struct CommandSubmitter {
     pub submitter: Submitter,
     /// Holds the cache instead, while another command uses that one or its directory is read-only.
     _temporary_directory: Option<TempDir>,
+    is_cache_locked: bool,
 }
 
 impl RetentionArguments {
@@ -44,15 +48,48 @@ impl RetentionArguments {
 }
 
 impl CommandSubmitter {
-    pub fn start(
+    /// Waits for the host's own cache if only that one can have the pruned keys. The inner error says why
+    /// no cache is up to date after `timeout`.
+    pub async fn start_synchronized(
         session: &Session,
         signer: &RequestSigner,
         config: SubmitterConfig,
+        timeout: Duration,
+    ) -> anyhow::Result<Result<Self, SubmitterError>> {
+        let (mut started, deadline) =
+            (Self::start(session, signer, config, Instant::now()).await?, Instant::now() + timeout);
+        loop {
+            if let Err(error) = started.submitter.synchronize_cache(timeout).await {
+                return Ok(Err(error));
+            } else if !started.is_cache_locked
+                || started.submitter.get_status().gap_end_ms.is_none()
+            {
+                return Ok(Ok(started));
+            } else if Instant::now() >= deadline {
+                return Ok(Err(SubmitterError::Locked));
+            }
+            started = Self::start(session, signer, config, deadline).await?;
+        }
+    }
+
+    /// Takes a temporary cache if another command holds the host's own until `deadline`.
+    async fn start(
+        session: &Session,
+        signer: &RequestSigner,
+        config: SubmitterConfig,
+        deadline: Instant,
     ) -> anyhow::Result<Self> {
         let (root, member) = (session.client.committee().genesis_root(), signer.member());
         let name = format!("key-cache/{:.16}-{member}-keys", root.to_string());
-        let opened =
-            create_state_directory(session, &name).map(|path| (KeyCache::open(&path), path));
+        let (opened, is_cache_locked) = loop {
+            let opened =
+                create_state_directory(session, &name).map(|path| (KeyCache::open(&path), path));
+            let is_locked = matches!(opened, Some((Err(SubmitterError::Locked), _)));
+            if !is_locked || Instant::now() >= deadline {
+                break (opened, is_locked);
+            }
+            sleep(LOCK_RETRY_DELAY).await;
+        };
         let (cache, temporary_directory) = match opened {
             None | Some((Err(SubmitterError::Locked), _)) => {
                 let directory = TempDir::new()?;
@@ -64,7 +101,7 @@ impl CommandSubmitter {
         };
         let client = session.get_member_client(member)?;
         let submitter = Submitter::start(client, signer.clone(), cache, config)?;
-        Ok(Self { submitter, _temporary_directory: temporary_directory })
+        Ok(Self { submitter, _temporary_directory: temporary_directory, is_cache_locked })
     }
 }
 

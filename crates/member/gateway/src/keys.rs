@@ -9,7 +9,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use silverbrook_api::{Cursor, ErrorCode, Problem};
 use silverbrook_client::ProofFile;
-use silverbrook_submitter::{CallHandle, CallRecord, IdempotencyKey, Resolution};
+use silverbrook_submitter::{CallGuard, CallHandle, CallRecord, IdempotencyKey, Resolution};
 use silverbrook_types::{Amount, Call};
 use tokio::time::{Instant, sleep};
 
@@ -36,6 +36,8 @@ pub struct KeyAccess<'a> {
     token: &'a Token,
     key: &'a IdempotencyKey,
     deadline: Instant,
+    /// For each submission.
+    pub guard: CallGuard,
 }
 
 impl<'a> KeyAccess<'a> {
@@ -45,7 +47,13 @@ impl<'a> KeyAccess<'a> {
         key: &'a IdempotencyKey,
         timeout: Duration,
     ) -> Self {
-        Self { gateway, token, key, deadline: Instant::now() + timeout }
+        Self {
+            gateway,
+            token,
+            key,
+            deadline: Instant::now() + timeout,
+            guard: CallGuard::default(),
+        }
     }
 
     /// A refusal is final: no gateway has a request for `call` that can still execute.
@@ -225,7 +233,8 @@ impl<'a> KeyAccess<'a> {
     }
 
     async fn send_call(&self, key: &IdempotencyKey, call: Call) -> Result<KeyStatus> {
-        let handle = self.gateway.submitter.submit_call(self.token.create_submission(key, call))?;
+        let submission = self.token.create_submission(key, call).with_guard(self.guard.clone());
+        let handle = self.gateway.submitter.submit_call(submission)?;
         Ok(self.wait_for_status(&handle).await)
     }
 
@@ -240,7 +249,7 @@ impl<'a> KeyAccess<'a> {
         Ok(store.find_location(self.key)?.map(|location| (store, location)))
     }
 
-    fn get_timeout(&self) -> Duration {
+    pub fn get_timeout(&self) -> Duration {
         self.deadline.saturating_duration_since(Instant::now())
     }
 

@@ -1,102 +1,146 @@
-//! Finds the rows of a file that the member has already paid, by searching its feed by reference.
+//! Finds the rows of a file that resemble the member's payments, in a payment index like that of `submit`.
+//!
+//! The first run creates the index, so a gateway that pays no files stores none. From then on it follows
+//! the ledger, and so keeps the payments that the validators prune.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
-use silverbrook_api::{Cursor, ErrorCode, FeedQuery, Problem, TransferFields};
-use silverbrook_client::ClientError;
-use silverbrook_runs::{PaymentFile, PaymentRow};
-use silverbrook_types::limits::MAX_PAGE_ENTRIES;
-use silverbrook_types::{Height, Outcome, Transfer};
+use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_client::{Client, HistoryReader, RequestSigner};
+use silverbrook_runs::{
+    ClientLedger, Index, PaymentFile, SimilarRows, find_similar_rows, get_index_directory,
+};
+use silverbrook_types::{Height, Operation, Transfer, ValidatorIndex};
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::RETRY_AFTER_MS;
-use crate::reads::describe_client_error;
-use crate::state::GatewayState;
+use crate::reads::READ_TIMEOUT;
+use crate::tokens::Token;
+use crate::{GatewayConfig, RETRY_AFTER_MS};
 
-/// For all runs together. It is below a validator's default `max_history_reads`.
-pub const MAX_CONCURRENT_SEARCHES: usize = 8;
-/// For all searches of one file.
+/// For one file. The index goes on reading the ledger after that.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
+/// Without a search, the index is brought up to date this often.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_QUEUED_SEARCHES: usize = 256;
 
-/// A row's line number, and the height of an applied transfer that equals the row.
-type PaidRow = (usize, Height);
-
-struct FileSearch<'a> {
-    gateway: &'a GatewayState,
-    /// Rises when a search finds that the earlier heights are pruned.
-    first_height: AtomicU64,
-    last_height: Height,
+pub struct PaidRowFinder {
+    sender: mpsc::Sender<Search>,
+    worker: Arc<Worker>,
+    ignores_pruned: bool,
 }
 
-/// The rows with the accounts, amount and reference of an applied transfer in the retained history,
-/// in file order. Each has the height of the latest such transfer.
-pub async fn find_paid_rows(
-    gateway: &GatewayState,
-    file: &PaymentFile,
-) -> Result<Vec<PaidRow>, Problem> {
-    let height = gateway.history.read_height().await.map_err(describe_client_error)?;
-    let last_height = height.max(gateway.submitter.get_status().height);
-    let search = FileSearch { gateway, first_height: AtomicU64::new(1), last_height };
-    let groups = file.rows().iter().into_group_map_by(|row| &row.reference);
-    let searches = groups.values().map(|rows| search.search_reference(rows)).collect_vec();
-    let results = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_SEARCHES).try_concat();
-    let result = timeout(SEARCH_TIMEOUT, results).await.map_err(|_| {
-        let detail = format!(
-            "the search for earlier payments of these references did not finish within \
-             {SEARCH_TIMEOUT:?}; this call changed nothing"
-        );
-        Problem::new(ErrorCode::NotReady, detail).with_retry_after(RETRY_AFTER_MS)
-    })?;
-    Ok(result.map_err(describe_client_error)?.into_iter().sorted().collect())
+struct Worker {
+    searches: Mutex<mpsc::Receiver<Search>>,
+    ledger: ClientLedger,
+    directory: PathBuf,
 }
 
-impl FileSearch<'_> {
-    /// `rows` is not empty, and its rows have one reference.
-    async fn search_reference(&self, rows: &[&PaymentRow]) -> Result<Vec<PaidRow>, ClientError> {
-        let Self { gateway, last_height, .. } = *self;
-        let get_key = |row: &PaymentRow| {
-            let Transfer { from, to, amount, .. } = row.transfer;
-            (from, to, amount)
+struct Search {
+    /// A call that has ended frees its file.
+    file: Weak<PaymentFile>,
+    token: Arc<Token>,
+    result: oneshot::Sender<Result<SimilarRows, Problem>>,
+}
+
+impl PaidRowFinder {
+    pub fn new(config: &GatewayConfig, client: &Client, signer: RequestSigner) -> Self {
+        let (member, (sender, searches)) = (signer.member(), mpsc::channel(MAX_QUEUED_SEARCHES));
+        let history = HistoryReader::new(client, Some(ValidatorIndex(member.0)), READ_TIMEOUT);
+        let name = get_index_directory(client.committee().genesis_root(), member);
+        let worker = Worker {
+            searches: Mutex::new(searches),
+            ledger: ClientLedger::new(client.clone(), signer, history, READ_TIMEOUT),
+            directory: config.data_dir.join(name),
         };
-        let mut paid_heights: HashMap<_, _> = rows.iter().map(|row| (get_key(row), None)).collect();
-        let mut cursor =
-            Cursor { height: Height(self.first_height.load(Ordering::Relaxed)), index: 0 };
-        while cursor.height <= last_height {
-            let _permit = gateway.search_permits.acquire().await.expect("it is never closed");
-            let query = FeedQuery {
-                cursor: Some(cursor),
-                to_height: Some(last_height),
-                reference: Some(rows[0].reference.clone()),
-                limit: Some(MAX_PAGE_ENTRIES),
-                wait_ms: None,
-            };
-            let page = match gateway.history.read_feed(gateway.member, &query).await {
-                Err(ClientError::Pruned(Problem { first_height: Some(height), .. }))
-                    if height > cursor.height =>
-                {
-                    self.first_height.fetch_max(height.0, Ordering::Relaxed);
-                    cursor = Cursor { height, index: 0 };
-                    continue;
-                }
-                result => result?,
-            };
-            for entry in page.entries {
-                let TransferFields { from, to, amount, .. } = entry.record.transfer;
-                if entry.is_outgoing
-                    && entry.record.status == Outcome::Applied.as_str()
-                    && let Some(paid_height) = paid_heights.get_mut(&(from, to, amount))
-                {
-                    *paid_height = Some(entry.record.height);
-                }
-            }
-            cursor = page.next_cursor;
-        }
-        let paid =
-            rows.iter().filter_map(|row| Some((row.line_number, paid_heights[&get_key(row)]?)));
-        Ok(paid.collect())
+        let ignores_pruned = config.submitter.ignores_pruned_keys;
+        Self { sender, worker: Arc::new(worker), ignores_pruned }
     }
+
+    /// Compares `file` with every payment through at least `min_height`, which is finalized. A token
+    /// learns nothing about the payments from other accounts than its own.
+    pub async fn find_rows(
+        &self,
+        file: &Arc<PaymentFile>,
+        token: &Arc<Token>,
+        min_height: Height,
+    ) -> Result<SimilarRows, Problem> {
+        self.worker.ledger.client().raise_verified_height(min_height);
+        let (result, receiver) = oneshot::channel();
+        let search = Search { file: Arc::downgrade(file), token: token.clone(), result };
+        let answer = async {
+            self.sender.send(search).await.ok()?;
+            receiver.await.ok()
+        };
+        let rows = timeout(SEARCH_TIMEOUT, answer).await.ok().flatten().ok_or_else(|| {
+            describe_failure(format_args!("it did not finish within {SEARCH_TIMEOUT:?}"))
+        })??;
+        Ok(SimilarRows { gap: rows.gap.filter(|_| !self.ignores_pruned), ..rows })
+    }
+
+    /// Answers the searches on a thread of its own, because the index waits for the disk.
+    pub async fn run_worker(&self) -> Infallible {
+        let (worker, runtime) = (self.worker.clone(), Handle::current());
+        let (_stop_on_drop, stopped) = oneshot::channel::<Infallible>();
+        let thread = tokio::task::spawn_blocking(move || {
+            runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = stopped => {}
+                    _ = worker.answer_searches() => {}
+                }
+            })
+        });
+        match thread.await {
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down.
+            _ => std::future::pending().await,
+        }
+    }
+}
+
+impl Worker {
+    async fn answer_searches(&self) -> Infallible {
+        let mut receiver = self.searches.lock().await;
+        loop {
+            let mut searches = Vec::new();
+            _ = timeout(UPDATE_INTERVAL, receiver.recv_many(&mut searches, MAX_QUEUED_SEARCHES))
+                .await;
+            if searches.is_empty() && !self.directory.exists() {
+                continue;
+            }
+            let index = self.update_index().await;
+            if let Err(problem) = &index {
+                tracing::warn!("cannot update {}: {problem}", self.directory.display());
+            }
+            for Search { file, token, result } in searches {
+                let Some(file) = file.upgrade() else { continue };
+                let is_visible = |&transfer: &Transfer| {
+                    token.check_debits(&[Operation::Transfer(transfer)]).is_ok()
+                };
+                _ = result.send(index.as_ref().map_err(Problem::clone).and_then(|index| {
+                    find_similar_rows(index, &file, is_visible).map_err(describe_failure)
+                }));
+            }
+        }
+    }
+
+    /// Opens the index each time, so that an operator may delete or replace it.
+    async fn update_index(&self) -> Result<Index, Problem> {
+        std::fs::create_dir_all(&self.directory).map_err(describe_failure)?;
+        let index = Index::open(&self.directory.join(Index::FILE_NAME), READ_TIMEOUT);
+        let index = index.map_err(describe_failure)?;
+        index.synchronize_payments(&self.ledger).await.map_err(describe_failure)?;
+        Ok(index)
+    }
+}
+
+fn describe_failure(cause: impl std::fmt::Display) -> Problem {
+    let detail =
+        format!("this call sent nothing, because the search for earlier payments failed: {cause}");
+    Problem::new(ErrorCode::NotReady, detail).with_retry_after(RETRY_AFTER_MS)
 }

@@ -2,6 +2,9 @@
 //!
 //! Invariant: a check refuses a run only if its key is still unused after that check. An attempt on
 //! another gateway may have made the payments, or spent the balances, that the check read.
+//!
+//! Invariant: a run executes only if its check has seen every earlier run, of any gateway, that may have
+//! one of its references. Otherwise its guard expires it, and it is checked again.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -13,11 +16,14 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
-use silverbrook_runs::{LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY, predict_file};
-use silverbrook_submitter::{CallRecord, Resolution};
+use silverbrook_runs::{
+    LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY, format_time, list_reference_classes,
+    predict_file,
+};
+use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
-use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
-use silverbrook_types::{Amount, Call, Outcome, Reference};
+use silverbrook_types::limits::{MAX_HEIGHT, MAX_REQUEST_OPERATIONS};
+use silverbrook_types::{Amount, Call, Height, Outcome, Reference};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -26,7 +32,6 @@ use crate::RETRY_AFTER_MS;
 use crate::bodies::{SavedSubmission, TransferList};
 use crate::call_log::CallEvent;
 use crate::keys::{KeyAccess, KeyStatus};
-use crate::paid_rows::find_paid_rows;
 use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
 use crate::state::Gateway;
 use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
@@ -44,8 +49,10 @@ pub struct RunQuery {
     expect_rows: Option<usize>,
     /// Pay the other rows although some would be rejected.
     allow_partial: bool,
-    /// Rows that equal earlier payments are new payments: do not search for those.
+    /// Rows that resemble earlier payments are new payments: do not search for those.
     repeat: bool,
+    /// No row was paid in history that was pruned before this gateway read it.
+    ignore_pruned: bool,
     /// Send nothing. Unless the key is saved, the response has the outcomes at the current balances.
     dry_run: bool,
     /// `report` has every row with its status and position. `rejected` has the rejected rows with
@@ -74,15 +81,15 @@ struct Run<'a> {
     gateway: &'a Gateway,
     caller: &'a Caller,
     query: &'a RunQuery,
-    file: &'a PaymentFile,
+    file: &'a Arc<PaymentFile>,
 }
 
 /// Pay a CSV file
 ///
 /// The body is a file as `silverbrook submit` reads it, with at most 1,024 rows and 1 MiB, under
 /// any content type. Every row needs a `reference`. It executes at most once per token and key, like
-/// a list of transfers. A wrong total or row count, a row that would be rejected, or a row with the
-/// accounts, amount and reference of an applied transfer gives `invalid_request` and sends nothing.
+/// a list of transfers. A wrong total or row count, a row that would be rejected, or a row that
+/// resembles an applied transfer gives `invalid_request` and sends nothing.
 #[utoipa::path(post, path = "/v1/runs", params(KeyHeader, RunQuery),
     request_body(content = inline(BinaryFile), content_type = "application/octet-stream"),
     responses((status = OK, description = "Saved, or predicted in a dry run", body = String, content_type = "text/csv",
@@ -96,7 +103,7 @@ pub async fn submit_run(
     body: std::result::Result<Bytes, BytesRejection>,
 ) -> Result<Response> {
     let body = body.map_err(|error| Problem::new(ErrorCode::Malformed, error.body_text()))?;
-    let file = block_in_place(|| parse_file(&body, &query))
+    let file = block_in_place(|| parse_file(&body, &query).map(Arc::new))
         .map_err(|detail| Problem::new(ErrorCode::Malformed, detail))?;
     let list = TransferList { transfers: file.rows().iter().map(Into::into).collect() };
     if !query.dry_run {
@@ -118,15 +125,29 @@ pub async fn submit_run(
 impl Run<'_> {
     async fn resolve_call(&self, call: Call) -> Result<RunOutcomes> {
         let Self { gateway, caller, query, .. } = *self;
-        let access =
+        let mut access =
             KeyAccess::new(gateway, &caller.token, &caller.key, convert_wait(query.wait_ms));
         let convert = |status| convert_status(gateway, status).map(RunOutcomes::Saved);
+        // First, because the checks reveal balances and payments. `submit_call` makes the refusal final.
+        if caller.token.check_call(&call).is_err() {
+            return convert(access.submit_call(call).await?);
+        }
         let status = access.find_status(&call).await?;
         if status.is_in_use() {
             return convert(status);
         }
-        let Some(prediction) = self.check_file(&call).await.transpose() else {
-            return convert(access.submit_call(call).await?);
+        access.guard.classes = list_reference_classes(self.file, CallGuard::CLASS_COUNT);
+        let prediction = loop {
+            let height = gateway.submitter.get_status().height;
+            if let Some(prediction) = self.check_file(height).await.transpose() {
+                break prediction;
+            }
+            access.guard.checked_height =
+                if query.repeat { Height(MAX_HEIGHT - 1) } else { height };
+            match access.submit_call(call.clone()).await? {
+                KeyStatus::Resolved(Resolution::Expired) if !access.get_timeout().is_zero() => {}
+                status => return convert(status),
+            }
         };
         let status = access.find_status(&call).await?;
         if status.is_in_use() || matches!(status, KeyStatus::Resolved(Resolution::Pruned)) {
@@ -136,16 +157,14 @@ impl Run<'_> {
     }
 
     /// Fails if the run must not be sent. Returns the predicted outcomes in a dry run.
-    async fn check_file(&self, call: &Call) -> Result<Option<Vec<Outcome>>> {
+    async fn check_file(&self, height: Height) -> Result<Option<Vec<Outcome>>> {
         let Self { query, file, .. } = *self;
-        // First, because the other checks reveal the balances and payments of the debited accounts.
-        self.caller.token.check_call(call)?;
         let expected_total = query.expect_total.map(|total| total.0.into());
         (file.check_row_count(query.expect_rows, "expect_rows"))
             .and_then(|()| file.check_total(expected_total, "expect_total"))
             .map_err(|cause| refuse_run(&cause))?;
         if !query.repeat {
-            self.check_rows_unpaid().await?;
+            self.check_rows_unpaid(height).await?;
         }
         if query.dry_run {
             return self.predict_outcomes().await.map(Some);
@@ -164,16 +183,26 @@ impl Run<'_> {
         Ok(None)
     }
 
-    async fn check_rows_unpaid(&self) -> Result<()> {
+    /// The search includes every payment through `height`.
+    async fn check_rows_unpaid(&self, height: Height) -> Result<()> {
+        let Self { gateway, caller, query, file } = *self;
+        let similar = gateway.paid_rows.find_rows(file, &caller.token, height).await?;
         let mut errors = LineErrors::default();
-        for (line_number, height) in find_paid_rows(self.gateway, self.file).await? {
+        for (line_number, height) in similar.lines {
             errors.push(line_number, format_args!("paid at height {height}"));
         }
         errors.into_result().map_err(|errors| {
             refuse_run(&format!(
-                "rows have the accounts, amount and reference of earlier payments; remove them, or \
-                 give repeat=true if they are new payments: {errors}"
+                "rows resemble earlier payments; remove them, or give repeat=true if they are new \
+                 payments: {errors}"
             ))
+        })?;
+        similar.gap.filter(|_| !query.ignore_pruned).map_or(Ok(()), |gap| {
+            Err(refuse_run(&format!(
+                "the validators pruned the member's payments up to {} before this gateway read them, \
+                 so a row may repeat one; give ignore_pruned=true if none was paid by then",
+                format_time(gap.timestamp_ms)
+            )))
         })
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_submitter::{Submitter, SubmitterHooks};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -16,7 +16,7 @@ use crate::data_directory::{DataDirectory, PERMISSIONS_FILE};
 use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
 use crate::open_calls::MemoryBudget;
-use crate::paid_rows::MAX_CONCURRENT_SEARCHES;
+use crate::paid_rows::PaidRowFinder;
 use crate::permission_history::HistoryFile;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
 use crate::release1::Release1Store;
@@ -38,8 +38,7 @@ pub struct GatewayState {
     pub account_list: AccountListCache,
     /// Held during a run's prediction, which may download the table of all accounts.
     pub prediction_lock: Mutex<()>,
-    /// One is held during each page of a run's search for paid rows.
-    pub search_permits: Semaphore,
+    pub paid_rows: PaidRowFinder,
     pub member: MemberIndex,
     pub submitter: Submitter,
     pub tokens: Arc<TokenTable>,
@@ -67,6 +66,7 @@ impl GatewayState {
             policy: Some(tokens.clone()),
             release1_database: release1_store.clone().map(|store| store as _),
         };
+        let paid_rows = PaidRowFinder::new(config, &client, signer.clone());
         let mut submitter =
             Submitter::start_with_hooks(client.clone(), signer, cache, config.submitter, hooks)?;
         let resumed_origins = submitter.take_resumed_origins();
@@ -79,7 +79,7 @@ impl GatewayState {
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
             prediction_lock: Mutex::default(),
-            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            paid_rows,
             client,
             member,
             tokens,
@@ -125,6 +125,7 @@ impl GatewayState {
         tokio::select! {
             result = resolve_requests => result,
             result = reload_files => result,
+            never = self.paid_rows.run_worker() => Ok(never),
         }
     }
 

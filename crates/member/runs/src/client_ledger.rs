@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
 use silverbrook_client::{
-    Client, ClientError, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
+    Client, ClientError, EpochId, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
+    find_fork_height,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
@@ -88,6 +89,23 @@ impl Ledger for ClientLedger {
 
     fn compute_expiry_ms(&self, lifetime: Duration) -> u64 {
         self.client.compute_expiry_ms(lifetime)
+    }
+
+    fn get_epoch(&self) -> Option<EpochId> {
+        let epochs = self.client.epochs();
+        EpochId::find(epochs, epochs.get_latest().epoch())
+    }
+
+    async fn find_fork_height(
+        &self,
+        stored: Option<EpochId>,
+    ) -> Result<Option<Height>, ClientError> {
+        let epochs = self.client.epochs();
+        let is_known = || stored.is_none_or(|stored| epochs.get_epoch(stored.number).is_ok());
+        if !is_known() {
+            self.client.confirm_latest_epoch().await?;
+        }
+        Ok(if is_known() { find_fork_height(epochs, stored) } else { Some(Height(0)) })
     }
 
     async fn read_lane(

@@ -5,6 +5,9 @@ use silverbrook_types::Height;
 
 use crate::Doubt;
 
+const REPAIR_ADVICE: &str = "replace payment-index/, beside the profile or in the gateway's directory, \
+    with another host's copy; or delete it, and it is rebuilt from the history that the validators keep";
+
 pub(crate) type Result<T, E = RunError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -19,11 +22,10 @@ pub enum RunError {
     Contended,
     #[error("cannot predict the outcomes: {0}")]
     Prediction(String),
-    #[error(
-        "the payment index failed: {0}. If it is damaged, delete payment-index/ beside the profile or \
-         in the gateway's directory; it is rebuilt from the ledger"
-    )]
+    #[error("the payment index failed: {0}. If it is damaged, {REPAIR_ADVICE}")]
     Index(rusqlite::Error),
+    #[error("the payment index is damaged: {0}. To repair it, {REPAIR_ADVICE}")]
+    DamagedIndex(&'static str),
 }
 
 impl From<rusqlite::Error> for RunError {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_client::ClientError;
+use silverbrook_client::{ClientError, EpochId};
 use silverbrook_types::{
     Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, LaneLink, MemberIndex,
     SignedRequest,
@@ -38,6 +38,15 @@ pub trait Ledger {
 
     /// The value of [`Self::get_time_ms`] after `lifetime`.
     fn compute_expiry_ms(&self, lifetime: Duration) -> u64;
+
+    /// The latest epoch that this host knows, or `None` on a ledger without epochs.
+    fn get_epoch(&self) -> Option<EpochId>;
+
+    /// The height above which a restart may have discarded what was read through the epoch `stored`.
+    async fn find_fork_height(
+        &self,
+        stored: Option<EpochId>,
+    ) -> Result<Option<Height>, ClientError>;
 
     /// Reads the lane `rows` above `after`, and waits up to `wait` for a link.
     async fn read_lane(

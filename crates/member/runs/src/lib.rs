@@ -53,4 +53,4 @@ pub use prediction::predict_file;
 pub use record::{RunSummary, SavedCall};
 pub use replacement::find_replacement;
 pub use run::{Payer, RowState, RunEnd, RunOptions, RunResult, finish_run, index_run, pay_run};
-pub use similarity::{SimilarRows, find_similar_rows};
+pub use similarity::{SimilarRows, find_similar_rows, list_reference_classes};

@@ -20,7 +20,7 @@ use crate::payment::{Payment, compute_contents};
 use crate::record::SavedTransfer;
 use crate::run::RowRecord;
 use crate::similarity::{Findings, Identity, search_index, search_transfers};
-use crate::{Index, PaymentFile, RunName};
+use crate::{Index, PaymentFile, RunError, RunName};
 
 /// What the flags say about a file.
 #[derive(Clone, Debug, Default)]
@@ -73,6 +73,11 @@ pub(crate) fn plan_run(
         return Err(doubts.describe_pruned_run().into());
     }
     let saved_rows = index.list_rows(run.id, Height(0))?;
+    if saved_rows.iter().filter(|saved| saved.outcome.is_payment()).count() as u64
+        != summary.row_count
+    {
+        return Err(RunError::DamagedIndex("the rows of the run differ from its summary"));
+    }
     let groups = saved_rows.split_inclusive(|saved| !saved.transfer.linked);
     let (paid, rejected): (Vec<_>, Vec<_>) =
         groups.partition(|group| group[0].outcome.is_payment());

@@ -95,6 +95,8 @@ pub(crate) enum Namespace {
     Anonymous,
     StableId,
     IdempotencyKey,
+    /// No transfer has it. The fingerprint is the key of a call of `transfer` or `open-account`.
+    CallKey,
 }
 
 /// The annotation of a row in format version 2, which had no header.

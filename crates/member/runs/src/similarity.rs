@@ -14,6 +14,7 @@ use crate::name::RunId;
 use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
 use crate::record::{Namespace, SavedTransfer, compute_position};
+use crate::reference::list_reference_fingerprints;
 use crate::{Index, LedgerTime, PaymentFile, RunSummary};
 
 /// A search first reads this many more transfers than it has rows, since some have other amounts.
@@ -81,6 +82,14 @@ pub fn find_similar_rows(
     })
 }
 
+/// Two files whose references resemble each other share one of these numbers, which are below `count`.
+pub fn list_reference_classes(file: &PaymentFile, count: u16) -> Vec<u16> {
+    let fingerprints =
+        file.rows.iter().flat_map(|row| list_reference_fingerprints(&row.transfer, &row.reference));
+    let classes = fingerprints.map(|(fingerprint, _)| (fingerprint.0 >> 48) as u16 % count);
+    classes.sorted_unstable().dedup().collect()
+}
+
 /// Compares `payments` with `transfers` alone.
 pub(crate) fn search_transfers(
     file: &PaymentFile,
@@ -115,7 +124,9 @@ pub(crate) fn search_index(
     let (mut next_stored, mut latest_runs) = (Some(Fingerprint(i64::MIN)), Vec::new());
     // The limits of the queries that may have further results.
     let mut limits = HashMap::new();
-    for (row_count, query) in count_queries(file, payments) {
+    let queries = count_queries(file, payments).collect_vec();
+    index.check_fingerprints(queries.iter().map(|(_, query)| query.fingerprint))?;
+    for (row_count, query) in queries {
         if next_stored.is_some_and(|stored| stored < query.fingerprint) {
             next_stored = index.seek_fingerprint(query.fingerprint)?;
         }

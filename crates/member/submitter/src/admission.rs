@@ -10,7 +10,8 @@ use silverbrook_types::{Amount, KeyDigest};
 use crate::cache::{AcceptedCall, LaneCursor};
 use crate::pending::{CallState, PendingCall};
 use crate::{
-    Budget, CallHandle, Resolution, Result, State, Submission, SubmitterError, sum_amounts,
+    Budget, CallGuard, CallHandle, Resolution, Result, State, Submission, SubmitterError,
+    sum_amounts,
 };
 
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -108,6 +109,7 @@ impl State {
             Some(Resolution::Pruned)
         } else if checked.timestamp_ms > accepted.get_latest_expiry_ms()
             || submission.limit.is_some_and(|(budget, _)| self.is_budget_pruned(budget))
+            || self.is_guard_outdated(&submission.extension.guard, checked)?
         {
             Some(Resolution::Expired)
         } else {
@@ -115,6 +117,17 @@ impl State {
             let exceeded = submission.limit.filter(|(_, limit)| total > limit.0);
             exceeded.map(|(_, limit)| Resolution::LimitExceeded { spent, limit })
         })
+    }
+
+    /// If so, no signature of the call can execute. Nor can one under `checked` after a later use.
+    fn is_guard_outdated(&self, guard: &CallGuard, checked: LaneCursor) -> Result<bool> {
+        for key in guard.iterate_keys() {
+            let height = self.cache.read_record(key)?.map(|record| record.height);
+            if Some(guard.checked_height) < height && height <= Some(checked.height) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn read_spent_amount(&self, budget: Option<Budget>) -> Result<Amount> {

@@ -46,7 +46,8 @@ pub use self::pending::CallHandle;
 use self::pending::{CallState, PendingCall};
 use self::quorum::QuorumMonitor;
 pub use self::record::{
-    Annotation, Budget, CallOrigin, CallRecord, Owner, Resolution, Submission, sum_amounts,
+    Annotation, Budget, CallGuard, CallOrigin, CallRecord, Owner, Resolution, Submission,
+    sum_amounts,
 };
 pub use self::release1::{Release1Database, convert_to_release1};
 

@@ -35,6 +35,16 @@ pub(crate) struct SubmissionExtension {
     /// The digest of the key's canonical form, if that is another.
     pub alias: Option<KeyDigest>,
     origin: Option<CallOrigin>,
+    pub guard: CallGuard,
+}
+
+/// Makes a call depend on its caller's check of the ledger. It executes only if no other call with one
+/// of `classes` was saved above `checked_height`, and is otherwise [`Resolution::Expired`].
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CallGuard {
+    /// Distinct, and below [`Self::CLASS_COUNT`].
+    pub classes: Vec<u16>,
+    pub checked_height: Height,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -102,7 +112,8 @@ pub enum Resolution {
 
 impl Submission {
     pub fn new(key: &IdempotencyKey, call: Call) -> Self {
-        let extension = SubmissionExtension { alias: key.compute_alias_digest(), origin: None };
+        let extension =
+            SubmissionExtension { alias: key.compute_alias_digest(), ..Default::default() };
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
         let (content_digest, call) =
             (call.compute_content_digest(), Call { key: Some(key), ..call });
@@ -141,6 +152,12 @@ impl Submission {
         self
     }
 
+    #[must_use]
+    pub fn with_guard(mut self, guard: CallGuard) -> Self {
+        self.extension.guard = guard;
+        self
+    }
+
     /// `None` also for a call that format version 3 or earlier stored.
     pub fn origin(&self) -> Option<&CallOrigin> {
         self.extension.origin.as_ref()
@@ -170,8 +187,26 @@ impl Submission {
             annotation: encode(&Annotation::Alias),
             ..Call::default()
         });
-        std::iter::once(self.call.clone()).chain(alias)
+        let guard_keys = self.extension.guard.iterate_keys();
+        let guards = guard_keys.map(|key| Call { key: Some(key), ..Call::default() });
+        std::iter::once(self.call.clone()).chain(alias).chain(guards)
     }
+}
+
+impl CallGuard {
+    /// Each class takes one call of a request.
+    pub const CLASS_COUNT: u16 = 512;
+
+    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = KeyDigest> + Clone + use<> {
+        self.classes.clone().into_iter().map(|class| compute_guard_key("call guard", &class))
+    }
+}
+
+/// It does not start with a time, so a cache keeps its last use.
+fn compute_guard_key(domain: &str, value: &impl BorshSerialize) -> KeyDigest {
+    let KeyDigest(mut bytes) = KeyDigest::compute(domain, value);
+    bytes[0] = u8::MAX;
+    KeyDigest(bytes)
 }
 
 /// Saturates at the largest amount.
@@ -219,9 +254,7 @@ impl Budget {
     /// Every request that spends from the budget carries this key, so the ledger orders one only if
     /// its writer has seen all earlier ones.
     pub(crate) fn compute_guard_key(&self) -> KeyDigest {
-        let KeyDigest(mut bytes) = KeyDigest::compute("budget guard", self);
-        bytes[0] = u8::MAX;
-        KeyDigest(bytes)
+        compute_guard_key("budget guard", self)
     }
 }
 

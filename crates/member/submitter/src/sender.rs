@@ -199,6 +199,7 @@ async fn select_calls(
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
         let (submission, resolution) =
             (call.submission(), state.find_unsent_resolution(call.accepted(), checked, spent)?);
+        let call_keys = submission.iterate_keys().chain(submission.extension.guard.iterate_keys());
         if matches!(resolution, None | Some(Resolution::LimitExceeded { .. }))
             && !state.is_permitted(submission)
         {
@@ -211,10 +212,10 @@ async fn select_calls(
             // wrong clock. A validator may still hold its request, so the result is unknown.
             resolutions.push((call, None));
         } else if submission.limit.is_none_or(|(_, limit)| total <= limit.0)
-            && keys.len() + submission.iterate_keys().count() <= MAX_REQUEST_CALLS
-            && submission.iterate_keys().all(|key| !keys.contains(&key))
+            && keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS
+            && call_keys.clone().all(|key| !keys.contains(&key))
         {
-            keys.extend(submission.iterate_keys());
+            keys.extend(call_keys);
             planned = total;
             selected.push(call.clone());
         }
@@ -265,7 +266,9 @@ async fn wait_until_obsolete(
     let guard_key = get_budget(&calls[0]).map(|budget| budget.compute_guard_key());
     // The follower resolves no call for these keys.
     let aliases = calls.iter().filter_map(|call| call.submission().extension.alias);
-    let other_keys: Vec<_> = aliases.chain(guard_key).collect();
+    let call_guards =
+        calls.iter().flat_map(|call| call.submission().extension.guard.iterate_keys());
+    let other_keys: Vec<_> = aliases.chain(call_guards).chain(guard_key).collect();
     let mut permission_checks =
         interval_at(Instant::now() + PERMISSION_CHECK_INTERVAL, PERMISSION_CHECK_INTERVAL);
     let mut views = state.view.subscribe();

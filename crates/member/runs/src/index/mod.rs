@@ -3,6 +3,8 @@
 //! The ledger is the record, so the index may be lost or old. It alone knows which results this
 //! host has reported; without that, an equal command is in doubt.
 
+mod integrity;
+mod rewrite;
 mod runs;
 mod sync;
 
@@ -11,10 +13,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::types::FromSqlError;
-use rusqlite::{Connection, ErrorCode, Params, Row, Transaction, TransactionBehavior};
-use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex, encode};
+use rusqlite::{Connection, ErrorCode, Params, Transaction, TransactionBehavior};
+use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex};
 
+use self::integrity::{decode_value, encode_value};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::name::RunId;
@@ -24,14 +26,14 @@ use crate::{LedgerTime, SavedCall};
 /// SQLite takes milliseconds as a 32-bit integer.
 const MAX_BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 
-/// Each column named `value` is in Borsh. `fingerprint_progress` equals `progress` unless format
-/// version 3, which has fewer fingerprints, was the last to write.
+/// Each column named `value` is in Borsh, followed by a checksum.
 const SCHEMA: &str = "
     PRAGMA synchronous = NORMAL;
     PRAGMA journal_mode = TRUNCATE;
     PRAGMA cache_size = -262144;
     CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, value BLOB);
-    CREATE TABLE IF NOT EXISTS fingerprint_progress (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS epoch (id INTEGER PRIMARY KEY, value BLOB);
+    CREATE TABLE IF NOT EXISTS fingerprint_sums (id INTEGER PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS transfers (position INTEGER PRIMARY KEY, run BLOB, value BLOB);
     CREATE INDEX IF NOT EXISTS transfers_by_run ON transfers (run) WHERE run IS NOT NULL;
     CREATE TABLE IF NOT EXISTS fingerprints (
@@ -41,7 +43,6 @@ const SCHEMA: &str = "
         id BLOB PRIMARY KEY, recorded_height INTEGER, is_pruned INTEGER, value BLOB);
     CREATE INDEX IF NOT EXISTS runs_by_recorded_height ON runs (recorded_height);
     CREATE TABLE IF NOT EXISTS calls (position INTEGER PRIMARY KEY, key BLOB, value BLOB);
-    CREATE INDEX IF NOT EXISTS calls_by_key ON calls (key);
     CREATE TABLE IF NOT EXISTS attempts (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS reported (id BLOB PRIMARY KEY) WITHOUT ROWID;
 ";
@@ -51,7 +52,7 @@ pub struct Index {
 }
 
 /// How much of the ledger the index holds.
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
     lane_height: Height,
     feed_height: Height,
@@ -88,7 +89,7 @@ impl Index {
             _ => Err(error),
         });
         let index = Self { connection: connection? };
-        index.migrate_fingerprints().map(|()| index)
+        index.migrate_format().map(|()| index)
     }
 
     /// Records that the user has seen that the run or request with `id` is paid.
@@ -114,7 +115,7 @@ impl Index {
 
     /// Records that a call with `key` may execute above `time`.
     pub(crate) fn add_attempt(&self, key: KeyDigest, time: LedgerTime) -> Result<()> {
-        self.execute_statement("REPLACE INTO attempts VALUES (?, ?)", (key.0, encode(&time)))
+        self.execute_statement("REPLACE INTO attempts VALUES (?, ?)", (key.0, encode_value(&time)))
     }
 
     pub(crate) fn find_attempt(&self, key: KeyDigest) -> Result<Option<LedgerTime>> {
@@ -123,7 +124,11 @@ impl Index {
 
     /// The last applied call with `key`.
     pub(crate) fn find_call(&self, key: KeyDigest) -> Result<Option<SavedCall>> {
-        self.read_value("SELECT value FROM calls WHERE key = ? ORDER BY position DESC", [key.0])
+        let fingerprint = Fingerprint::from_id(key);
+        self.read_snapshot(|| self.check_fingerprints([fingerprint]))?;
+        let query = "SELECT value FROM fingerprints LEFT JOIN calls USING (position)
+                     WHERE fingerprint = ? AND namespace = ? ORDER BY fingerprints.position DESC";
+        self.read_value(query, (fingerprint.0, Namespace::CallKey as u8))
     }
 
     pub(crate) fn read_progress(&self) -> Result<Progress> {
@@ -159,7 +164,7 @@ impl Index {
         positions: Range<i64>,
         visit: impl FnMut(SavedTransfer) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
-        let query = "SELECT value FROM fingerprints CROSS JOIN transfers USING (position)
+        let query = "SELECT value FROM fingerprints LEFT JOIN transfers USING (position)
                      WHERE fingerprint = ? AND namespace = ?
                      AND fingerprints.position >= ? AND fingerprints.position < ?
                      ORDER BY fingerprints.position DESC";
@@ -228,8 +233,4 @@ impl Index {
         }
         Ok(())
     }
-}
-
-fn decode_value<T: BorshDeserialize>(row: &Row) -> rusqlite::Result<T> {
-    Ok(borsh::from_slice(row.get_ref(0)?.as_blob()?).map_err(FromSqlError::other)?)
 }

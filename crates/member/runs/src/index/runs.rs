@@ -7,6 +7,7 @@ use silverbrook_types::limits::{MAX_ANNOTATION_BYTES, MAX_REQUEST_CALLS};
 use silverbrook_types::{Height, encode};
 
 use super::Index;
+use super::integrity::encode_value;
 use crate::error::Result;
 use crate::name::RunId;
 use crate::record::Checkpoint;
@@ -113,7 +114,7 @@ impl Index {
 
     pub(super) fn write_run(&self, run: &StoredRun) -> Result<()> {
         let recorded_height = run.recorded.map(|time| time.height.0 as i64);
-        let columns = (run.summary.name.id.0, recorded_height, run.is_pruned, encode(run));
+        let columns = (run.summary.name.id.0, recorded_height, run.is_pruned, encode_value(run));
         self.execute_statement("REPLACE INTO runs VALUES (?, ?, ?, ?)", columns)
     }
 

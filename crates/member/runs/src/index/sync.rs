@@ -3,13 +3,13 @@
 //! The lane `rows` says which transfers belong to which run, and the feed has their contents.
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use itertools::Itertools;
 use rusqlite::TransactionBehavior;
-use silverbrook_types::{FeedTransfer, Height, KeyedRequest, LaneLink, Transfer, encode};
+use silverbrook_types::{FeedTransfer, Height, KeyDigest, KeyedRequest, LaneLink, Transfer};
 
+use super::integrity::{Entry, encode_value};
 use super::{Index, Progress};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
@@ -20,8 +20,6 @@ use crate::{Ledger, LedgerTime, RunError, SavedCall};
 
 /// One transaction adds about this many transfers, which take 100 MB until then.
 const MAX_BUFFERED_TRANSFERS: usize = 1 << 19;
-/// These take as much memory.
-const MAX_BUFFERED_FINGERPRINTS: usize = 1 << 22;
 
 /// A request of the lane, with its rows if it belongs to a run.
 struct LaneRequest {
@@ -32,11 +30,10 @@ struct LaneRequest {
 }
 
 /// The changes of one transaction.
-struct Update<'a> {
-    index: &'a Index,
-    progress: Progress,
-    /// With their positions. They are inserted in order, which visits each page once.
-    fingerprints: Vec<(Fingerprint, Namespace, i64)>,
+pub(super) struct Update<'a> {
+    pub index: &'a Index,
+    pub progress: Progress,
+    pub fingerprints: Vec<Entry>,
 }
 
 impl Index {
@@ -49,6 +46,7 @@ impl Index {
     /// Reads the runs and keyless calls, and returns the height through which the index has them.
     pub(crate) async fn synchronize_runs(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
         loop {
+            let epoch = self.follow_epoch(ledger).await?;
             let start = self.read_progress()?.lane_height;
             let (mut requests, mut gap, mut after) = (Vec::new(), None, start);
             let (end, is_caught_up) = loop {
@@ -61,6 +59,9 @@ impl Index {
                     break (page.end, page.is_caught_up);
                 }
             };
+            if ledger.get_epoch() != epoch {
+                continue;
+            }
             if !requests.is_empty() || gap.is_some() {
                 self.apply_update(|update| update.append_lane(requests, gap, end.height))?;
             }
@@ -128,52 +129,29 @@ impl Index {
         })
     }
 
-    /// Adds the fingerprints that format version 3 lacks. The index is not read from the ledger again,
-    /// because it may hold pruned payments.
-    pub(super) fn migrate_fingerprints(&self) -> Result<()> {
-        if self.has_all_fingerprints()? { Ok(()) } else { self.apply_update(|_| Ok(())) }
-    }
-
-    fn has_all_fingerprints(&self) -> Result<bool> {
-        let progress = self.read_value("SELECT value FROM fingerprint_progress", [])?;
-        Ok(self.read_progress()? == progress.unwrap_or_default())
-    }
-
-    fn apply_update(&self, change: impl FnOnce(&mut Update) -> Result<()>) -> Result<()> {
+    pub(super) fn apply_update(
+        &self,
+        change: impl FnOnce(&mut Update) -> Result<()>,
+    ) -> Result<()> {
         self.run_transaction(TransactionBehavior::Immediate, || {
-            let progress = self.read_progress()?;
-            let mut update = Update { index: self, progress, fingerprints: Vec::new() };
-            if !self.has_all_fingerprints()? {
-                update.recompute_fingerprints()?;
-            }
+            let mut update = Update::new(self)?;
             change(&mut update)?;
-            update.write_fingerprints()?;
-            let progress = encode(&update.progress);
-            self.execute_statement("REPLACE INTO progress VALUES (0, ?)", [&progress])?;
-            self.execute_statement("REPLACE INTO fingerprint_progress VALUES (0, ?)", [&progress])
+            update.write_changes()
         })
     }
 }
 
-impl Update<'_> {
-    fn recompute_fingerprints(&mut self) -> Result<()> {
-        self.index.visit_values("SELECT value FROM transfers", [], |saved| {
-            self.add_fingerprints(&saved);
-            if self.fingerprints.len() >= MAX_BUFFERED_FINGERPRINTS {
-                self.write_fingerprints()?;
-            }
-            Ok(ControlFlow::Continue(()))
-        })
+impl<'a> Update<'a> {
+    pub fn new(index: &'a Index) -> Result<Self> {
+        Ok(Self { index, progress: index.read_progress()?, fingerprints: Vec::new() })
     }
 
-    fn write_fingerprints(&mut self) -> Result<()> {
-        self.fingerprints.sort_unstable();
-        let insertion = "INSERT OR IGNORE INTO fingerprints VALUES (?, ?, ?)";
-        let mut statement = self.index.connection.prepare_cached(insertion)?;
-        for (fingerprint, namespace, position) in self.fingerprints.drain(..) {
-            statement.execute((fingerprint.0, namespace as u8, position))?;
-        }
-        Ok(())
+    pub fn write_changes(self) -> Result<()> {
+        self.index.insert_fingerprints(self.fingerprints)?;
+        self.index.execute_statement(
+            "REPLACE INTO progress VALUES (0, ?)",
+            [encode_value(&self.progress)],
+        )
     }
 
     /// Skips the heights that another command has added meanwhile.
@@ -208,9 +186,7 @@ impl Update<'_> {
         } else if let Some(call) = request.calls.into_iter().next() {
             let (key, saved) = (call.key, SavedCall::new(time, request.id, call));
             if saved.is_applied() {
-                let position = compute_position(time.height, saved.first_index);
-                let columns = (position, key.0, encode(&saved));
-                self.index.execute_statement("INSERT INTO calls VALUES (?, ?, ?)", columns)?;
+                self.insert_call(key, &saved)?;
             }
         }
         if let Header::Opening { checkpoint, .. } | Header::Call(checkpoint) = header {
@@ -244,23 +220,25 @@ impl Update<'_> {
         Ok(())
     }
 
-    /// Stores `saved` if a run or a fingerprint leads to it, and returns its fingerprints.
-    fn insert_transfer(&mut self, saved: &SavedTransfer) -> Result<Vec<Fingerprint>> {
-        let (position, fingerprints) = (saved.get_position(), self.add_fingerprints(saved));
-        let run = saved.get_run().map(|id| id.0);
-        if run.is_some() || !fingerprints.is_empty() {
-            let columns = (position, run, encode(saved));
-            self.index.execute_statement("REPLACE INTO transfers VALUES (?, ?, ?)", columns)?;
-        }
-        Ok(fingerprints)
+    pub fn insert_call(&mut self, key: KeyDigest, saved: &SavedCall) -> Result<()> {
+        let position = compute_position(saved.time.height, saved.first_index);
+        self.fingerprints.push((Fingerprint::from_id(key).0, Namespace::CallKey as u8, position));
+        let columns = (position, key.0, encode_value(saved));
+        self.index.execute_statement("REPLACE INTO calls VALUES (?, ?, ?)", columns)
     }
 
-    fn add_fingerprints(&mut self, saved: &SavedTransfer) -> Vec<Fingerprint> {
-        let (namespace, position) = (saved.get_namespace(), saved.get_position());
-        let fingerprints = saved.list_fingerprints();
+    /// Stores `saved` if a run or a fingerprint leads to it, and returns its fingerprints.
+    pub fn insert_transfer(&mut self, saved: &SavedTransfer) -> Result<Vec<Fingerprint>> {
+        let (position, fingerprints) = (saved.get_position(), saved.list_fingerprints());
+        let run = saved.get_run().map(|id| id.0);
+        if run.is_some() || !fingerprints.is_empty() {
+            let columns = (position, run, encode_value(saved));
+            self.index.execute_statement("REPLACE INTO transfers VALUES (?, ?, ?)", columns)?;
+        }
+        let namespace = saved.get_namespace() as u8;
         self.fingerprints
-            .extend(fingerprints.iter().map(|&fingerprint| (fingerprint, namespace, position)));
-        fingerprints
+            .extend(fingerprints.iter().map(|fingerprint| (fingerprint.0, namespace, position)));
+        Ok(fingerprints)
     }
 }
 

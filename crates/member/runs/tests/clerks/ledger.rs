@@ -9,7 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use silverbrook_client::ClientError;
+use silverbrook_client::{ClientError, EpochId};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_mempool::KeyWindow;
 use silverbrook_runs::{Ledger, LedgerTime, Page, SavedCall};
@@ -162,6 +162,14 @@ impl Ledger for MockLedger {
 
     fn compute_expiry_ms(&self, lifetime: Duration) -> u64 {
         self.state.borrow().get_time_ms() + lifetime.as_millis() as u64
+    }
+
+    fn get_epoch(&self) -> Option<EpochId> {
+        None
+    }
+
+    async fn find_fork_height(&self, _: Option<EpochId>) -> Result<Option<Height>, ClientError> {
+        Ok(None)
     }
 
     async fn read_lane(

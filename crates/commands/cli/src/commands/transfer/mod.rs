@@ -184,20 +184,22 @@ impl SubmissionArguments {
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
         let config = self.retention.create_config(self.get_expiry());
-        let CommandSubmitter { submitter, .. } = &CommandSubmitter::start(session, signer, config)?;
-        if let Err(error) = submitter.synchronize_cache(self.timeout).await {
-            return Ok(advise_retry(error, ANY_HOST));
-        }
+        let started = CommandSubmitter::start_synchronized(session, signer, config, self.timeout);
+        let CommandSubmitter { submitter, .. } = &match started.await? {
+            Ok(started) => started,
+            Err(error) => return Ok(advise_retry(error, ANY_HOST)),
+        };
         let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
         if let Some(similar) = similar.transpose() {
             // Only the ledger's record of the key decides before a resemblance.
-            let resolution = match submitter.find_call(key, self.timeout).await {
+            let resolution = match submitter.find_attempt(key, Some(call), self.timeout).await {
                 Ok(Some(handle)) => submitter.wait_for_resolution(&handle, self.timeout).await,
                 Ok(None) => return convert_end(similar.map(CallEnd::SavedEarlier), ANY_HOST),
                 Err(error) => return Ok(advise_retry(error, ANY_HOST)),
             };
             match resolution {
-                Some(Resolution::Saved(_)) => {}
+                // `submit_request` reports these, and sends nothing.
+                Some(Resolution::Saved(_) | Resolution::Pruned) => {}
                 Some(_) => return convert_end(similar.map(CallEnd::SavedEarlier), ANY_HOST),
                 None => return Ok(advise_retry("an earlier attempt has no result yet", ANY_HOST)),
             }
