@@ -4,8 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use serde::de::DeserializeOwned;
-use silverbrook_client::{CallError, Endpoint, HistoryReader};
+use silverbrook_client::{CallError, HistoryReader};
 use silverbrook_types::{Height, ValidatorIndex};
 
 use crate::arguments::parse_seconds;
@@ -29,7 +28,6 @@ pub struct HistoryArguments {
 pub struct HistorySource {
     pub session: Session,
     validator: ValidatorIndex,
-    endpoint: Endpoint,
     timeout: Duration,
 }
 
@@ -45,8 +43,19 @@ impl HistoryArguments {
 
     pub fn open_source(&self, archive: Option<&Path>) -> Result<HistorySource, InputError> {
         let session = self.ledger.open_read_session(archive)?;
-        let (validator, endpoint) = session.select_endpoint(self.validator)?;
-        Ok(HistorySource { session, validator, endpoint, timeout: self.timeout })
+        let (validator, _) = session.select_endpoint(self.validator)?;
+        Ok(HistorySource { session, validator, timeout: self.timeout })
+    }
+
+    /// The validator of `source` and, without `--validator`, the others that have a URL.
+    pub fn list_validators(&self, source: &HistorySource) -> Vec<ValidatorIndex> {
+        let (client, committee) = (&source.session.client, source.session.client.committee());
+        let others = committee.validators().filter(|&other| {
+            self.validator.is_none()
+                && other != source.validator
+                && client.endpoints()[other.as_usize()].has_url()
+        });
+        std::iter::once(source.validator).chain(others).collect()
     }
 }
 
@@ -55,14 +64,6 @@ impl HistorySource {
     pub async fn get_height(&self, min_height: Height) -> anyhow::Result<Height> {
         let client = self.session.client.pin_validator(self.validator)?;
         Ok(client.get_certificate(min_height, self.timeout).await?.statement.height)
-    }
-
-    pub async fn fetch_bytes(&self, path: &str, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
-        retry_call(self.timeout, async || self.endpoint.get_bytes(path, max_bytes).await).await
-    }
-
-    pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
-        retry_call(self.timeout, async || self.endpoint.get_json(path).await).await
     }
 }
 

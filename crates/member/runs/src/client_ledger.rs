@@ -91,9 +91,9 @@ impl Ledger for ClientLedger {
         self.client.compute_expiry_ms(lifetime)
     }
 
-    fn get_epoch(&self) -> Option<EpochId> {
+    fn get_epoch(&self) -> EpochId {
         let epochs = self.client.epochs();
-        EpochId::find(epochs, epochs.get_latest().epoch())
+        EpochId::find(epochs, epochs.get_latest().epoch()).expect("the latest epoch is known")
     }
 
     async fn find_fork_height(

@@ -39,8 +39,8 @@ pub trait Ledger {
     /// The value of [`Self::get_time_ms`] after `lifetime`.
     fn compute_expiry_ms(&self, lifetime: Duration) -> u64;
 
-    /// The latest epoch that this host knows, or `None` on a ledger without epochs.
-    fn get_epoch(&self) -> Option<EpochId>;
+    /// The latest epoch that this host knows.
+    fn get_epoch(&self) -> EpochId;
 
     /// The height above which a restart may have discarded what was read through the epoch `stored`.
     async fn find_fork_height(

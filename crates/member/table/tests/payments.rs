@@ -54,6 +54,18 @@ fn spreadsheet_forms_give_the_same_rows() {
 }
 
 #[test]
+fn row_in_any_notation_is_taken_for_neither_a_title_nor_a_note() {
+    for amount in ["+500", "-500", "5E0", "500 EUR", "5OO"] {
+        assert_refused(
+            format!("0,1,{amount}\nfrom,to,amount\n0,1,7\n"),
+            "no header above the data",
+        );
+        let text = format!("from,to,amount,note\n0,1,+7,\"a\n0,1,{amount},b\"\n");
+        assert_refused(text, "a quoted value contains the rows");
+    }
+}
+
+#[test]
 fn amount_with_one_reading_is_read() {
     for text in [
         "1.000,00",

@@ -39,11 +39,13 @@ impl Index {
     }
 
     /// Deletes the heights that are not on the history of the latest epoch, and returns that epoch.
-    pub(super) async fn follow_epoch(&self, ledger: &impl Ledger) -> Result<Option<EpochId>> {
+    pub(super) async fn follow_epoch(&self, ledger: &impl Ledger) -> Result<EpochId> {
         let read_epoch = || self.read_value::<EpochId>("SELECT value FROM epoch", []);
         loop {
             let (stored, latest) = (read_epoch()?, ledger.get_epoch());
-            let Some(epoch) = latest.filter(|_| stored != latest) else { return Ok(latest) };
+            if stored == Some(latest) {
+                return Ok(latest);
+            }
             let mut fork_height = ledger.find_fork_height(stored).await?;
             if let (None, Some(height)) = (stored, &mut fork_height) {
                 // Format version 3 stored no epoch, so its payments may well follow the restart.
@@ -54,7 +56,7 @@ impl Index {
                     return Ok(());
                 }
                 fork_height.into_iter().try_for_each(|height| self.delete_heights_above(height))?;
-                self.execute_statement("REPLACE INTO epoch VALUES (0, ?)", [encode_value(&epoch)])
+                self.execute_statement("REPLACE INTO epoch VALUES (0, ?)", [encode_value(&latest)])
             })?;
         }
     }

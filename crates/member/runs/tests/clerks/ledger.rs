@@ -46,6 +46,7 @@ struct LedgerState {
     feed: Vec<LaneLink<FeedTransfer>>,
     pruned_height: Height,
     first_lane_height: Height,
+    restart_height: Option<Height>,
     /// With the time of arrival and the command's index.
     mempool: Vec<(Instant, usize, Request)>,
     stall_end: Instant,
@@ -70,6 +71,7 @@ impl MockLedger {
             feed: Vec::new(),
             pruned_height: Height(0),
             first_lane_height: Height(1),
+            restart_height: None,
             mempool: Vec::new(),
             stall_end: Instant::now(),
             payments: Vec::new(),
@@ -125,6 +127,15 @@ impl MockLedger {
         state.first_lane_height = state.get_height().next();
     }
 
+    /// Discards the history above `height`, but not its effect on the balances.
+    pub fn restart_at(&self, height: Height) {
+        let mut state = self.state.borrow_mut();
+        state.timestamps_ms.truncate(height.0 as usize + 1);
+        state.lane.retain(|link| link.height <= height);
+        state.feed.retain(|link| link.height <= height);
+        (state.window, state.restart_height) = (KeyWindow::default(), Some(height));
+    }
+
     pub fn stall_ordering(&self, duration: Duration) {
         self.state.borrow_mut().stall_end = Instant::now() + duration;
     }
@@ -164,12 +175,16 @@ impl Ledger for MockLedger {
         self.state.borrow().get_time_ms() + lifetime.as_millis() as u64
     }
 
-    fn get_epoch(&self) -> Option<EpochId> {
-        None
+    fn get_epoch(&self) -> EpochId {
+        let number = Epoch(self.state.borrow().restart_height.is_some().into());
+        borsh::from_slice(&encode(&(number, [0u8; 32]))).unwrap()
     }
 
-    async fn find_fork_height(&self, _: Option<EpochId>) -> Result<Option<Height>, ClientError> {
-        Ok(None)
+    async fn find_fork_height(
+        &self,
+        stored: Option<EpochId>,
+    ) -> Result<Option<Height>, ClientError> {
+        Ok(self.state.borrow().restart_height.filter(|_| stored != Some(self.get_epoch())))
     }
 
     async fn read_lane(

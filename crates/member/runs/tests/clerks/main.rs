@@ -11,6 +11,7 @@ mod incidents;
 mod job;
 mod ledger;
 mod office;
+mod retries;
 mod scenarios;
 
 use std::collections::BTreeMap;

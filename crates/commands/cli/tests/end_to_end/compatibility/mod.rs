@@ -6,6 +6,7 @@ mod history;
 mod keys;
 mod outputs;
 mod payments;
+mod resemblance;
 mod retention;
 mod unknown_versions;
 mod upgrade;

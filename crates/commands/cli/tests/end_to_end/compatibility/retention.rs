@@ -167,8 +167,33 @@ fn gateway_compares_a_run_with_the_retained_history() {
     });
     let file = "from,to,amount,reference\n0,1,5,RECENT\n";
     let [first, second] = [Uuid::now_v7(), Uuid::now_v7()].map(|key| key.to_string());
-    assert_eq!(post_run(&caller, &first, "", file).paid_amount, 5);
-    expect_refusal(&caller, &second, "", file, ["invalid_request", "line 2: paid at height"]);
+    expect_refusal(&caller, &first, "", file, ["invalid_request", "give ignore_pruned=true"]);
+    assert_eq!(post_run(&caller, &first, "ignore_pruned=true", file).paid_amount, 5);
+    for query in ["", "ignore_pruned=true"] {
+        expect_refusal(
+            &caller,
+            &second,
+            query,
+            file,
+            ["invalid_request", "line 2: paid at height"],
+        );
+    }
+}
+
+#[test]
+fn concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(3));
+    let _devnet = start_pruned_devnet(&workspace, " --key first").0;
+    wait_until("the history is pruned", || {
+        workspace
+            .run_command("feed --cluster net --member 0 --cursor 1-0")
+            .stderr
+            .contains("pruned")
+    });
+    let commands = [1, 2, 3, 4].map(|index| format!("{TRANSFER} --key new-{index}"));
+    for mut process in commands.map(|command| workspace.start_command(&command)) {
+        assert_eq!(process.expect_json(0)["saved_earlier"], false);
+    }
 }
 
 #[test]

@@ -2,11 +2,11 @@
 
 use futures_util::future::join_all;
 use itertools::Itertools;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::tokens::add_token;
 use super::{CREATE, Caller, RUNTIME, start_gateway_in};
-use crate::harness::{Process, Workspace, lock_machine};
+use crate::harness::{Process, Workspace, lock_machine, wait_until};
 
 const ACCOUNTS: &str = "account,member,balance\n0,0,5000\n1,1,0\n2,0,50\n";
 const HEADER: &str = "from,to,amount,reference\n";
@@ -166,9 +166,13 @@ fn paid_row_is_paid_again_only_with_repeat() {
     assert_eq!(post_run(&caller, "fund", "", &format!("{HEADER}0,2,500,RE-0\n")).paid_amount, 500);
     expect_paid_line("jan-2", partial, 3, &caller.get_json("/v1/submissions/jan")["height"]);
     assert_eq!(post_run(&caller, "jan", "", partial), paid);
-    // Each of the last four rows differs from the applied one in one field.
+    for row in ["2,1,100,RE-2", "0,1,1,RE-2", "0,1,100,re 002"] {
+        let height = &caller.get_json("/v1/submissions/jan")["height"];
+        expect_paid_line("jan-2", &format!("{HEADER}{row}\n"), 2, height);
+    }
+    // The last four rows differ from the applied one in the payee or the reference.
     let unpaid =
-        format!("{HEADER}2,1,60,RE-1\n2,1,100,RE-2\n0,2,100,RE-2\n0,1,1,RE-2\n0,1,100,RE-3\n");
+        format!("{HEADER}2,1,60,RE-1\n2,1,100,RE-20\n0,2,100,RE-2\n0,1,1,RE-21\n0,1,100,RE-3\n");
     assert_eq!(post_run(&caller, "jan-2", "", &unpaid).paid_amount, 361);
     assert_eq!(caller.get_balance(1), 361);
 
@@ -194,6 +198,66 @@ fn paid_row_is_paid_again_only_with_repeat() {
     workspace.write_file("mar.csv", file);
     workspace.expect_error(2, "submit --cluster net --transfers mar.csv", "--repeat");
     assert_eq!(caller.get_balance(1), 384);
+}
+
+#[test]
+fn rewritten_reference_is_refused_and_an_equal_amount_is_not() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let token = add_token(&workspace, "desk --accounts 2");
+    let (_process, caller) = start_ready_gateway(&workspace, "a", "--tokens tokens.toml");
+    for (reference, rewritten, next) in [
+        ("INV-17   ", "\"INV-17   \"", "INV-18"),
+        ("4711.00", "4711.00", "4712.00"),
+        ("0005711", "5711", "0005712"),
+        ("2027-02-01", "46419", "2027-02-02"),
+    ] {
+        let transfer = json!({ "from": 0, "to": 1, "amount": "5", "reference": reference });
+        caller.post_transfers(&format!("before-{next}"), json!({ "transfers": [transfer] }));
+        let [rewritten, file] = [rewritten, next].map(|cell| format!("{HEADER}0,1,5,{cell}\n"));
+        expect_refusal(&caller, next, "", &rewritten, ["invalid_request", "line 2: paid at"]);
+        assert_eq!(post_run(&caller, next, "", &file).paid_amount, 5);
+    }
+    // A token learns nothing about the payments from other accounts.
+    let desk = Caller { token, ..caller };
+    assert_eq!(post_run(&desk, "own", "", &format!("{HEADER}2,1,5,INV-17\n")).paid_amount, 5);
+}
+
+#[test]
+fn row_in_flight_under_several_keys_and_gateways_is_paid_once() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let gateways = ["a", "b"].map(|directory| start_ready_gateway(&workspace, directory, ""));
+    for round in 1..=5 {
+        let send_file = async |index: usize| {
+            let reference =
+                if index < 4 { format!("INV-{round}") } else { format!("A{round}B{index}") };
+            let (key, file) = (format!("{round}-{index}"), format!("{HEADER}0,1,1,{reference}\n"));
+            send_run(&gateways[index % 2].1, &key, "", &file).await
+        };
+        let results = RUNTIME.block_on(join_all((0..8).map(send_file)));
+        let codes = results.iter().filter_map(|result| Some(&result.as_ref().err()?["code"]));
+        assert_eq!(codes.collect_vec(), ["invalid_request"; 3]);
+    }
+    assert_eq!(gateways.iter().map(|(_, caller)| caller.get_balance(1)).max(), Some(25));
+}
+
+#[test]
+#[ignore = "known failure: the two are in different lanes, so the ledger orders both"]
+fn row_in_flight_in_submit_and_under_a_key_is_paid_once() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_ready_gateway(&workspace, "a", "");
+    let rows = (0..3000).map(|index| format!("0,2,1,R-{index}\n")).join("");
+    workspace.write_file("rows.csv", format!("{HEADER}{rows}0,1,5,INV-1\n"));
+    let mut submit = workspace.start_command("submit --cluster net --transfers rows.csv");
+    wait_until("the run is checked", || submit.read_log().contains("paying the run"));
+    _ = RUNTIME.block_on(send_run(&caller, "key", "", &format!("{HEADER}0,1,5,INV-1\n")));
+    submit.wait_for_exit();
+    assert_eq!(workspace.expect_json(0, "balance --cluster net --account 1")["balance"], "5");
 }
 
 #[test]

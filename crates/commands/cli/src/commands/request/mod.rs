@@ -1,21 +1,21 @@
 //! `request`: the verified receipt of an earlier request.
 
+mod lookup;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use silverbrook_api::{Cursor, ErrorCode, OperationRecord, RequestRecord, paths};
+use silverbrook_api::Cursor;
 use silverbrook_client::{
-    CallError, Client, Completion, ProofFile, ProofVerifier, VerifiedCall, VerifiedClaim,
-    VerifiedReceipt,
+    Client, Completion, ProofFile, ProofVerifier, VerifiedCall, VerifiedClaim, VerifiedReceipt,
 };
 use silverbrook_runs::find_replacement;
 use silverbrook_storage::search_archives;
-use silverbrook_types::{
-    Height, MemberIndex, Operation, Request, RequestId, RequestKey, SignedRequest, Transfer,
-};
+use silverbrook_types::{MemberIndex, Request, RequestId, RequestKey, SignedRequest};
 
+use self::lookup::Lookup;
 use super::verify::{describe_calls, describe_receipt};
 use crate::error::{InputContext, ensure_input};
 use crate::files::{OutputFile, print_json};
@@ -57,7 +57,13 @@ impl Arguments {
             (Some(signed), _) => self.resubmit_request(&source, signed.clone()).await?,
             _ if let Some(archives) = &self.archive => self.read_archived(&source, archives)?,
             (None, Some(position)) => Proof::Calls(vec![self.fetch_call(&source, position).await?]),
-            (None, None) => self.look_up_request(&source).await?,
+            (None, None) => {
+                let member = source.session.resolve_member(self.member)?;
+                let key = RequestKey { member, id: self.id.unwrap_or_default() };
+                let lookup =
+                    Lookup { client: &source.session.client, key, timeout: self.history.timeout };
+                lookup.find_request(&self.history.list_validators(&source)).await?
+            }
         };
         let epochs = source.session.client.epochs();
         let (mut output, file) = match &proof {
@@ -126,28 +132,6 @@ impl Arguments {
         Ok(source.session.client.get_call_receipt(member, position, self.history.timeout).await?)
     }
 
-    /// Fetches the calls that hold the operations of `record`.
-    async fn fetch_calls(
-        &self,
-        source: &HistorySource,
-        record: &RequestRecord,
-    ) -> anyhow::Result<Vec<VerifiedCall>> {
-        let (mut calls, mut end_index) = (Vec::new(), 0);
-        for &OperationRecord { index, .. } in &record.operations {
-            if index >= end_index {
-                let call = self.fetch_call(source, Cursor { height: record.height, index }).await?;
-                let leaf = &call.receipt().leaf;
-                ensure!(
-                    Some(leaf.request.id) == self.id,
-                    "the validator named another request's position"
-                );
-                end_index = leaf.first_index + leaf.outcomes.len() as u32;
-                calls.push(call);
-            }
-        }
-        Ok(calls)
-    }
-
     async fn resubmit_request(
         &self,
         source: &HistorySource,
@@ -176,46 +160,6 @@ impl Arguments {
         print_json(&json!({ "status": status }))?;
         bail!(message)
     }
-
-    /// Takes the contents from one validator, and then verifies a receipt for exactly those.
-    async fn look_up_request(&self, source: &HistorySource) -> anyhow::Result<Proof> {
-        let key = RequestKey {
-            member: source.session.resolve_member(self.member)?,
-            id: self.id.unwrap_or_default(),
-        };
-        source.get_height(Height(0)).await?;
-        let record: RequestRecord = match source.fetch_json(&paths::format_request(key)).await {
-            Err(error) if is_unknown_request(&error) => {
-                print_json(&json!({ "status": "unknown" }))?;
-                return Err(error
-                    .context("not found, which is one validator's claim and no proof of expiry"));
-            }
-            result => result?,
-        };
-        let index = record.operations.first().context("the validator sent no operations")?.index;
-        let call_path =
-            paths::format_call_receipt(key.member, Cursor { height: record.height, index });
-        match source.fetch_bytes(&call_path, ProofFile::MAX_BYTES).await {
-            // The request is not divided into calls.
-            Err(error) if is_unknown_request(&error) => {}
-            Err(error) => return Err(error),
-            Ok(_) => return Ok(Proof::Calls(self.fetch_calls(source, &record).await?)),
-        }
-        let operations = record.operations.into_iter().map(|operation| {
-            let Some(fields) = operation.transfer else { return Ok(Operation::OpenAccount) };
-            let reference =
-                fields.reference.parse().context("the validator sent a bad reference")?;
-            let (from, to, amount, linked) = (fields.from, fields.to, fields.amount, fields.linked);
-            anyhow::Ok(Operation::Transfer(Transfer { from, to, amount, reference, linked }))
-        });
-        let request = Request {
-            key,
-            expiry_ms: record.expiry_ms,
-            operations: operations.collect::<Result<_, _>>()?,
-            extension: None,
-        };
-        Ok(Proof::Request(source.session.client.get_receipt(request, self.history.timeout).await?))
-    }
 }
 
 /// The receipts of all calls of the expired `request`, or of none, if it was signed again.
@@ -235,10 +179,6 @@ async fn fetch_replacement(
         request.operations.len()
     );
     Ok(calls)
-}
-
-fn is_unknown_request(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(CallError::Refused(problem)) if problem.code == ErrorCode::UnknownRequest)
 }
 
 fn parse_signed_request(text: &str) -> anyhow::Result<SignedRequest> {

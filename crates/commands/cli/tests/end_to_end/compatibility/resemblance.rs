@@ -1,0 +1,41 @@
+//! A payment of an earlier release refuses a row or a key that resembles it.
+
+use uuid::Uuid;
+
+use super::Fixtures;
+use crate::gateway::runs::expect_refusal;
+use crate::gateway::{RESTART, start_gateway};
+use crate::harness::lock_machine;
+
+const HEADER: &str = "from,to,amount,reference\n";
+const SUBMIT: &str = "submit --cluster net --transfers rows.csv";
+
+#[test]
+fn new_key_is_checked_on_a_ledger_of_release_1() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
+    workspace.write_file("rows.csv", format!("{HEADER}0,1,650,INV-18\n"));
+    workspace.expect_json(0, SUBMIT);
+    let transfer =
+        "transfer --cluster net --from 0 --to 1 --amount 650 --reference INV-18 --key new";
+    workspace.expect_error(2, transfer, "resembles an earlier payment");
+    assert_eq!(workspace.expect_json(0, &format!("{transfer} --skip-paid"))["saved_earlier"], true);
+}
+
+#[test]
+fn gateway_refuses_a_row_whose_reference_release_1_stored_as_a_number() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let _devnet = fixtures.resume_ledger();
+    let (_gateway, caller) = start_gateway(&fixtures.workspace, RESTART);
+    caller.wait_until_ready();
+    let (key, file) = (Uuid::now_v7().to_string(), format!("{HEADER}0,2,10,0001\n"));
+    expect_refusal(&caller, &key, "", &file, ["invalid_request", "line 2: paid at height"]);
+}
+
+#[test]
+fn index_of_version_3_gains_the_present_fingerprints() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
+    let (_devnet, workspace) = (fixtures.resume_ledger(), &fixtures.workspace);
+    workspace.write_file("rows.csv", format!("{HEADER}0,1,20,Za\u{308}h-ler7\n"));
+    workspace.expect_error(2, SUBMIT, "for \"Zähler 7\"");
+}

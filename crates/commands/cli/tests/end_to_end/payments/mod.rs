@@ -1,0 +1,160 @@
+//! The commands that pay, and `request`, after a failed link, a lying validator or a failed write.
+
+mod proxy;
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Instant;
+
+use serde_json::Value;
+use silverbrook_types::limits::KEY_WINDOW_MS;
+
+use self::proxy::write_proxy_profile;
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+
+const INVOICE: &str = "from,to,amount,reference\n0,1,650,INV-18\n";
+const SUBMIT: &str = "submit --cluster net --transfers rows.csv";
+const TRANSFER: &str = "transfer --profile proxy.toml --from 0 --to 1 --amount 650";
+
+fn start_devnet(workspace: &Workspace) -> Devnet {
+    workspace
+        .write_file("accounts.csv", "account,member,balance\n0,0,9000\n1,1,0\n2,2,9000\n3,3,0\n");
+    workspace.write_file("rows.csv", INVOICE);
+    workspace.start_devnet("--accounts-file accounts.csv")
+}
+
+fn get_payee_balance(workspace: &Workspace) -> Value {
+    workspace.expect_json(0, "balance --cluster net --account 1")["balance"].take()
+}
+
+/// Makes the ledger certify the present time.
+fn advance_ledger(workspace: &Workspace) {
+    workspace.expect_json(0, "transfer --cluster net --from 2 --to 3 --amount 1");
+}
+
+#[test]
+fn expired_key_is_checked_against_the_payments_since() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    write_proxy_profile(&workspace, &devnet, 4, |chunk| !chunk.starts_with(b"POST "));
+    let transfer = format!("{TRANSFER} --reference INV-18 --key trade-18");
+    wait_until("an attempt expires", || {
+        let mut process = workspace.start_command(&format!("{transfer} --timeout 8"));
+        while !process.read_log().contains("\"status\"") {
+            advance_ledger(&workspace);
+        }
+        process.expect_json(1)["status"] == "expired"
+    });
+    write_proxy_profile(&workspace, &devnet, 0, |_| true);
+    workspace.expect_json(0, SUBMIT);
+    workspace.expect_error(2, &transfer, "resembles an earlier payment");
+    assert_eq!(get_payee_balance(&workspace), "650");
+}
+
+#[test]
+fn transfer_that_is_killed_after_it_printed_its_result_is_not_repeated() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, path) = (start_devnet(&workspace), workspace.get_path("result.json"));
+    let output = File::create(&path).unwrap();
+    write_proxy_profile(&workspace, &devnet, 4, move |_| {
+        path.metadata().is_ok_and(|it| it.len() == 0)
+    });
+    let mut command = workspace.build_command(&format!("{TRANSFER} --timeout 300"));
+    let mut child = command.stdout(output).spawn().unwrap();
+    wait_until("the result is printed", || workspace.read_file("result.json").contains("applied"));
+    advance_ledger(&workspace);
+    child.kill().unwrap();
+    assert!(!child.wait().unwrap().success());
+    write_proxy_profile(&workspace, &devnet, 0, |_| true);
+    workspace.expect_error(2, TRANSFER, "an equal command was applied");
+}
+
+#[test]
+fn resubmitted_request_returns_the_result_of_its_later_signature() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, is_open) = (start_devnet(&workspace), Arc::new(AtomicBool::new(false)));
+    let accepts_submissions = is_open.clone();
+    write_proxy_profile(&workspace, &devnet, 4, move |chunk| {
+        accepts_submissions.load(Ordering::Relaxed) || !chunk.starts_with(b"POST ")
+    });
+    let mut process = workspace.start_command(&format!("{TRANSFER} --timeout 40"));
+    wait_until("the request is signed", || process.read_log().contains("signed_request"));
+    // Its checked height is that of genesis, and leaves the key window once height 1 does.
+    advance_ledger(&workspace);
+    let start = Instant::now();
+    while start.elapsed().as_millis() <= KEY_WINDOW_MS.into() {
+        advance_ledger(&workspace);
+    }
+    advance_ledger(&workspace);
+    is_open.store(true, Ordering::Relaxed);
+    let (saved, log) = (process.expect_json(0), process.read_log());
+    let signed = log.split("signed_request=").nth(1).unwrap().split_whitespace().next().unwrap();
+    let result = workspace.expect_json(0, &format!("request --cluster net --resubmit {signed}"));
+    assert_eq!((&result["status"], &result["height"]), (&"saved".into(), &saved["height"]));
+}
+
+#[test]
+fn request_by_id_is_complete_although_its_validator_omits_a_call_or_is_down() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, omission_count) = (start_devnet(&workspace), Arc::new(AtomicUsize::new(0)));
+    workspace.write_file("rows.csv", format!("{INVOICE}0,1,99999,INV-19\n"));
+    workspace.expect_json(1, &format!("{SUBMIT} --allow-partial"));
+    let feed = workspace.run_command("feed --cluster net --member 0").stdout;
+    let entry: Value = feed.lines().next().unwrap().parse().unwrap();
+    let counter = omission_count.clone();
+    write_proxy_profile(&workspace, &devnet, 1, move |chunk| {
+        let start = chunk.iter().position(|&byte| byte == b'{').unwrap_or_default();
+        if let Ok(mut record) = serde_json::from_slice::<Value>(&chunk[start..])
+            && let Some(Value::Array(operations)) = record.get_mut("operations")
+        {
+            operations.pop();
+            let padded = format!("{:1$}", record.to_string(), chunk.len() - start);
+            chunk[start..].copy_from_slice(padded.as_bytes());
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+        true
+    });
+    let request =
+        format!("request --profile proxy.toml --id {}", entry["request_id"].as_str().unwrap());
+    let check_result = || {
+        let result = workspace.expect_json(0, &request);
+        assert_eq!(result["operations"].as_array().unwrap().len(), 2);
+        assert_eq!(result["all_applied"], false);
+    };
+    wait_until("the validator has omitted a call", || {
+        check_result();
+        omission_count.load(Ordering::Relaxed) > 0
+    });
+    devnet.kill_validators(&[0]);
+    check_result();
+}
+
+#[test]
+fn open_account_without_a_key_advises_a_retry_on_its_own_host() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    write_proxy_profile(&workspace, &devnet, 4, |chunk| !chunk.starts_with(b"POST "));
+    workspace.expect_error(1, "open-account --profile proxy.toml --timeout 2", "on this host");
+}
+
+#[test]
+fn dry_run_fails_if_an_output_is_not_written() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet(&workspace);
+    let dry_run = format!("{SUBMIT} --dry-run");
+    workspace.expect_error(1, &format!("{dry_run} --report /dev/full"), "No space left");
+    let full_device = File::options().write(true).open("/dev/full").unwrap();
+    let output = workspace.build_command(&dry_run).stdout(full_device).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[test]
+fn receipt_of_another_member_with_the_same_key_is_not_replaced() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = start_devnet(&workspace);
+    let transfer = "transfer --cluster net --to 1 --amount 5 --key order-1 --receipt order.receipt";
+    workspace.expect_json(0, &format!("{transfer} --from 0"));
+    workspace.expect_error(2, &format!("{transfer} --from 2"), "order.receipt exists");
+    assert_eq!(workspace.expect_json(0, &format!("{transfer} --from 0"))["saved_earlier"], true);
+}

@@ -1,0 +1,296 @@
+//! A corrected, repeated or rewritten file pays each of its rows once, whatever became of the index.
+
+use std::path::Path;
+use std::time::Duration;
+
+use itertools::Itertools;
+use silverbrook_runs::*;
+
+use crate::job::Row;
+use crate::ledger::{DAY, MockLedger};
+use crate::office::{create_call, create_index};
+
+const HEADER: &str = "from,to,amount,reference,id,linked\n";
+
+struct Host {
+    ledger: MockLedger,
+    index: Index,
+}
+
+impl Host {
+    fn new() -> Self {
+        Self { ledger: MockLedger::new(0, None), index: create_index() }
+    }
+
+    /// `command` is the run's name and any flags. Stops before the steps that follow the result.
+    async fn send_file(
+        &self,
+        command: &str,
+        text: &str,
+    ) -> Result<(PaymentFile, RunResult), String> {
+        let file = PaymentFile::parse(text.as_bytes(), None)?;
+        let intent = Intent {
+            name: file.select_run(command.split(' ').next().unwrap().parse().ok())?,
+            is_repeat: command.contains("--repeat"),
+            skips_paid: command.contains("--skip-paid"),
+            earliest_payment_ms: 0,
+        };
+        let options = RunOptions {
+            intent,
+            nonce: rand::random(),
+            is_dry_run: command.contains("--dry-run"),
+            allows_partial: command.contains("--allow-partial"),
+            concurrency: None,
+            timeout: DAY,
+        };
+        let payment = pay_run(&self.ledger, &self.index, &file, &options, drop);
+        let result = self.ledger.run_beside(payment).await.map_err(|error| error.to_string())?;
+        Ok((file, result))
+    }
+
+    /// Returns the number of rows that the command paid, and its file of rejected rows.
+    async fn submit_file(&self, command: &str, text: &str) -> Result<(usize, String), String> {
+        let (file, result) = self.send_file(command, text).await?;
+        index_run(&self.ledger, &self.index, &result).await.unwrap();
+        if let Some(found) = ConcurrentPayments::find_for_run(&self.index, &file, &result).unwrap()
+        {
+            return Err(found.to_string());
+        }
+        let mut rejected = Vec::new();
+        file.write_rejected_rows(&result, &mut rejected).unwrap();
+        let is_paid_now =
+            |row: &&RowState| matches!(row.get_payer(), Some(Payer::ThisCommand { .. }));
+        Ok((result.rows.iter().filter(is_paid_now).count(), String::from_utf8(rejected).unwrap()))
+    }
+
+    /// An expected error is a part of the message.
+    async fn expect_rows(&self, command: &str, rows: &str, expected: Result<usize, &str>) {
+        match (self.submit_file(command, &format_file(rows)).await, expected) {
+            (Err(message), Err(expected)) => {
+                assert!(message.contains(expected), "{rows}: {message}")
+            }
+            (actual, expected) => {
+                assert_eq!(actual.map(|(count, _)| count), expected.map_err(String::from), "{rows}")
+            }
+        }
+    }
+
+    fn pay_with_key(&self, to: u32, amount: u64, reference: &str) {
+        let row = Row { credit: (to, amount), reference: reference.to_owned(), ..Row::default() };
+        self.ledger.execute_call(create_call(&row));
+    }
+}
+
+/// A row of `rows` may omit its last cells.
+fn format_file(rows: &str) -> String {
+    let pad_row = |row: &str| row.split(',').pad_using(6, |_| "").join(",") + "\n";
+    HEADER.to_owned() + &rows.lines().map(pad_row).join("")
+}
+
+#[tokio::test(start_paused = true)]
+async fn ids_of_every_row_and_script_decide_before_contents() {
+    let (resembles, changed) = (Err("resemble earlier payments"), Err("changed or missing"));
+    let group = "0,4,2,,fee-1,true\n0,3,5,,rent-1";
+    for (first, command, second, expected) in [
+        (group, "b", "0,3,5,Reminder,rent-1", resembles),
+        ("0,3,5,Reminder,rent-1", "b", group, resembles),
+        (group, "b", "0,4,2,,fee-2,true\n0,3,5,,rent-2", Ok(2)),
+        (group, "a", "0,4,2,,fee-2,true\n0,3,5,,rent-2", changed),
+        (group, "a --skip-paid", "0,4,2,,fee-1,true\n0,3,5,,rent-2", changed),
+        (group, "a", "0,3,5,,rent-1,true\n0,4,2,,fee-1", Ok(0)),
+        (group, "b", "0,5,1,,x,true\n0,5,2,,y\n0,5,3,,y", Err("as on line 3")),
+        ("0,3,5,,0001", "a", "0,3,5,,0002", changed),
+        ("0,3,5,,0001", "a", "0,3,5,,1", Ok(0)),
+        ("0,3,5,,0001", "b --skip-paid", "0,3,5,,0002", Ok(1)),
+        ("0,3,5,,2027-02", "a", "0,3,5,,2027-03", changed),
+        ("0,3,5,,2027-02", "b --skip-paid", "0,3,5,,2027-03", resembles),
+        ("0,3,5,,наем-май-2027", "b", "0,3,5,,наем-юни-2027", Ok(1)),
+        ("0,3,5,,наем-май-2027", "b", "0,4,6,,НАЕМ МАЙ 2027", resembles),
+        ("0,3,5,,T-17Б", "b", "0,3,5,,T-17", Ok(1)),
+        ("0,3,5,,Zähler-1", "b", "0,3,5,,Z?hler-1", resembles),
+        ("0,3,5,,ZÃ¤hler-1", "b", "0,3,5,,Zähler-1", resembles),
+        ("0,3,5,Α-17", "b --skip-paid", "0,3,5,Β-17", Ok(1)),
+        ("0,3,5,INV-2027-0153", "b", "0,3,5,INV20270153", resembles),
+        ("0,3,5,INV-2027-0153", "b --skip-paid", "0,3,5,INV20270153", Ok(0)),
+        ("0,3,5,INV-1-12", "b --skip-paid", "0,3,5,INV-11-2", resembles),
+    ] {
+        let host = Host::new();
+        host.expect_rows("a", first, Ok(first.lines().count())).await;
+        Host { index: create_index(), ..host }.expect_rows(command, second, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn largest_linked_group_records_all_ids_beside_a_full_checkpoint() {
+    let host = Host::new();
+    for index in 0..200 {
+        host.expect_rows(&format!("old-{index}"), &format!("0,4,1,A-{index},a-{index}"), Ok(1))
+            .await;
+    }
+    tokio::time::sleep(DAY).await;
+    let mut rows =
+        (0..1024).map(|index| format!("0,3,1,Grid fee {index},b-{index},{}", index < 1023));
+    host.expect_rows(&"x".repeat(255), &rows.join("\n"), Ok(1024)).await;
+    host.expect_rows("next", "0,5,9,Other,b-1023", Err("for \"Grid fee 1023\"")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyed_payment_refuses_a_row_with_its_rewritten_reference() {
+    for (reference, cell) in [("4711.00", "4711.00"), ("2027-02-01", "46419"), ("10:30", "1")] {
+        let host = Host::new();
+        host.pay_with_key(3, 5, reference);
+        host.expect_rows("a", &format!("0,3,5,{cell}"), Err("1 of 1 rows")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_paid_reaches_one_verdict_in_every_row_order() {
+    let paid = (1..=10).map(|number| format!("0,3,5,INV-{number}")).collect_vec();
+    let emptied = [vec!["0,3,5".to_owned(); 3], paid[3..].to_vec()].concat();
+    let convert = |rows: [&str; 2]| rows.map(String::from).to_vec();
+    for (first, mut second, expected) in [
+        (paid.join("\n"), emptied, Ok(0)),
+        ("0,3,5,INV-1\n0,3,5,2027-02-01".to_owned(), convert(["0,3,5", "0,3,5,46419"]), Ok(0)),
+        ("0,3,5".to_owned(), convert(["0,3,5,INV-1", "0,3,5,INV-2"]), Err("2 of 2 rows")),
+    ] {
+        for _ in 0..second.len() {
+            let host = Host::new();
+            host.expect_rows("a", &first, Ok(first.lines().count())).await;
+            host.expect_rows("b --skip-paid", &second.join("\n"), expected).await;
+            second.rotate_left(1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_job_does_not_issue_a_corrected_row_again() {
+    let (host, job) = (Host::new(), "a --allow-partial --skip-paid");
+    let [first, retyped] = [99, 98].map(|payee| format!("0,4,7,Fee\n0,{payee},5,INV-18"));
+    let (_, rejected) = host.submit_file(job, &format_file(&first)).await.unwrap();
+    assert_eq!(host.submit_file("", &rejected.replace("0,99,", "0,3,")).await.unwrap().0, 1);
+    host.expect_rows(job, &first, Err("line 3 (amount 5) resembles 5")).await;
+    let (_, rejected) = host.submit_file(job, &format_file(&retyped)).await.unwrap();
+    let refusal = host.submit_file("", &rejected.replace("0,98,", "0,3,")).await.unwrap_err();
+    assert!(refusal.contains("1 of 1 rows resemble"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejected_rows_of_a_gateway_are_retried_like_any_file() {
+    let (host, text) = (Host::new(), REJECTED_COLUMNS.join(",") + "\n0,3,5,INV-1,false,2,,,\n");
+    for expected_count in [1, 0] {
+        assert_eq!(host.submit_file("a", &text).await.unwrap().0, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_a_rejected_run_pays_a_part_only_with_the_flag() {
+    let (host, rows) = (Host::new(), "2,3,100\n2,4,100\n2,5,100");
+    host.expect_rows("a", rows, Ok(0)).await;
+    host.pay_with_key(2, 250, "");
+    host.expect_rows("a", rows, Ok(0)).await;
+    host.expect_rows("a --allow-partial", rows, Ok(2)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_reports_the_concurrent_payment_that_its_first_attempt_did_not() {
+    let (host, rows) = (Host::new(), "0,3,5,INV-18");
+    host.ledger.stall_ordering(Duration::from_secs(3));
+    let payment = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        host.pay_with_key(3, 5, "INV18");
+    };
+    let text = format_file(rows);
+    tokio::join!(host.send_file("a", &text), payment).0.unwrap();
+    Host { index: create_index(), ..host }.expect_rows("a", rows, Err("at the same time")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unnamed_repeat_that_was_killed_is_refused_on_another_host() {
+    let (host, rows) = (Host::new(), "0,3,5,Rent");
+    host.send_file(" --repeat", &format_file(rows)).await.unwrap();
+    host.pay_with_key(3, 5, "Rent");
+    let other = Host { index: create_index(), ..host };
+    other.expect_rows(" --repeat", rows, Err("did not finish, or ran on another host")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn uuids_with_one_first_id_name_two_runs() {
+    let host = Host::new();
+    let names = ["01a2f499-0a00-7b3a-9046-622b8376f049", "01a2f499-0a00-79fc-a307-7a6c0807251f"];
+    for (names, expected_count) in [(names.map(String::from), 1), (names.map(str::to_uppercase), 0)]
+    {
+        for name in names {
+            host.expect_rows(&format!("{name} --repeat"), "0,3,5", Ok(expected_count)).await;
+        }
+    }
+    let runs = host.index.list_runs().unwrap();
+    assert_eq!(runs.iter().map(|run| run.name.to_string()).collect_vec(), names);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_the_ledger_rewinds_the_index_and_keeps_its_pruned_payments() {
+    let host = Host::new();
+    host.expect_rows("old", "0,3,5,INV-1", Ok(1)).await;
+    tokio::time::sleep(2 * DAY).await;
+    let other = Host { ledger: host.ledger.clone(), index: create_index() };
+    other.expect_rows("kept", "0,3,6,INV-2", Ok(1)).await;
+    host.ledger.prune_history(DAY);
+    let height = other.index.synchronize_payments(&host.ledger).await.unwrap().height;
+    (0..100).for_each(|_| host.pay_with_key(8, 1, ""));
+    host.expect_rows("lost", "0,3,7,INV-3", Ok(1)).await;
+    host.ledger.restart_at(height);
+    other.expect_rows("rent", "0,3,8,INV-4", Ok(1)).await;
+    (0..200).for_each(|_| host.pay_with_key(8, 1, ""));
+
+    host.expect_rows("rent", "0,3,8,INV-4", Ok(0)).await;
+    host.expect_rows("lost", "0,3,7,INV-3", Ok(1)).await;
+    host.expect_rows("old", "0,3,5,INV-1", Ok(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_of_the_index_makes_a_paid_row_due() {
+    let (directory, ledger) = (tempfile::tempdir().unwrap(), MockLedger::new(0, None));
+    let (path, rows) =
+        (directory.path().join(Index::FILE_NAME), "0,3,5,INV-1,a-1\n0,4,6\n0,5,7,4711");
+    let open_host = || Index::open(&path, DAY).map(|index| Host { ledger: ledger.clone(), index });
+    open_host().unwrap().expect_rows("a", rows, Ok(3)).await;
+    let (intact, mut error_count) = (std::fs::read(&path).unwrap(), 0);
+    // The first page holds only the schema.
+    for offset in intact.iter().positions(|&byte| byte != 0).filter(|&offset| offset >= 4096) {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1 << (offset % 8);
+        std::fs::write(&path, bytes).unwrap();
+        let Ok(host) = open_host() else { continue };
+        for command in ["a --dry-run", "b --dry-run --skip-paid"] {
+            match host.send_file(command, &format_file(rows)).await {
+                Ok((_, result)) => {
+                    assert!(
+                        result.rows.iter().all(|row| row.get_payer().is_some()),
+                        "{command}: {offset}"
+                    )
+                }
+                Err(_) => error_count += 1,
+            }
+        }
+    }
+    assert!(error_count > 100, "{error_count}");
+}
+
+#[test]
+fn index_opens_with_any_timeout() {
+    assert!(Index::open(Path::new(":memory:"), Duration::MAX).is_ok());
+}
+
+// A known failure: only a request of the lane `rows` records the earlier runs again.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new host lists no run")]
+async fn new_host_lists_a_pruned_run_after_only_keyed_payments() {
+    let host = Host::new();
+    host.expect_rows("a", "0,3,5,INV-1", Ok(1)).await;
+    tokio::time::sleep(2 * DAY).await;
+    host.pay_with_key(4, 1, "");
+    host.ledger.prune_history(DAY);
+    let index = create_index();
+    index.synchronize_payments(&host.ledger).await.unwrap();
+    assert!(!index.list_runs().unwrap().is_empty(), "a new host lists no run");
+}
