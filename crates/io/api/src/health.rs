@@ -146,6 +146,6 @@ pub struct Activity {
 
 impl ValidatorFault {
     pub fn prevents_voting(self) -> bool {
-        !matches!(self, Self::ClockAhead | Self::HistoryGap | Self::LowDisk)
+        !matches!(self, Self::HistoryGap | Self::LowDisk)
     }
 }

@@ -221,6 +221,7 @@ fn wrong_clock_is_attributed_to_its_validator_by_itself_and_by_its_peers() {
         assert_mentions(&own, &format!("this validator's clock is {expected}"));
         let peer = cluster.expect_diagnoses(0, &[], &[PeerWrongClock]);
         assert_mentions(&peer, &format!("Cedar (validator 2): clock {expected}"));
+        assert_eq!((own.can_vote, peer.validators.quorum_margin), (false, 1), "{expected}");
     }
 }
 
