@@ -54,6 +54,13 @@ impl CircuitSelector {
         }
     }
 
+    /// Where a range starts whose predecessor ends at `end`. The two differ only at the switch of circuit.
+    pub fn continue_checkpoint(&self, end: Checkpoint) -> Checkpoint {
+        let start = continue_history(end)
+            .filter(|start| self.get_circuit(start.height.next()) == Circuit::V2);
+        start.map_or(end, Checkpoint::History)
+    }
+
     /// Checks `proof` under the key set of its last height. The caller checks what it states.
     pub fn verify_range(&self, proof: &RangeProof) -> Result<(), RangeError> {
         self.get_key_set(self.get_input_circuit(AggregationInput::Range(proof))).verify_range(proof)

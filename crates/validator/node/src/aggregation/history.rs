@@ -104,7 +104,7 @@ impl History {
         let Some(statement) = self.circuits.verify_ranges(&proofs) else { return Ok(false) };
         let expected = RangeStatement {
             genesis_root: self.circuits.epochs().genesis_root(),
-            start: self.get_checkpoint(range.span.start)?,
+            start: self.circuits.continue_checkpoint(self.get_checkpoint(range.span.start)?),
             end: self.get_checkpoint(range.span.end)?,
         };
         Ok(statement == expected)

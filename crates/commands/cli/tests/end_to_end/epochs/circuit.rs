@@ -33,3 +33,27 @@ fn switched_ledger_audits_from_genesis_serves_paths_and_syncs_a_wiped_validator(
     workspace.expect_json(0, &format!("verify {wiped} after.receipt"));
     workspace.expect_error(1, &format!("verify {wiped} before.receipt"), "circuit 1 proved height");
 }
+
+#[test]
+fn aggregate_passes_a_switch_at_the_end_of_a_leaf() {
+    let _machine = lock_machine();
+    // An empty batch can take the seal's height, so the set-up may need another ledger.
+    let start_switched_ledger = |_| {
+        let workspace = Workspace::new();
+        let devnet = workspace.start_devnet_of_size(1, "--accounts 8 --circuit 1");
+        while submit_transfer(&workspace, 0, "") % 7 != 6 {}
+        let height = apply_change(&workspace, "--switch-circuit")["height"].as_u64().unwrap();
+        height.is_multiple_of(7).then_some((devnet, workspace, height))
+    };
+    let (devnet, workspace, switch_height) = &(0..10).find_map(start_switched_ledger).unwrap();
+    while submit_transfer(workspace, 0, "") < switch_height + 15 {}
+    let source = format!(
+        "--genesis-root {} --url {}",
+        devnet.get_genesis_root(),
+        devnet.get_field(0, "api_url")
+    );
+    workspace.expect_json(
+        0,
+        &format!("audit {source} --min-height {} --timeout 300", switch_height + 15),
+    );
+}
