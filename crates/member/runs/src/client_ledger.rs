@@ -23,6 +23,7 @@ pub struct ClientLedger {
     client: Client,
     signer: RequestSigner,
     lanes: LaneReader,
+    keys: LaneReader,
     history: HistoryReader,
     timeout: Duration,
 }
@@ -35,8 +36,9 @@ impl ClientLedger {
         history: HistoryReader,
         timeout: Duration,
     ) -> Self {
-        let lanes = LaneReader::new(&client, signer.member(), Lane::Rows).with_timeout(timeout);
-        Self { client, signer, lanes, history, timeout }
+        let [lanes, keys] = [Lane::Rows, Lane::Keys]
+            .map(|lane| LaneReader::new(&client, signer.member(), lane).with_timeout(timeout));
+        Self { client, signer, lanes, keys, history, timeout }
     }
 
     pub fn client(&self) -> &Client {
@@ -114,6 +116,10 @@ impl Ledger for ClientLedger {
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError> {
         read_kept_links(after, |start| self.lanes.read_page(start, wait)).await
+    }
+
+    async fn read_keys(&self, after: Height) -> Result<Page<KeyedRequest>, ClientError> {
+        read_kept_links(after, |start| self.keys.read_page(start, Duration::ZERO)).await
     }
 
     async fn read_feed(

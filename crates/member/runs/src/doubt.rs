@@ -367,6 +367,7 @@ pub(crate) fn describe_transfer(index: &Index, saved: &SavedTransfer) -> Result<
     let source = match saved.source {
         Source::Run(id) => format!("the run {}", index.read_run(id)?.summary.name),
         Source::Command => "`transfer`".to_owned(),
+        Source::KeylessProgram => "a command or program without a key".to_owned(),
         Source::Release1 => "release 1".to_owned(),
         Source::Program => "`transfer`, a gateway or another program".to_owned(),
     };

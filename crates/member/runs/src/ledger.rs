@@ -55,6 +55,9 @@ pub trait Ledger {
         wait: Duration,
     ) -> Result<Page<KeyedRequest>, ClientError>;
 
+    /// Reads the lane `keys` above `after`.
+    async fn read_keys(&self, after: Height) -> Result<Page<KeyedRequest>, ClientError>;
+
     /// Reads the feed above `after`, which is below a finalized height. The page may end once it
     /// has `limit` entries.
     async fn read_feed(

@@ -84,8 +84,11 @@ pub(crate) enum Source {
     Command,
     /// Any client of release 1.
     Release1,
-    /// A gateway, `transfer --key` or another program.
+    /// A gateway, `transfer --key` or another program with a key. In an index that format version 3
+    /// wrote, also the next variant.
     Program,
+    /// A program without a key, or `transfer` without one in format version 2.
+    KeylessProgram,
 }
 
 /// The kind of identifier that the user gave a transfer. Two different identifiers of one kind
@@ -237,7 +240,8 @@ impl SavedTransfer {
     }
 
     /// Empty for a rejected transfer. Programs pay so many equal amounts that the amount relates one
-    /// of their transfers to a row only if its reference is a text, or a number that may be rounded.
+    /// of their transfers to a row only if its reference is a text, or a number that may be rounded,
+    /// or if it has neither a reference nor a key.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         if !self.outcome.is_payment() {
             return Vec::new();
@@ -247,11 +251,14 @@ impl SavedTransfer {
             .flat_map(|key| [Fingerprint::from_id(key), Fingerprint::from_exact_id(key)]);
         let by_id = by_key.chain(self.get_recorded_id().map(|id| id.fingerprint));
         let by_reference = list_reference_fingerprints(&self.transfer, &reference);
-        let classes = classify_reference(&reference).filter(|class| {
-            self.source != Source::Program
-                || self.text_reference.is_some()
-                || class.leading_digits.is_some()
-        });
+        let is_found_by_amount = self.text_reference.is_some()
+            || match self.source {
+                Source::Program => false,
+                Source::KeylessProgram => reference == Reference::default(),
+                Source::Run(_) | Source::Command | Source::Release1 => true,
+            };
+        let classes = classify_reference(&reference)
+            .filter(|class| is_found_by_amount || class.leading_digits.is_some());
         let by_amount = classes.map(|class| Fingerprint::from_amount(&self.transfer, class));
         let by_reference = by_reference.into_iter().map(|(fingerprint, _)| fingerprint);
         by_id.chain(by_reference).chain(by_amount).collect()

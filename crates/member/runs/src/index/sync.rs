@@ -2,12 +2,14 @@
 //!
 //! The lane `rows` says which transfers belong to which run, and the feed has their contents.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use itertools::Itertools;
 use rusqlite::TransactionBehavior;
-use silverbrook_types::{FeedTransfer, Height, KeyDigest, KeyedRequest, LaneLink, Transfer};
+use silverbrook_types::{
+    FeedTransfer, Height, KeyDigest, KeyedRequest, LaneLink, RequestId, Transfer,
+};
 
 use super::integrity::{Entry, encode_value};
 use super::{Index, Progress};
@@ -27,6 +29,13 @@ struct LaneRequest {
     header: Header,
     request: KeyedRequest,
     rows: Vec<SavedTransfer>,
+}
+
+/// The page of the lane `keys` that was read last.
+#[derive(Default)]
+struct KeyedRequests {
+    requests: BTreeSet<(Height, RequestId)>,
+    end: Height,
 }
 
 /// The changes of one transaction.
@@ -75,19 +84,22 @@ impl Index {
     /// Reads the member's other payments through `end`, which [`Self::synchronize_runs`] returned.
     pub(crate) async fn synchronize_feed(&self, ledger: &impl Ledger, end: Height) -> Result<()> {
         let (mut after, mut transfers) = (self.read_progress()?.feed_height, Vec::new());
-        let mut gap = None;
+        let (mut gap, mut keyed) = (None, KeyedRequests::default());
         while after < end {
             let page = ledger.read_feed(after, None).await?;
             (gap, after) = (page.gap.or(gap), page.end.height.min(end));
             for link in page.links.into_iter().filter(|link| link.height <= end) {
-                let (time, has_lanes) =
-                    (get_link_time(&link), link.height >= page.first_lane_height);
-                let source = if has_lanes { Source::Program } else { Source::Release1 };
-                let outgoing = link
-                    .entries
-                    .into_iter()
-                    .filter(|entry| entry.request.member == ledger.member());
-                transfers.extend(outgoing.map(|entry| convert_entry(time, entry, source)));
+                let (time, entries) = (get_link_time(&link), link.entries.into_iter());
+                for entry in entries.filter(|entry| entry.request.member == ledger.member()) {
+                    let source = if time.height < page.first_lane_height {
+                        Source::Release1
+                    } else if keyed.has_request(ledger, time.height, entry.request.id).await? {
+                        Source::Program
+                    } else {
+                        Source::KeylessProgram
+                    };
+                    transfers.push(convert_entry(time, entry, source));
+                }
             }
             if after == end || transfers.len() >= MAX_BUFFERED_TRANSFERS {
                 self.apply_update(|update| update.append_feed(&mut transfers, gap, after))?;
@@ -239,6 +251,24 @@ impl<'a> Update<'a> {
         self.fingerprints
             .extend(fingerprints.iter().map(|fingerprint| (fingerprint.0, namespace, position)));
         Ok(fingerprints)
+    }
+}
+
+impl KeyedRequests {
+    /// `height` is finalized, and never decreases between two calls.
+    async fn has_request(
+        &mut self,
+        ledger: &impl Ledger,
+        height: Height,
+        id: RequestId,
+    ) -> Result<bool> {
+        while self.end < height {
+            let page = ledger.read_keys(height.previous()).await?;
+            let requests = (page.links.iter())
+                .flat_map(|link| link.entries.iter().map(|request| (link.height, request.id)));
+            *self = Self { requests: requests.collect(), end: page.end.height };
+        }
+        Ok(self.requests.contains(&(height, id)))
     }
 }
 

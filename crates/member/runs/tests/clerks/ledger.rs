@@ -43,6 +43,7 @@ struct LedgerState {
     /// By height.
     timestamps_ms: Vec<u64>,
     lane: Vec<LaneLink<KeyedRequest>>,
+    keys: Vec<LaneLink<KeyedRequest>>,
     feed: Vec<LaneLink<FeedTransfer>>,
     pruned_height: Height,
     first_lane_height: Height,
@@ -68,6 +69,7 @@ impl MockLedger {
             window: KeyWindow::default(),
             timestamps_ms: vec![START_MS],
             lane: Vec::new(),
+            keys: Vec::new(),
             feed: Vec::new(),
             pruned_height: Height(0),
             first_lane_height: Height(1),
@@ -108,6 +110,14 @@ impl MockLedger {
 
     /// Executes `call` at once, as a gateway would.
     pub fn execute_call(&self, call: Call) -> SavedCall {
+        let saved = self.execute_keyless_call(call);
+        let LedgerTime { height, timestamp_ms } = saved.time;
+        let entries = vec![KeyedRequest { id: saved.request_id, calls: Vec::new() }];
+        self.state.borrow_mut().keys.push(LaneLink { height, timestamp_ms, entries });
+        saved
+    }
+
+    pub fn execute_keyless_call(&self, call: Call) -> SavedCall {
         let request = self.sign_calls(vec![call], Height(0), u64::MAX).unwrap().request;
         let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
         state.append_batch(vec![(self.command_index, request)]);
@@ -132,6 +142,7 @@ impl MockLedger {
         let mut state = self.state.borrow_mut();
         state.timestamps_ms.truncate(height.0 as usize + 1);
         state.lane.retain(|link| link.height <= height);
+        state.keys.retain(|link| link.height <= height);
         state.feed.retain(|link| link.height <= height);
         (state.window, state.restart_height) = (KeyWindow::default(), Some(height));
     }
@@ -196,6 +207,11 @@ impl Ledger for MockLedger {
         let page = self.state.borrow_mut().read_page(|state| &state.lane, after, usize::MAX);
         self.delay_response().await;
         Ok(page)
+    }
+
+    async fn read_keys(&self, after: Height) -> Result<Page<KeyedRequest>, ClientError> {
+        self.delay_response().await;
+        Ok(self.state.borrow_mut().read_page(|state| &state.keys, after, usize::MAX))
     }
 
     async fn read_feed(

@@ -144,6 +144,22 @@ async fn keyed_payment_refuses_a_row_with_its_rewritten_reference() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn payment_in_no_lane_is_not_taken_for_one_with_another_key() {
+    let host = Host::new();
+    let calls = [(3, "INV-17"), (4, "")].map(|(to, reference)| {
+        create_call(&Row { credit: (to, 5), reference: reference.to_owned(), ..Row::default() })
+    });
+    let intent = Intent::default();
+    let check_call = || check_keyed_call(&host.ledger, &host.index, &calls[0], &intent);
+    calls.iter().for_each(|call| drop(host.ledger.execute_call(call.clone())));
+    assert!(check_call().await.is_ok());
+    host.expect_rows("a --dry-run", "0,4,5", Ok(0)).await;
+    calls.iter().for_each(|call| drop(host.ledger.execute_keyless_call(call.clone())));
+    assert!(matches!(check_call().await, Err(RunError::Doubt(_))));
+    host.expect_rows("a", "0,4,5", Err("without a key")).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn skip_paid_reaches_one_verdict_in_every_row_order() {
     let paid = (1..=10).map(|number| format!("0,3,5,INV-{number}")).collect_vec();
     let emptied = [vec!["0,3,5".to_owned(); 3], paid[3..].to_vec()].concat();
