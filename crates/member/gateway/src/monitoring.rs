@@ -10,7 +10,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_api::server::Query;
+use silverbrook_api::{EmptyQuery, ErrorCode, Problem};
 
 use crate::state::Gateway;
 
@@ -37,12 +38,18 @@ impl Metrics {
     }
 }
 
-pub async fn check_readiness(State(gateway): State<Gateway>) -> Result<&'static str, Problem> {
+pub async fn check_readiness(
+    State(gateway): State<Gateway>,
+    _: Query<EmptyQuery>,
+) -> Result<&'static str, Problem> {
     gateway.check_readiness()?;
     Ok("ready\n")
 }
 
-pub async fn get_metrics(State(gateway): State<Gateway>) -> Result<impl IntoResponse, Problem> {
+pub async fn get_metrics(
+    State(gateway): State<Gateway>,
+    _: Query<EmptyQuery>,
+) -> Result<impl IntoResponse, Problem> {
     let (metrics, status) = (&gateway.metrics, gateway.submitter.get_status());
     let mut registry = Registry::with_prefix("silverbrook_gateway");
     registry.register("submissions", "Submissions by HTTP status", metrics.submissions.clone());

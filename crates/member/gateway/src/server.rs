@@ -11,8 +11,8 @@ use axum::http::request::Parts;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use axum::{Json, Router};
-use silverbrook_api::server::add_fallbacks;
-use silverbrook_api::{Problem, paths};
+use silverbrook_api::server::{Query, add_fallbacks};
+use silverbrook_api::{EmptyQuery, Problem, paths};
 use silverbrook_client::{Client, RequestSigner};
 use silverbrook_http_server::{
     Application, CallClass, Encryption, Peer, Server, ServerLimits, fit_connection_limit,
@@ -133,13 +133,14 @@ fn build_router(gateway: Gateway) -> Router {
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let document = Json(Arc::new(document));
     let router = router
         .route_layer(from_fn_with_state(gateway.clone(), reads::store_height_before_response))
         .route_layer(from_fn_with_state(gateway.clone(), open_calls::run_submission))
-        .route(paths::OPENAPI, get(Json(Arc::new(document))))
+        .route(paths::OPENAPI, get(move |_: Query<EmptyQuery>| async { document }))
         .route(paths::READY, get(monitoring::check_readiness))
         .route(paths::METRICS, get(monitoring::get_metrics))
-        .route(paths::HEALTH, get("ok\n"));
+        .route(paths::HEALTH, get(async |_: Query<EmptyQuery>| "ok\n"));
     add_fallbacks(router).with_state(gateway)
 }
 

@@ -12,8 +12,8 @@ use itertools::Itertools;
 use jiff::Timestamp;
 use parking_lot::RwLock;
 use serde::Serialize;
-use silverbrook_api::server::ProblemResponse;
-use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_api::server::{ProblemResponse, Query};
+use silverbrook_api::{EmptyQuery, ErrorCode, Problem};
 use silverbrook_submitter::{CallOrigin, CallPolicy, IdempotencyKey, Owner, Submission};
 use silverbrook_types::{AccountId, Amount, Call, Digest, Operation};
 use utoipa::ToSchema;
@@ -70,6 +70,7 @@ pub(crate) struct TokenDescription {
 pub(crate) async fn get_token(
     State(gateway): State<Gateway>,
     Extension(token): Extension<Arc<Token>>,
+    _: Query<EmptyQuery>,
 ) -> Result<Json<TokenDescription>, Problem> {
     let Permissions { expires, read_only, accounts, max_call_amount, max_daily_amount, .. } =
         token.permissions.clone();
