@@ -1,0 +1,21 @@
+# A call executed after its 403
+
+**Found by.** A model-made test of the gateway at 9e58f39.
+
+**Symptom.** A gateway stored a call and was killed. The limit was lowered, another gateway refused the key, and the first paid it at its next start.
+
+**Cause.** Permissions were checked only at admission, and a refusal leaves nothing on the ledger.
+
+**Fix.** The submitter asks for the token's present permissions before each signature, and twice a second while it sends. It abandons a call that has
+lost them. A request that is already signed can still execute, so a gateway keeps each name's superseded permissions for 130 s, in `permissions.json`,
+and answers 504 for a call that only they allowed. A fence on the ledger would be quicker, but a request needs an operation, which would appear in
+statements.
+
+A gateway with a new data directory knows no earlier permissions. Nor does any know a request under another day's budget that a faulty validator kept
+through a repair of the ledger's time. Waiting for the validators' key window to pass would exclude both, but an idle ledger never passes it.
+`held_request_of_an_unknown_writer_does_not_execute_after_a_refusal` is marked as a known failure.
+
+**Cost.** For 130 s after limits are narrowed, such a call waits for its `wait_ms` and gets 504 instead of 403.
+
+**Test.** `call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early`,
+`signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_result`.
