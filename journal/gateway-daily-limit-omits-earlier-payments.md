@@ -6,9 +6,7 @@
 
 **Cause.** The ledger recorded a call's amount only under a limit.
 
-**Fix.** It records it for every named token. A call now counts on the day of its execution, not on the day that its gateway's clock showed. Whether a
-partly rejected call still needs its receipt is decided by the earlier of the local and the ledger's time, so a clock that is a day ahead no longer
-counts rejected amounts.
+**Fix.** It records it for every named token. A call now counts on the day of its execution, not on the day that its gateway's clock showed.
 
 **Cost.** 12 more bytes for each call of a named token, and one receipt for each partly rejected one.
 

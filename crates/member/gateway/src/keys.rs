@@ -109,7 +109,14 @@ impl<'a> KeyAccess<'a> {
         };
         match (self.is_foreign(record), self.key.is_uuid()) {
             (true, false) => {
-                Ok(self.send_call(&self.key.with_namespace(self.token.owner), call.clone()).await?)
+                let own_key = self.key.with_namespace(self.token.owner);
+                let is_shared = || self.gateway.submitter.may_predate_namespaces(record);
+                // The look-up also brings the cache to the record's height, so `is_shared` is repeated.
+                let is_retry = status.get_record().is_some()
+                    && is_shared()
+                    && !Box::pin(self.find_key(&own_key, Some(call))).await?.is_in_use()
+                    && is_shared();
+                Ok(if is_retry { status } else { self.send_call(&own_key, call.clone()).await? })
             }
             // A UUID is one payment for all tokens, but earlier releases paid another body too.
             (true, true) if status.get_record().is_none() => Box::pin(self.find_status(call)).await,

@@ -8,6 +8,7 @@
 mod bodies;
 mod call_log;
 mod data_directory;
+mod fair_lock;
 mod keys;
 mod late_results;
 mod monitoring;
@@ -98,6 +99,7 @@ impl From<GatewayError> for Problem {
                 | SubmitterError::LedgerTimeAhead { .. }
                 | SubmitterError::StalledDisk { .. }
                 | SubmitterError::DiscardedHeight(_)
+                | SubmitterError::Frozen
                 | SubmitterError::PrunedBudget,
             )
             | GatewayError::CallLog(..)

@@ -209,10 +209,12 @@ impl Run<'_> {
     /// The balances include every keyed call that was saved before the look-up of the key.
     async fn predict_outcomes(&self) -> Result<Vec<Outcome>> {
         let Self { gateway, file, .. } = *self;
-        let _lock = timeout(READ_TIMEOUT, gateway.prediction_lock.lock()).await.map_err(|_| {
-            let detail = "other runs are being checked; this call changed nothing";
-            Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
-        })?;
+        let _lock = timeout(READ_TIMEOUT, gateway.prediction_lock.lock(self.caller.token.owner))
+            .await
+            .map_err(|_| {
+                let detail = "other runs are being checked; this call changed nothing";
+                Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
+            })?;
         let height = gateway.submitter.get_status().height;
         let prediction = predict_file(&gateway.client, gateway.member, file, height, TABLE_TIMEOUT);
         prediction.await.map_err(|error| match error {

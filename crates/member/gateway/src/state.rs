@@ -7,12 +7,12 @@ use std::time::Duration;
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
 use silverbrook_submitter::{Submitter, SubmitterHooks};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
-use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::call_log::CallLog;
 use crate::data_directory::{DataDirectory, PERMISSIONS_FILE};
+use crate::fair_lock::FairLock;
 use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
 use crate::open_calls::MemoryBudget;
@@ -37,7 +37,7 @@ pub struct GatewayState {
     pub history: HistoryReader,
     pub account_list: AccountListCache,
     /// Held during a run's prediction, which may download the table of all accounts.
-    pub prediction_lock: Mutex<()>,
+    pub prediction_lock: FairLock,
     pub paid_rows: PaidRowFinder,
     pub member: MemberIndex,
     pub submitter: Submitter,
@@ -78,7 +78,7 @@ impl GatewayState {
             metrics: Metrics::new(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
-            prediction_lock: Mutex::default(),
+            prediction_lock: FairLock::default(),
             paid_rows,
             client,
             member,

@@ -11,6 +11,7 @@ use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
+use crate::preview::find_namespace_height;
 use crate::release1::KeylessIndexer;
 use crate::{
     Annotation, CallRecord, LaneView, Resolution, Result, State, SubmitterError, sum_amounts,
@@ -111,6 +112,8 @@ impl Follower {
                     client.refresh_epochs().await;
                 }
                 self.state.check_cursor(&self.cursor)?;
+                let heights = [self.cursor.namespace_height, find_namespace_height(&page)];
+                self.cursor.namespace_height = heights.into_iter().flatten().min();
                 let is_caught_up = page.is_caught_up;
                 let mut records = convert_page(page, &client.epochs().get_clock());
                 let latest_ms = match is_caught_up {

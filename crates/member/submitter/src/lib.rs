@@ -19,6 +19,7 @@ mod disk;
 mod follower;
 mod key;
 mod pending;
+mod preview;
 mod quorum;
 mod record;
 mod release1;
@@ -123,6 +124,8 @@ pub enum SubmitterError {
         "the ledger's time is {seconds} s ahead of this host's clock, so every request would expire"
     )]
     LedgerTimeAhead { seconds: u64 },
+    #[error("the member is frozen, so validators refuse its requests")]
+    Frozen,
     #[error("a write to the disk has not completed for {seconds} s")]
     StalledDisk { seconds: u64 },
     #[error(
@@ -360,6 +363,10 @@ impl Submitter {
     pub fn check_readiness(&self) -> Result<()> {
         let (state, view) = (&self.state, *self.state.view.borrow());
         state.signer.check_key()?;
+        let epoch = state.client.epochs().get_latest();
+        if epoch.descriptor.get_member(state.signer.member()).is_ok_and(|member| member.is_frozen) {
+            return Err(SubmitterError::Frozen);
+        }
         state.disk.check_progress()?;
         state.quorum.check_clock(state.config.expiry)?;
         if !view.is_caught_up {

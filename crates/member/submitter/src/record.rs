@@ -251,6 +251,12 @@ impl Budget {
         start_ms..start_ms + DAY_MS
     }
 
+    /// Its annotation tells the request from one of the preview.
+    pub(crate) fn create_guard_call(self) -> Call {
+        let annotation = encode(&Annotation::Owner(self.owner));
+        Call { key: Some(self.compute_guard_key()), annotation, ..Call::default() }
+    }
+
     /// Every request that spends from the budget carries this key, so the ledger orders one only if
     /// its writer has seen all earlier ones.
     pub(crate) fn compute_guard_key(&self) -> KeyDigest {

@@ -57,6 +57,7 @@ fn truncate_cache(
     cursor.epoch = EpochId::find(epochs, epochs.get_epoch_at(cursor.height).epoch());
     cursor.gap = cursor.gap.filter(|gap| gap.after < height);
     cursor.legacy_height = cursor.legacy_height.min(height);
+    cursor.namespace_height = cursor.namespace_height.filter(|&first| first <= height);
     cursor.keyless_index.iter_mut().for_each(|index| index.rewind_to(height));
     // Even a cursor below `height` may have records above it, after a rewind or a lost write.
     let key_count = cache.delete_records_above(height, cursor)?;

@@ -9,7 +9,7 @@ use silverbrook_client::{
     Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
 };
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{Call, Lane, RequestId};
+use silverbrook_types::{Lane, RequestId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
@@ -148,8 +148,7 @@ async fn send_request(
         return Ok(());
     };
     let budget = get_budget(&calls[0]);
-    let guard =
-        budget.map(|budget| Call { key: Some(budget.compute_guard_key()), ..Call::default() });
+    let guard = budget.map(Budget::create_guard_call);
     let contents = calls.iter().flat_map(|call| call.submission().create_calls()).chain(guard);
     let signed = state.signer.sign_calls(contents, Lane::Keys, checked.height, expiry_ms)?;
     request_ids.push(signed.request.key.id);

@@ -30,6 +30,8 @@ pub(crate) struct LaneCursor {
     pub legacy_height: Height,
     /// `None` on a ledger that release 1 did not launch.
     pub keyless_index: Option<KeylessIndex>,
+    /// The first height that shows a writer whose owners have namespaces.
+    pub namespace_height: Option<Height>,
 }
 
 /// Links above the height `after` and before the time `end_ms` were not read.

@@ -1,4 +1,4 @@
-//! Keys that release 1 may have paid, on a host whose database of that release lacks them.
+//! Keys that earlier releases may have paid, without a record or without an owner.
 
 use serde_json::json;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
@@ -62,4 +62,23 @@ fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
     }
     assert_eq!(caller.get_json("/v1/submissions/trade-3?wait_ms=60000")["code"], "history_pruned");
     assert_eq!(post_key("trade-3", "7003")["code"], "history_pruned");
+}
+
+#[test]
+fn key_that_the_preview_paid_under_a_daily_limit_is_one_payment_for_all_tokens() {
+    let (_machine, Fixtures { workspace, expected, .. }) =
+        (lock_machine(), Fixtures::copy_version(2));
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, other) = start_gateway(&workspace, &format!("{RESTART} --tokens tokens.toml"));
+    other.wait_until_ready();
+    let transfer = json!({ "from": 0, "to": 1, "amount": "20", "reference": "Zähler 7" });
+    let retry = other.post_json("/v1/transfers", "trade-1", json!({ "transfers": [transfer] }));
+    assert_eq!(retry["height"], expected["payments"]["call"]["height"]);
+
+    let mut desk = other.clone();
+    desk.token = workspace.read_file("desk.token");
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "1" }] });
+    let [first, second] =
+        [desk, other].map(|caller| caller.post_json("/v1/transfers", "new", &body));
+    assert!(first["height"].as_u64().unwrap() < second["height"].as_u64().unwrap());
 }

@@ -2,9 +2,12 @@
 
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use super::refusals::start_with_token;
+use super::tokens::add_token;
 use super::{COMMAND, CREATE, RESTART, connect_caller, create_body, send_once, start_gateway};
+use crate::epochs::apply_change;
 use crate::epochs::restart::{approve_highest_restart, install_restart};
 use crate::harness::{BINARY, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
@@ -42,6 +45,17 @@ fn gateway_is_not_ready_without_its_call_log_or_a_quorum() {
     caller.wait_until_unready("quorum");
     assert_eq!(pay_key("first"), saved);
     (1..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    caller.wait_until_ready();
+}
+
+#[test]
+fn gateway_of_a_frozen_member_is_not_ready() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    apply_change(&workspace, "--freeze 0");
+    caller.wait_until_unready("frozen");
+    apply_change(&workspace, "--unfreeze 0");
     caller.wait_until_ready();
 }
 
@@ -169,6 +183,31 @@ fn running_gateway_reads_and_pays_before_any_batch_follows_a_time_repair() {
         caller.post_transfers("key", create_body(0, 1, 2))["results"][0]["status"],
         "applied"
     );
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn rejected_amount_that_was_read_under_a_fast_clock_does_not_count_against_a_limit() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let token = add_token(&workspace, "desk --max-daily-amount 1000");
+    let (_other_process, other) = start_with_token(&workspace, "other", &token);
+    let body = json!({ "transfers": [
+        { "from": 0, "to": 1, "amount": "1" }, { "from": 0, "to": 99, "amount": "800" }] });
+    let height = other.post_transfers("key", body)["height"].as_u64();
+    let command = format!("{} {} {COMMAND} {CREATE}", wrap_clock(2 * 86_400), BINARY.as_str());
+    let process = workspace.start_process(command.split(' '));
+    let caller = connect_caller(&workspace, &process);
+    wait_until("the cache has the key", || {
+        let metrics = String::from_utf8(caller.get_bytes("/metrics")).unwrap();
+        let value =
+            metrics.lines().find_map(|line| line.strip_prefix("silverbrook_gateway_height "));
+        value.unwrap().parse().ok() >= height
+    });
+    drop(process);
+    let (_process, desk) = start_with_token(&workspace, "data", &token);
+    desk.wait_until_ready();
+    assert_eq!(desk.get_json("/v1/token"), other.get_json("/v1/token"));
 }
 
 /// The prefix of a command whose clock is `offset_s` ahead.

@@ -1,0 +1,16 @@
+# Payments of the preview were paid again after the upgrade
+
+**Found by.** A model-made test of the clients at 9e58f39.
+
+**Symptom.** A key that the preview had paid under a daily limit was paid again for another token with the same body.
+
+**Cause.** The preview had one key space, but recorded the budget of a limited token. Release 2 writes the same bytes, and reads them as the key's
+owner.
+
+**Fix.** The cache notes the first height at which its lane shows a writer with namespaces. A budget's key below that height, in the first epoch of a
+ledger without admin keys in its genesis, is one payment for all tokens that send the same body. Another body still gets the token's own namespace,
+since release 2 may have written the record. A new annotation was rejected, because gateways of release 2 would not count it against a limit.
+
+**Cost.** If release 2 paid only under daily limits in that epoch, two names' calls with equal keys and equal transfers are taken for one.
+
+**Test.** `key_that_the_preview_paid_under_a_daily_limit_is_one_payment_for_all_tokens`.
