@@ -21,11 +21,15 @@ const INTERVAL_MS_PER_BATCH: u64 = 8;
 const MAX_FLOOR_PERCENT: u64 = 150;
 /// Positions finalized this close together share one entry.
 const RESOLUTION_MS: u64 = 200;
+/// A longer time between two ticks is a pause of this process.
+const MAX_TICK_INTERVAL_MS: u64 = 1000;
 
 pub(crate) struct LagTracker {
     head: Position,
     /// In increasing order.
     entries: VecDeque<Entry>,
+    running_lag_ms: u64,
+    tick_time_ms: u64,
 }
 
 struct Entry {
@@ -43,7 +47,8 @@ pub(crate) struct BatchThrottle {
 
 impl LagTracker {
     pub fn new(now_ms: u64, head: Position) -> Self {
-        Self { head, entries: [Entry { last_position: head, first_time_ms: now_ms }].into() }
+        let entries = [Entry { last_position: head, first_time_ms: now_ms }].into();
+        Self { head, entries, running_lag_ms: 0, tick_time_ms: now_ms }
     }
 
     pub fn head(&self) -> Position {
@@ -69,6 +74,16 @@ impl LagTracker {
 
     pub fn get_lag_ms(&self, now_ms: u64) -> u64 {
         self.entries.front().map_or(0, |entry| now_ms - entry.first_time_ms)
+    }
+
+    /// Returns the lag, whose excess over `THROTTLE_LAG_MS` grows only while this process runs. A pause
+    /// shows no shortage of capacity.
+    pub fn record_tick(&mut self, now_ms: u64) -> u64 {
+        let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.tick_time_ms, now_ms));
+        let max_lag_ms =
+            self.running_lag_ms.max(THROTTLE_LAG_MS) + elapsed_ms.min(MAX_TICK_INTERVAL_MS);
+        self.running_lag_ms = self.get_lag_ms(now_ms).min(max_lag_ms);
+        self.running_lag_ms
     }
 }
 

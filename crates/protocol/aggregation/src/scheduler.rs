@@ -243,6 +243,7 @@ impl Scheduler {
         let bounds = (backlog, self.get_max_response_end(now_ms));
         self.gossip.handle_tick(now_ms, bounds, &self.peers, &mut self.rng, &mut self.outbox);
         self.server.send_responses(now_ms, &mut self.outbox);
+        let running_lag_ms = self.lag.record_tick(now_ms);
         if self.is_catching_up() {
             self.throttle.record_backlog(now_ms, 0, 0);
             return self.outbox.take_outputs();
@@ -250,7 +251,7 @@ impl Scheduler {
         let lag_ms = self.get_lag_ms(now_ms);
         self.throttle.record_backlog(
             now_ms,
-            lag_ms,
+            running_lag_ms,
             backlog.head.saturating_sub(backlog.aggregate_end),
         );
         if matches!(self.state, WorkerState::Suspended { until_ms } if now_ms >= until_ms) {

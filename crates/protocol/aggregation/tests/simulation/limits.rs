@@ -132,3 +132,14 @@ fn validator_that_trails_its_peers_aggregates_keeps_a_bounded_lag() {
         assert!(scheduler.get_lag_ms(now_ms) <= THROTTLE_LAG_MS, "at {now_ms} ms");
     }
 }
+
+#[test]
+fn lag_slows_ordering_only_for_the_time_that_the_process_ran() {
+    let (mut paused, mut running) = (create_scheduler(), create_scheduler());
+    run_ticks(&mut paused, 120_000);
+    (0..=120_000).step_by(100).for_each(|now_ms| drop(running.run_tick(now_ms)));
+    assert_eq!(
+        [paused, running].map(|scheduler| scheduler.get_min_batch_interval_ms()),
+        [66, 3000]
+    );
+}
