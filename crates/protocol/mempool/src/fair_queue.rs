@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 pub struct FairQueue<Flow, Item> {
     items: BTreeMap<Position, (Flow, Item)>,
-    /// The finish tag of each flow's last item, while it is queued.
-    last_tags: BTreeMap<Flow, u64>,
-    /// The highest finish tag that has left the queue.
+    /// For each flow with queued items: their count, and the finish tag of its last one.
+    flows: BTreeMap<Flow, (usize, u64)>,
+    /// The highest finish tag that has been served.
     virtual_time: u64,
     next_sequence: u64,
 }
@@ -20,15 +20,16 @@ pub struct Position {
 
 impl<Flow, Item> Default for FairQueue<Flow, Item> {
     fn default() -> Self {
-        let (items, last_tags) = Default::default();
-        Self { items, last_tags, virtual_time: 0, next_sequence: 0 }
+        let (items, flows) = Default::default();
+        Self { items, flows, virtual_time: 0, next_sequence: 0 }
     }
 }
 
 impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     /// `cost` must not be zero.
     pub fn push(&mut self, flow: Flow, cost: usize, item: Item) -> Position {
-        let last_tag = self.last_tags.entry(flow).or_default();
+        let (item_count, last_tag) = self.flows.entry(flow).or_default();
+        *item_count += 1;
         *last_tag = self.virtual_time.max(*last_tag) + cost as u64;
         let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
         self.next_sequence += 1;
@@ -46,10 +47,18 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
 
     /// Serves the item at `position`, which must be near the front.
     pub fn remove(&mut self, position: Position) -> Option<Item> {
-        let (flow, item) = self.items.remove(&position)?;
+        let item = self.discard(position)?;
         self.virtual_time = self.virtual_time.max(position.finish_tag);
-        if self.last_tags.get(&flow) == Some(&position.finish_tag) {
-            self.last_tags.remove(&flow);
+        Some(item)
+    }
+
+    /// Removes the item at any `position` without serving it, so later items are not queued behind it.
+    pub fn discard(&mut self, position: Position) -> Option<Item> {
+        let (flow, item) = self.items.remove(&position)?;
+        let (item_count, _) = self.flows.get_mut(&flow)?;
+        *item_count -= 1;
+        if *item_count == 0 {
+            self.flows.remove(&flow);
         }
         Some(item)
     }

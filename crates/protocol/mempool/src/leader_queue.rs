@@ -298,7 +298,8 @@ impl LeaderQueue {
     }
 
     fn remove_pending(&mut self, now: Time, position: Position, is_ordered: bool) {
-        let Some(delivery) = self.pending.remove(position) else { return };
+        let take_item = if is_ordered { FairQueue::remove } else { FairQueue::discard };
+        let Some(delivery) = take_item(&mut self.pending, position) else { return };
         self.operation_count -= delivery.request.request.operations.len();
         if self.pending_keys.get(&delivery.request.request.key) == Some(&position) {
             self.pending_keys.remove(&delivery.request.request.key);

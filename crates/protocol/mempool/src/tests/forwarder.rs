@@ -134,3 +134,18 @@ fn r1_request_is_held_until_both_clocks_show_its_expiry() {
         assert_eq!(fixture.forwarder.count_operations(), expected_count);
     }
 }
+
+#[test]
+fn r1_request_is_forwarded_again_once_a_slow_clock_accepts_its_expiry() {
+    let (mut fixture, usual) = (Fixture::new(1000), create_request(1, 0, 10));
+    let request =
+        Request { expiry_ms: limits::MAX_EXPIRY_MS - 100, ..create_request(1, 1, 10).request };
+    for signed in [usual, mocks::sign_request(request, create_committee(4).genesis_root())] {
+        fixture.insert_request(0, signed).unwrap();
+    }
+    let forwards = (0..10_000).step_by(100).filter_map(|time_ms| {
+        fixture.forwarder.requeue_early(create_time(time_ms));
+        Some((time_ms, fixture.poll_forward(time_ms)?))
+    });
+    assert_eq!(Vec::from_iter(forwards), [(0, vec![0, 1]), (2000, vec![1])]);
+}

@@ -1,6 +1,7 @@
 //! Tests of each part alone. A test's prefix is the rule of `docs/protocol.md` that it checks.
 #![allow(clippy::unwrap_used)]
 
+mod fairness;
 mod forwarder;
 mod history;
 mod leader_queue;
