@@ -205,6 +205,11 @@ impl BatchStore {
         self.is_ancestor(parent_tip, tip) && last.is_some_and(|last| self.is_ancestor(tip, last))
     }
 
+    /// The batch of the chain that follows `parent`.
+    pub fn find_successor(&self, parent: BatchId) -> Option<&Arc<ChainBatch>> {
+        self.chain.get(self.count_through(parent)?).map(|entry| &entry.batch)
+    }
+
     /// Whether the chain leads through `ancestor` to `tip`. They may be equal.
     pub fn is_ancestor(&self, ancestor: BatchId, tip: BatchId) -> bool {
         let counts = self.count_through(ancestor).zip(self.count_through(tip));

@@ -7,6 +7,7 @@ mod budgets;
 mod collectors;
 mod monitor;
 mod pacers;
+mod penalties;
 mod pending_changes;
 mod prover_scheduler;
 mod settings;

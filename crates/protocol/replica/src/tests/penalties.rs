@@ -1,0 +1,61 @@
+use std::sync::Arc;
+
+use silverbrook_simulator::mocks::{MockProofSystem, MockSigner, create_members};
+use silverbrook_simulator::{Circuit, ProverModel};
+use silverbrook_types::{ChangeError, Epoch, MemberIndex};
+
+use super::*;
+use crate::job::{JobResult, Verdict};
+use crate::{Context, Message, Output, Replica};
+
+const PEER: ValidatorIndex = ValidatorIndex(1);
+
+/// Whether a new replica mutes a peer after `send_inputs`.
+fn is_peer_muted(send_inputs: impl FnOnce(&mut Replica, Time)) -> bool {
+    let (committee, index, model) =
+        (create_committee(4), ValidatorIndex(0), ProverModel::new(Circuit::V2));
+    let context = Context {
+        members: create_members(&committee, Arc::default()),
+        committee,
+        index,
+        signer: Arc::new(MockSigner { index, meter: Arc::default() }),
+        proof_system: Arc::new(MockProofSystem {
+            meter: Arc::default(),
+            skips_check: false,
+            model,
+        }),
+        prover_thread_count: 8,
+    };
+    let mut replica =
+        Replica::new(context, Default::default(), Default::default(), 0, create_time(0)).unwrap();
+    send_inputs(&mut replica, create_time(HOUR_MS));
+    std::iter::from_fn(|| replica.poll_output()).any(|output| matches!(output, Output::Mute { .. }))
+}
+
+#[test]
+fn b4_messages_of_a_later_epoch_are_free_only_if_that_epoch_is_verified() {
+    for (latest_epoch, expected) in [(0, true), (1, true), (2, false), (3, false)] {
+        let is_muted = is_peer_muted(|replica, now| {
+            for _ in 0..10_000 {
+                replica.admit_message(now, PEER, Epoch(2), Message::Keepalive, Epoch(latest_epoch));
+            }
+        });
+        assert_eq!(is_muted, expected, "latest_epoch {latest_epoch}");
+    }
+}
+
+#[test]
+fn b5_change_that_another_clock_accepts_leads_to_no_ban() {
+    let member = MemberIndex(0);
+    for (error, expected) in [
+        (ChangeError::NoticePeriod { member, minutes: 1 }, false),
+        (ChangeError::RateLimited { member, delay_ms: 1 }, false),
+        (ChangeError::Expired { expiry_ms: 0, now_ms: 1 }, false),
+        (ChangeError::Approval(member), true),
+    ] {
+        let verdict = Verdict::Change { sender: PEER, result: Err(error.clone()) };
+        let is_muted =
+            is_peer_muted(|replica, now| replica.handle_job_result(now, JobResult(verdict)));
+        assert_eq!(is_muted, expected, "{error}");
+    }
+}
