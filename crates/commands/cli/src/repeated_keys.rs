@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_types::{Digest, FinalizedBatch, Height, MemberIndex, Outcome};
+use silverbrook_types::{Digest, FinalizedBatch, Height, Lane, MemberIndex, Outcome};
 
 const PARTITION_COUNT: usize = 128;
 
@@ -53,9 +53,10 @@ impl KeyLog {
             };
             let digest = Digest::compute("audited request id", &executed.request.key);
             append_use(digest, executed.first_index, executed.outcomes)?;
-            let Some((lane, keyed)) = executed.collect_keyed_calls() else { continue };
+            // Keys of the other lane derive from contents, so an intended equal payment repeats them.
+            let Some((Lane::Keys, keyed)) = executed.collect_keyed_calls() else { continue };
             for call in keyed.calls {
-                let digest = Digest::compute("audited key", &(member, lane, call.key));
+                let digest = Digest::compute("audited key", &(member, call.key));
                 append_use(digest, call.first_index, &call.outcomes)?;
             }
         }
