@@ -8,10 +8,10 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, paths};
+use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, StatementQuery, paths};
 use silverbrook_client::{Client, ClientError, HistoryReader};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
-use silverbrook_types::{Height, MemberIndex, Reference, ValidatorIndex};
+use silverbrook_types::{AccountId, Height, MemberIndex, Reference, ValidatorIndex};
 use tokio::net::TcpListener;
 
 use self::Mock::*;
@@ -27,6 +27,8 @@ enum Mock {
     Slow(u64),
     /// Claims to keep the heights from one above the requested one.
     Evades,
+    /// Knows no account.
+    Behind,
     Down,
 }
 
@@ -39,7 +41,7 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
             first_height
         }
         Evades => height + 1,
-        Down => return StatusCode::BAD_GATEWAY.into_response(),
+        Down | Behind => return StatusCode::BAD_GATEWAY.into_response(),
     };
     if height < first_height {
         let problem = Problem::new(ErrorCode::HistoryPruned, "pruned");
@@ -52,18 +54,32 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
         .into_response()
 }
 
+async fn serve_statement(mock: Mock) -> Response {
+    if matches!(mock, Behind) {
+        let problem = Problem::new(ErrorCode::UnknownAccount, "unknown account");
+        return (StatusCode::NOT_FOUND, Json(problem)).into_response();
+    }
+    r#"{"account":1,"owner":1,"from_height":0,"to_height":0,"opening_balance":"0",
+        "closing_balance":"0","entries":[],"next_cursor":null}"#
+        .into_response()
+}
+
 /// Validator 0 is the trusted one. Its certificate route sends junk.
 async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryReader) {
+    let (ledger, honest, _) = start_ledger([Behaviour::Honest; 4]).await;
+    let proof_path = paths::format_account_proof(AccountId(1));
+    let proof = honest.endpoints()[0].get_bytes(&proof_path, 1 << 20).await.unwrap();
     let mut urls = Vec::new();
     for mock in mocks {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
         let router = Router::new()
             .route(paths::FEED, get(move |Query(query)| serve_feed(mock, query)))
+            .route(&proof_path, get(proof.clone()))
+            .route(paths::STATEMENT, get(move || serve_statement(mock)))
             .route(paths::CERTIFICATE, get("junk"));
         tokio::spawn(axum::serve(listener, router).into_future());
     }
-    let (ledger, ..) = start_ledger([Behaviour::Honest; 4]).await;
     let client = Client::new(ledger.genesis.clone(), &urls).unwrap();
     let client = client.prefer_validator(ValidatorIndex(0)).unwrap();
     client.raise_verified_height(LAST_HEIGHT);
@@ -81,11 +97,17 @@ async fn search_from(
     tokio::time::timeout(Duration::from_secs(60), search).await.expect("the search still waits")
 }
 
-/// The height from which a search from genesis is told to start.
+/// The height at which a search from genesis starts, once it has followed every refusal.
 async fn find_first_height(reader: &HistoryReader) -> Result<u64, ClientError> {
-    match search_from(reader, Some(Cursor::default())).await {
-        Err(ClientError::Pruned(problem)) => Ok(problem.first_height.unwrap().0),
-        result => result.map(|_| 1),
+    let mut height = Height(1);
+    loop {
+        match search_from(reader, Some(Cursor { height, index: 0 })).await {
+            Err(ClientError::Pruned(Problem { first_height: Some(next), .. })) => {
+                assert!(next > height.next(), "the search advances by single heights");
+                height = next;
+            }
+            result => return result.map(|_| height.0),
+        }
     }
 }
 
@@ -114,13 +136,9 @@ async fn suspension_of_the_trusted_validator_hides_no_kept_history() {
 
 #[tokio::test]
 async fn history_that_an_unreachable_validator_may_keep_does_not_count_as_pruned() {
-    for mocks in [
-        [Keeps(6), Down, Down, Down],
-        [Keeps(6), Keeps(6), Keeps(1), Down],
-        [Down, Keeps(6), Keeps(6), Keeps(6)],
-    ] {
+    for mocks in [[Keeps(6), Down, Down, Down], [Keeps(6), Keeps(6), Keeps(1), Down]] {
         let (_, reader) = start_reader(mocks, Duration::from_secs(1)).await;
-        let result = find_first_height(&reader.require_trusted_validator()).await;
+        let result = find_first_height(&reader).await;
         assert!(result.is_err(), "{mocks:?}: {result:?}");
     }
 }
@@ -130,4 +148,13 @@ async fn search_without_a_match_fails_after_pruning_however_many_pages_it_takes(
     let (_, reader) = start_reader([Keeps(6); 4], LONG_TIMEOUT).await;
     let error = search_from(&reader, None).await.unwrap_err();
     assert!(error.to_string().contains("accept that with the cursor 6-0"), "{error}");
+}
+
+#[tokio::test]
+async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
+    let (client, reader) = start_reader([Behind, Keeps(1), Keeps(1), Keeps(1)], LONG_TIMEOUT).await;
+    // The account's proof is of height 0.
+    client.discard_verified_height(LAST_HEIGHT, Height(0));
+    let query = StatementQuery { to_height: Some(Height(0)), ..StatementQuery::default() };
+    assert_eq!(reader.read_statement(AccountId(1), query).await.unwrap().owner, MemberIndex(1));
 }

@@ -65,17 +65,26 @@ fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails
     }
 }
 
-/// Writes `minted.proof`: `balance.proof` for a state with more credits, signed by all validators.
+/// The last fields are the kind of claim, the account and its proof.
+type BalanceFile = (GenesisDescriptor, FinalityCertificate, u8, AccountId, AccountProof);
+
+/// Writes `minted.proof`: `balance.proof` for a state with more credits.
 fn certify_minted_balance(workspace: &Workspace) {
-    /// The last fields are the kind of claim, the account and its proof.
-    type BalanceFile = (GenesisDescriptor, FinalityCertificate, u8, AccountId, AccountProof);
+    forge_balance_proof(workspace, "minted.proof", |(genesis, certificate, _, id, proof)| {
+        let mut accounts = GenesisDirectory(workspace.get_path("net")).read_accounts().unwrap();
+        accounts[id.0 as usize].balance.0 += 1_000_000;
+        let state = State::new(accounts, genesis.get_quotas()).unwrap();
+        (certificate.statement.state_root, *proof) = (state.root(), state.prove_account(*id));
+    });
+}
+
+/// Writes `balance.proof` to `name`, changed by `edit_file` and signed by all validators.
+fn forge_balance_proof(workspace: &Workspace, name: &str, edit_file: impl Fn(&mut BalanceFile)) {
     let format = BinaryFormat { name: "a balance proof", magic: b"silverbrook proof\n" };
     let bytes = fs::read(workspace.get_path("balance.proof")).unwrap();
-    let (genesis, mut certificate, kind, id, _): BalanceFile = format.decode_file(&bytes).unwrap();
-    let mut accounts = GenesisDirectory(workspace.get_path("net")).read_accounts().unwrap();
-    accounts[id.0 as usize].balance.0 += 1_000_000;
-    let state = State::new(accounts, genesis.get_quotas()).unwrap();
-    certificate.statement.state_root = state.root();
+    let mut file: BalanceFile = format.decode_file(&bytes).unwrap();
+    edit_file(&mut file);
+    let (genesis, certificate, ..) = &mut file;
 
     let committee = EpochHistory::new(genesis.clone()).unwrap().get_latest().committee.clone();
     let digest = certificate.statement.get_signing_digest(committee.domain());
@@ -86,8 +95,7 @@ fn certify_minted_balance(workspace: &Workspace) {
     }));
     certificate.signers = committee.validators().collect();
     certificate.signature = committee.scheme().aggregate_votes(&votes).unwrap();
-    let file: BalanceFile = (genesis, certificate, kind, id, state.prove_account(id));
-    workspace.write_file("minted.proof", format.encode_file(&file));
+    workspace.write_file(name, format.encode_file(&file));
 }
 
 /// The later heights have the right supply, as after a burn, so the audit alone passes.
@@ -107,6 +115,39 @@ fn balance_that_a_quorum_minted_at_one_height_is_not_on_the_audited_history() {
     let verify = format!("{verify} --bundle bundle --url {url}");
     workspace.expect_json(0, &format!("{verify} balance.proof"));
     workspace.expect_error(1, &format!("{verify} minted.proof"), "the history has the state root");
+}
+
+/// Expects that `verify` refuses a header with a false receipt root, under which any receipt could lie.
+fn check_forged_receipt_root(has_url: bool) {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    save_transfer(&workspace, 0);
+    workspace.expect_json(0, "balance --cluster net --account 1 --proof balance.proof");
+    forge_balance_proof(&workspace, "forged.proof", |(_, certificate, ..)| {
+        certificate.statement.receipt_root = Digest::default();
+    });
+    let (url, height) = (devnet.get_field(0, "api_url"), save_transfer(&workspace, 1));
+    let source = format!("--url {url} --timeout 300");
+    workspace
+        .expect_json(0, &format!("export-proof {source} --output bundle --min-height {height}"));
+    let verify = format!("verify --genesis-root {} --bundle bundle", devnet.get_genesis_root());
+    workspace.expect_json(0, &format!("{verify} balance.proof {source} --save-path path"));
+    let source = if has_url { &source } else { "--path path" };
+    let output = workspace.run_command(&format!("{verify} forged.proof {source}"));
+    drop((devnet, workspace));
+    assert!(output.code == 1 && output.stderr.contains("has lied"), "the forgery is accepted");
+}
+
+#[test]
+fn forged_receipt_root_differs_from_the_header_of_an_honest_validator() {
+    check_forged_receipt_root(true);
+}
+
+// Known failure: the proof does not cover receipt roots.
+#[test]
+#[should_panic(expected = "the forgery is accepted")]
+fn forged_receipt_root_is_refused_by_the_path_alone() {
+    check_forged_receipt_root(false);
 }
 
 #[test]

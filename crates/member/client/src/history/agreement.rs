@@ -120,8 +120,7 @@ impl HistoryReader {
         let (mut is_trusted_down, mut is_timed_out) = (false, false);
         loop {
             let bound = tally.find_pruned_bound();
-            let ignores_trusted =
-                is_trusted_down && bound.is_some_and(|bound| self.may_ignore_trusted(bound));
+            let ignores_trusted = is_trusted_down && bound.is_some();
             if !tally.can_reach_threshold(ignores_trusted) {
                 let bound = bound
                     .cloned()
@@ -139,9 +138,6 @@ impl HistoryReader {
             tokio::select! {
                 biased;
                 Some((validator, answer)) = answers.next() => {
-                    if Some(validator) == trusted && let Err(problem) = &answer {
-                        *self.trusted_first_height.lock() = problem.first_height;
-                    }
                     if let Some(answer) = tally.add_answer(validator, answer) {
                         return Ok(Agreement::Reached(answer));
                     }
@@ -150,12 +146,6 @@ impl HistoryReader {
                 () = sleep_until(deadline) => (is_trusted_down, is_timed_out) = (true, true),
             }
         }
-    }
-
-    /// Whether the heights below `bound` may count as pruned while the trusted validator is down.
-    fn may_ignore_trusted(&self, bound: &Problem) -> bool {
-        !self.is_trusted_required
-            || self.trusted_first_height.lock().is_some_and(|own| Some(own) >= bound.first_height)
     }
 
     async fn retry_until_answered<T: DeserializeOwned>(

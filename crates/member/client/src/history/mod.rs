@@ -27,11 +27,8 @@ use crate::{Client, ClientError};
 pub struct HistoryReader {
     client: Client,
     trusted_validator: Option<ValidatorIndex>,
-    is_trusted_required: bool,
     /// A proof contradicts this refusal, so it counts as no answer.
     disproved_refusal: Option<ErrorCode>,
-    /// The `first_height` of the trusted validator's last refusal.
-    trusted_first_height: Arc<parking_lot::Mutex<Option<Height>>>,
     timeout: Duration,
     /// Held by the one call that waits at a validator for the next height, on behalf of all.
     height_poll: Arc<Mutex<()>>,
@@ -48,9 +45,7 @@ impl HistoryReader {
         Self {
             client: client.copy_route(),
             trusted_validator,
-            is_trusted_required: false,
             disproved_refusal: None,
-            trusted_first_height: Arc::default(),
             timeout,
             height_poll: Arc::default(),
         }
@@ -59,13 +54,6 @@ impl HistoryReader {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
-    }
-
-    /// For a read that guards a payment: heights that the trusted validator may keep never count as
-    /// pruned because it is down. The read fails with [`ClientError::UnconfirmedPruning`] instead.
-    #[must_use]
-    pub fn require_trusted_validator(self) -> Self {
-        Self { is_trusted_required: true, ..self }
     }
 
     /// Reads one page. For the next, repeat `query` with the page's `to_height` and `next_cursor`.

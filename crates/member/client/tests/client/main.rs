@@ -144,6 +144,27 @@ async fn retired_keys_do_not_prove_that_an_executed_request_expired() {
     assert!(is_expired(TIMEOUT).await);
 }
 
+// Known failure: nothing shows a new client a seal that all validators that answer hide.
+#[tokio::test]
+#[should_panic(expected = "an executed request is reported as expired")]
+async fn quorum_that_hides_its_seal_does_not_prove_that_an_executed_request_expired() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let request =
+        signer.sign_request(vec![Operation::OpenAccount], Duration::from_secs(5)).unwrap();
+    expect_saved(client.submit_request(request.clone(), TIMEOUT).await);
+    let seal = ledger.retire_keys([0, 1]);
+    ledger.records.lock().seals.push(seal);
+    ledger.records.lock().behaviours = [ClaimsAbsence, ClaimsAbsence, ClaimsAbsence, NotReady];
+    let mut urls = Vec::from_iter(client.endpoints().iter().map(Endpoint::url));
+    urls[3].clear();
+    let new_client = Client::new(ledger.genesis.clone(), &urls).unwrap();
+    let completion = new_client.submit_request(request, TIMEOUT).await;
+    assert!(
+        !matches!(completion, Completion::Expired),
+        "an executed request is reported as expired"
+    );
+}
+
 #[tokio::test]
 async fn batcher_fills_requests_without_splitting_linked_groups() {
     let (ledger, client, signer) = start_ledger([Honest; 4]).await;

@@ -4,6 +4,7 @@ mod archives;
 mod audits;
 mod quotas;
 mod requests;
+mod system_faults;
 mod verified_height;
 
 use crate::epochs::CLUSTER;

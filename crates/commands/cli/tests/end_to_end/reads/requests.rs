@@ -7,18 +7,18 @@ use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::*;
 
 use super::export_archive;
-use crate::epochs::{CLUSTER, submit_transfer};
+use crate::epochs::{CLUSTER, apply_change, submit_transfer};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
-/// Signs as member 0, and posts to one validator.
+/// Signs with one member's key, and posts to one validator.
 pub struct RequestSender<'a> {
     devnet: &'a Devnet,
     key: TransferKey,
 }
 
 impl<'a> RequestSender<'a> {
-    pub fn new(workspace: &Workspace, devnet: &'a Devnet) -> Self {
-        let path = workspace.get_path("net/validator-0/transfer.key");
+    pub fn new(workspace: &Workspace, devnet: &'a Devnet, member: u16) -> Self {
+        let path = workspace.get_path(&format!("net/validator-{member}/transfer.key"));
         Self {
             devnet,
             key: TransferKey::from_seed(&read_key_file(&path, KeyKind::Transfer).unwrap()),
@@ -69,7 +69,7 @@ fn create_payment(key: Option<KeyDigest>, text_reference: &str) -> Call {
 fn search_finds_a_number_that_was_sent_as_text_and_an_audit_finds_a_key_that_paid_twice() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
-    let (sender, mut height) = (RequestSender::new(&workspace, &devnet), 0);
+    let (sender, mut height) = (RequestSender::new(&workspace, &devnet, 0), 0);
     for reference in ["7001", "07001"] {
         let call = create_payment(Some(KeyDigest::compute("test", &0)), reference);
         height = sender.send_request(0, &create_request(call, height, 110_000)).unwrap().unwrap();
@@ -98,7 +98,7 @@ fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
-    let (sender, paused) = (RequestSender::new(&workspace, &devnet), (leader + 2) % 4);
+    let (sender, paused) = (RequestSender::new(&workspace, &devnet, 0), (leader + 2) % 4);
     devnet.send_signal(paused, Signal::STOP);
     // A backlog, so that the resumed validator takes the request before it has caught up.
     for _ in 0..30 {
@@ -119,4 +119,40 @@ fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
     workspace.expect_json(0, &format!("balance {CLUSTER} --account 0 --min-height {height}"));
     let feed = workspace.run_command(&format!("feed {CLUSTER} --member 0")).stdout;
     assert_eq!(feed.matches("ONCE").count(), 1, "{feed}");
+}
+
+#[test]
+fn frozen_member_that_joined_after_genesis_gets_its_receipt() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let join = "change join --dir net/validator-4 --name Newcomer --genesis-root";
+    workspace.expect_json(0, &format!("{join} {}", devnet.get_genesis_root()));
+    let apply_at_validator = |actions| {
+        let height = &apply_change(&workspace, actions)["height"];
+        let read = format!("balance {CLUSTER} --account 0 --validator 0 --min-height {height}");
+        workspace.expect_json(0, &read);
+    };
+    apply_at_validator("--add-member net/validator-4/member.json");
+    let sender = RequestSender::new(&workspace, &devnet, 4);
+    let mut request = create_request(create_payment(None, "FROZEN"), 0, 110_000);
+    request.key.member = MemberIndex(4);
+    let height = sender.send_request(0, &request).unwrap().unwrap();
+    apply_at_validator("--freeze 4");
+    assert_eq!(sender.send_request(0, &request), Ok(Some(height)));
+}
+
+#[test]
+fn read_with_a_revoked_key_fails_at_once_while_a_validator_is_down() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
+    let height = &workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 1"))["height"];
+    for index in 0..3 {
+        let read =
+            format!("balance {CLUSTER} --account 0 --validator {index} --min-height {height}");
+        workspace.expect_json(0, &read);
+    }
+    devnet.kill_validators(&[3]);
+    let profile = super::write_profile(&workspace, &devnet, 1);
+    let log = workspace.run_command(&format!("balance {profile} --account 0")).stderr;
+    assert!(log.contains("revoked") && !log.contains("no verified response within"), "{log}");
 }

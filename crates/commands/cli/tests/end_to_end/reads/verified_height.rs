@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::epochs::restart::{approve_highest_restart, install_restart};
 use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
@@ -49,4 +50,33 @@ fn killed_feed_and_gateway_have_stored_every_height_that_they_returned() {
     let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "5" }] });
     let height = caller.post_json("/v1/transfers", "key", body)["height"].as_u64().unwrap();
     assert!(read_stored_height(&workspace, &devnet) >= height);
+}
+
+#[test]
+fn profile_is_told_of_a_restart_below_its_height_and_then_keeps_later_heights() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let kept_height = pay_with_other_profile(&workspace, &devnet);
+    let balance = "balance --profile member-1/profile.toml --account 0 --validator 0";
+    let config = "--config net/validator-0/node.toml";
+    let (root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+    let audit = format!("audit --genesis-root {root} --url {url} --min-height {kept_height}");
+    workspace.expect_json(0, &format!("{audit} --timeout 300"));
+    workspace.expect_json(0, &format!("backup create {config} --output backup"));
+    assert!(pay_with_other_profile(&workspace, &devnet) > kept_height);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    (0..4).for_each(|index| std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
+    workspace.expect_json(0, &format!("backup restore {config} --backup backup"));
+    approve_highest_restart(&workspace);
+    for index in 0..4 {
+        install_restart(&workspace, index);
+        devnet.restart_validator(&workspace, index);
+    }
+    workspace.expect_json(0, "balance --cluster net --account 0 --validator 0 --timeout 300");
+
+    let output = workspace.run_command(balance);
+    assert!(output.code == 0 && output.stderr.contains("are lost"), "{}", output.stderr);
+    pay_with_other_profile(&workspace, &devnet);
+    let output = workspace.run_command(balance);
+    assert!(output.code == 0 && !output.stderr.contains("are lost"), "{}", output.stderr);
 }
