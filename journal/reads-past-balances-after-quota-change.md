@@ -1,0 +1,15 @@
+# After pruning, a second change of a quota made past balances unreadable
+
+Found by a model-made test of reads at 9e58f39.
+
+**Symptom.** `balances --at-date` gave 410 for a height that every validator kept.
+
+**Cause.** The rewind counted the accounts opened since the earlier grant in the index, which was pruned there.
+
+**Fix.** Each earlier seal has one unknown, the first account opened after it. The validator searches for the values that give the certified state
+root. Storing a count with each seal would not have helped a validator that had already pruned, or that synchronized later.
+
+**Cost and limits.** Such a read hashes all accounts at the validator. The search ends after 100,000 candidates, which several members with many
+accounts from before different pruned grants can exceed.
+
+**Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned`.
