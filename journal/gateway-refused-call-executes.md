@@ -19,3 +19,15 @@ through a repair of the ledger's time. Waiting for the validators' key window to
 
 **Test.** `call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early`,
 `signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_result`.
+
+**Speed.** 9e58f39 and a build with this and the other fixes of the gateway, alternately, on an idle 32-core AMD EPYC, at 15,100 single-transfer calls a
+second. The share of each fix was not separated.
+
+| Added by the gateway, in ms | 9e58f39 | Fixed |
+| --- | --- | --- |
+| p50 | 10.0, 10.9, 11.7 | 13.8, 14.8, 15.7 |
+| p99, with a target of 20 | 11.2, 13.6, 13.6 | 11.9, 18.3, 18.3 |
+
+```sh
+scripts/measure-devnet --warm-up --validators 4 --accounts 100000 -- --rate 17430 --duration 15 --dominant-share 1 --gateway 0 --verify
+```
