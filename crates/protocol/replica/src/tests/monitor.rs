@@ -282,3 +282,19 @@ fn l3_each_proposal_has_its_own_deadline() {
     assert_eq!(fixture.wait_for_complaint(Fixture::certify_round), None);
     assert_eq!(fixture.wait_for_complaint(Fixture::receive_message), Some((1010, FinalityTimeout)));
 }
+
+#[test]
+fn l2_disk_counts_as_blocked_after_one_long_write_but_not_after_a_pause_or_many_writes() {
+    let mut fixture = Fixture::create_idle();
+    let is_blocked = |Fixture { monitor, .. }: &Fixture| {
+        monitor.is_disk_blocked(&monitor.get_deadlines(&SETTINGS))
+    };
+    fixture.wait_for_complaint(|fixture| {
+        fixture.observation.awaited_sequence = Some(fixture.now.monotonic_ms / 3000)
+    });
+    fixture.now.monotonic_ms += 60_000;
+    fixture.monitor.check_leader(fixture.now, &SETTINGS, fixture.observation);
+    assert!(!is_blocked(&fixture));
+    fixture.wait_for_complaint(|_| {});
+    assert!(is_blocked(&fixture));
+}
