@@ -9,3 +9,7 @@ with 0.
 unseen. A retried `transfer` checks the two minutes before its payment.
 
 **Test:** `retries::retry_reports_the_concurrent_payment_that_its_first_attempt_did_not`.
+
+The double payment itself was avoidable there, since the key was saved long before the row was signed. A run now reads the lane `keys`
+between its requests, and plans again if a key has paid the invoice of an unsent row (`key_monitor.rs`). That costs one read for each
+step of a run, and the feed of the heights with keyed payments. Test: `retries::run_stops_before_a_row_that_a_key_has_paid_since_it_began`.

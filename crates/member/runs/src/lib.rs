@@ -19,6 +19,7 @@ mod file;
 mod fingerprint;
 mod identity;
 mod index;
+mod key_monitor;
 mod ledger;
 mod name;
 mod output;

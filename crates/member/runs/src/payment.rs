@@ -7,6 +7,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
 
+use crate::fingerprint::Fingerprint;
 use crate::reference::list_spelling_fingerprints;
 use crate::row_id::{IdKind, RowId, count_id_calls, encode_ids, join_digests};
 use crate::{PaymentRow, RunName};
@@ -141,7 +142,11 @@ pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item 
     let fingerprints =
         rows.iter().flat_map(|row| list_spelling_fingerprints(&row.transfer, &row.reference));
     let distinct = fingerprints.sorted_unstable().dedup().take(MAX_REFERENCE_KEYS);
-    distinct.map(|fingerprint| KeyDigest::compute("reference guard", &fingerprint))
+    distinct.map(compute_reference_key)
+}
+
+pub(crate) fn compute_reference_key(fingerprint: Fingerprint) -> KeyDigest {
+    KeyDigest::compute("reference guard", &fingerprint)
 }
 
 /// A digest of the accounts, amounts and references of a linked group, in any order.

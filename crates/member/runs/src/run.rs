@@ -15,6 +15,7 @@ use silverbrook_types::{Call, Height, KeyDigest, KeyedRequest, Outcome, RequestI
 use tokio::time::Instant;
 
 use crate::error::Result;
+use crate::key_monitor::KeyMonitor;
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call, iterate_reference_keys};
 use crate::plan::plan_run;
@@ -255,6 +256,12 @@ impl<L: Ledger> RunPayment<'_, L> {
         let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked));
         let (mut opening, mut free_guards) = (Some(opening), vec![&guard_keys[..]]);
         let mut end = Some(RunEnd::Finished);
+        let unsent_keys = if self.options.intent.is_repeat {
+            HashSet::new()
+        } else {
+            self.reference_keys.clone()
+        };
+        let mut monitor = KeyMonitor { unsent_keys, height: checked.height };
         loop {
             // After a request without a receipt, later ones are not signed: they may depend on it.
             while matches!(end, Some(RunEnd::Finished))
@@ -266,6 +273,9 @@ impl<L: Ledger> RunPayment<'_, L> {
                 let payments;
                 (payments, due) =
                     due.split_at(self.count_fitting_payments(due, header_calls.len()));
+                for key in payments.iter().flat_map(|due| &due.reference_keys) {
+                    monitor.unsent_keys.remove(key);
+                }
                 let calls = payments.iter().flat_map(|due| self.create_calls(due));
                 let (calls, expiry) = (calls.chain(header_calls), DEFAULT_EXPIRY.min(timeout / 2));
                 sender.start_request(
@@ -298,7 +308,12 @@ impl<L: Ledger> RunPayment<'_, L> {
                     }
                 }
             }
-            end.take_if(|end| is_outdated && matches!(end, RunEnd::Finished));
+            // After a failed read, the next plan reports the cause.
+            if matches!(end, Some(RunEnd::Finished))
+                && (is_outdated || monitor.find_conflict(self.ledger).await.unwrap_or(true))
+            {
+                end = None;
+            }
         }
     }
 

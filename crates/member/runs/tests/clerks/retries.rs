@@ -221,6 +221,23 @@ async fn retry_reports_the_concurrent_payment_that_its_first_attempt_did_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn run_stops_before_a_row_that_a_key_has_paid_since_it_began() {
+    let host = Host::new();
+    let rows = (0..2000).map(|index| format!("0,4,1,R-{index}\n")).join("") + "0,3,5,INV-18";
+    let payment = async {
+        while host.ledger.get_balance(4) == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        host.pay_with_key(3, 5, "inv 18");
+    };
+    let text = format_file(&rows);
+    let (_, result) = tokio::join!(host.send_file("a", &text), payment).0.unwrap();
+    assert!(matches!(result.end, RunEnd::Failed(RunError::Doubt(_))), "{:?}", result.end);
+    host.submit_file("a --skip-paid", &text).await.unwrap();
+    assert_eq!([3, 4].map(|account| host.ledger.get_balance(account)), [5, 2000]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn unnamed_repeat_that_was_killed_is_refused_on_another_host() {
     let (host, rows) = (Host::new(), "0,3,5,Rent");
     host.send_file(" --repeat", &format_file(rows)).await.unwrap();

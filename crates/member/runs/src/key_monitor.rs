@@ -1,0 +1,52 @@
+//! Notices a payment with an idempotency key for a row that a run has yet to send. No guard key can
+//! exclude it, because it is in the other lane.
+
+use std::collections::HashSet;
+
+use silverbrook_types::{Height, KeyDigest, Reference};
+
+use crate::Ledger;
+use crate::error::Result;
+use crate::payment::compute_reference_key;
+use crate::reference::list_spelling_fingerprints;
+
+pub(crate) struct KeyMonitor {
+    /// The reference keys of the rows that are not yet signed.
+    pub unsent_keys: HashSet<KeyDigest>,
+    /// The payments through this height are checked.
+    pub height: Height,
+}
+
+impl KeyMonitor {
+    /// Whether a keyed payment since the last call may have the payee and reference of an unsent row.
+    pub async fn find_conflict(&mut self, ledger: &impl Ledger) -> Result<bool> {
+        let mut is_caught_up = self.unsent_keys.is_empty();
+        while !is_caught_up {
+            let keys = ledger.read_keys(self.height).await?;
+            for link in &keys.links {
+                while self.height < link.height {
+                    let feed = ledger.read_feed(link.height.previous(), None).await?;
+                    let entries = feed.links.iter().flat_map(|link| &link.entries);
+                    let mut paid_keys = entries
+                        .filter(|entry| {
+                            entry.request.member == ledger.member() && entry.outcome.is_payment()
+                        })
+                        .flat_map(|entry| {
+                            let reference = Reference::new(
+                                entry.transfer.reference,
+                                entry.text_reference.as_ref(),
+                            );
+                            list_spelling_fingerprints(&entry.transfer, &reference)
+                        })
+                        .map(compute_reference_key);
+                    if paid_keys.any(|key| self.unsent_keys.contains(&key)) {
+                        return Ok(true);
+                    }
+                    self.height = feed.end.height;
+                }
+            }
+            (self.height, is_caught_up) = (self.height.max(keys.end.height), keys.is_caught_up);
+        }
+        Ok(false)
+    }
+}
