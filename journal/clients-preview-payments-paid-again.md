@@ -8,9 +8,9 @@
 owner.
 
 **Fix.** The cache notes the first height at which its lane shows a writer with namespaces. A budget's key below that height, in the first epoch of a
-ledger without admin keys in its genesis, is one payment for all tokens that send the same body. Another body still gets the token's own namespace,
-since release 2 may have written the record. A new annotation was rejected, because gateways of release 2 would not count it against a limit.
+ledger without admin keys in its genesis, is one payment for all tokens, like a UUID. A first version shared it only for an equal body, and a model-made test
+then got 404, 403 and a second payment on the other paths. A new annotation was rejected, because gateways of release 2 would not count it against a limit.
 
-**Cost.** If release 2 paid only under daily limits in that epoch, two names' calls with equal keys and equal transfers are taken for one.
+**Cost.** If release 2 paid only under daily limits in that epoch, those keys are shared too: another name gets their result, or 409.
 
 **Test.** `key_that_the_preview_paid_under_a_daily_limit_is_one_payment_for_all_tokens`.

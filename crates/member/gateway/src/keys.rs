@@ -107,21 +107,18 @@ impl<'a> KeyAccess<'a> {
         else {
             return Ok(status);
         };
-        match (self.is_foreign(record), self.key.is_uuid()) {
-            (true, false) => {
-                let own_key = self.key.with_namespace(self.token.owner);
-                let is_shared = || self.gateway.submitter.may_predate_namespaces(record);
-                // The look-up also brings the cache to the record's height, so `is_shared` is repeated.
-                let is_retry = status.get_record().is_some()
-                    && is_shared()
-                    && !Box::pin(self.find_key(&own_key, Some(call))).await?.is_in_use()
-                    && is_shared();
-                Ok(if is_retry { status } else { self.send_call(&own_key, call.clone()).await? })
-            }
-            // A UUID is one payment for all tokens, but earlier releases paid another body too.
-            (true, true) if status.get_record().is_none() => Box::pin(self.find_status(call)).await,
-            _ => Ok(status),
+        if !self.is_foreign(record) || (self.key.is_uuid() && status.get_record().is_some()) {
+            return Ok(status);
         }
+        if self.is_shared(record) {
+            // An earlier release may have paid it in this token's namespace. The look-up also brings
+            // the cache to the record's height, so `is_shared` is repeated.
+            let shared_status = Box::pin(self.find_status(call)).await?;
+            if self.is_shared(record) {
+                return Ok(shared_status);
+            }
+        }
+        Ok(self.send_call(&self.key.with_namespace(self.token.owner), call.clone()).await?)
     }
 
     /// `call` is what the token submits, or `None` in a look-up.
@@ -135,8 +132,9 @@ impl<'a> KeyAccess<'a> {
         if is_foreign || may_be_pruned {
             let own = self.find_key(&self.key.with_namespace(self.token.owner), call).await?;
             // A read-only token reads the same transfers in statements.
-            let may_see_first =
-                !is_foreign || self.key.is_uuid() || (self.token.is_read_only() && call.is_none());
+            let may_see_first = !is_foreign
+                || record.is_some_and(|record| self.is_shared(record))
+                || (self.token.is_read_only() && call.is_none());
             let is_expired = matches!(own, KeyStatus::Resolved(Resolution::Expired));
             if !may_see_first || own.is_in_use() || (is_expired && !is_foreign) {
                 return Ok(own);
@@ -262,6 +260,11 @@ impl<'a> KeyAccess<'a> {
 
     fn is_below_horizon(&self) -> bool {
         self.key.get_time_ms().is_some_and(|time_ms| time_ms < self.gateway.horizon_ms)
+    }
+
+    /// Whether another owner's `record` of the key is one payment for all tokens.
+    fn is_shared(&self, record: &CallRecord) -> bool {
+        self.key.is_uuid() || self.gateway.submitter.may_predate_namespaces(record)
     }
 
     fn is_foreign(&self, record: &CallRecord) -> bool {

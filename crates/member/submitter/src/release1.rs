@@ -18,7 +18,7 @@ use silverbrook_types::{
 };
 
 use crate::cache::{Gap, LaneCursor};
-use crate::{Result, State};
+use crate::{PendingCall, Result, State};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -88,6 +88,18 @@ pub(crate) fn find_last_use_ms(state: &State, call: Option<&Call>) -> Result<Opt
         last_use_ms = last_use_ms.min(state.cache.read_keyless_use_ms(operation)?);
     }
     Ok(last_use_ms.max(gap_end_ms))
+}
+
+/// Waits until the index has every payment that release 1 has made of `calls`. Its requests end no poll
+/// of the lane, and the validators see no conflict with them.
+pub(crate) async fn wait_for_current_index(state: &State, calls: &[PendingCall]) {
+    let cursor = state.view.borrow().cursor;
+    if state.client.genesis().launch_nonce.is_none()
+        && cursor.get_epoch_number() == Epoch(0)
+        && calls.iter().any(|call| convert_to_release1(&call.submission().call).is_some())
+    {
+        state.quorum.wait_for_confirmation().await;
+    }
 }
 
 impl KeylessIndex {

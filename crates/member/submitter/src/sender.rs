@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 
 use crate::cache::LaneCursor;
+use crate::release1::wait_for_current_index;
 use crate::{Annotation, Budget, CallRecord, PendingCall, Resolution, Result, State, sum_amounts};
 
 /// Least time before a request is replaced without a proof that it cannot be ordered.
@@ -138,6 +139,7 @@ async fn send_request(
 ) -> Result<()> {
     // A request with an expiry from a wrong clock could be ordered long after its caller gave up.
     state.quorum.wait_for_correct_clock(state.config.expiry).await;
+    wait_for_current_index(state, calls).await;
     let mut views = state.view.subscribe();
     let view = views.wait_for(|view| view.is_caught_up).await.map(|view| *view);
     let checked = view.expect("`state` holds the sender").cursor;

@@ -55,13 +55,13 @@ fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
         let completion = client.submit_request(request.unwrap(), 5 * DEFAULT_EXPIRY).await;
         assert!(matches!(completion, Completion::Saved(_)));
     });
+    assert_eq!(post_key("trade-3", "7003")["code"], "history_pruned");
     workspace.write_file("rows.csv", "from,to,amount,reference\n0,2,3,7004\n");
     workspace.expect_json(0, "submit --cluster net --transfers rows.csv --timeout 300");
     for (key, reference) in [("equal-to-key", "7002"), ("equal-to-row", "7004")] {
         assert_eq!(post_key(key, reference)["results"][0]["status"], "applied");
     }
     assert_eq!(caller.get_json("/v1/submissions/trade-3?wait_ms=60000")["code"], "history_pruned");
-    assert_eq!(post_key("trade-3", "7003")["code"], "history_pruned");
 }
 
 #[test]
@@ -74,10 +74,12 @@ fn key_that_the_preview_paid_under_a_daily_limit_is_one_payment_for_all_tokens()
     let transfer = json!({ "from": 0, "to": 1, "amount": "20", "reference": "Zähler 7" });
     let retry = other.post_json("/v1/transfers", "trade-1", json!({ "transfers": [transfer] }));
     assert_eq!(retry["height"], expected["payments"]["call"]["height"]);
+    assert_eq!(other.get_json("/v1/submissions/trade-1"), retry);
 
     let mut desk = other.clone();
     desk.token = workspace.read_file("desk.token");
     let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "1" }] });
+    assert_eq!(other.post_json("/v1/transfers", "trade-1", &body)["code"], "request_conflict");
     let [first, second] =
         [desk, other].map(|caller| caller.post_json("/v1/transfers", "new", &body));
     assert!(first["height"].as_u64().unwrap() < second["height"].as_u64().unwrap());
