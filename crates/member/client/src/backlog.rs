@@ -1,14 +1,17 @@
 //! Where a request stands among the unresolved ones of its route.
 //!
 //! The ledger serves a member's requests oldest first. One that waits behind its own member's is not
-//! late, and a hedge would only copy the backlog to another validator.
+//! late, and a hedge would only copy the backlog to another validator. Requests that are sent together
+//! may arrive in any order, so while results keep coming, each counts as the last of them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use tokio::time::Instant;
+
+use crate::failover::MIN_HEDGE_DELAY;
 
 /// Operation counts since the route was created.
 #[derive(Default)]
@@ -16,6 +19,8 @@ pub(crate) struct Backlog {
     sent_count: AtomicU64,
     completed_count: AtomicU64,
     completed_at: Mutex<Option<Instant>>,
+    /// Shared by the requests since the last completion. The next one sets it to `sent_count`.
+    burst_end: Mutex<Arc<OnceLock<u64>>>,
 }
 
 /// Dropping it completes the request.
@@ -24,13 +29,15 @@ pub(crate) struct BacklogEntry {
     /// The `sent_count` before this request.
     offset: u64,
     operation_count: u64,
+    burst_end: Arc<OnceLock<u64>>,
 }
 
 impl BacklogEntry {
     pub fn new(backlog: &Arc<Backlog>, operation_count: usize) -> Self {
         let operation_count = operation_count as u64;
         let offset = backlog.sent_count.fetch_add(operation_count, Ordering::Relaxed);
-        Self { backlog: backlog.clone(), offset, operation_count }
+        let burst_end = backlog.burst_end.lock().clone();
+        Self { backlog: backlog.clone(), offset, operation_count, burst_end }
     }
 
     /// Later requests that complete first count too, so a validator cannot hold back one unnoticed.
@@ -39,18 +46,28 @@ impl BacklogEntry {
     }
 
     pub fn is_queued(&self) -> bool {
-        self.count_operations_ahead() >= MAX_REQUEST_OPERATIONS as u64
+        let reordered_count = self.count_reordered_ahead().unwrap_or(0);
+        self.count_operations_ahead().max(reordered_count) >= MAX_REQUEST_OPERATIONS as u64
+    }
+
+    /// The operations ahead if this request arrived last of its burst. `None` without recent results.
+    fn count_reordered_ahead(&self) -> Option<u64> {
+        self.backlog.completed_at.lock().filter(|time| time.elapsed() < MIN_HEDGE_DELAY)?;
+        let completed_count = self.backlog.completed_count.load(Ordering::Relaxed);
+        self.burst_end.get()?.checked_sub(self.operation_count + completed_count)
     }
 
     /// No earlier than the time at which this request left the queue, or else the present.
     pub fn estimate_dequeued_at(&self) -> Instant {
-        let completed_at = self.backlog.completed_at.lock().filter(|_| !self.is_queued());
-        completed_at.unwrap_or_else(Instant::now)
+        let completed_at = *self.backlog.completed_at.lock();
+        completed_at.filter(|_| !self.is_queued()).unwrap_or_else(Instant::now)
     }
 }
 
 impl Drop for BacklogEntry {
     fn drop(&mut self) {
+        let burst_end = std::mem::take(&mut *self.backlog.burst_end.lock());
+        burst_end.get_or_init(|| self.backlog.sent_count.load(Ordering::Relaxed));
         *self.backlog.completed_at.lock() = Some(Instant::now());
         self.backlog.completed_count.fetch_add(self.operation_count, Ordering::Relaxed);
     }

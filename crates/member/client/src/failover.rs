@@ -138,6 +138,8 @@ impl Client {
         let mut substitute = None;
         let mut failures = Failures::default();
         let mut queued_entry = schedule.backlog_entry.filter(|entry| entry.is_queued());
+        // Later requests may yet overtake this one, which shows by the time of its first hedge.
+        let mut head_entry = schedule.backlog_entry.filter(|_| queued_entry.is_none());
         // The first hedge and the move of the route are timed from this.
         let mut timed_from = start;
         let mut hedge_permit = None;
@@ -146,6 +148,10 @@ impl Client {
             first_choice.is_some_and(|validator| !attempts.contains(validator))
         };
         loop {
+            if let Some(entry) = head_entry.take_if(|_| start.elapsed() >= schedule.slow_threshold)
+            {
+                queued_entry = Some(entry).filter(|entry| entry.is_queued());
+            }
             if Instant::now() >= timed_from + schedule.slow_threshold
                 && let Some(entry) = queued_entry
             {
@@ -234,7 +240,7 @@ impl Client {
                 } => (watched, substitute, launch_at) = (None, Some(responsive), Instant::now()),
                 () = sleep_until(skip_at.unwrap_or(start)), if skip_at.is_some() => {
                     // A queued request's timers are first moved on.
-                    if queued_entry.is_none()
+                    if queued_entry.or(head_entry).is_none()
                         && skip_at.take().is_some()
                         && let Some((oldest, _)) = attempts.0.first()
                     {

@@ -162,7 +162,8 @@ impl Client {
                 let ordering_delay = latency - self.record_finality_delay(&receipt, latency);
                 // A probe was ordered at once and has overtaken most of the backlog, so the first
                 // validator holds that back, and not the leader.
-                if (MIN_HEDGE_DELAY..MIN_HEDGE_DELAY + ORDERING_DELAY).contains(&ordering_delay)
+                if schedule.is_probe
+                    && (MIN_HEDGE_DELAY..MIN_HEDGE_DELAY + ORDERING_DELAY).contains(&ordering_delay)
                     && entry.is_queued()
                     && 2 * entry.count_operations_ahead() > initial_count
                     && let Some(validator) = first_validator

@@ -266,7 +266,6 @@ async fn backlog_that_drains_is_not_copied_to_other_validators() {
 }
 
 #[tokio::test]
-#[ignore = "known failure: 13 of 20 requests are copied in 8 of 10 runs on a loaded machine"]
 async fn backlog_of_concurrent_requests_that_drains_is_not_copied_to_other_validators() {
     assert_eq!(submit_backlog(Backlogged, 20, false).await, [20, 0, 0, 0]);
 }

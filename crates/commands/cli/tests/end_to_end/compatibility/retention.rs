@@ -165,6 +165,8 @@ fn gateway_compares_a_run_with_the_retained_history() {
     wait_until("a search finds the history pruned", || {
         caller.get_json("/v1/feed?reference=RECENT")["code"] == "history_pruned"
     });
+    let refusal = caller.get_json("/v1/accounts/0/statement?format=csv");
+    assert!(refusal["first_height"].is_u64(), "{refusal}");
     let file = "from,to,amount,reference\n0,1,5,RECENT\n";
     let [first, second] = [Uuid::now_v7(), Uuid::now_v7()].map(|key| key.to_string());
     expect_refusal(&caller, &first, "", file, ["invalid_request", "give ignore_pruned=true"]);
