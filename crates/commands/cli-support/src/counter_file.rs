@@ -53,7 +53,8 @@ impl CounterFile {
                 options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
             file.lock()?;
             let current = read_value(&file)?;
-            if is_replaced(current) {
+            let is_written = is_replaced(current);
+            if is_written {
                 let text = format!("{value}\n");
                 file.write_all_at(text.as_bytes(), 0)?;
                 if current.is_none_or(|current| current > value) {
@@ -64,10 +65,10 @@ impl CounterFile {
             }
             // Other processes need not wait for the disk.
             file.unlock()?;
-            file.sync_data()
+            file.sync_data().map(|()| if is_written { Some(value) } else { current })
         };
         match write_file() {
-            Ok(()) => self.value = Some(value),
+            Ok(stored) => self.value = stored,
             Err(error) => self.warn_once(&error),
         }
     }
@@ -96,10 +97,11 @@ mod tests {
     fn stale_process_lowers_nothing_and_damaged_text_is_replaced() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, b"damaged \xff text").unwrap();
-        let [mut first, mut second] = [(); 2].map(|()| CounterFile::load(file.path().into()));
+        let [mut first, mut second, mut third] =
+            [(); 3].map(|()| CounterFile::load(file.path().into()));
         first.raise_value(12);
-        second.raise_value(9);
         second.lower_value(3);
+        third.raise_value(9);
         assert_eq!(std::fs::read_to_string(&file).unwrap(), "12\n");
         first.lower_value(3);
         assert_eq!(std::fs::read_to_string(&file).unwrap(), "3\n");

@@ -3,12 +3,12 @@
 //! Every output of [`crate::files`] first calls [`store_verified_states`]. So however the process
 //! ends, no later command reads a state older than one that this process has shown.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use silverbrook_client::Client;
-use silverbrook_types::Height;
+use silverbrook_types::{Epoch, FinalityHeader, Height};
 
 use crate::counter_file::CounterFile;
 use crate::epoch_cache::EpochCache;
@@ -24,8 +24,10 @@ pub(crate) struct StateGuard {
 
 struct StateFiles {
     height: CounterFile,
-    /// At least the epoch of the certificate of `height`. Earlier releases did not store it.
-    height_epoch: CounterFile,
+    /// Holds a height and the epoch of its certificate. It counts only while that height is the stored
+    /// one, which may have been copied from another host, so it needs no fsync.
+    height_epoch_path: PathBuf,
+    written_height_epoch: Option<(Height, Epoch)>,
     epoch_cache: EpochCache,
 }
 
@@ -33,10 +35,16 @@ impl StateGuard {
     /// Raises the verified height of `client` to the one that is stored in `directory`.
     pub(crate) fn new(client: &Client, directory: &Path, epoch_cache: EpochCache) -> Self {
         let genesis_root = client.epochs().genesis_root().to_string();
-        let [height, height_epoch] = ["verified-height", "verified-epoch"]
-            .map(|name| CounterFile::load(directory.join(format!("{name}-{genesis_root:.16}"))));
+        let [height_path, height_epoch_path] = ["verified-height", "verified-epoch"]
+            .map(|name| directory.join(format!("{name}-{genesis_root:.16}")));
+        let height = CounterFile::load(height_path);
         client.raise_verified_height(Height(height.get_value().unwrap_or_default()));
-        let files = Arc::new(Mutex::new(StateFiles { height, height_epoch, epoch_cache }));
+        let files = Arc::new(Mutex::new(StateFiles {
+            height,
+            height_epoch_path,
+            written_height_epoch: None,
+            epoch_cache,
+        }));
         let guard = Self { client: Arc::new(client.clone()), files: files.clone() };
         client.set_state_store(move |client| files.lock().store_state(client));
         guard.discard_height_above_restart();
@@ -49,9 +57,8 @@ impl StateGuard {
     /// Reads would wait for a stored height that a quorum's restart has discarded.
     pub(crate) fn discard_height_above_restart(&self) {
         let mut files = self.files.lock();
-        let stored = files.height.get_value().map(Height).zip(files.height_epoch.get_value());
-        let Some((height, epoch)) = stored else { return };
-        let later_seals = self.client.epochs().list_all_seals().into_iter().skip(epoch as usize);
+        let Some((height, epoch)) = files.read_height_epoch() else { return };
+        let later_seals = self.client.epochs().list_all_seals().into_iter().skip(epoch.as_usize());
         let restart_height = later_seals.filter_map(|link| Some(link.seal.find_restart()?.0)).min();
         if let Some(restart_height) = restart_height.filter(|&restart| restart < height) {
             tracing::warn!(
@@ -60,6 +67,7 @@ impl StateGuard {
             );
             self.client.discard_verified_height(height, restart_height);
             files.height.lower_value(restart_height.0);
+            _ = std::fs::remove_file(&files.height_epoch_path);
         }
     }
 }
@@ -71,16 +79,24 @@ impl Drop for StateGuard {
 }
 
 impl StateFiles {
+    fn read_height_epoch(&self) -> Option<(Height, Epoch)> {
+        let height = Height(self.height.get_value()?);
+        let text = std::fs::read_to_string(&self.height_epoch_path).ok()?;
+        let epoch = text.strip_prefix(&format!("{height} "))?.strip_suffix('\n')?.parse().ok()?;
+        Some((height, Epoch(epoch)))
+    }
+
     fn store_state(&mut self, client: &Client) {
         let Height(height) = client.get_verified_height();
         if height > 0 {
-            // The epoch comes first, so that a crash cannot make a later height look discarded.
-            if let Some(header) = client.get_highest_header()
-                && Some(header.height.0) >= self.height.get_value()
-            {
-                self.height_epoch.raise_value(header.epoch.0.into());
-            }
             self.height.raise_value(height);
+        }
+        if let Some(FinalityHeader { height, epoch, .. }) = client.get_highest_header()
+            && Some(height.0) == self.height.get_value()
+            && self.written_height_epoch.replace((height, epoch)) != Some((height, epoch))
+        {
+            // Without the file, a restart only does not lower the height.
+            _ = std::fs::write(&self.height_epoch_path, format!("{height} {epoch}\n"));
         }
         self.epoch_cache.store(client.get_addresses());
     }

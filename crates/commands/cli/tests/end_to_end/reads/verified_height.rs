@@ -76,7 +76,13 @@ fn profile_is_told_of_a_restart_below_its_height_and_then_keeps_later_heights() 
 
     let output = workspace.run_command(balance);
     assert!(output.code == 0 && output.stderr.contains("are lost"), "{}", output.stderr);
-    pay_with_other_profile(&workspace, &devnet);
+    let later_height = [(); 3].map(|()| pay_with_other_profile(&workspace, &devnet))[2];
+    let output = workspace.run_command(balance);
+    assert!(output.code == 0 && !output.stderr.contains("are lost"), "{}", output.stderr);
+
+    // As if the height had been copied beside a profile that was last used before the restart.
+    let name = format!("member-1/verified-epoch-{:.16}", devnet.get_genesis_root());
+    workspace.write_file(&name, format!("{} 0\n", later_height - 1));
     let output = workspace.run_command(balance);
     assert!(output.code == 0 && !output.stderr.contains("are lost"), "{}", output.stderr);
 }
