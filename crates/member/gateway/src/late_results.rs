@@ -17,6 +17,8 @@ use crate::tokens::Token;
 use crate::writes::convert_status;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
+/// For a call that the submitter has abandoned, but that a validator may hold.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// At most one task waits for each key.
 #[derive(Default)]
@@ -38,9 +40,14 @@ pub fn log_result_later(gateway: &Gateway, name: &str, key: IdempotencyKey) {
     let (token, shared) = (Token::for_own_keys(name), gateway.clone());
     let id = (token.owner, key.compute_digest());
     let log_result = async move {
+        let keys = [key.clone(), key.with_namespace(token.owner)];
         let result = loop {
+            let may_execute = keys.iter().any(|key| shared.submitter.has_unexpired_attempt(key));
             match KeyAccess::new(&shared, &token, &key, WAIT_TIMEOUT).find_call().await {
                 Ok(KeyStatus::Pending) => {}
+                Ok(KeyStatus::Unused) | Err(_) if may_execute => {
+                    tokio::time::sleep(POLL_INTERVAL).await
+                }
                 result => break result,
             }
         };

@@ -384,6 +384,14 @@ impl Submitter {
         Ok(())
     }
 
+    /// Whether a request that this submitter has signed for `key` may still be ordered, even if it has
+    /// abandoned the call.
+    pub fn has_unexpired_attempt(&self, key: &IdempotencyKey) -> bool {
+        let timestamp_ms = self.state.view.borrow().cursor.timestamp_ms;
+        let accepted = self.state.cache.read_accepted_call(key.compute_digest());
+        accepted.ok().flatten().is_some_and(|call| timestamp_ms <= call.get_latest_expiry_ms())
+    }
+
     /// The origins of the calls that an earlier process left unresolved. A second call returns none.
     pub fn take_resumed_origins(&mut self) -> Vec<CallOrigin> {
         std::mem::take(&mut self.resumed_origins)

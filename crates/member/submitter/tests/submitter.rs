@@ -311,6 +311,7 @@ async fn signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_resu
     policy.0.store(false, Ordering::SeqCst);
     assert_eq!(submitter.wait_for_resolution(&handle, 3 * TIMEOUT).await, None);
     assert_eq!(submitter.get_status().pending_call_count, 0);
+    assert!(submitter.has_unexpired_attempt(&"key".parse().unwrap()));
 }
 
 fn append_restart(client: &Client, certificate: &FinalityCertificate) {

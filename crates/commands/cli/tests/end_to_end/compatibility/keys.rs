@@ -7,7 +7,24 @@ use silverbrook_types::{AccountId, Amount, Operation, Transfer, TransferKey};
 
 use super::Fixtures;
 use crate::gateway::{CREATE, RESTART, start_gateway};
-use crate::harness::lock_machine;
+use crate::harness::{Devnet, Workspace, lock_machine};
+
+/// Pays 3 from account 0 to account 2 with the reference 7003, as a gateway of release 1 does.
+fn pay_without_key(workspace: &Workspace, devnet: &Devnet) {
+    let genesis = serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
+    let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url").to_owned());
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-0/transfer.key"), KeyKind::Transfer);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(genesis, &urls).unwrap();
+        let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed.unwrap())).unwrap();
+        let (from, to, amount) = (AccountId(0), AccountId(2), Amount(3));
+        let transfer = Transfer { from, to, amount, reference: 7003, linked: false };
+        let request = signer.sign_request(vec![Operation::Transfer(transfer)], DEFAULT_EXPIRY);
+        let completion = client.submit_request(request.unwrap(), 5 * DEFAULT_EXPIRY).await;
+        assert!(matches!(completion, Completion::Saved(_)));
+    });
+}
 
 #[test]
 fn only_a_call_that_release_1_may_have_paid_is_refused() {
@@ -41,20 +58,7 @@ fn database_of_release_1_does_not_vouch_for_a_request_that_it_lacks() {
     assert_eq!(post_key("trade-1", "7001")["code"], "history_pruned");
     assert_eq!(post_key("trade-2", "7002")["results"][0]["status"], "applied");
 
-    // As a gateway of release 1 pays, after the member's first recorded key.
-    let genesis = serde_json::from_str(&workspace.read_file("net/genesis.json")).unwrap();
-    let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url").to_owned());
-    let seed =
-        read_key_file(&workspace.get_path("net/validator-0/transfer.key"), KeyKind::Transfer);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(genesis, &urls).unwrap();
-        let signer = RequestSigner::new(&client, TransferKey::from_seed(&seed.unwrap())).unwrap();
-        let (from, to, amount) = (AccountId(0), AccountId(2), Amount(3));
-        let transfer = Transfer { from, to, amount, reference: 7003, linked: false };
-        let request = signer.sign_request(vec![Operation::Transfer(transfer)], DEFAULT_EXPIRY);
-        let completion = client.submit_request(request.unwrap(), 5 * DEFAULT_EXPIRY).await;
-        assert!(matches!(completion, Completion::Saved(_)));
-    });
+    pay_without_key(&workspace, &devnet);
     assert_eq!(post_key("trade-3", "7003")["code"], "history_pruned");
     workspace.write_file("rows.csv", "from,to,amount,reference\n0,2,3,7004\n");
     workspace.expect_json(0, "submit --cluster net --transfers rows.csv --timeout 300");
@@ -83,4 +87,17 @@ fn key_that_the_preview_paid_under_a_daily_limit_is_one_payment_for_all_tokens()
     let [first, second] =
         [desk, other].map(|caller| caller.post_json("/v1/transfers", "new", &body));
     assert!(first["height"].as_u64().unwrap() < second["height"].as_u64().unwrap());
+}
+
+/// Known failure: the request of release 1 has no key by which the ledger could exclude it.
+#[test]
+#[should_panic(expected = "paid twice")]
+fn retry_that_overtakes_a_request_of_release_1_pays_once() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    let transfer = json!({ "from": 0, "to": 2, "amount": "3", "reference": "7003" });
+    let retry = caller.post_json("/v1/transfers", "trade-3", json!({ "transfers": [transfer] }));
+    pay_without_key(&workspace, &devnet);
+    assert_ne!(retry["results"][0]["status"], "applied", "paid twice");
 }
