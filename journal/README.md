@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
+Each entry records one [bug](#bugs), or one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
 time. The current rules and figures are in [docs/](../docs).
 
 ## Protocol
@@ -108,3 +108,109 @@ time. The current rules and figures are in [docs/](../docs).
 - [Review of the constraints](constraint-review.md)
 - [Review of the recursion of circuit 2](recursion-2-review.md)
 - [Review of library assumptions and style](library-review.md)
+
+## Bugs
+
+- [The gateway paid a file of release 1 again](backup-gateway-run-repays-release-1-file.md)
+- [A late payment of release 1 was paid again](backup-known-k5.md)
+- [An old copy of release 1's gateway data paid a key again](backup-old-release-1-gateway-data-pays-twice.md)
+- [`audit --follow` ignored `--min-height`](client-audit-follow-ignores-min-height.md)
+- [A pause of the own validator hid kept history for two minutes](client-brief-pause-hides-kept-history.md)
+- [A dry run exited with 0 without its output](client-dry-run-exits-0-without-output.md)
+- [One validator's `first_height` decided where a read started](client-liar-cuts-search-and-statement.md)
+- [A key past its retention got 403 instead of 410](client-old-paid-key-gets-403.md)
+- [A receipt replaced that of another member](client-receipt-replaces-other-payment.md)
+- [A timeout of a search counted as pruned history](client-search-timeout-pays-again.md)
+- [A second renewal ended the token in use](client-second-renew-ends-token.md)
+- [A member's token could last almost 32 days](client-token-lasts-32-days.md)
+- [Routes without parameters accepted an unknown one](client-unknown-parameter-accepted.md)
+- [A fast clock made rejected amounts count against a daily limit](clients-daily-limit-counts-rejections.md)
+- [A flipped bit in the payment index paid a run again](clients-damaged-index-pays-twice.md)
+- [A frozen member's gateway stayed ready](clients-frozen-gateway-stays-ready.md)
+- [A gateway stayed ready for 5 s without a quorum](clients-gateway-ready-after-quorum-loss.md)
+- [A gateway's file of rejected rows could not be retried with `submit`](clients-gateway-rejected-file-not-retryable.md)
+- [Concurrent `transfer --key` commands refused new keys after pruning](clients-keyed-transfer-after-pruning.md)
+- [Payments of the preview were paid again after the upgrade](clients-preview-payments-paid-again.md)
+- [A cut-off validator made an account and a request unknown](clients-reads-need-own-validator.md)
+- [One validator could omit calls from `request --id`](clients-request-id-omits-rejections.md)
+- [Caches from before a restart paid again, and reported discarded payments](clients-restart-stale-caches-pay-twice.md)
+- [A cut-off validator hid payments from `submit` and `transfer`](clients-stale-validator-pays-again.md)
+- [A backlog of concurrent requests was copied to a second validator](concurrent-backlog-is-copied.md)
+- [A validator that caught up across epochs muted the leader](core-catch-up-across-epochs-mutes-leader.md)
+- [Anonymous calls gave members and probes 429 behind a proxy](core-changes-route-drains-rate-limit.md)
+- [A heavy member's expired requests delayed a light member](core-expired-requests-delay-light-member.md)
+- [A validator with a fast clock counted as a voter](core-fast-clock-counted-as-voter.md)
+- [A frozen member that joined after genesis could not resolve its requests](core-frozen-new-member-never-resolves.md)
+- [After disks had hung, finality resumed late](core-hung-disks-inflate-leader-timeout.md)
+- [A validator that was killed at its key's seal lost its published addresses](core-kill-at-rotation-unpublishes-address.md)
+- [A leader with a slow clock banned every honest peer](core-notice-period-bans-honest-peers.md)
+- [A rotation erased the old key while one validator had the seal](core-rotation-erases-key-before-seal-spreads.md)
+- [A leader with a slow clock dropped a valid request](core-slow-leader-clock-drops-request.md)
+- [A reused request id executed again](disk-reused-request-id-pays-again.md)
+- [A frozen member could not revoke its stolen key](epochs-frozen-member-cannot-revoke.md)
+- [After a time repair, a running gateway paid nothing](epochs-gateway-stuck-after-time-repair.md)
+- [`init` commented out the addresses that it was given](epochs-init-comments-out-addresses.md)
+- [A rotation destroyed another key](epochs-rotate-overwrites-other-key.md)
+- [A rotation put a revoked key back in force](epochs-rotate-reinstates-revoked-key.md)
+- [Clients kept calling a lost host](epochs-stale-address-after-recovery.md)
+- [`transfer --key` skipped its check after an expired attempt](files-expired-key-skips-check.md)
+- [A command marked its result as reported before it ended](files-interrupted-after-result.md)
+- [A row with the rewritten reference of a keyed payment was paid](files-keyed-rewritten-reference.md)
+- [A linked group kept only its first id](files-linked-row-id-ignored.md)
+- [A timeout above 24.8 days caused a panic](files-long-timeout-panics.md)
+- [Letters outside ASCII counted as punctuation](files-non-ascii-letters-ignored.md)
+- [`open-account` advised a retry on any host](files-open-account-retry-other-host.md)
+- [A row counted as paid because an equal row with another id was](files-other-id-counted-as-paid.md)
+- [A repeated run paid a part without `--allow-partial`](files-partial-without-flag.md)
+- [A removed separator hid a paid reference](files-reference-punctuation.md)
+- [A file of rejected rows missed a payment made during its run](files-rejected-file-misses-payment.md)
+- [A repeated job issued a corrected row again](files-rejected-row-paid-twice.md)
+- [`request --resubmit` called a paid transfer expired](files-resubmit-says-expired.md)
+- [A retry did not report a concurrent payment](files-retry-hides-double-payment.md)
+- [Rows above the header were skipped as titles](files-rows-above-header-dropped.md)
+- [`--skip-paid` took a truncated search for absence](files-skip-paid-pays-again.md)
+- [A later payment hid an interrupted `--repeat`](files-unnamed-repeat-hidden.md)
+- [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
+- [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
+- [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
+- [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
+- [A tokens file that was cut short lifted limits](gateway-cut-tokens-file-lifts-limits.md)
+- [A new daily limit ignored the day's earlier payments](gateway-daily-limit-omits-earlier-payments.md)
+- [A token with a daily limit starved on the slower gateway](gateway-daily-limit-starves-gateway.md)
+- [A restored or damaged key cache paid keys again](gateway-damaged-cache-pays-twice.md)
+- [An empty file in the key cache stopped every start](gateway-empty-cache-file-stops-gateway.md)
+- [Another token's UUID with another body was paid after its 409](gateway-foreign-uuid-paid-after-409.md)
+- [Two spellings of one key were two payments](gateway-key-spelling-pays-twice.md)
+- [A paid call got 503 `overloaded`](gateway-overloaded-after-payment.md)
+- [A paid key got 403 after its token was restricted](gateway-paid-key-gets-403.md)
+- [A UUIDv7 that was dated ahead was paid again after pruning](gateway-postdated-key-pays-twice.md)
+- [A gateway with a hung disk stayed ready](gateway-ready-with-hung-disk.md)
+- [A call executed after its 403](gateway-refused-call-executes.md)
+- [`POST /v1/runs` had a comparison of its own](gateway-run-repays-normalized-reference.md)
+- [A small run waited behind all dry runs of another token](gateway-run-waits-behind-dry-runs.md)
+- [Waiting runs exhausted the gateway's memory](gateway-runs-exhaust-memory.md)
+- [One member's address kept every other validator from starting](guards-advertised-address-stops-every-restart.md)
+- [A public history path revealed transfers](guards-public-history-path-reveals-transfers.md)
+- [A repeated contribution replaced an admin key that was offline](operator-contribute-replaces-offline-admin-key.md)
+- [A proposer could replace a new member's keys unseen](operator-proposer-swaps-new-member-keys.md)
+- [`status --all` failed until a new member's validator had started](operator-status-all-fails-after-join.md)
+- [One switch of circuit in seven ended aggregation](operator-switch-circuit-ends-aggregation.md)
+- [Complete archives were refused in three cases](reads-archive-reads-refused.md)
+- [A statement that started after the archives had a wrong opening balance](reads-archive-statement-after-end.md)
+- [`audit --follow` called an honest validator a liar](reads-audit-follow-false-header.md)
+- [All balances were unreadable once accounts exceeded the quotas of genesis](reads-balances-after-quota-increase.md)
+- [After `feed --follow`, a later command read an older state](reads-feed-follow-height.md)
+- [After a time repair, a running gateway gave a past balance that later changed](reads-gateway-figure-after-time-repair.md)
+- [A restarted gateway returned an older balance](reads-gateway-height-after-restart.md)
+- [`history verify` accepted a key that paid twice](reads-history-verify-repeated-key.md)
+- [A quorum's forged receipt passed `verify --url`](reads-known-k20-forged-receipt.md)
+- [Incomplete results had the exit code 0](reads-known-k23-incomplete-exit-0.md)
+- [A leader with a slow clock backdated every transfer](reads-known-k44-backdated-transfer.md)
+- [Three documented refusals of reads were missing](reads-missing-refusals.md)
+- [After pruning, a second change of a quota made past balances unreadable](reads-past-balances-after-quota-change.md)
+- [Reads waited for a dead own validator, and then omitted kept history](reads-pruned-reads-own-validator-down.md)
+- [A search missed a number that was sent as text](reads-search-misses-numeric-text.md)
+- [A long pause multiplied the leader timeout](record-pause-inflates-leader-timeout.md)
+- [After an outage, the leader kept proposing a batch that was too old](record-stale-proposal-after-outage.md)
+- [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
+- [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
