@@ -251,13 +251,15 @@ fn row_in_flight_in_submit_and_under_a_key_is_paid_once() {
     workspace.write_file("accounts.csv", ACCOUNTS);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let (_process, caller) = start_ready_gateway(&workspace, "a", "");
-    let rows = (0..3000).map(|index| format!("0,2,1,R-{index}\n")).join("");
-    workspace.write_file("rows.csv", format!("{HEADER}{rows}0,1,5,INV-1\n"));
-    let mut submit = workspace.start_command("submit --cluster net --transfers rows.csv");
-    wait_until("the run is checked", || submit.read_log().contains("paying the run"));
-    _ = RUNTIME.block_on(send_run(&caller, "key", "", &format!("{HEADER}0,1,5,INV-1\n")));
-    submit.wait_for_exit();
-    assert_eq!(workspace.expect_json(0, "balance --cluster net --account 1")["balance"], "5");
+    for round in 0..20 {
+        let file = format!("{HEADER}0,1,1,INV-{round}\n");
+        workspace.write_file("rows.csv", &file);
+        let mut submit = workspace.start_command("submit --cluster net --transfers rows.csv");
+        wait_until("the run is checked", || submit.read_log().contains("paying the run"));
+        _ = RUNTIME.block_on(send_run(&caller, &format!("key-{round}"), "", &file));
+        submit.wait_for_exit();
+    }
+    assert_eq!(workspace.expect_json(0, "balance --cluster net --account 1")["balance"], "20");
 }
 
 #[test]
