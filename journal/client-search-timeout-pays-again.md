@@ -9,7 +9,7 @@ Found by a model-made test of the client library at 9e58f39.
 **Fix.** While silent validators could complete f + 1 equal answers, the deadline gives `UnconfirmedPruning`, which no caller skips over. Reads with a
 proof likewise report pruning only if at most f validators have not said so.
 
-**Cost and limits.** A read without a start fails, instead of starting later, while exactly such a validator is down. The error names a start that
-works.
+**Cost and limits.** A read from such a height fails while that validator is down. The error names a start that works. A read without a start
+[continues](reads2-other-validator-down-fails-reads.md).
 
 **Test.** `history_that_an_unreachable_validator_may_keep_does_not_count_as_pruned`.

@@ -29,6 +29,7 @@ enum Mock {
     Evades,
     /// Knows no account.
     Behind,
+    Silent,
     Down,
 }
 
@@ -41,6 +42,7 @@ async fn serve_feed(mock: Mock, query: HashMap<String, String>) -> Response {
             first_height
         }
         Evades => height + 1,
+        Silent => std::future::pending().await,
         Down | Behind => return StatusCode::BAD_GATEWAY.into_response(),
     };
     if height < first_height {
@@ -140,6 +142,15 @@ async fn history_that_an_unreachable_validator_may_keep_does_not_count_as_pruned
         let (_, reader) = start_reader(mocks, Duration::from_secs(1)).await;
         let result = find_first_height(&reader).await;
         assert!(result.is_err(), "{mocks:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn read_without_a_start_continues_while_one_other_validator_is_faulty() {
+    for faulty in [Down, Silent] {
+        let (_, reader) = start_reader([Keeps(9), Keeps(6), Keeps(9), faulty], LONG_TIMEOUT).await;
+        let error = search_from(&reader, None).await.unwrap_err();
+        assert!(error.to_string().contains("no transfer from height 9 on"), "{error}");
     }
 }
 

@@ -1,14 +1,13 @@
 //! Accepts an answer without a proof once a correct validator is among those that gave it.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, paths};
 use silverbrook_types::{Height, MemberIndex, ValidatorIndex};
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::HistoryReader;
@@ -19,6 +18,8 @@ use crate::{CallError, ClientError, ProofError};
 pub(super) const RETRY_DELAY_MS: u64 = 250;
 /// How long the trusted validator is the only one that is asked.
 const TRUSTED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a search for the first kept height waits for a silent validator.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A page of 1,000 entries has under half of this.
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
@@ -41,7 +42,7 @@ impl HistoryReader {
         match self.collect_answers(path, deadline).await? {
             Agreement::Reached(answer) => answer.map_err(ClientError::Refused),
             Agreement::Pruned { bound, refusals } => {
-                Err(ClientError::Pruned(self.find_first_kept(bound, refusals).await))
+                Err(ClientError::Pruned(self.find_first_kept(bound, refusals, deadline).await))
             }
         }
     }
@@ -52,8 +53,12 @@ impl HistoryReader {
         &self,
         mut bound: Problem,
         mut claims: BTreeMap<ValidatorIndex, Problem>,
+        deadline: Instant,
     ) -> Problem {
-        let (mut pruned_height, deadline) = (Height(1), Instant::now() + self.timeout);
+        // A read with a start is refused anyway, and a low `first_height` omits nothing.
+        let deadline =
+            if self.reports_omission { deadline } else { Instant::now() + SILENCE_TIMEOUT };
+        let mut pruned_height = Height(1);
         loop {
             let candidates = claims.values().filter_map(|claim| Some((claim.first_height?, claim)));
             let candidates = BTreeMap::from_iter(candidates.filter(|&(height, _)| {
@@ -97,10 +102,10 @@ impl HistoryReader {
         validators.retain(|&validator| committee.contains(validator));
         let (threshold, validator_count) = (committee.max_faulty() + 1, validators.len());
         let mut tally = Tally::new(&validators, trusted, threshold);
-        let trusted_failure = Notify::new();
+        let (failure_sender, mut failed) = watch::channel(BTreeSet::new());
         let record_error = |validator, error| {
-            if Some(validator) == trusted && is_outage(&error) {
-                trusted_failure.notify_one();
+            if is_outage(&error) {
+                failure_sender.send_if_modified(|failed| failed.insert(validator));
             }
             *last_error.lock() = Some((validator, error));
         };
@@ -108,20 +113,23 @@ impl HistoryReader {
         let mut answers = stream::iter(validators)
             .map(|validator| self.retry_until_answered(validator, path, &record_error))
             .buffer_unordered(2 * threshold - 1);
-        let mut trusted_outage = pin!(async {
-            tokio::select! {
-                () = trusted_failure.notified() => {}
-                true = async {
-                    sleep_until(trusted_deadline).await;
-                    trusted.is_some_and(is_suspended)
-                } => {}
-            }
-        });
-        let (mut is_trusted_down, mut is_timed_out) = (false, false);
+        let silence_deadline = Instant::now() + SILENCE_TIMEOUT;
         loop {
-            let bound = tally.find_pruned_bound();
-            let ignores_trusted = is_trusted_down && bound.is_some();
-            if !tally.can_reach_threshold(ignores_trusted) {
+            let (bound, now) = (tally.find_pruned_bound(), Instant::now());
+            let is_timed_out = now >= deadline;
+            let is_down = |validator| {
+                let is_silent = match Some(validator) == trusted {
+                    true => now >= trusted_deadline && is_suspended(validator),
+                    false => now >= silence_deadline,
+                };
+                is_silent || is_timed_out || failed.borrow().contains(&validator)
+            };
+            let is_ignored = |validator| {
+                bound.is_some()
+                    && (self.reports_omission || Some(validator) == trusted)
+                    && is_down(validator)
+            };
+            if !tally.can_reach_threshold(is_ignored) {
                 let bound = bound
                     .cloned()
                     .ok_or(ClientError::NoAgreement { threshold, validator_count })?;
@@ -135,6 +143,9 @@ impl HistoryReader {
                     }
                 });
             }
+            let timers =
+                [trusted_deadline, silence_deadline].into_iter().filter(|&time| time > now);
+            let wake_at = timers.fold(deadline, Instant::min);
             tokio::select! {
                 biased;
                 Some((validator, answer)) = answers.next() => {
@@ -142,8 +153,8 @@ impl HistoryReader {
                         return Ok(Agreement::Reached(answer));
                     }
                 }
-                () = &mut trusted_outage, if !is_trusted_down => is_trusted_down = true,
-                () = sleep_until(deadline) => (is_trusted_down, is_timed_out) = (true, true),
+                _ = failed.changed() => {}
+                () = sleep_until(wake_at) => {}
             }
         }
     }

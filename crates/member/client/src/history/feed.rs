@@ -18,11 +18,12 @@ impl HistoryReader {
         member: MemberIndex,
         query: &FeedQuery,
     ) -> Result<FeedPage, ClientError> {
-        let (mut result, mut first_height) = (self.read_feed_page(member, query).await, None);
+        let reader = Self { reports_omission: query.cursor.is_none(), ..self.clone() };
+        let (mut result, mut first_height) = (reader.read_feed_page(member, query).await, None);
         while let Some(height) = find_later_start(&result, first_height)
             && let Some(kept) = query.skip_pruned(height)
         {
-            (result, first_height) = (self.read_feed_page(member, &kept).await, Some(height));
+            (result, first_height) = (reader.read_feed_page(member, &kept).await, Some(height));
         }
         let mut page = result?;
         let Some(first_height) = first_height else { return Ok(page) };

@@ -27,6 +27,8 @@ use crate::{Client, ClientError};
 pub struct HistoryReader {
     client: Client,
     trusted_validator: Option<ValidatorIndex>,
+    /// The read names the heights that it omits, so it need not wait for a validator that is down.
+    reports_omission: bool,
     /// A proof contradicts this refusal, so it counts as no answer.
     disproved_refusal: Option<ErrorCode>,
     timeout: Duration,
@@ -45,6 +47,7 @@ impl HistoryReader {
         Self {
             client: client.copy_route(),
             trusted_validator,
+            reports_omission: false,
             disproved_refusal: None,
             timeout,
             height_poll: Arc::default(),
@@ -79,9 +82,10 @@ impl HistoryReader {
         // An explicit start makes validators that have pruned different heights agree.
         let mut attempt =
             StatementQuery { from_height: query.from_height.or(Some(Height(0))), ..query };
+        let reader = Self { reports_omission: query.from_height.is_none(), ..self.clone() };
         let mut first_height = None;
         loop {
-            let result = self.read_statement_page(account, attempt).await;
+            let result = reader.read_statement_page(account, attempt).await;
             let later = find_later_start(&result, first_height);
             match later.and_then(|height| query.skip_pruned(height)) {
                 Some(kept) => (attempt, first_height) = (kept, later),

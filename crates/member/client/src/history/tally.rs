@@ -59,14 +59,19 @@ impl<T: Eq> Tally<T> {
         None
     }
 
-    /// Whether the pending validators could still make an answer acceptable.
-    pub fn can_reach_threshold(&self, ignores_trusted: bool) -> bool {
-        let is_trusted_pending =
-            self.trusted_validator.is_some_and(|validator| self.pending.contains(&validator));
+    /// Whether the pending validators could still make an answer acceptable. Those that `is_ignored`
+    /// selects do not count, unless they are more than may be faulty, besides the trusted one.
+    pub fn can_reach_threshold(&self, is_ignored: impl Fn(ValidatorIndex) -> bool) -> bool {
+        let (trusted, others): (Vec<_>, Vec<_>) = self
+            .pending
+            .iter()
+            .copied()
+            .partition(|&validator| Some(validator) == self.trusted_validator);
+        let ignored_count = others.iter().filter(|&&validator| is_ignored(validator)).count();
+        let pending_count =
+            others.len() - if ignored_count < self.threshold { ignored_count } else { 0 };
         let leading_count = self.answers.iter().map(|(_, count)| *count).max().unwrap_or(0);
-        is_trusted_pending && !ignores_trusted
-            || self.pending.len() - usize::from(is_trusted_pending) + leading_count
-                >= self.threshold
+        !trusted.into_iter().all(is_ignored) || pending_count + leading_count >= self.threshold
     }
 
     /// A refusal such that a correct validator has pruned all heights below its `first_height`: the
