@@ -87,6 +87,8 @@ struct Driver<'a> {
     /// Since when the epoch chain has had the seal of this replica's epoch.
     seal_known_since: Option<Instant>,
     needs_rebuild: bool,
+    /// The ordered height that the status shows.
+    published_ordered_height: Height,
 }
 
 impl<'a> Driver<'a> {
@@ -118,6 +120,7 @@ impl<'a> Driver<'a> {
             stage_timer,
             seal_known_since,
             needs_rebuild,
+            published_ordered_height: Height(0),
         }
     }
 
@@ -275,6 +278,7 @@ impl<'a> Driver<'a> {
 
     fn route_outputs(&mut self) -> Result<(), NodeError> {
         while let Some(output) = self.replica.poll_output() {
+            self.publish_ordered_height();
             let (handles, generation, epoch) =
                 (self.handles, self.generation, self.replica.epoch());
             match output {
@@ -353,11 +357,22 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
+    /// A gateway takes a key as unpaid once it has read the ordered heights of a quorum. So the status
+    /// must show a height before this validator's finality vote for it leaves.
+    fn publish_ordered_height(&mut self) {
+        let height = self.replica.get_progress().ordered_height;
+        if height > self.published_ordered_height {
+            self.handles.replica_view.write().status.ordered_height = height;
+            self.published_ordered_height = height;
+        }
+    }
+
     fn publish_status(&mut self) {
         let status = self.replica.get_status();
         self.handles.driver.publish_peers(self.replica.peers());
         let is_warming_up = !self.workers.prover.is_warm() && self.replica.is_in_prover_pool();
         let mut view = self.handles.replica_view.write();
+        self.published_ordered_height = status.ordered_height;
         view.update(status);
         view.is_warming_up = is_warming_up;
     }
