@@ -13,7 +13,9 @@ older cursor, from which the ledger is read again, with the daily totals recount
 the cache's own. A cache of an earlier release may already lack keys, so it reads the kept history once more. It keeps its keys meanwhile, because
 those of pruned history cannot be read again.
 
-**Cost.** One more read of the lane after the upgrade, as long as a rebuild. A cache of an earlier release whose lane is partly pruned is trusted as
-it is.
+A first version skipped that read if any of the lane was pruned. A model-made test then paid a kept key again, and had release 2's keys taken for the preview's.
+Only the pruned links are now skipped, which `legacy_cache_reads_the_kept_part_of_a_pruned_lane_again` shows.
+
+**Cost.** One more read of the lane after the upgrade, as long as a rebuild. For pruned heights, a cache of an earlier release is trusted as it is.
 
 **Test.** `journal_that_is_newer_than_the_tables_leaves_no_cursor_without_its_keys`, `flipped_bit_at_any_byte_of_a_manifest_is_found`.

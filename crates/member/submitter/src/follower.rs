@@ -38,13 +38,16 @@ struct Follower {
     cursor: LaneCursor,
     records: Records,
     indexer: KeylessIndexer,
+    /// Earlier links are pruned, and an earlier release has read them into the cache.
+    legacy_end_ms: u64,
 }
 
 pub(crate) async fn follow_lane(state: Arc<State>) -> Result<()> {
     let reader = LaneReader::new(&state.client, state.signer.member(), Lane::Keys);
     let cursor = state.view.borrow().cursor;
     let indexer = KeylessIndexer::new(&state);
-    let mut follower = Follower { state, reader, cursor, records: Vec::new(), indexer };
+    let mut follower =
+        Follower { state, reader, cursor, records: Vec::new(), indexer, legacy_end_ms: 0 };
     while let Err(error) = follower.prepare_cache().await {
         follower.report_error(error).await?;
     }
@@ -96,14 +99,13 @@ impl Follower {
             Err(error) => return Err(error.into()),
         };
         self.cursor.rewind_to(gap.after);
-        // The heights of the gap are not in the cache, whichever version read past them.
-        self.cursor.legacy_height = self.cursor.legacy_height.min(gap.after);
+        self.cursor.limit_legacy_height(gap.after);
         Ok(())
     }
 
     /// Buffers the next page, and returns whether it ends at its validator's newest height.
     async fn read_page(&mut self) -> Result<bool> {
-        let since_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms);
+        let since_ms = self.cursor.gap.map_or(0, |gap| gap.end_ms).max(self.legacy_end_ms);
         match self.poll_lane(LaneStart { after: self.cursor.height, since_ms }).await {
             Ok(VerifiedPage { page, header }) => {
                 let client = &self.state.client;
@@ -126,6 +128,12 @@ impl Follower {
                 (self.cursor.height, self.cursor.timestamp_ms) =
                     (header.height, header.timestamp_ms);
                 Ok(is_caught_up)
+            }
+            Err(ClientError::Pruned(Problem { min_since_ms: Some(end_ms), .. }))
+                if since_ms < end_ms && end_ms <= self.cursor.legacy_timestamp_ms =>
+            {
+                self.legacy_end_ms = end_ms;
+                Ok(false)
             }
             Err(ClientError::Pruned(_)) if self.cursor.height < self.cursor.legacy_height => {
                 self.cursor.height = self.cursor.legacy_height;

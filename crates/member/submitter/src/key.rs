@@ -17,6 +17,7 @@ use uuid::{Uuid, Variant, Version};
 use crate::Owner;
 
 const MAX_KEY_LENGTH: usize = 255;
+const BRACKETS: [char; 8] = ['(', ')', '{', '}', '[', ']', '<', '>'];
 const TIME_BYTES: usize = 6;
 /// Set in the first byte of a digest that does not start with a time.
 const OPAQUE_BIT: u8 = 0x80;
@@ -150,7 +151,7 @@ fn remove_repetitions(text: &str) -> &str {
     lengths.find(is_repeated).map_or(text, |length| &text[..length])
 }
 
-/// Reads a UUID in any brackets, with the prefix `uuid:`, or in .NET's format `X`.
+/// Reads a UUID in any brackets, after `urn:uuid:` or `uuid:`, or in .NET's format `X`.
 fn parse_uncommon_uuid(text: &str) -> Option<Uuid> {
     if text.len() <= uuid::fmt::Simple::LENGTH || Uuid::try_parse(text).is_ok() {
         return None;
@@ -158,9 +159,10 @@ fn parse_uncommon_uuid(text: &str) -> Option<Uuid> {
     let text = text.to_ascii_lowercase();
     let digits = match text.starts_with("{0x") {
         true => &text.replace("0x", "").replace(['{', '}', ','], ""),
-        false => text.trim_matches(['(', ')', '{', '}', '[', ']', '<', '>']),
+        false => text.trim_matches(BRACKETS),
     };
-    Uuid::try_parse(digits.strip_prefix("uuid:").unwrap_or(digits)).ok()
+    let unprefixed = ["urn:uuid:", "uuid:"].iter().find_map(|prefix| digits.strip_prefix(prefix));
+    Uuid::try_parse(unprefixed.unwrap_or(digits).trim_matches(BRACKETS)).ok()
 }
 
 /// Parses an RFC 8941 string, the form of the header in the IETF's Idempotency-Key draft.
@@ -215,6 +217,7 @@ mod tests {
             ("a,b,a,b,a,b", "a,b"),
             (&format!("({uuid})"), uuid),
             (&format!("{uuid},{uuid}"), uuid),
+            (&format!("urn:uuid:{uuid}").replace('-', ""), uuid),
             (&format!("{{{}}}", uuid.replace('-', "")), uuid),
             (&format!("uuid:{uuid}").to_uppercase(), uuid),
             ("{0x8e03978e,0x40d5,0x43e8,{0xbc,0x93,0x68,0x94,0xa5,0x7f,0x93,0x24}}", uuid),

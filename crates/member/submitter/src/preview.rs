@@ -1,9 +1,9 @@
 //! The preview of release 2 had one key space for all owners, but recorded the budget of a call under
 //! a daily limit. Release 2 writes the same annotation, and means by it that the owner has the key.
 
-use silverbrook_types::{Epoch, Height, KeyPage, KeyedRequest};
+use silverbrook_types::{Epoch, EpochHistory, Height, KeyPage, KeyedRequest};
 
-use crate::{Annotation, CallRecord, Submitter};
+use crate::{Annotation, CallRecord, KeyCache, Result, Submitter};
 
 impl Submitter {
     /// Whether the preview may have written `record`. False is final. True is final once the cache has
@@ -12,6 +12,7 @@ impl Submitter {
         let (epochs, cursor) = (self.state.client.epochs(), self.state.view.borrow().cursor);
         // The preview reads neither a genesis with admin keys nor a later epoch.
         epochs.genesis().admin_keys.is_empty()
+            && matches!(record.annotation, Some(Annotation::Spending(..)))
             && epochs.get_epoch_at(record.height).epoch() == Epoch(0)
             && cursor.namespace_height.is_none_or(|height| record.height < height)
     }
@@ -21,6 +22,17 @@ impl Submitter {
 pub(crate) fn find_namespace_height(page: &KeyPage) -> Option<Height> {
     let link = page.links.iter().find(|link| link.entries.iter().any(is_from_later_release));
     link.map(|link| link.height)
+}
+
+/// Like [`find_namespace_height`], for the records of an earlier release, whose links may be pruned.
+pub(crate) fn find_cached_namespace_height(
+    cache: &KeyCache,
+    epochs: &EpochHistory,
+) -> Result<Option<Height>> {
+    if !epochs.genesis().admin_keys.is_empty() {
+        return Ok(None);
+    }
+    cache.find_first_height(|record| matches!(record.annotation, Some(Annotation::Owner(_))))
 }
 
 /// The preview named no owner, and sent the guard key of each budget.

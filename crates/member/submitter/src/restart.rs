@@ -11,6 +11,7 @@ use silverbrook_types::{Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::LaneCursor;
+use crate::preview::find_cached_namespace_height;
 use crate::quorum::list_endpoints;
 use crate::{KeyCache, Result, State, SubmitterError};
 
@@ -35,6 +36,8 @@ pub(crate) fn recover_cache(
     let mut cursor = cache.recover_cursor()?;
     if cursor.epoch.is_none() {
         cursor.legacy_height = cursor.legacy_height.max(cursor.height);
+        cursor.legacy_timestamp_ms = cursor.legacy_timestamp_ms.max(cursor.timestamp_ms);
+        cursor.namespace_height = find_cached_namespace_height(cache, epochs)?;
         cursor.rewind_to(Height(0));
     }
     if let Some(height) = find_fork_height(epochs, cursor.epoch) {
@@ -56,7 +59,7 @@ fn truncate_cache(
     cursor.rewind_to(height);
     cursor.epoch = EpochId::find(epochs, epochs.get_epoch_at(cursor.height).epoch());
     cursor.gap = cursor.gap.filter(|gap| gap.after < height);
-    cursor.legacy_height = cursor.legacy_height.min(height);
+    cursor.limit_legacy_height(height);
     cursor.namespace_height = cursor.namespace_height.filter(|&first| first <= height);
     cursor.keyless_index.iter_mut().for_each(|index| index.rewind_to(height));
     // Even a cursor below `height` may have records above it, after a rewind or a lost write.
@@ -164,5 +167,54 @@ async fn compare_chains(state: &State) -> Result<()> {
         {
             sleep(CHECK_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_mock_ledger::{Behaviour, create_transfer, start_ledger};
+    use silverbrook_types::Call;
+
+    use super::*;
+    use crate::{Owner, Resolution, Submission, Submitter, SubmitterConfig};
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    #[tokio::test]
+    async fn legacy_cache_reads_the_kept_part_of_a_pruned_lane_again() {
+        let (ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [cache, legacy_cache] =
+            directories.each_ref().map(|directory| KeyCache::open(directory.path()).unwrap());
+        let start_submitter = |cache| {
+            Submitter::start(client.clone(), signer.clone(), cache, SubmitterConfig::default())
+                .unwrap()
+        };
+        let pay_key = async |submitter: &Submitter, key: &str| {
+            let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
+            let submission = Submission::new(&key.parse().unwrap(), call)
+                .with_unlimited_owner(Owner::from_name("desk"));
+            let key = submission.key;
+            match submitter.submit_request(submission, TIMEOUT).await.unwrap().0 {
+                Some(Resolution::Saved(record)) => (key, Arc::unwrap_or_clone(record)),
+                resolution => panic!("{resolution:?}"),
+            }
+        };
+        let first = start_submitter(cache);
+        let pruned = pay_key(&first, "pruned").await;
+        while client.get_timestamp_ms() <= pruned.1.timestamp_ms {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let lost = pay_key(&first, "lost").await;
+        ledger.records.lock().pruned_before_ms = lost.1.timestamp_ms;
+        let mut cursor = LaneCursor::default();
+        (cursor.height, cursor.timestamp_ms) = (lost.1.height, lost.1.timestamp_ms);
+        legacy_cache.append_records(std::slice::from_ref(&pruned), &mut cursor).unwrap();
+
+        let upgraded = start_submitter(legacy_cache);
+        assert_eq!(pay_key(&upgraded, "lost").await, lost);
+        assert_eq!(pay_key(&upgraded, "pruned").await, pruned);
+        pay_key(&upgraded, "new").await;
+        assert!(!upgraded.may_predate_namespaces(&pruned.1));
     }
 }

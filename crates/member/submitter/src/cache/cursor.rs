@@ -32,6 +32,8 @@ pub(crate) struct LaneCursor {
     pub keyless_index: Option<KeylessIndex>,
     /// The first height that shows a writer whose owners have namespaces.
     pub namespace_height: Option<Height>,
+    /// At most the timestamp of `legacy_height`.
+    pub legacy_timestamp_ms: u64,
 }
 
 /// Links above the height `after` and before the time `end_ms` were not read.
@@ -42,6 +44,13 @@ pub(crate) struct Gap {
 }
 
 impl LaneCursor {
+    /// Records that the cache lacks the heights above `height`, whichever version read past them.
+    pub fn limit_legacy_height(&mut self, height: Height) {
+        if height < self.legacy_height {
+            (self.legacy_height, self.legacy_timestamp_ms) = (height, 0);
+        }
+    }
+
     /// Makes the follower read the heights above `height` again.
     pub fn rewind_to(&mut self, height: Height) {
         if height < self.height {
@@ -74,6 +83,18 @@ impl KeyCache {
         let updates = self.mark_damage(self.truncate_records(height))?;
         let count = updates.iter().filter(|(key, _)| key[0] == Table::Records as u8).count();
         self.write_with_cursor(updates, cursor).map(|()| count)
+    }
+
+    /// The lowest height of a record that `is_match` accepts.
+    pub(crate) fn find_first_height(
+        &self,
+        is_match: impl Fn(&CallRecord) -> bool,
+    ) -> Result<Option<Height>> {
+        let mut entries = self.entries.prefix(Table::Records.encode_key(&[]));
+        self.mark_damage(entries.try_fold(None, |first: Option<Height>, entry| {
+            let record = decode_value(&entry.value()?)?;
+            Ok(first.into_iter().chain(is_match(&record).then_some(record.height)).min())
+        }))
     }
 
     /// `updates` has no key twice.
