@@ -164,16 +164,6 @@ impl Api {
             )
         })?;
         let token: AccessToken = token.parse().map_err(create_refusal)?;
-        if access.verified_tokens.get(&token).is_none() {
-            let caller = Caller { address: peer.address, class: CallClass::Anonymous };
-            self.limits.token_rate.acquire(caller, VERIFICATION_COST)?;
-            let audience = access.directory.get_audience(self.handles.identity.index);
-            let audience = audience.ok_or_else(|| create_refusal("this validator was removed"))?;
-            token.verify_signature(audience).map_err(create_refusal)?;
-            if access.is_admitted(token.key) {
-                access.verified_tokens.insert(token, ());
-            }
-        }
         if !access.is_admitted(token.key) {
             return Err(create_refusal(format!(
                 "the key {} is not a member's. If it was revoked or replaced, use the key from \
@@ -181,6 +171,14 @@ impl Api {
                  [access.readers] in node.toml",
                 token.key
             )));
+        }
+        if access.verified_tokens.get(&token).is_none() {
+            let caller = Caller { address: peer.address, class: CallClass::Anonymous };
+            self.limits.token_rate.acquire(caller, VERIFICATION_COST)?;
+            let audience = access.directory.get_audience(self.handles.identity.index);
+            let audience = audience.ok_or_else(|| create_refusal("this validator was removed"))?;
+            token.verify_signature(audience).map_err(create_refusal)?;
+            access.verified_tokens.insert(token, ());
         }
         if access.directory.find_member(token.key).is_some() {
             token.check_member_lifetime(get_unix_ms()).map_err(create_refusal)?;

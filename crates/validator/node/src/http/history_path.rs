@@ -64,8 +64,8 @@ pub(super) async fn get_evidence_path(
     });
     if !check.await? {
         let detail = format!(
-            "this validator has no such receipt or state at height {}; either it is false, or its \
-             path needs a token",
+            "this validator has no such receipt or state at height {}, or that state equals the public \
+             one of genesis; send a token, which `verify` does with --profile",
             query.height
         );
         return Err(ApiError::new(ErrorCode::Unauthorized, detail));

@@ -22,6 +22,9 @@ use crate::finalized::{FinalizedEvent, FinalizedHead};
 /// then stays within the key window.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A page, and the height at which it ends.
+type PageResult<T> = storage::Result<(LanePage<T>, Height)>;
+
 /// Read the history of a member's idempotency keys, with a proof
 ///
 /// For the next page, pass the certificate's height as `after`. A call that has caught up waits for
@@ -38,9 +41,9 @@ pub(super) async fn get_key_page(
 ) -> Result<Borsh<Certified<KeyPage>>, ApiError> {
     let deadline = compute_deadline(query.wait_ms);
     api.check_member(member)?;
-    api.require_finalized(query.after.max(query.min_height), deadline).await?;
-    let events = api.handles.finalized_events.subscribe();
     let read_page = move |storage: &Storage, query| storage.read_key_page(query, lane);
+    api.require_page_heights(member, query, deadline, read_page).await?;
+    let events = api.handles.finalized_events.subscribe();
     let page = api.read_lane_page(member, query, read_page).await?;
     if !page.value.links.is_empty() || Instant::now() >= deadline {
         return Ok(Borsh(page));
@@ -67,7 +70,7 @@ pub(super) async fn get_transfer_page(
 ) -> Result<Borsh<Certified<TransferPage>>, ApiError> {
     let deadline = compute_deadline(query.wait_ms);
     api.check_member(member)?;
-    api.require_finalized(query.after.max(query.min_height), deadline).await?;
+    api.require_page_heights(member, query, deadline, Storage::read_transfer_page).await?;
     api.wait_for_finalized(query.after.next(), deadline).await?;
     api.read_lane_page(member, query, Storage::read_transfer_page).await.map(Borsh)
 }
@@ -128,13 +131,33 @@ impl Api {
         self.wait_for_height(&self.handles.finalized_head, min_head, deadline).await
     }
 
+    /// Waits for the heights of `query`, unless its start is pruned. A validator that is cut off would
+    /// otherwise keep its client waiting for a page that it can never serve.
+    async fn require_page_heights<T: Send + 'static>(
+        &self,
+        member: MemberIndex,
+        query: LaneQuery,
+        deadline: Instant,
+        read_page: impl FnOnce(&Storage, storage::LaneQuery) -> PageResult<T> + Send + 'static,
+    ) -> Result<(), ApiError> {
+        let storage = &self.handles.storage;
+        self.get_ready_height()?;
+        if query.min_height > storage.get_finalized_height()
+            && storage.find_pruned_end() > Some(query.after)
+            && let Err(error) =
+                self.read_lane_page(member, LaneQuery { limit: Some(1), ..query }, read_page).await
+            && error.0.code == ErrorCode::HistoryPruned
+        {
+            return Err(error);
+        }
+        self.require_finalized(query.after.max(query.min_height), deadline).await
+    }
+
     async fn read_lane_page<T: Send + 'static>(
         &self,
         member: MemberIndex,
         query: LaneQuery,
-        read_page: impl FnOnce(&Storage, storage::LaneQuery) -> storage::Result<(LanePage<T>, Height)>
-        + Send
-        + 'static,
+        read_page: impl FnOnce(&Storage, storage::LaneQuery) -> PageResult<T> + Send + 'static,
     ) -> Result<Certified<LanePage<T>>, ApiError> {
         let permit = self.limits.lane_reads.clone().acquire_owned().await;
         let read = self.run_blocking(move |handles| {

@@ -52,6 +52,10 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
     wait_until("validator 0 has pruned both grants", || {
         http.get(&url).send().is_ok_and(|response| response.status() == 410)
     });
+    // A validator that is behind `min_height` reports a pruned start without waiting.
+    let page =
+        format!("{}/v1/members/2/lanes/keys?min_height=999999", devnet.get_field(0, "api_url"));
+    assert_eq!(http.get(page).send().unwrap().status(), 410);
     let balances =
         format!("balances {CLUSTER} --validator 0 --at-height {height} --output all.csv");
     assert_eq!(run_wrapped(&workspace, LATER, &balances)["accounts"], 14);

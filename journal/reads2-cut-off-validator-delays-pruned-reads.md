@@ -1,0 +1,13 @@
+# After pruning, a cut-off validator delayed reads with a proof
+
+Found by a model-made test of the fixes to reads, at 1c2dfb4.
+
+**Symptom.** On a host without caches, `runs` and `submit` took their whole timeout.
+
+**Cause.** The client waits for any validator that may keep the history. The cut-off one waited for `min_height` before it said that it had pruned it.
+
+**Fix.** A validator reports a pruned start first. Ignoring a pending validator was rejected: it may be the only one that keeps the payments.
+
+**Limits.** A paused validator still costs the timeout.
+
+**Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned` asks for such a page.
