@@ -89,6 +89,9 @@ struct Driver<'a> {
     needs_rebuild: bool,
     /// The ordered height that the status shows.
     published_ordered_height: Height,
+    /// The highest height that storage held above a damaged one when this replica started. Receipts
+    /// for it may have left, so the validator is not ready below it.
+    stored_height: Height,
 }
 
 impl<'a> Driver<'a> {
@@ -121,6 +124,7 @@ impl<'a> Driver<'a> {
             seal_known_since,
             needs_rebuild,
             published_ordered_height: Height(0),
+            stored_height: Height(0),
         }
     }
 
@@ -131,6 +135,7 @@ impl<'a> Driver<'a> {
     ) -> Result<NextReplica, NodeError> {
         let DriverChannels { inputs, wakeups, waker } = channels;
         let handles = self.handles;
+        self.announce_stored_height()?;
         let mut next_status = Instant::now();
         let mut poll_limiter = PollLimiter::new(Instant::now());
         while !handles.supervisor.is_stopping() {
@@ -203,6 +208,19 @@ impl<'a> Driver<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Peers that start later learn the height from this replica's reports, and wait for it too.
+    fn announce_stored_height(&mut self) -> Result<(), NodeError> {
+        if let Some(certificate) = self.handles.storage.read_top_certificate()? {
+            self.stored_height = certificate.statement.height;
+            if certificate.clone().verify(&self.context.committee).is_ok() {
+                let message = Message::FinalityCertificate(certificate);
+                let now = self.get_time();
+                self.replica.handle_message(now, self.context.index, message);
+            }
+        }
+        Ok(())
     }
 
     fn get_time(&self) -> Time {
@@ -368,7 +386,8 @@ impl<'a> Driver<'a> {
     }
 
     fn publish_status(&mut self) {
-        let status = self.replica.get_status();
+        let mut status = self.replica.get_status();
+        status.is_ready &= status.finalized_height >= self.stored_height;
         self.handles.driver.publish_peers(self.replica.peers());
         let is_warming_up = !self.workers.prover.is_warm() && self.replica.is_in_prover_pool();
         let mut view = self.handles.replica_view.write();
@@ -407,7 +426,12 @@ fn send_message(handles: &Handles, epoch: Epoch, to: &[ValidatorIndex], message:
 /// A failed read does not stop the node, or a peer could keep it in a restart loop.
 fn serve_history(handles: &Handles, epoch: Epoch, to: ValidatorIndex, height: Height) {
     let storage = &handles.storage;
-    let read_entry = || match storage.read_proof(height)? {
+    // A replacement for a lost proof may be signed with a key that its epoch did not have yet.
+    let state = handles.factory.identity.epochs.get_epoch_at(height);
+    let read_entry = || match storage
+        .read_proof(height)?
+        .filter(|proof| proof.verify_signature(&state.committee).is_ok())
+    {
         Some(proof) => Ok(Some((storage.read_batch(height)?, proof))),
         None => Ok(None),
     };

@@ -25,7 +25,7 @@ pub enum NodeError {
         if *is_final {
             "they were rotated, the member was removed or has not been added yet, or they belong to another ledger"
         } else {
-            "a later epoch may have them, but too few peers have answered"
+            "a later epoch may have them, but too few peers have answered; put the present addresses of running validators into `peers`"
         }
     )]
     NotValidator { key_file: PathBuf, epoch: Epoch, is_final: bool },

@@ -1,4 +1,6 @@
-//! Maintenance of the data directory: scans for damage, lost snapshots, archives and pruning.
+//! Maintenance of the data directory: scans for damage, lost snapshots and proofs, archives and pruning.
+
+mod lost_proofs;
 
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -41,9 +43,15 @@ pub(crate) fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError>
         }
         Ok(())
     })?;
-    let storage = handles.storage.clone();
+    let shared = handles.clone();
     spawn_periodic_task(handles, "storage_scan", SCAN_INTERVAL, move |supervisor| {
-        scan_storage(&storage, supervisor)
+        let repaired = shared.storage.write_epochs(&shared.identity.epochs);
+        scan_storage(&shared.storage, supervisor).and(repaired)
+    })?;
+    let shared = handles.clone();
+    handles.supervisor.spawn_thread("proof_check", Priority::Serving, move || {
+        lost_proofs::replace_lost_proofs(&shared);
+        Ok(())
     })?;
     let (config, shared) = (&handles.config.storage, handles.clone());
     let Some(directory) = config.archive_dir.clone() else { return Ok(()) };
@@ -99,13 +107,16 @@ fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), St
     let progress = |_| check_stop(&handles.supervisor);
     // What earlier runs archived may be pruned even if this export fails.
     let exported = extend_archives(&config.data_dir, epochs, archive_directory, &progress);
-    let policy = config.storage.create_prune_policy();
+    let mut policy = config.storage.create_prune_policy();
     // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
     let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
     if policy.max_age_days.is_some()
         && newest.is_ok_and(|newest| newest.statement.timestamp_ms + MAX_IDLE_MS < policy.now_ms)
     {
         handles.driver.request_heartbeat();
+    }
+    if handles.storage.is_pruning_deferred(policy.now_ms)? {
+        (policy.max_age_days, policy.max_bytes) = (None, None);
     }
     let pruned = prune_history(&config.data_dir, epochs, archive_directory, policy, &progress);
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);

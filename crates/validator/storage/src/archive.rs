@@ -16,7 +16,7 @@ use crate::codec::decode_certificate;
 use crate::disk::Directory;
 use crate::error::IoContext;
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter, has_magic};
-use crate::history::History;
+use crate::history::{History, get_last_height};
 use crate::{Result, StorageError, decode_certified_batch};
 
 /// The number of batches that are verified in parallel.
@@ -50,16 +50,27 @@ pub enum ArchiveDefect {
 }
 
 /// The batches of an archive, each checked against its certificate and linked to the one before.
-/// It ends after its first error.
+/// It ends after its first error, and before any height that a restart in its `epochs` has discarded.
 pub struct ArchiveReader<'a> {
     path: PathBuf,
     epochs: &'a EpochHistory,
     frames: FrameReader,
     /// `operation_count` and `bytes` cover what was read so far.
     summary: ArchiveSummary,
+    /// The file's last height, which a restart may have discarded.
+    last_stored_height: Height,
     unread: Range<u64>,
     verified: std::vec::IntoIter<FinalizedBatch>,
     parent: Option<Digest>,
+}
+
+/// An archive whose header is read, and not yet verified.
+pub(crate) struct ArchiveFile {
+    pub path: PathBuf,
+    frames: FrameReader,
+    first_frame_offset: u64,
+    heights: Range<u64>,
+    seals: Vec<CertifiedSeal>,
 }
 
 /// Writes the heights from `first_height` to `last_height`, by default all that are kept, to the new
@@ -73,9 +84,12 @@ pub fn export_archive(
 ) -> Result<ArchiveSummary> {
     let history = History::open_read_only(&Directory::new(data_directory, epochs.genesis_root()))?;
     let first_height = first_height.unwrap_or(history.find_first_unpruned());
-    let last_height = last_height.unwrap_or(history.get_finalized_height());
+    let held_height = get_last_height(&history.list_held());
+    let last_height = last_height.unwrap_or(held_height);
     history.check_retained(first_height)?;
-    history.check_finalized(last_height.max(first_height))?;
+    if last_height.max(first_height) > held_height {
+        history.check_finalized(last_height.max(first_height))?;
+    }
     if first_height > last_height {
         let message = format!("first height {first_height} is above last height {last_height}");
         return Err(StorageError::InvalidQuery(message));
@@ -95,8 +109,8 @@ pub fn verify_archive(
     Ok(reader.summary)
 }
 
-impl<'a> ArchiveReader<'a> {
-    pub fn open(path: &Path, epochs: &'a EpochHistory) -> Result<Self> {
+impl ArchiveFile {
+    pub fn open(path: &Path, epochs: &EpochHistory) -> Result<Self> {
         let reject = |defect| StorageError::Archive { path: path.to_owned(), defect };
         let explain_damage = |error| match error {
             StorageError::Damaged { .. } => reject(ArchiveDefect::Header),
@@ -111,20 +125,59 @@ impl<'a> ArchiveReader<'a> {
         let is_valid = |&(first, last): &_| 1 <= first && first <= last && last < MAX_HEIGHT;
         let header = decode_header(&payload).filter(|(heights, _)| is_valid(heights));
         let ((first, last), seals) = header.ok_or_else(|| reject(ArchiveDefect::Format))?;
-        epochs.append_seals(&seals)?;
-        let (first_height, last_height) = (Height(first), Height(last));
         Ok(Self {
             path: path.to_owned(),
-            epochs,
             frames,
+            first_frame_offset: bytes,
+            heights: first..last + 1,
+            seals,
+        })
+    }
+
+    pub fn count_restarts(&self) -> usize {
+        self.seals.iter().filter(|link| link.seal.find_restart().is_some()).count()
+    }
+
+    /// Appends its seals to `epochs`, and returns its heights. Both end at the first restart in
+    /// `epochs` that was approved after the archive was written.
+    pub fn adopt_seals(&self, epochs: &EpochHistory) -> Result<Range<u64>> {
+        let later_restart = epochs.list_all_seals().into_iter().find(|link| {
+            let own = self.seals.get(link.seal.epoch.as_usize());
+            let restart = link.seal.find_restart();
+            restart.is_some() && own.and_then(|own| own.seal.find_restart()) != restart
+        });
+        let Some(restart) = later_restart else {
+            epochs.append_seals(&self.seals)?;
+            return Ok(self.heights.clone());
+        };
+        epochs.append_seals(&self.seals[..self.seals.len().min(restart.seal.epoch.as_usize())])?;
+        Ok(self.heights.start..self.heights.end.min(restart.header().height.next().0))
+    }
+}
+
+impl<'a> ArchiveReader<'a> {
+    /// Fails if a restart in `epochs` has discarded all its heights.
+    pub fn open(path: &Path, epochs: &'a EpochHistory) -> Result<Self> {
+        let file = ArchiveFile::open(path, epochs)?;
+        let (unread, bytes) = (file.adopt_seals(epochs)?, file.first_frame_offset);
+        if unread.is_empty() {
+            return Err(StorageError::OtherHistory { path: file.path });
+        }
+        let (first_height, last_height) = (Height(unread.start), Height(unread.end - 1));
+        Ok(Self {
+            path: file.path,
+            epochs,
+            frames: file.frames,
             summary: ArchiveSummary { first_height, last_height, operation_count: 0, bytes },
-            unread: first..last + 1,
+            last_stored_height: Height(file.heights.end - 1),
+            unread,
             verified: Default::default(),
             parent: None,
         })
     }
 
-    /// The heights that the header names. Only reading them shows that they are present.
+    /// The heights that the header names, except discarded ones. Only reading them shows that they
+    /// are present.
     pub fn get_heights(&self) -> Range<Height> {
         self.summary.first_height..self.summary.last_height.next()
     }
@@ -171,7 +224,7 @@ impl<'a> ArchiveReader<'a> {
     }
 
     fn read_frame(&mut self, height: Height) -> Result<Vec<u8>> {
-        let ArchiveSummary { last_height, bytes: offset, .. } = self.summary;
+        let (last_height, offset) = (self.last_stored_height, self.summary.bytes);
         let defect = match self.frames.read_frame(offset) {
             Ok((payload, _))
                 if let Some(certificate) = decode_certificate(&payload)

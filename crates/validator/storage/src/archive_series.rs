@@ -1,21 +1,27 @@
 //! A directory of archives, which together hold more and more of the history.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::Serialize;
 use silverbrook_types::{EpochHistory, FinalizedBatch, Height};
 
-use crate::archive::{report_progress, write_archive};
+use crate::archive::{ArchiveFile, report_progress, write_archive};
 use crate::backup::check_not_backup;
-use crate::disk::{Directory, format_range_name};
-use crate::history::{History, encode_batch};
+use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name};
+use crate::frame::has_magic;
+use crate::history::{History, encode_batch, get_last_height};
+use crate::pruning::defer_pruning;
 use crate::{ArchiveReader, ArchiveSummary, Progress, Result, StorageError};
 
 const EXTENSION: &str = "archive";
 /// A file ends with the first batch that takes it past this size.
 const ARCHIVE_BYTES: usize = 1 << 30;
+/// A temporary file that is unchanged for this long is the remainder of a killed export.
+const MAX_TEMPORARY_AGE: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ExportSummary {
@@ -28,6 +34,10 @@ pub struct ImportSummary {
     /// The first height that the validator keeps now.
     pub first_height: Height,
     pub imported_heights: u64,
+    /// The first and last height of the newest range above `first_height` that is still pruned.
+    /// Statements and past balances are computed backwards, so none is served below it.
+    #[serde(skip)]
+    pub pruned_gap: Option<(Height, Height)>,
 }
 
 /// Writes the stored heights that no archive in `archive_directory` holds to new files there. It
@@ -40,35 +50,68 @@ pub fn extend_archives(
 ) -> Result<ExportSummary> {
     let history = History::open_read_only(&Directory::new(data_directory, epochs.genesis_root()))?;
     history.root.check_outside(archive_directory)?;
-    Directory::new(archive_directory, epochs.genesis_root()).create()?;
+    let directory = Directory::new(archive_directory, epochs.genesis_root());
+    directory.create()?;
+    remove_stale_temporaries(&directory)?;
+    history.load_epochs(epochs)?;
     let archives = list_archives(archive_directory, epochs)?.into_iter();
     let archived: RangeSet<_> = archives.map(|(_, range)| range.start.0..range.end.0).collect();
     let mut summary = ExportSummary::default();
     for mut unarchived in archived.gaps(&history.get_retained()) {
         while let Some(heights) = take_file_heights(&history, &mut unarchived)? {
-            let path = archive_directory.join(format_range_name(&heights, EXTENSION));
+            let mut path = archive_directory.join(format_range_name(&heights, EXTENSION));
+            if path.exists() {
+                // An archive of discarded heights keeps its name.
+                let epoch = epochs.get_epoch_at(Height(heights.end - 1)).epoch();
+                path.set_extension(format!("epoch-{epoch}.{EXTENSION}"));
+            }
             summary.archives.push(write_archive(&history, epochs, heights, &path, progress)?);
         }
     }
-    match history.list_gaps().iter().find_map(|gap| archived.gaps(gap).next()) {
+    let gaps = history.list_gaps_below(get_last_height(&history.list_held()).next().0);
+    match gaps.iter().find_map(|gap| archived.gaps(gap).next()) {
         Some(missing) => Err(StorageError::Missing { height: Height(missing.start) }),
         None => Ok(summary),
     }
 }
 
-/// The file `path`, or the `*.archive` files of that directory, each with its heights and sorted by
-/// them. They may overlap or leave gaps.
-pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf, Range<Height>)>> {
-    let mut paths = vec![path.to_owned()];
-    if path.is_dir() {
-        let names = Directory::new(path, epochs.genesis_root()).list()?;
-        paths = names.iter().map(|name| path.join(name)).collect();
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
+/// Checks the checksum of every batch in the archives of `archive_directory`.
+pub fn check_archive_checksums(
+    archive_directory: &Path,
+    epochs: &EpochHistory,
+    progress: Progress,
+) -> Result<()> {
+    for (path, heights) in list_archives(archive_directory, epochs)? {
+        report_progress(progress, heights.start)?;
+        ArchiveReader::open(&path, epochs)?.skip_below(heights.end)?;
     }
-    let read_heights = |path: PathBuf| {
-        ArchiveReader::open(&path, epochs).map(|reader| (path, reader.get_heights()))
-    };
-    let mut archives = paths.into_iter().map(read_heights).collect::<Result<Vec<_>>>()?;
+    Ok(())
+}
+
+/// The file `path`, or the `*.archive` files of that directory, each with its heights and sorted by
+/// them. They may overlap or leave gaps. Heights that a restart has discarded are left out, whether
+/// `epochs` or one of the archives has that restart.
+pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf, Range<Height>)>> {
+    if !path.is_dir() {
+        return Ok(vec![(path.to_owned(), ArchiveReader::open(path, epochs)?.get_heights())]);
+    }
+    let mut files = Vec::new();
+    for name in Directory::new(path, epochs.genesis_root()).list()? {
+        // As in a shell, the pattern matches no hidden file, such as the metadata that macOS leaves.
+        let path = path.join(&name);
+        if !name.starts_with('.') && path.extension().is_some_and(|found| found == EXTENSION) {
+            files.push((Reverse(ArchiveFile::open(&path, epochs)?.count_restarts()), path));
+        }
+    }
+    // All restarts must be known before an archive of the heights that they discarded is read.
+    files.sort();
+    let mut archives = Vec::new();
+    for (_, path) in files {
+        let heights = ArchiveFile::open(&path, epochs)?.adopt_seals(epochs)?;
+        if !heights.is_empty() {
+            archives.push((path, Height(heights.start)..Height(heights.end)));
+        }
+    }
     archives.sort_by_key(|(_, heights)| (heights.start, heights.end));
     Ok(archives)
 }
@@ -110,14 +153,19 @@ pub fn import_archives(
     History::open_read_only(&root)?;
     let _lock = root.lock()?;
     let history = History::open_read_only(&root)?;
+    history.load_epochs(epochs)?;
     let (mut first_height, mut imported_heights) = (history.get_first_height(), 0);
+    let held_end = get_last_height(&history.list_held()).next();
     for (path, heights) in list_archives(archives, epochs)? {
         let mut copier = history.log.start_copy();
-        let count = history.get_finalized_height().0.saturating_sub(heights.start.0);
+        let count = held_end.0.saturating_sub(heights.start.0);
         for finalized in ArchiveReader::open(&path, epochs)?.take(count as usize) {
             let finalized = finalized?;
             let height = finalized.header().height;
             report_progress(progress, height)?;
+            if history.contradicts_header(finalized.header())? {
+                return Err(StorageError::OtherHistory { path });
+            }
             let is_stored = history.log.read(height.0)?.is_some();
             if !is_stored {
                 copier.append(height.0, &encode_batch(&finalized)?)?;
@@ -127,8 +175,27 @@ pub fn import_archives(
         }
         copier.finish()?;
     }
+    defer_pruning(&root)?;
     history.set_first_height(first_height)?;
-    Ok(ImportSummary { first_height, imported_heights })
+    let pruned_gap = history.list_pruned().last().cloned();
+    let pruned_gap =
+        pruned_gap.filter(|gap| gap.start > 1).map(|gap| (Height(gap.start), Height(gap.end - 1)));
+    Ok(ImportSummary { first_height, imported_heights, pruned_gap })
+}
+
+fn remove_stale_temporaries(directory: &Directory) -> Result<()> {
+    for name in directory.list()? {
+        let path = directory.path.join(&name);
+        if name.starts_with('.')
+            && name.ends_with(TEMPORARY_SUFFIX)
+            && let Ok(modified_at) = path.metadata().and_then(|metadata| metadata.modified())
+            && modified_at.elapsed().is_ok_and(|age| age > MAX_TEMPORARY_AGE)
+            && has_magic(&path).unwrap_or(false)
+        {
+            directory.remove(&name)?;
+        }
+    }
+    Ok(())
 }
 
 /// Takes the first consecutive heights that are stored, up to the size of one file.

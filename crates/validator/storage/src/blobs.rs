@@ -1,7 +1,9 @@
 //! Opaque values that other crates encode: the latest aggregate, and evidence of misbehaviour.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use silverbrook_types::{Digest, GenesisRoot, Height, ValidatorIndex};
 
 use crate::disk::Directory;
@@ -14,25 +16,54 @@ pub(crate) const EVIDENCE_NAME: &str = "evidence";
 /// One piece proves the fault; the bound keeps an offender from filling the disk.
 const MAX_EVIDENCE_PER_OFFENDER: usize = 8;
 
+/// The stored aggregate, from which a damaged file is written again.
+pub(crate) struct AggregateCache {
+    /// Held while the file is replaced and while obsolete snapshots are removed.
+    pub value: Mutex<Option<(Height, Vec<u8>)>>,
+    height: AtomicU64,
+}
+
+impl AggregateCache {
+    pub fn load(root: &Directory) -> Result<Self> {
+        let value = read_aggregate(root)?;
+        let height = value.as_ref().map_or(0, |(height, _)| height.0);
+        Ok(Self { value: value.into(), height: height.into() })
+    }
+
+    /// 0 without an aggregate. It waits for no write.
+    pub fn get_height(&self) -> Height {
+        Height(self.height.load(Ordering::Relaxed))
+    }
+}
+
 impl Storage {
     /// Replaces the aggregate unless the stored one covers `height`, then deletes the proofs and
     /// snapshots that it makes obsolete. The caller has verified it.
     pub fn write_aggregate(&self, height: Height, bytes: &[u8]) -> Result<()> {
         let store = &*self.store;
-        let mut stored_height = store.aggregate_height.lock();
-        if stored_height.is_some_and(|stored_height| stored_height >= height) {
+        let mut stored = store.aggregate.value.lock();
+        if stored.as_ref().is_some_and(|&(stored_height, _)| stored_height >= height) {
             return Ok(());
         }
         write_value(&store.root, AGGREGATE_NAME, &(height, bytes))?;
-        *stored_height = Some(height);
+        *stored = Some((height, bytes.to_vec()));
+        store.aggregate.height.store(height.0, Ordering::Relaxed);
         let finalized = self.get_finalized_height();
         let first_kept = height.min(finalized).0.saturating_sub(store.options.proof_margin);
         store.proofs.remove_below(first_kept)?;
         store.snapshots.remove_obsolete(height, finalized)
     }
 
+    /// Writes the file again if it is damaged or absent.
     pub fn read_aggregate(&self) -> Result<Option<(Height, Vec<u8>)>> {
-        read_aggregate(&self.store.root)
+        if let Some(aggregate) = read_aggregate(&self.store.root)? {
+            return Ok(Some(aggregate));
+        }
+        let cached = self.store.aggregate.value.lock();
+        if let Some(aggregate) = &*cached {
+            write_value(&self.store.root, AGGREGATE_NAME, aggregate)?;
+        }
+        Ok(cached.clone())
     }
 
     /// Stores each distinct piece once, up to a bound per `offender`.

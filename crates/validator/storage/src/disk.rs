@@ -22,12 +22,16 @@ pub fn check_unlocked(data_dir: &Path) -> Result<()> {
     // On NFS, only a descriptor that is open for writing can take an exclusive lock.
     match File::options().write(true).open(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        file => acquire_lock(file.context("open", &path)?, data_dir).map(drop),
+        file => acquire_lock(file.context("open", &path)?, data_dir, File::try_lock).map(drop),
     }
 }
 
-fn acquire_lock(file: File, directory: &Path) -> Result<File> {
-    match file.try_lock() {
+fn acquire_lock(
+    file: File,
+    directory: &Path,
+    try_lock: fn(&File) -> std::result::Result<(), TryLockError>,
+) -> Result<File> {
+    match try_lock(&file) {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: directory.to_owned() }),
         Err(TryLockError::Error(cause)) => Err(cause).context("lock", &directory.join(LOCK_NAME)),
@@ -81,7 +85,15 @@ impl Directory {
             }
             file => file.and_then(|file| self.assign_owner(&path).map(|()| file)),
         })?;
-        acquire_lock(file, &self.path)
+        acquire_lock(file, &self.path, File::try_lock)
+    }
+
+    /// Excludes writers until the returned file is closed. It needs no write permission, and returns
+    /// `None` if the directory has no lock file.
+    pub fn lock_shared(&self) -> Result<Option<File>> {
+        let path = self.path.join(LOCK_NAME);
+        let file = tolerate_loss(File::open(&path).context("open", &path))?;
+        file.map(|file| acquire_lock(file, &self.path, File::try_lock_shared)).transpose()
     }
 
     /// Creates a file that only its owner can read, and that is removed unless it is renamed.

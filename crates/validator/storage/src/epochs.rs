@@ -13,7 +13,7 @@ use crate::history::History;
 use crate::{Result, Storage, StorageError};
 
 pub(crate) const EPOCHS_NAME: &str = "epochs";
-const ADDRESSES_NAME: &str = "addresses";
+pub(crate) const ADDRESSES_NAME: &str = "addresses";
 
 impl Storage {
     /// Appends the stored seals to `epochs`.
@@ -22,8 +22,9 @@ impl Storage {
     }
 
     /// Extends the stored chain to `epochs`, unless that adds a restart that discards any stored data (rule D7).
-    /// Only one thread may call it.
+    /// It also replaces a damaged file.
     pub fn write_epochs(&self, epochs: &EpochHistory) -> Result<()> {
+        let _writing = self.store.writing_epochs.lock();
         let stored_count = read_seals(&self.store.root)?.len();
         if stored_count == epochs.get_latest().epoch().as_usize() {
             return Ok(());

@@ -83,6 +83,23 @@ pub enum StorageError {
         defects.iter().take(MAX_NAMED_DEFECTS).join("; ")
     )]
     Backup { path: PathBuf, defects: Vec<BackupDefect> },
+    #[error(
+        "restored only what is intact, up to height {height}, from a defective backup: {}. The \
+         validator fetches the rest from its peers. Restore another backup before you restart a \
+         halted ledger from this directory",
+        defects.iter().take(MAX_NAMED_DEFECTS).join("; ")
+    )]
+    IncompleteRestore { height: Height, defects: Vec<BackupDefect> },
+    #[error(
+        "the archived heights are imported, but heights {first_height} to {last_height} are still \
+         pruned; import their archives too, because statements and past balances need every later height"
+    )]
+    IncompleteImport { first_height: Height, last_height: Height },
+    #[error(
+        "{path} holds heights that are not in the ledger's present history, as after a restart that \
+         discarded them; keep it as their record, and choose another path"
+    )]
+    OtherHistory { path: PathBuf },
     #[error("{path} is a backup; copy it to an empty data directory with `backup restore`")]
     BackupAsDataDirectory { path: PathBuf },
     #[error("{path} is inside the data directory and would be lost with it; choose another path")]

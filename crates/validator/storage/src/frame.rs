@@ -2,11 +2,13 @@
 //! checksummed frames. A file gets its name only after its header is durable.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::io::Errno;
 use silverbrook_types::{GenesisRoot, encode};
 use tempfile::TempPath;
 
@@ -23,6 +25,12 @@ pub(crate) const FILE_VERSION: u16 = 4;
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
 /// A longer read is compared with the file's length before its buffer is allocated.
 const MAX_UNCHECKED_READ_BYTES: usize = 1 << 20;
+/// How a device reports an unreadable sector, and a file system or dm-integrity a wrong checksum.
+const MEDIA_ERRORS: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::from_raw_os_error(EUCLEAN)];
+/// Only Linux defines it.
+const EUCLEAN: i32 = 117;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(10);
+const SECTOR_BYTES: u64 = 4096;
 
 /// Followed by its CRC-32. Later versions keep this layout, so that any release can name them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -97,11 +105,28 @@ impl FrameReader {
     /// The offset of the first frame header with a valid checksum after `offset`.
     pub fn find_frame_after(&self, offset: u64) -> Result<Option<u64>> {
         let bytes = self.read_bytes(offset, self.get_length()?.saturating_sub(offset) as usize)?;
+        Ok(self.find_frame_in(&bytes, offset))
+    }
+
+    /// Like [`Self::find_frame_after`], but it skips unreadable sectors instead of failing.
+    pub fn find_readable_frame_after(&self, offset: u64) -> Result<Option<u64>> {
+        let (length, mut start, mut bytes) = (self.get_length()?, offset, Vec::new());
+        while start < length {
+            let end = (start + 1).next_multiple_of(SECTOR_BYTES).min(length);
+            let sector = tolerate_loss(self.read_bytes(start, (end - start) as usize))?;
+            bytes.extend(sector.unwrap_or_else(|| vec![0; (end - start) as usize]));
+            start = end;
+        }
+        Ok(self.find_frame_in(&bytes, offset))
+    }
+
+    /// `bytes` start at `offset`.
+    fn find_frame_in(&self, bytes: &[u8], offset: u64) -> Option<u64> {
         let mut candidates = bytes.windows(FRAME_HEADER_BYTES as usize).zip(offset..).skip(1);
-        Ok(candidates.find_map(|(header, offset)| {
+        candidates.find_map(|(header, offset)| {
             let (length, _) = self.parse_frame_header(header, offset)?;
             (length > 0).then_some(offset)
-        }))
+        })
     }
 
     /// Whether the file ends before the frame at `offset` does.
@@ -114,14 +139,24 @@ impl FrameReader {
         Ok(parsed.is_some_and(|(length, _)| u64::from(length) > available))
     }
 
-    /// Reads without a checksum.
+    /// Reads without a checksum. A media error that persists counts as damage.
     pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
         // `length` may come from a hostile archive, whose author can compute the checksums.
         if length > MAX_UNCHECKED_READ_BYTES && length as u64 > self.get_length()? {
             return Err(self.report_damage(offset));
         }
         let mut bytes = vec![0; length];
-        match self.file.read_exact_at(&mut bytes, offset) {
+        let mut read = || read_exact_at(&self.file, &mut bytes, offset);
+        let mut result = read();
+        if result.as_ref().is_err_and(is_media_error) {
+            std::thread::sleep(READ_RETRY_DELAY);
+            result = read();
+        }
+        match result {
+            Err(error) if is_media_error(&error) && self.is_device_readable() => {
+                tracing::warn!(path = %self.path.display(), offset, %error, "a sector is unreadable");
+                Err(self.report_damage(offset))
+            }
             // An offset that is negative as an `off_t` is `InvalidInput`.
             Err(error)
                 if matches!(
@@ -133,6 +168,23 @@ impl FrameReader {
             }
             result => result.map(|()| bytes).context("read", &self.path),
         }
+    }
+
+    /// Whether the header of this file, or of one near it, can be read. Otherwise the whole device
+    /// fails, perhaps only for a while, and no file may be replaced as damaged.
+    fn is_device_readable(&self) -> bool {
+        let directories =
+            self.path.ancestors().skip(1).take(2).filter_map(|path| path.read_dir().ok());
+        let mut entries = directories.flatten().flatten();
+        let get_device = |metadata: io::Result<fs::Metadata>| {
+            metadata.ok().filter(fs::Metadata::is_file).map(|metadata| metadata.dev())
+        };
+        let device = get_device(self.file.metadata());
+        entries.any(|entry| {
+            device.is_some()
+                && get_device(entry.metadata()) == device
+                && has_magic(&entry.path()).unwrap_or(false)
+        })
     }
 
     pub fn decode<T: BorshDeserialize>(&self, bytes: &[u8], offset: u64) -> Result<T> {
@@ -269,9 +321,22 @@ pub(crate) fn is_value_intact(directory: &Directory, name: &str) -> Result<bool>
 
 /// Whether the file starts like one of this format.
 pub(crate) fn has_magic(path: &Path) -> io::Result<bool> {
-    let mut prefix = Vec::new();
-    File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut prefix)?;
-    Ok(prefix == MAGIC)
+    let (file, mut prefix) = (File::open(path)?, [0; MAGIC.len()]);
+    match read_exact_at(&file, &mut prefix, 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| prefix == MAGIC),
+    }
+}
+
+/// Tests make the reads of chosen sectors fail.
+fn read_exact_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    #[cfg(test)]
+    crate::tests::faults::intercept_read(file, offset..offset.saturating_add(bytes.len() as u64))?;
+    file.read_exact_at(bytes, offset)
+}
+
+fn is_media_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| MEDIA_ERRORS.contains(&errno))
 }
 
 pub(crate) fn compute_header_checksum(

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use silverbrook_types::{Height, SignedProof, encode};
+use silverbrook_types::{FinalityCertificate, Height, SignedProof, encode};
 
 use crate::segment::SegmentWriter;
 use crate::{Result, StagedHistory, Storage};
 
 impl Storage {
-    /// The finalized heights, in increasing order, that are neither stored nor pruned.
+    /// The heights up to the last finalized or stored one, in increasing order, that are neither
+    /// stored nor pruned.
     pub fn list_gaps(&self) -> Vec<Range<Height>> {
         convert_ranges(self.store.history.list_gaps())
     }
@@ -16,13 +17,24 @@ impl Storage {
     /// Like [`Self::list_gaps`], with the heights that only the peers have pruned.
     pub fn list_absent(&self) -> Vec<Range<Height>> {
         let history = &self.store.history;
-        convert_ranges(history.log.get_stored().gaps(&history.get_retained()))
+        convert_ranges(history.log.get_stored().gaps(&history.get_retained_through_stored()))
     }
 
-    /// The heights, in increasing order, that can be read.
+    /// The heights, in increasing order, that [`Self::read_encoded_batch`] can read.
     pub fn list_stored(&self) -> Vec<Range<Height>> {
         let history = &self.store.history;
-        convert_ranges(history.list_stored(history.get_retained()))
+        convert_ranges(history.list_stored(history.get_retained_through_stored()))
+    }
+
+    /// The certificate of the highest readable height, if that is above the finalized one. This
+    /// validator finalized it before a start that found an earlier batch or a snapshot damaged.
+    pub fn read_top_certificate(&self) -> Result<Option<FinalityCertificate>> {
+        let history = &self.store.history;
+        if history.get_retained_through_stored() == history.get_retained() {
+            return Ok(None);
+        }
+        let top = history.read_certificate_below(Height(u64::MAX))?;
+        Ok(top.filter(|top| top.statement.height > self.get_finalized_height()))
     }
 
     /// The height after the last that this validator, or its peers before it had a copy, pruned.
@@ -34,6 +46,11 @@ impl Storage {
     /// as pruned, and are no longer gaps. Those that are stored, now or later, stay readable.
     pub fn mark_gaps_pruned(&self, end: Height) -> Result<()> {
         self.store.history.mark_gaps_pruned(end)
+    }
+
+    /// Records that a peer supplies `heights`. Those that are absent here are then gaps.
+    pub fn mark_unpruned(&self, heights: &Range<Height>) -> Result<()> {
+        self.store.history.mark_unpruned(heights.start.0..heights.end.0)
     }
 
     /// The finalized heights above the aggregate, in increasing order, whose proofs are lost.
@@ -50,7 +67,7 @@ impl Storage {
     }
 
     pub(crate) fn get_unaggregated(&self) -> Range<u64> {
-        let aggregate_height = self.store.aggregate_height.lock().unwrap_or_default();
+        let aggregate_height = self.store.aggregate.get_height();
         aggregate_height.next().0..self.get_finalized_height().next().0
     }
 
@@ -61,7 +78,9 @@ impl Storage {
     /// Atomically adds `staged` to the history. It may overlap stored heights or leave a gap. The
     /// finalized height moves only at the next [`Self::recover`] or [`Self::open`].
     pub fn install_history(&self, staged: StagedHistory) -> Result<()> {
-        self.store.history.log.install(staged.0)
+        let heights = staged.0.layout.get_heights();
+        self.store.history.log.install(staged.0)?;
+        self.store.history.mark_unpruned(heights)
     }
 }
 

@@ -17,6 +17,8 @@ use crate::segment::{self, EXTENSION, Layout, SegmentWriter};
 use crate::{Result, StorageError};
 
 pub(crate) const ACTIVE_NAME: &str = "active.log";
+/// The last active segment whose file header was damaged. It may hold the only copy of its entries.
+const DAMAGED_ACTIVE_NAME: &str = "active.damaged";
 
 pub(crate) struct HeightLog {
     pub directory: Directory,
@@ -48,6 +50,13 @@ impl HeightLog {
             Some((reader, layout, length)) => {
                 let file = FrameWriter::resume(&directory, reader, length)?;
                 SegmentWriter { file, layout }.seal()?;
+            }
+            None if matches!(
+                FrameReader::open(&directory, ACTIVE_NAME),
+                Err(StorageError::Damaged { .. })
+            ) =>
+            {
+                directory.rename(ACTIVE_NAME, DAMAGED_ACTIVE_NAME)?
             }
             None => directory.remove(ACTIVE_NAME)?,
         }
@@ -137,6 +146,14 @@ impl HeightLog {
         self.table.read().stored.clone()
     }
 
+    /// The heights of all segments, damaged or not.
+    pub fn list_held(&self) -> RangeSet<u64> {
+        let table = self.table.read();
+        let active = table.active.iter().map(|(_, layout)| layout.get_heights());
+        let sealed = table.sealed.keys().map(|&(start, end)| start..end);
+        sealed.chain(active).filter(|heights| !heights.is_empty()).collect()
+    }
+
     /// The heights of each sealed segment, sorted by their start.
     pub fn list_segments(&self) -> Vec<Range<u64>> {
         self.table.read().sealed.keys().map(|&(start, end)| start..end).collect()
@@ -153,6 +170,13 @@ impl HeightLog {
             }
         }
         Ok(segments)
+    }
+
+    /// Treats `heights` of the sealed segments as damaged. It changes no file.
+    pub fn exclude_heights(&self, heights: Range<u64>) {
+        let mut table = self.table.write();
+        table.sealed.values_mut().for_each(|damaged| damaged.insert(heights.clone()));
+        table.choose_sources(heights);
     }
 
     /// The lowest height from which the segments take at most `max_bytes`, or 0 if all do.

@@ -1,27 +1,25 @@
 //! The finalized batches: typed reads, and the reason why a height cannot be read.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
+use rangemap::RangeSet;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{
-    Account, AccountOwners, FinalityCertificate, FinalityHeader, FinalizedBatch, Height,
+    Account, AccountOwners, CertifiedSeal, FinalityCertificate, FinalityHeader, FinalizedBatch,
+    Height,
 };
 
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{read_value, write_value};
+use crate::frame::read_value;
 use crate::height_log::HeightLog;
+use crate::retention::Retention;
 use crate::segment::SegmentWriter;
 use crate::storage::MARKER_NAME;
 use crate::{Result, StorageError, codec};
 
 pub(crate) const HISTORY_NAME: &str = "history";
-/// Holds the first height that was not pruned.
-pub(crate) const RETENTION_NAME: &str = "retention";
-/// Holds a height below which an absent batch counts as pruned, because another directory's was.
-pub(crate) const PRUNED_GAPS_NAME: &str = "pruned-gaps";
 
 /// Consecutive batches from peers. They are invisible until
 /// [`Storage::install_history`](crate::Storage::install_history), and deleted if dropped before.
@@ -32,9 +30,8 @@ pub(crate) struct History {
     pub log: HeightLog,
     /// The header up to which the validator's state is complete. `None` at genesis.
     finalized: RwLock<Option<FinalityHeader>>,
-    first_height: AtomicU64,
+    pub retention: Retention,
     pub owners: RwLock<AccountOwners>,
-    pruned_gaps_end: AtomicU64,
 }
 
 impl StagedHistory {
@@ -50,29 +47,77 @@ impl StagedHistory {
 
 impl History {
     pub fn new(root: &Directory, log: HeightLog) -> Result<Self> {
-        let history = Self {
+        Ok(Self {
             root: root.clone(),
+            retention: Retention::load(root, &log)?,
             log,
             finalized: RwLock::new(None),
-            first_height: 1.into(),
             owners: RwLock::default(),
-            pruned_gaps_end: 1.into(),
-        };
-        history.reload_retention()?;
+        })
+    }
+
+    /// Opens the history of a validator that may be running, up to its highest readable height.
+    pub fn open_read_only(root: &Directory) -> Result<Self> {
+        // A damaged marker still marks a data directory, whose intact files must remain accessible.
+        let marker = tolerate_loss(read_value::<()>(root, MARKER_NAME))?;
+        let names = [MARKER_NAME, HISTORY_NAME];
+        if marker.is_none() && !names.iter().all(|name| root.path.join(name).exists()) {
+            return Err(StorageError::NotDataDirectory { path: root.path.clone() });
+        }
+        Self::open_without_marker(root)
+    }
+
+    /// Like [`Self::open_read_only`], for a directory that the caller has identified.
+    pub fn open_without_marker(root: &Directory) -> Result<Self> {
+        let history = Self::new(root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
+        let last = history.read_certificate_below(Height(u64::MAX))?;
+        history.set_finalized(last.map(|certificate| certificate.statement));
         Ok(history)
     }
 
-    /// Opens the history of a validator that may be running, up to its highest stored height.
-    pub fn open_read_only(root: &Directory) -> Result<Self> {
-        if tolerate_loss(read_value::<()>(root, MARKER_NAME))?.is_none() {
-            return Err(StorageError::NotDataDirectory { path: root.path.clone() });
+    /// The certificate of the highest readable height below `end`.
+    pub fn read_certificate_below(&self, mut end: Height) -> Result<Option<FinalityCertificate>> {
+        loop {
+            end = self.find_stored_below(end);
+            if end < self.get_first_height() {
+                return Ok(None);
+            } else if let Some(certificate) = self.find_certificate(end)? {
+                return Ok(Some(certificate));
+            }
         }
-        let history = Self::new(root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
-        let height = history.find_stored_below(Height(u64::MAX));
-        if height >= history.get_first_height() {
-            history.set_finalized(Some(history.read_certificate(height)?.statement));
+    }
+
+    /// Returns `None` if `height` has no intact copy, whether or not it is pruned.
+    pub fn find_certificate(&self, height: Height) -> Result<Option<FinalityCertificate>> {
+        Ok(self.log.read(height.0)?.and_then(|bytes| codec::decode_certificate(&bytes)))
+    }
+
+    /// Whether the stored batch of the same height, or else that of the next, is of another history.
+    pub fn contradicts_header(&self, header: &FinalityHeader) -> Result<bool> {
+        Ok(match self.find_certificate(header.height)? {
+            Some(stored) => stored.statement != *header,
+            None => (self.find_certificate(header.height.next())?)
+                .is_some_and(|next| next.statement.parent != header.compute_digest()),
+        })
+    }
+
+    /// The stored heights that a restart among `seals` has discarded.
+    pub fn list_discarded(&self, seals: &[CertifiedSeal]) -> Result<RangeSet<u64>> {
+        let mut discarded = RangeSet::new();
+        for link in seals.iter().filter(|link| link.seal.find_restart().is_some()) {
+            let (later, mut parent) = (link.header().height.next().0..u64::MAX, None);
+            for height in self.list_stored(later).into_iter().flatten() {
+                let Some(certificate) = self.find_certificate(Height(height))? else { continue };
+                // A discarded branch may have later epochs of its own.
+                let header = certificate.statement;
+                if header.epoch > link.seal.epoch && parent != Some(header.parent) {
+                    break;
+                }
+                parent = Some(header.compute_digest());
+                discarded.insert(height..height + 1);
+            }
         }
-        Ok(history)
+        Ok(discarded)
     }
 
     pub fn get_finalized(&self) -> Option<FinalityHeader> {
@@ -93,49 +138,6 @@ impl History {
         owners.clone()
     }
 
-    pub fn get_first_height(&self) -> Height {
-        Height(self.first_height.load(Ordering::Relaxed))
-    }
-
-    /// Picks up a prune that another process made.
-    pub fn reload_retention(&self) -> Result<()> {
-        let files =
-            [(RETENTION_NAME, &self.first_height), (PRUNED_GAPS_NAME, &self.pruned_gaps_end)];
-        for (name, value) in files {
-            if let Some(Height(height)) = tolerate_loss(read_value(&self.root, name))? {
-                value.fetch_max(height, Ordering::Relaxed);
-            }
-        }
-        Ok(())
-    }
-
-    /// For a directory that no validator has open. What was pruned and is still absent stays pruned.
-    pub fn set_first_height(&self, height: Height) -> Result<()> {
-        self.mark_gaps_pruned(self.get_first_height())?;
-        write_value(&self.root, RETENTION_NAME, &height)?;
-        self.first_height.store(height.0, Ordering::Relaxed);
-        Ok(())
-    }
-
-    /// Makes the absent heights below `end` count as pruned. It deletes and hides no batch.
-    pub fn mark_gaps_pruned(&self, end: Height) -> Result<()> {
-        let end = end.0.max(self.pruned_gaps_end.load(Ordering::Relaxed));
-        write_value(&self.root, PRUNED_GAPS_NAME, &end)?;
-        self.pruned_gaps_end.fetch_max(end, Ordering::Relaxed);
-        Ok(())
-    }
-
-    /// An absent height is pruned if it is below this one, and otherwise missing.
-    pub fn get_pruned_gaps_end(&self) -> Height {
-        self.get_first_height().max(Height(self.pruned_gaps_end.load(Ordering::Relaxed)))
-    }
-
-    /// The height after the last that is pruned.
-    pub fn find_first_unpruned(&self) -> Height {
-        let heights = self.get_first_height().0..self.get_pruned_gaps_end().0;
-        Height(self.log.get_stored().gaps(&heights).last().map_or(heights.start, |gap| gap.end))
-    }
-
     /// The finalized heights that were not pruned.
     pub fn get_retained(&self) -> Range<u64> {
         self.get_first_height().0..self.get_finalized_height().next().0
@@ -145,9 +147,26 @@ impl History {
         count_heights(self.list_gaps())
     }
 
+    /// Like [`Self::get_retained`], with the stored heights that damage keeps from being finalized.
+    pub fn get_retained_through_stored(&self) -> Range<u64> {
+        let retained = self.get_retained();
+        retained.start..retained.end.max(self.find_stored_below(Height(u64::MAX)).next().0)
+    }
+
+    /// The heights up to the last finalized or stored one that are neither stored nor pruned.
     pub fn list_gaps(&self) -> Vec<Range<u64>> {
-        let unpruned = self.get_pruned_gaps_end().0..self.get_retained().end;
-        self.log.get_stored().gaps(&unpruned).collect()
+        self.list_gaps_below(self.get_retained_through_stored().end)
+    }
+
+    pub fn list_gaps_below(&self, end: u64) -> Vec<Range<u64>> {
+        let mut accounted = self.get_pruned_gaps();
+        accounted.extend(self.log.get_stored());
+        accounted.gaps(&(self.get_first_height().0..end)).collect()
+    }
+
+    /// The heights of all segments, damaged or not.
+    pub fn list_held(&self) -> RangeSet<u64> {
+        self.log.list_held()
     }
 
     /// The stored parts of `heights`.
@@ -170,9 +189,9 @@ impl History {
 
     pub fn read_encoded(&self, height: Height) -> Result<Vec<u8>> {
         self.check_retained(height)?;
-        self.log.read(height.0)?.ok_or_else(|| match self.find_first_unpruned() {
-            first_height if height < first_height => StorageError::Pruned { height, first_height },
-            _ => StorageError::Missing { height },
+        self.log.read(height.0)?.ok_or_else(|| match self.get_pruned_gaps().contains(&height.0) {
+            true => StorageError::Pruned { height, first_height: self.find_first_unpruned() },
+            false => StorageError::Missing { height },
         })
     }
 
@@ -238,6 +257,11 @@ impl History {
     fn read_with<T>(&self, height: Height, decode: fn(&[u8]) -> Option<T>) -> Result<T> {
         decode(&self.read_encoded(height)?).ok_or(StorageError::Missing { height })
     }
+}
+
+/// The highest of `heights`, or 0.
+pub(crate) fn get_last_height(heights: &RangeSet<u64>) -> Height {
+    Height(heights.last().map_or(0, |range| range.end - 1))
 }
 
 pub(crate) fn count_heights(ranges: impl IntoIterator<Item = Range<u64>>) -> u64 {

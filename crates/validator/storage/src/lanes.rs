@@ -74,7 +74,7 @@ impl Storage {
             (table.get_head(chain), query.last_height, Vec::new());
         if query.start.includes(start.height, start.timestamp_ms) {
             let after;
-            (start, after) = self.find_lane_start(chain, query.start)?;
+            (start, after) = self.find_lane_start(chain, query.start, end)?;
             // The index also has the feed's heights from before the chains began.
             let lanes = self.read_certificate(end)?.statement.lanes;
             let first = after.next().max(lanes.map_or(end, |lanes| lanes.first_height));
@@ -131,8 +131,14 @@ impl Storage {
         Ok(end)
     }
 
-    /// The head of `chain` before `start`, and a height at which it is the head.
-    fn find_lane_start(&self, chain: ChainIndex, start: LaneStart) -> Result<(LaneHead, Height)> {
+    /// The head of `chain` before `start`, and a height at which it is the head. No height from
+    /// there to `end` is pruned.
+    fn find_lane_start(
+        &self,
+        chain: ChainIndex,
+        start: LaneStart,
+        end: Height,
+    ) -> Result<(LaneHead, Height)> {
         let find_exactly = || {
             let next = self.read_certificate(start.after.next());
             let after = match next.map(|certificate| certificate.statement.timestamp_ms) {
@@ -140,6 +146,12 @@ impl Storage {
                 Err(error) if start.since_ms == 0 => return Err(error),
                 _ => self.find_height_by_time(start.since_ms - 1)?.max(start.after),
             };
+            // An import or a restore can leave pruned heights between stored ones.
+            let pruned = self.store.history.get_pruned_gaps();
+            if let Some(gap) = pruned.overlapping(&(after.next().0..end.next().0)).next() {
+                let (height, first_height) = (Height(gap.end - 1), self.find_first_unpruned());
+                return Err(StorageError::Pruned { height, first_height });
+            }
             Ok((self.get_lane_table(after)?.get_head(chain), after))
         };
         let error = match find_exactly() {

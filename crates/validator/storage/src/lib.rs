@@ -31,6 +31,7 @@ mod pruning;
 mod query;
 mod recovery;
 mod restart;
+mod retention;
 mod rewind;
 mod scan;
 mod segment;
@@ -46,7 +47,8 @@ pub use archive::{
     ArchiveDefect, ArchiveReader, ArchiveSummary, Progress, export_archive, verify_archive,
 };
 pub use archive_series::{
-    ExportSummary, ImportSummary, extend_archives, import_archives, list_archives, search_archives,
+    ExportSummary, ImportSummary, check_archive_checksums, extend_archives, import_archives,
+    list_archives, search_archives,
 };
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};
 pub use blobs::read_evidence_file;

@@ -1,8 +1,11 @@
 //! Adds entries to a height log from another source, in new sealed segments.
 
+use std::ops::Range;
+
 use crate::Result;
+use crate::disk::format_range_name;
 use crate::height_log::HeightLog;
-use crate::segment::SegmentWriter;
+use crate::segment::{EXTENSION, SegmentWriter};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
 
@@ -16,19 +19,13 @@ impl HeightLog {
         LogCopier { log: self, segment: None }
     }
 
-    /// Reads this whole log, and copies from `source` each entry that is absent or damaged here.
-    /// Returns the number of bytes copied.
-    pub fn merge_from(&self, source: &Self) -> Result<u64> {
+    /// Reads this whole log, and copies from `source` each entry below `end` that is absent or
+    /// damaged here. Returns the number of bytes copied.
+    pub fn merge_from(&self, source: &Self, end: u64) -> Result<u64> {
+        // The new entries come first, because a running validator may soon delete them.
+        let mut copied_bytes = self.copy_absent(source, end)?;
         let damaged_segments = self.find_damaged_segments()?;
-        let (stored, mut copier, mut copied_bytes) = (self.get_stored(), self.start_copy(), 0);
-        for height in source.get_stored().iter().flat_map(|heights| stored.gaps(heights)).flatten()
-        {
-            if let Some(payload) = source.read(height)? {
-                copier.append(height, &payload)?;
-                copied_bytes += payload.len() as u64;
-            }
-        }
-        copier.finish()?;
+        copied_bytes += self.copy_absent(source, end)?;
         let stored = self.get_stored();
         for heights in
             damaged_segments.iter().filter(|heights| stored.gaps(heights).next().is_none())
@@ -41,6 +38,30 @@ impl HeightLog {
             self.install(segment)?;
         }
         Ok(copied_bytes)
+    }
+
+    /// Replaces the sealed segment of `heights` with its readable entries below `end`. Some entry of
+    /// it must be unreadable or at least `end`, so that no replacement gets its name.
+    pub fn shrink_segment(&self, heights: &Range<u64>, end: u64) -> Result<()> {
+        self.copy_entries(self, heights.start..heights.end.min(end))?;
+        self.directory.remove(&format_range_name(heights, EXTENSION))
+    }
+
+    fn copy_absent(&self, source: &Self, end: u64) -> Result<u64> {
+        let (stored, offered) = (self.get_stored(), source.get_stored());
+        let absent = offered.iter().flat_map(|heights| stored.gaps(heights)).flatten();
+        self.copy_entries(source, absent.take_while(|&height| height < end))
+    }
+
+    fn copy_entries(&self, source: &Self, heights: impl Iterator<Item = u64>) -> Result<u64> {
+        let (mut copier, mut copied_bytes) = (self.start_copy(), 0);
+        for height in heights {
+            if let Some(payload) = source.read(height)? {
+                copier.append(height, &payload)?;
+                copied_bytes += payload.len() as u64;
+            }
+        }
+        copier.finish().map(|()| copied_bytes)
     }
 }
 

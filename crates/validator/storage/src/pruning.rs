@@ -1,21 +1,30 @@
 //! Deletes history that is archived, old enough and not needed. Works beside a running validator.
 
+use std::io::ErrorKind;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
+use rangemap::RangeSet;
 use serde::Serialize;
 use silverbrook_types::{EpochHistory, Height};
 
+use crate::archive::report_progress;
 use crate::backup::check_not_backup;
 use crate::blobs::read_aggregate;
 use crate::disk::Directory;
-use crate::frame::write_value;
-use crate::history::{History, RETENTION_NAME};
+use crate::error::tolerate_loss;
+use crate::frame::{read_value, write_value};
+use crate::history::History;
+use crate::retention::RETENTION_NAME;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
-use crate::{ArchiveReader, Progress, Result, StorageError, list_archives};
+use crate::{ArchiveReader, Progress, Result, Storage, StorageError, list_archives};
 
 /// Keeps a calendar month readable throughout the next one.
 pub const DEFAULT_MIN_HISTORY_DAYS: u16 = 65;
 pub(crate) const DAY_MS: u64 = 24 * 3_600_000;
+/// Holds the Unix time, in milliseconds, of the last import or restore.
+const IMPORTED_NAME: &str = "imported";
+const PRUNING_DEFERRAL_MS: u64 = 3 * DAY_MS;
 
 /// How much of the archived history to delete.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +74,7 @@ pub fn prune_history(
     let root = Directory::new(data_directory, epochs.genesis_root());
     check_not_backup(&root)?;
     let history = History::open_read_only(&root)?;
+    history.load_epochs(epochs)?;
     let (previous_height, first_unpruned) =
         (history.get_first_height(), history.find_first_unpruned());
     let ignore_pruned = |result| match result {
@@ -87,27 +97,21 @@ pub fn prune_history(
     let (limit, reason) =
         limits.into_iter().min_by_key(|&(height, _)| height).expect("the array is not empty");
 
-    let mut archived_end = previous_height;
+    let mut archived = RangeSet::new();
     for (path, heights) in list_archives(archives, epochs)? {
-        let is_useful = archived_end < limit.min(heights.end) && heights.start < limit;
+        let prunable = heights.start.max(previous_height).0..heights.end.min(limit).0;
         // A single file is always checked, because the caller may rely on the result.
-        if !is_useful && archives.is_dir() {
-            continue;
+        if archived.gaps(&prunable).next().is_some() || !archives.is_dir() {
+            verify_archive_of(&history, epochs, &path, progress)?;
+            archived.insert(heights.start.0..heights.end.0);
         }
-        root.check_outside(&path)?;
-        let reader = ArchiveReader::open(&path, epochs)?;
-        reader.sync_file()?;
-        reader.verify_all(progress)?;
-        let skipped = archived_end.0..heights.start.0;
-        if let Some(stored) = history.list_stored(skipped).first() {
-            let (archive_height, first_height) = (heights.start, Height(stored.start));
-            return Err(StorageError::ArchiveGap { archive_height, first_height });
-        }
-        archived_end = archived_end.max(heights.end);
     }
-    let first_height = limit.clamp(previous_height, archived_end);
-    if first_height > previous_height {
-        write_value(&root, RETENTION_NAME, &first_height)?;
+    // A backfill may have added heights during the verification.
+    let history = History::open_read_only(&root)?;
+    let archived_end = find_archived_end(&history, &archived)?;
+    let first_height = limit.min(archived_end).max(history.get_first_height());
+    if first_height > history.get_first_height() {
+        write_retention(&history, first_height)?;
     }
     history.log.remove_below(first_height.0)?;
     Ok(PruneSummary {
@@ -115,6 +119,77 @@ pub fn prune_history(
         pruned_heights: first_height.0.saturating_sub(first_unpruned.0),
         limited_by: if archived_end < limit { PruneLimit::Archive } else { reason },
     })
+}
+
+impl Storage {
+    /// Whether scheduled pruning must wait at the Unix time `now_ms`, so that it does not undo a
+    /// recent import or restore.
+    pub fn is_pruning_deferred(&self, now_ms: u64) -> Result<bool> {
+        let imported_ms = tolerate_loss(read_value::<u64>(&self.store.root, IMPORTED_NAME))?;
+        Ok(imported_ms.is_some_and(|time_ms| time_ms.abs_diff(now_ms) < PRUNING_DEFERRAL_MS))
+    }
+}
+
+pub(crate) fn defer_pruning(root: &Directory) -> Result<()> {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    write_value(root, IMPORTED_NAME, &now_ms).map(drop)
+}
+
+/// Checks that the archive at `path` is durable, certified and of the same history as `history`.
+fn verify_archive_of(
+    history: &History,
+    epochs: &EpochHistory,
+    path: &Path,
+    progress: Progress,
+) -> Result<()> {
+    history.root.check_outside(path)?;
+    let reader = ArchiveReader::open(path, epochs)?;
+    reader.sync_file()?;
+    let (stored, mut last_common) = (history.log.get_stored(), None);
+    for finalized in reader {
+        let header = *finalized?.header();
+        report_progress(progress, header.height)?;
+        last_common = stored.contains(&header.height.0).then_some(header).or(last_common);
+    }
+    // Each header commits to all earlier ones.
+    match last_common {
+        Some(header) if history.contradicts_header(&header)? => {
+            Err(StorageError::OtherHistory { path: path.to_owned() })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The first retained height that is neither in `archived` nor pruned already, at most the height
+/// after the last archived one.
+fn find_archived_end(history: &History, archived: &RangeSet<u64>) -> Result<Height> {
+    let first_height = history.get_first_height().0;
+    let heights = first_height..archived.last().map_or(0, |last| last.end).max(first_height);
+    let Some(unarchived) = (archived | &history.get_pruned_gaps()).gaps(&heights).next() else {
+        return Ok(Height(heights.end));
+    };
+    if history.log.get_stored().contains(&unarchived.start)
+        && let Some(next) = archived.iter().find(|next| next.start >= unarchived.end)
+    {
+        let (archive_height, first_height) = (Height(next.start), Height(unarchived.start));
+        return Err(StorageError::ArchiveGap { archive_height, first_height });
+    }
+    Ok(Height(unarchived.start))
+}
+
+/// On a full disk, the segments are deleted first. A crash then leaves gaps, which are archived.
+fn write_retention(history: &History, first_height: Height) -> Result<()> {
+    let write = || write_value(&history.root, RETENTION_NAME, &first_height).map(drop);
+    match write() {
+        Err(StorageError::Io { cause, .. })
+            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+        {
+            history.log.remove_below(first_height.0)?;
+            history.log.directory.sync()?;
+            write()
+        }
+        result => result,
+    }
 }
 
 fn find_first_needed(history: &History) -> Result<Height> {

@@ -6,11 +6,13 @@ use silverbrook_types::Height;
 
 use crate::height_log::HeightLog;
 use crate::pruning::DAY_MS;
+use crate::voting_log::VotingState;
 use crate::{Result, Storage};
 
 impl Storage {
     /// Checks the checksums of every snapshot, batch and unaggregated proof. Damage then shows in
-    /// [`Self::needs_snapshot`], [`Self::list_gaps`] and [`Self::list_missing_proofs`].
+    /// [`Self::needs_snapshot`], [`Self::list_gaps`] and [`Self::list_missing_proofs`]. A damaged
+    /// aggregate or voting log is written again. An error is returned once all other files are checked.
     ///
     /// `throttle` gets the byte count of each read, and may end the scan.
     pub fn scan_files(&self, mut throttle: impl FnMut(usize) -> ControlFlow<()>) -> Result<()> {
@@ -26,9 +28,26 @@ impl Storage {
         let proof_sizes = self.get_unaggregated().map(|at| read_entry(&self.store.proofs, at));
         let heights = (start..retained.end).chain(retained.start..start);
         let batch_sizes = heights.map(|height| -> Result<_> { read_entry(&history.log, height) });
-        for byte_count in snapshot_sizes.chain(proof_sizes).chain(batch_sizes) {
-            if throttle(byte_count?).is_break() {
+        let aggregate_size =
+            self.read_aggregate().map(|found| found.map_or(0, |(_, bytes)| bytes.len()));
+        let mut result = self.repair_voting_log();
+        for size in itertools::chain!([aggregate_size], snapshot_sizes, proof_sizes, batch_sizes) {
+            let byte_count = *size.as_ref().unwrap_or(&0);
+            result = result.and(size.map(drop));
+            if throttle(byte_count).is_break() {
                 break;
+            }
+        }
+        result
+    }
+
+    /// Reads without the lock, so that no vote waits. A concurrent append may then look like damage,
+    /// which costs one checkpoint.
+    fn repair_voting_log(&self) -> Result<()> {
+        if VotingState::read(&self.store.root)?.0.safety.is_none() {
+            let mut log = self.store.voting_log.lock();
+            if log.state.safety.is_some() {
+                self.run_or_poison(|| log.write_checkpoint())?;
             }
         }
         Ok(())

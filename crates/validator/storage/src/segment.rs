@@ -41,7 +41,7 @@ impl Layout {
                     }
                     layout.push(height, offset).ok().inspect(|()| length = end).map(|()| end)
                 }
-                Err(error) if error.is_data_loss() => reader.find_frame_after(offset)?,
+                Err(error) if error.is_data_loss() => reader.find_readable_frame_after(offset)?,
                 Err(error) => return Err(error),
             };
         }

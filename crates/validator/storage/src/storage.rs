@@ -14,7 +14,7 @@ use silverbrook_types::{
 
 use crate::backup::check_not_backup;
 use crate::batch_cache::BatchCache;
-use crate::blobs::{EVIDENCE_NAME, read_aggregate_height};
+use crate::blobs::{AggregateCache, EVIDENCE_NAME};
 use crate::disk::Directory;
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{read_value, write_value};
@@ -77,9 +77,10 @@ pub(crate) struct Store {
     pub index: Index,
     pub lookup_cache: BatchCache,
     pub lane_tables: TableCache,
-    /// Held while the aggregate is replaced and while obsolete snapshots are removed.
-    pub aggregate_height: Mutex<Option<Height>>,
+    pub aggregate: AggregateCache,
     pub voting_log: Mutex<VotingLog>,
+    /// Held while the epoch chain is written.
+    pub writing_epochs: Mutex<()>,
     /// Held while the finalized height changes.
     finalizing: Mutex<()>,
     is_poisoned: AtomicBool,
@@ -141,8 +142,9 @@ impl Storage {
             index: Index::open(root.get_child(INDEX_NAME), options.index_buffer_entries)?,
             lookup_cache: BatchCache::new(),
             lane_tables: TableCache::default(),
-            aggregate_height: Mutex::new(read_aggregate_height(&root)?),
+            aggregate: AggregateCache::load(&root)?,
             voting_log: Mutex::new(voting_log),
+            writing_epochs: Mutex::new(()),
             finalizing: Mutex::new(()),
             is_poisoned: AtomicBool::new(false),
             root,
@@ -152,6 +154,7 @@ impl Storage {
         if marker.is_none() {
             write_value(&store.root, MARKER_NAME, &())?;
         }
+        store.history.rewrite_pruned_gaps()?;
         let storage = Self { _workers: Arc::new(Workers::spawn(&store)?), store };
         let recovered = storage.recover()?;
         Ok((storage, recovered))
@@ -182,6 +185,26 @@ impl Storage {
         recovered.state.batches = voting.batches.values().cloned().collect();
         recovered.state.proved = voting.proved.values().map(|(header, _)| *header).collect();
         Ok(recovered)
+    }
+
+    /// The height after the finalized one, if it is stored. [`Self::recover`] then advances.
+    pub fn find_resumable_height(&self) -> Result<Option<Height>> {
+        let history = &self.store.history;
+        let find_stored = || {
+            Some(self.get_finalized_height().next())
+                .filter(|next| history.log.get_stored().contains(&next.0))
+        };
+        // An append stores a height before it finalizes it, so only a check under its lock counts.
+        let stored = find_stored().and_then(|_| {
+            let _finalizing = self.store.finalizing.lock();
+            find_stored()
+        });
+        match stored.map(|height| history.read_batch(height)) {
+            None | Some(Err(StorageError::Missing { .. } | StorageError::Pruned { .. })) => {
+                Ok(None)
+            }
+            Some(result) => result.map(|_| stored),
+        }
     }
 
     /// Makes `records` durable as one group: one fsync for all that are not [`Record::Finalized`],
@@ -217,9 +240,9 @@ impl Storage {
         accounts: impl ExactSizeIterator<Item = Account>,
     ) -> Result<()> {
         self.store.snapshots.write(height, quotas, accounts)?;
-        let aggregate_height = self.store.aggregate_height.lock();
+        let _aggregate = self.store.aggregate.value.lock();
         let finalized = self.get_finalized_height();
-        self.store.snapshots.remove_obsolete(aggregate_height.unwrap_or_default(), finalized)
+        self.store.snapshots.remove_obsolete(self.store.aggregate.get_height(), finalized)
     }
 
     pub fn get_finalized_height(&self) -> Height {
@@ -232,8 +255,8 @@ impl Storage {
     }
 
     /// The batch in its compact encoding, for [`decode_certified_batch`](crate::decode_certified_batch).
+    /// It may be above the finalized height, because a peer may need it to repair its own damage.
     pub fn read_encoded_batch(&self, height: Height) -> Result<Vec<u8>> {
-        self.store.history.check_finalized(height)?;
         self.store.history.read_encoded(height)
     }
 
@@ -326,7 +349,7 @@ impl Storage {
         Ok(())
     }
 
-    fn run_or_poison(&self, write: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub(crate) fn run_or_poison(&self, write: impl FnOnce() -> Result<()>) -> Result<()> {
         self.check_poison()?;
         write().inspect_err(|_| self.store.is_poisoned.store(true, Ordering::SeqCst))
     }

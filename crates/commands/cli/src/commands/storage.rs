@@ -99,7 +99,8 @@ impl HistoryArguments {
                     "--from-height and --to-height need a file as --output, not a directory"
                 );
                 run_operation(|progress| {
-                    storage::extend_archives(&data_dir, &epochs, &output, progress)
+                    let summary = storage::extend_archives(&data_dir, &epochs, &output, progress)?;
+                    storage::check_archive_checksums(&output, &epochs, progress).map(|()| summary)
                 })
             }
             Self::Prune { validator, archive, min_age_days } => {
@@ -117,7 +118,11 @@ impl HistoryArguments {
             Self::Import { validator, archive } => {
                 let (config, epochs) = validator.load()?;
                 run_operation(|progress| {
-                    storage::import_archives(&config.data_dir, &epochs, &archive, progress)
+                    let summary =
+                        storage::import_archives(&config.data_dir, &epochs, &archive, progress)?;
+                    summary.pruned_gap.map_or(Ok(summary), |(first_height, last_height)| {
+                        Err(StorageError::IncompleteImport { first_height, last_height })
+                    })
                 })
             }
             Self::Verify(arguments) => arguments.run(),
@@ -131,11 +136,10 @@ impl BackupArguments {
         | Self::Verify { validator, .. }
         | Self::Restore { validator, .. }) = &self;
         let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
-        let root = epochs.genesis_root();
         run_operation(|progress| match &self {
-            Self::Create { output, .. } => storage::create_backup(&data_dir, root, output),
+            Self::Create { output, .. } => storage::create_backup(&data_dir, &epochs, output),
             Self::Verify { backup, .. } => storage::verify_backup(backup, &epochs, progress),
-            Self::Restore { backup, .. } => storage::restore_backup(backup, root, &data_dir),
+            Self::Restore { backup, .. } => storage::restore_backup(backup, &epochs, &data_dir),
         })
     }
 }

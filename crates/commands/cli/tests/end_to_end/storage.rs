@@ -1,5 +1,7 @@
 //! State sync, archives and backups.
 
+mod disasters;
+
 use rustix::process::Signal;
 use serde_json::json;
 

@@ -3,8 +3,9 @@
 //! With at most `f` faulty validators, what `f + 1` peers claim is true of an honest one. So:
 //! 1. Heights that `f + 1` peers claim come first, newest first. No false claim delays them.
 //! 2. Then come those that any peer claims.
-//! 3. Heights that are still absent, and that `f + 1` peers have pruned, count as pruned here too.
-//!    Later rounds still fetch them if a peer has them.
+//! 3. Heights that are still absent, and that `f + 1` peers have pruned, count as pruned here too,
+//!    once enough peers have answered and none is still supplying any. They become gaps again if a
+//!    peer supplies them in a later round.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -25,29 +26,37 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(20);
 type Inventories = HashMap<ValidatorIndex, Inventory>;
 
 impl Client<'_> {
-    /// Keeps what it has fetched when it fails, and when `is_interrupted` ends it.
+    /// Keeps what it has fetched when it fails, and when `is_interrupted` ends it. Unless
+    /// `min_answer_count` peers answer, it marks nothing as pruned.
     pub fn backfill_history(
         &self,
         max_faulty: usize,
+        min_answer_count: usize,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<(), SyncError> {
         let mut inventories = self.collect_inventories(max_faulty)?;
-        let claims = inventories.values().map(|inventory| inventory.first_unpruned);
-        let pruned_end = claims.sorted().rev().nth(max_faulty).unwrap_or_default();
+        let pruned_end = find_pruned_end(&inventories, max_faulty);
+        let is_answered = inventories.len() >= min_answer_count;
         self.fetch_claimed(&inventories, max_faulty + 1, is_interrupted)?;
-        let result = loop {
+        let absent = self.storage.list_absent();
+        loop {
             match self.fetch_claimed(&inventories, 1, is_interrupted) {
-                Err(SyncError::MissingBatch(height)) => {
+                // A peer that stalls after it has supplied a batch may continue in the next round.
+                Err(SyncError::MissingBatch(height)) if self.storage.list_absent() == absent => {
                     inventories.retain(|_, inventory| !inventory.contains(height));
                 }
-                result => break result,
+                result => break result?,
             }
-        };
-        if self.storage.list_gaps().first().is_some_and(|gap| gap.start < pruned_end) {
+        }
+        if is_answered && self.has_gap_below(pruned_end) {
             self.storage.mark_gaps_pruned(pruned_end)?;
             tracing::info!(first_height = %pruned_end, "peers have pruned the earlier history");
         }
-        result
+        Ok(())
+    }
+
+    fn has_gap_below(&self, end: Height) -> bool {
+        self.storage.list_gaps().first().is_some_and(|gap| gap.start < end)
     }
 
     /// Fetches every absent height that at least `min_claims` peers claim.
@@ -66,7 +75,10 @@ impl Client<'_> {
         while let Some(heights) = select_step(&self.storage.list_absent(), &claimed) {
             check_interrupt()?;
             let mut staged = self.storage.stage_history()?;
+            let mut supplied = claimed.iter().find(|range| range.contains(&heights.start));
             let result = self.fetch_batches(heights, &has_height, |finalized| {
+                // A claim alone could be false, so it makes no validator unready.
+                supplied.take().map(|heights| self.storage.mark_unpruned(heights)).transpose()?;
                 staged.push(finalized)?;
                 check_interrupt()
             });
@@ -81,29 +93,43 @@ impl Client<'_> {
     fn collect_inventories(&self, max_faulty: usize) -> Result<Inventories, SyncError> {
         let (mut inventories, mut asked) = (Inventories::new(), HashSet::<ValidatorIndex>::new());
         // Receives until at most `pending_count` peers have yet to answer.
-        let mut receive_answers = |asked: &mut HashSet<_>, pending_count, timeout| {
-            let deadline = Instant::now() + timeout;
-            while asked.len() > pending_count
-                && let Some((peer, response)) = self.receive_until(deadline)?
-            {
-                if let Response::Inventory(inventory) = response
-                    && asked.remove(&peer)
-                    && inventory.is_well_formed()
+        let receive_answers =
+            |inventories: &mut Inventories, asked: &mut HashSet<_>, pending_count, timeout| {
+                let deadline = Instant::now() + timeout;
+                while asked.len() > pending_count
+                    && let Some((peer, response)) = self.receive_until(deadline)?
                 {
-                    inventories.insert(peer, inventory);
+                    if let Response::Inventory(inventory) = response
+                        && asked.remove(&peer)
+                        && inventory.is_well_formed()
+                    {
+                        inventories.insert(peer, inventory);
+                    }
                 }
-            }
-            Ok::<_, SyncError>(())
-        };
+                Ok::<_, SyncError>(())
+            };
         for group in self.transport.list_peers().chunks(RESPONSE_QUEUE_CAPACITY / 2) {
             group.iter().for_each(|&peer| self.transport.send_request(peer, Request::Inventory));
             asked.extend(group);
-            receive_answers(&mut asked, 0, GROUP_INTERVAL)?;
+            receive_answers(&mut inventories, &mut asked, 0, GROUP_INTERVAL)?;
         }
-        receive_answers(&mut asked, max_faulty, self.timeout)?;
-        receive_answers(&mut asked, 0, GRACE_PERIOD)?;
+        receive_answers(&mut inventories, &mut asked, max_faulty, self.timeout)?;
+        // The slowest peer may be the only honest one that can fill a gap.
+        let claimed = list_claimed(&inventories, max_faulty + 1);
+        let is_claimed = |gap: &Range<Height>| {
+            claimed.iter().any(|heights| heights.start <= gap.start && gap.end <= heights.end)
+        };
+        let has_enough = self.storage.list_gaps().iter().all(is_claimed);
+        let timeout = if has_enough { GRACE_PERIOD } else { self.timeout };
+        receive_answers(&mut inventories, &mut asked, 0, timeout)?;
         Ok(inventories)
     }
+}
+
+/// The height below which more than `max_faulty` peers have pruned.
+fn find_pruned_end(inventories: &Inventories, max_faulty: usize) -> Height {
+    let claims = inventories.values().map(|inventory| inventory.first_unpruned);
+    claims.sorted().rev().nth(max_faulty).unwrap_or_default()
 }
 
 /// The heights, in increasing order, that at least `min_claims` inventories hold.

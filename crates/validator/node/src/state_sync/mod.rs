@@ -60,6 +60,9 @@ const MAX_GAP_RETRY_DELAY: Duration = Duration::from_secs(8);
 const MAX_PRUNED_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// A round of backfill ends after this long, so that the next sees new gaps and peers.
 const BACKFILL_ROUND_TIMEOUT: Duration = Duration::from_secs(30);
+/// A silent or disconnected validator may have what the others have pruned. A backfill waits this long
+/// for it after its last progress.
+const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Handles {
     pub config: Arc<NodeConfig>,
@@ -175,6 +178,8 @@ impl Shared {
         let (mut retry_factor, mut delay) = (1, Duration::ZERO);
         // When the last round of backfill ended, and the batches and proofs that it left absent.
         let (mut last_round_at, mut last_absent) = (Instant::now(), [Vec::new(), Vec::new()]);
+        // The gaps that the last round of backfill found, and since when they are unchanged.
+        let (mut last_gaps, mut gaps_changed_at) = (Vec::new(), Instant::now());
         loop {
             let is_sync_requested = select_biased! {
                 recv(self.handles.supervisor.get_stop_receiver()) -> _ => return Ok(()),
@@ -184,7 +189,10 @@ impl Shared {
                 },
                 default(delay.min(BACKFILL_INTERVAL)) => false,
             };
-            let result = if is_sync_requested {
+            let resumed = self.resume_stored_history(runtime);
+            let result = if !matches!(resumed, Ok(false)) {
+                resumed.map(drop)
+            } else if is_sync_requested {
                 let result = self.catch_up(retry_factor, runtime);
                 // A request that came meanwhile was about the state before this sync.
                 sync_signals.try_recv().ok();
@@ -202,7 +210,10 @@ impl Shared {
                     delay = delay.max(BACKFILL_INTERVAL);
                     continue;
                 }
-                let result = self.backfill_history(sync_signals);
+                if std::mem::replace(&mut last_gaps, storage.list_gaps()) != last_gaps {
+                    gaps_changed_at = Instant::now();
+                }
+                let result = self.backfill_history(sync_signals, gaps_changed_at);
                 (last_round_at, last_absent) = (Instant::now(), list_absent());
                 let [_, missing_proofs] = &last_absent;
                 delay = match storage.list_gaps().is_empty() && missing_proofs.is_empty() {
@@ -221,6 +232,31 @@ impl Shared {
                 Err(error) => tracing::warn!(%error, "cannot fetch from peers yet; retrying"),
             }
         }
+    }
+
+    /// After a start below a damaged batch, fetches that batch and finalizes the stored heights above
+    /// it again. Their proofs were verified before, and may be on no validator by now. Returns whether
+    /// the finalized height has advanced.
+    fn resume_stored_history(&self, runtime: &Handle) -> Result<bool, SyncError> {
+        let Handles { storage, identity, driver, .. } = &*self.handles;
+        let has_gap_above = || {
+            storage.list_gaps().last().is_some_and(|gap| gap.start > storage.get_finalized_height())
+        };
+        if has_gap_above() {
+            let started_at = Instant::now();
+            let is_interrupted =
+                || !has_gap_above() || started_at.elapsed() > BACKFILL_ROUND_TIMEOUT;
+            let max_faulty = identity.epochs.get_latest().committee.max_faulty();
+            let backfill =
+                |client: &Client| client.backfill_history(max_faulty, usize::MAX, &is_interrupted);
+            match self.run_with_client(1, backfill) {
+                Err(SyncError::Interrupted | SyncError::MissingBatch(_)) => {}
+                result => result?,
+            }
+        }
+        let Some(height) = storage.find_resumable_height()? else { return Ok(false) };
+        driver.send(Input::Rebuild);
+        self.wait_for_rebuild(height, runtime).map(|()| true)
     }
 
     /// The replica catches up only within its epoch. A near seal is reached proof by proof, and a far
@@ -287,15 +323,23 @@ impl Shared {
     }
 
     /// Runs one round, which a request for a state sync interrupts.
-    fn backfill_history(&self, sync_signals: &Receiver<()>) -> Result<(), SyncError> {
+    fn backfill_history(
+        &self,
+        sync_signals: &Receiver<()>,
+        gaps_changed_at: Instant,
+    ) -> Result<(), SyncError> {
         let Handles { storage, identity, .. } = &*self.handles;
         let (started_at, had_gaps) = (Instant::now(), !storage.list_gaps().is_empty());
         let is_interrupted =
             || !sync_signals.is_empty() || started_at.elapsed() > BACKFILL_ROUND_TIMEOUT;
-        let max_faulty = identity.epochs.get_latest().committee.max_faulty();
+        let committee = &identity.epochs.get_latest().committee;
+        let is_waiting = gaps_changed_at.elapsed() < SILENT_PEER_TIMEOUT;
+        let min_answer_count = if is_waiting { committee.size() - 1 } else { 0 };
         self.run_with_client(1, |client| {
             let repaired = client.repair_proofs(&*self.handles.proof_system, &is_interrupted);
-            client.backfill_history(max_faulty, &is_interrupted).and(repaired)
+            client
+                .backfill_history(committee.max_faulty(), min_answer_count, &is_interrupted)
+                .and(repaired)
         })?;
         if let Some(gap) = storage.list_gaps().pop() {
             let heights = format!("heights {} to {}", gap.start, gap.end.previous());

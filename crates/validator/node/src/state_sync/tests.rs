@@ -271,7 +271,7 @@ fn lagging_validator_keeps_its_records_and_ends_with_the_whole_history() {
     assert!(source.sync(&storage, &[HONEST; 3]).unwrap().is_none());
 
     source
-        .run_client(&storage, &[HONEST; 3], |client| client.backfill_history(1, &|| false))
+        .run_client(&storage, &[HONEST; 3], |client| client.backfill_history(1, 3, &|| false))
         .unwrap();
     for height in (1..=AGGREGATE_HEIGHT).map(Height) {
         assert_eq!(storage.read_batch(height).unwrap(), source.storage.read_batch(height).unwrap());

@@ -7,18 +7,18 @@ use itertools::Itertools;
 use rangemap::RangeSet;
 use rayon::prelude::*;
 use silverbrook_state::State;
-use silverbrook_types::{EpochHistory, Height, LedgerId};
+use silverbrook_types::{Epoch, EpochHistory, Height, LedgerId};
 
-use super::{BACKUP_NAME, BackupSummary, HEIGHTS_NAME};
+use super::{BACKUP_NAME, BackupSummary, HEIGHTS_NAME, read_recorded_heights};
 use crate::archive::{VERIFICATION_GROUP_SIZE, report_progress};
 use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME, list_evidence_files, read_aggregate_height};
 use crate::disk::{Directory, format_range_name};
-use crate::epochs::EPOCHS_NAME;
-use crate::error::tolerate_loss;
-use crate::frame::{is_value_intact, read_value, write_value};
+use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
+use crate::frame::is_value_intact;
 use crate::height_log::HeightLog;
-use crate::history::{HISTORY_NAME, History, PRUNED_GAPS_NAME, RETENTION_NAME, count_heights};
+use crate::history::{History, count_heights, get_last_height};
 use crate::recovery::recover_history;
+use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
 use crate::{Progress, Result, Snapshot, StorageError, decode_certified_batch, segment};
@@ -29,6 +29,10 @@ pub enum BackupDefect {
     MissingHeights(Range<u64>),
     #[error("no intact snapshot and history lead to its last height {0}")]
     UnreachableHeight(Height),
+    #[error("neither its aggregate nor its batch proofs cover heights {} to {}", .0.start, .0.end - 1)]
+    MissingProofs(Range<u64>),
+    #[error("the seal of epoch {0} is missing")]
+    MissingSeal(Epoch),
     #[error("{0} is damaged")]
     DamagedFile(PathBuf),
 }
@@ -45,16 +49,15 @@ pub(super) struct Inspection {
 }
 
 impl Inspection {
-    /// The log of `history` has recorded all its damage.
-    pub fn new(history: History) -> Result<Self> {
+    /// The log of `history` has recorded all its damage. It must have the heights of `held`, and all
+    /// earlier ones that are not pruned.
+    pub fn new(history: History, held: RangeSet<u64>) -> Result<Self> {
         let snapshots = Snapshots(history.root.get_child(SNAPSHOTS_NAME));
         let recovered =
             recover_history(&history, snapshots.list()?, |at| snapshots.read_if_intact(at))?;
         let height = recovered.state.finalized.map_or(Height(0), |last| last.statement.height);
-        let mut expected = list_held_heights(&history)?;
-        let end = expected.last().map_or(0, |heights| heights.end);
-        let unpruned = history.get_pruned_gaps_end().0..end;
-        expected.extend(Some(unpruned).filter(|heights| !heights.is_empty()));
+        let (heights, mut expected) = (1..get_last_height(&held).next().0, held);
+        expected.extend(history.list_pruned().gaps(&heights));
         let evidence = history.root.get_child(EVIDENCE_NAME);
         let mut damaged_files = list_damaged_values(&evidence, &list_evidence_files(&evidence)?)?;
         damaged_files.extend(list_damaged_values(&history.root, &[AGGREGATE_NAME])?);
@@ -64,16 +67,22 @@ impl Inspection {
 
     /// Also reads every file, and checks the contents against the certificates.
     pub fn verify_contents(
-        root: &Directory,
+        history: History,
+        held: RangeSet<u64>,
         epochs: &EpochHistory,
         progress: Progress,
     ) -> Result<Self> {
-        let history = History::new(root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
-        history.load_epochs(epochs)?;
-        let batches = &history.log;
+        let (root, batches) = (&history.root, &history.log);
         let proofs = HeightLog::open_read_only(root.get_child(PROOFS_NAME))?;
-        let markers =
-            [BACKUP_NAME, MARKER_NAME, HEIGHTS_NAME, RETENTION_NAME, PRUNED_GAPS_NAME, EPOCHS_NAME];
+        let markers = [
+            BACKUP_NAME,
+            MARKER_NAME,
+            HEIGHTS_NAME,
+            RETENTION_NAME,
+            PRUNED_GAPS_NAME,
+            EPOCHS_NAME,
+            ADDRESSES_NAME,
+        ];
         let mut damaged_files = list_damaged_values(root, &markers)?;
         for log in [batches, &proofs] {
             for heights in log.find_damaged_segments()? {
@@ -89,15 +98,16 @@ impl Inspection {
                 None => Ok(()),
             })?;
         }
-        let mut inspection = Self::new(history)?;
+        let mut inspection = Self::new(history, held)?;
+        let snapshots = &inspection.snapshots;
+        for height in snapshots.list()? {
+            if snapshots.read_if_intact(height)?.is_none() {
+                damaged_files.push(snapshots.0.path.join(snapshot::format_name(height)));
+            }
+        }
+        damaged_files.extend(inspection.find_uncertified_snapshot(epochs.ledger())?);
         inspection.damaged_files.extend(damaged_files);
-        inspection.verify_snapshots(epochs.ledger())?;
         Ok(inspection)
-    }
-
-    pub fn record_heights(&self) -> Result<()> {
-        let heights = list_held_heights(&self.history)?.into_iter().collect_vec();
-        write_value(&self.history.root, HEIGHTS_NAME, &heights).map(drop)
     }
 
     pub fn remove_obsolete_snapshots(&self) -> Result<()> {
@@ -105,17 +115,23 @@ impl Inspection {
         self.snapshots.remove_obsolete(aggregate_height.unwrap_or_default(), self.height)
     }
 
-    pub fn check_defects(&self) -> Result<()> {
-        let last_height = self.history.find_stored_below(Height(u64::MAX));
-        let unreachable = (self.height < last_height).then_some(last_height);
-        let defects = itertools::chain!(
-            self.list_missing().into_iter().map(BackupDefect::MissingHeights),
-            unreachable.map(BackupDefect::UnreachableHeight),
-            self.damaged_files.iter().cloned().map(BackupDefect::DamagedFile),
-        );
-        match defects.collect_vec() {
+    /// Only the heights that an interrupted update has added may rely on being proved again.
+    pub fn check_backup(&self, epochs: &EpochHistory) -> Result<()> {
+        let root = &self.history.root;
+        match self.list_defects(epochs, get_last_height(&read_recorded_heights(root)?))? {
             defects if defects.is_empty() => Ok(()),
-            defects => Err(StorageError::Backup { path: self.history.root.path.clone(), defects }),
+            defects => Err(StorageError::Backup { path: root.path.clone(), defects }),
+        }
+    }
+
+    pub fn check_restored(&self, epochs: &EpochHistory) -> Result<()> {
+        let mut defects = self.list_defects(epochs, Height(0))?;
+        defects.extend(
+            self.find_uncertified_snapshot(epochs.ledger())?.map(BackupDefect::DamagedFile),
+        );
+        match defects.is_empty() {
+            true => Ok(()),
+            false => Err(StorageError::IncompleteRestore { height: self.height, defects }),
         }
     }
 
@@ -135,34 +151,57 @@ impl Inspection {
         self.expected.iter().flat_map(|heights| stored.gaps(heights)).collect()
     }
 
-    fn verify_snapshots(&mut self, ledger: LedgerId) -> Result<()> {
-        let mut damaged = Vec::new();
-        for height in self.snapshots.list()? {
-            if self.snapshots.read_if_intact(height)?.is_none() {
-                damaged.push(height);
-            }
-        }
-        if let Some(Snapshot { height, accounts, quotas }) = self.snapshot.take() {
-            let expected_root = match height {
-                Height(0) => ledger.genesis_state_root,
-                height => self.history.read_certificate(height)?.statement.state_root,
-            };
-            if !State::new(accounts, quotas).is_ok_and(|state| state.root() == expected_root) {
-                damaged.push(height);
-            }
-        }
-        let names = damaged.into_iter().map(snapshot::format_name);
-        self.damaged_files.extend(names.map(|name| self.snapshots.0.path.join(name)));
-        Ok(())
+    /// A height above `proved_height` needs no proof if a validator can compute it again.
+    fn list_defects(
+        &self,
+        epochs: &EpochHistory,
+        proved_height: Height,
+    ) -> Result<Vec<BackupDefect>> {
+        let last =
+            self.history.read_certificate_below(Height(u64::MAX))?.map(|last| last.statement);
+        let unreachable = last.filter(|last| self.height < last.height);
+        let latest_epoch = epochs.get_latest().epoch();
+        let defects = itertools::chain!(
+            self.list_missing().into_iter().map(BackupDefect::MissingHeights),
+            unreachable.map(|last| BackupDefect::UnreachableHeight(last.height)),
+            self.list_unproved(proved_height)?.into_iter().map(BackupDefect::MissingProofs),
+            last.filter(|last| last.epoch > latest_epoch)
+                .map(|_| BackupDefect::MissingSeal(latest_epoch)),
+            self.damaged_files.iter().cloned().map(BackupDefect::DamagedFile),
+        );
+        Ok(defects.collect())
     }
-}
 
-fn list_held_heights(history: &History) -> Result<RangeSet<u64>> {
-    let recorded = tolerate_loss(read_value::<Vec<Range<u64>>>(&history.root, HEIGHTS_NAME))?;
-    let mut heights = history.log.get_stored();
-    heights.extend(history.log.list_segments());
-    heights.extend(recorded.into_iter().flatten().filter(|heights| !heights.is_empty()));
-    Ok(heights)
+    fn list_unproved(&self, proved_height: Height) -> Result<Vec<Range<u64>>> {
+        let root = &self.history.root;
+        let aggregate_height = read_aggregate_height(root)?
+            .filter(|&height| height <= self.history.find_stored_below(Height(u64::MAX)));
+        let unaggregated = aggregate_height.unwrap_or_default().next().0..self.height.next().0;
+        let proofs = HeightLog::open_read_only(root.get_child(PROOFS_NAME))?.get_stored();
+        let (batches, snapshots) = (self.history.log.get_stored(), self.snapshots.list()?);
+        let is_provable = |heights: &Range<u64>| {
+            let base = snapshots.iter().rfind(|base| base.0 < heights.start);
+            let replayed = base.map_or(1, |base| base.next().0)..heights.end;
+            heights.start > proved_height.0 && batches.gaps(&replayed).next().is_none()
+        };
+        Ok(proofs.gaps(&unaggregated).filter(|heights| !is_provable(heights)).collect())
+    }
+
+    /// The path of the snapshot from which a validator would start, unless it has the certified root.
+    fn find_uncertified_snapshot(&self, ledger: LedgerId) -> Result<Option<PathBuf>> {
+        let Some(Snapshot { height, accounts, quotas }) = self.snapshot.clone() else {
+            return Ok(None);
+        };
+        let expected_root = match height {
+            Height(0) => Some(ledger.genesis_state_root),
+            height => {
+                self.history.find_certificate(height)?.map(|found| found.statement.state_root)
+            }
+        };
+        let is_certified =
+            State::new(accounts, quotas).is_ok_and(|state| Some(state.root()) == expected_root);
+        Ok((!is_certified).then(|| self.snapshots.0.path.join(snapshot::format_name(height))))
+    }
 }
 
 /// Those of the one-frame files `names` that exist and are damaged.

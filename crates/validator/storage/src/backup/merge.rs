@@ -1,44 +1,110 @@
 //! Adds the state of one directory to another. It copies only what is intact, and replaces no
 //! intact file but an older aggregate.
+//!
+//! The target is usable after every step. Snapshots, proofs and seals come first, and have no effect
+//! above its history. The aggregate follows the history that it covers, and deletions come last.
 
 use std::fs::File;
 use std::io;
 
 use itertools::Itertools;
-use silverbrook_types::Height;
+use silverbrook_types::{CertifiedSeal, EpochHistory, Height};
 
-use crate::blobs::{AGGREGATE_NAME, EVIDENCE_NAME, list_evidence_files, read_aggregate_height};
-use crate::disk::{Directory, format_range_name, mutate};
-use crate::epochs::{EPOCHS_NAME, read_seals};
+use super::list_held_heights;
+use crate::Result;
+use crate::blobs::{
+    AGGREGATE_NAME, EVIDENCE_NAME, list_evidence_files, read_aggregate, read_aggregate_height,
+};
+use crate::disk::{Directory, mutate};
+use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME, read_seals};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
-use crate::history::{HISTORY_NAME, History};
+use crate::history::{HISTORY_NAME, History, get_last_height};
+use crate::retention::write_pruned_heights;
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
-use crate::{Result, segment};
 
-/// Returns the history of `target` and the number of bytes copied. The history comes last, so that
-/// it reaches at least as far as the snapshots and the aggregate.
-pub(super) fn merge_state(source: &Directory, target: &Directory) -> Result<(History, u64)> {
+pub(super) struct MergeResult {
+    pub source: History,
+    pub target: History,
+    pub copied_bytes: u64,
+}
+
+/// Copies up to the finalized height of the history that `open_history` returns for `source`.
+/// `epochs` has the seals of `target`, and gets those of `source`.
+pub(super) fn merge_state(
+    source: &Directory,
+    target: &Directory,
+    epochs: &EpochHistory,
+    open_history: fn(&Directory) -> Result<History>,
+) -> Result<MergeResult> {
     for name in [".", SNAPSHOTS_NAME, EVIDENCE_NAME] {
         target.get_child(name).prepare()?;
     }
     if !is_value_intact(target, MARKER_NAME)? {
         write_value(target, MARKER_NAME, &())?;
     }
-    let mut copied_bytes = 0;
-    if read_aggregate_height(source)? > read_aggregate_height(target)? {
-        copied_bytes += copy_file(source, target, AGGREGATE_NAME)?;
+    let mut copied_bytes = merge_evidence(source, target)? + merge_snapshots(source, target)?;
+    if is_value_intact(source, ADDRESSES_NAME)? {
+        copied_bytes += copy_file(source, target, ADDRESSES_NAME)?;
+    } else if !is_value_intact(target, ADDRESSES_NAME)? {
+        target.remove(ADDRESSES_NAME)?;
     }
-    copied_bytes += merge_snapshots(source, target)?;
-    copied_bytes += merge_evidence(source, target)?;
-    copied_bytes += merge_proofs(source, target)?;
-    let (history, history_bytes) = merge_history(source, target)?;
-    if read_seals(source)?.len() > read_seals(target)?.len() {
-        copied_bytes += copy_file(source, target, EPOCHS_NAME)?;
+    let proofs = HeightLog::open(target.get_child(PROOFS_NAME), 0)?;
+    let merged = History::new(target, HeightLog::open(target.get_child(HISTORY_NAME), 0)?)?;
+
+    // A running validator writes a height's proof, then its batch, and then a snapshot or an
+    // aggregate. Reading in the opposite order therefore gives a consistent state.
+    let aggregate = read_aggregate(source)?;
+    let history = open_history(source)?;
+    let source_proofs = HeightLog::open_read_only(source.get_child(PROOFS_NAME))?;
+    let end = history.get_finalized_height().next();
+    let last_height = end.previous().max(get_last_height(&list_held_heights(&merged)?));
+
+    copied_bytes += proofs.merge_from(&source_proofs, end.0)?;
+    history.load_epochs(epochs)?;
+    copied_bytes += write_seals(target, epochs.list_all_seals(), last_height)?;
+    copied_bytes += merged.log.merge_from(&history.log, end.0)?;
+    merge_pruned_heights(&history, &merged, last_height)?;
+    let previous_height = read_aggregate_height(target)?;
+    let is_useful = |&(height, _): &_| previous_height < Some(height) && height <= last_height;
+    if let Some(aggregate) = aggregate.filter(is_useful) {
+        copied_bytes += write_value(target, AGGREGATE_NAME, &aggregate)?.get_length();
     }
-    Ok((history, copied_bytes + history_bytes))
+    remove_obsolete_proofs(target, &proofs, &source_proofs)?;
+    remove_state_above(target, last_height)?;
+    Ok(MergeResult { source: history, target: History::new(target, merged.log)?, copied_bytes })
+}
+
+/// Removes what an interrupted update has copied ahead of its batches. After a restart of the ledger,
+/// it would belong to another history.
+pub(super) fn remove_state_above(root: &Directory, last_height: Height) -> Result<()> {
+    let snapshots = Snapshots(root.get_child(SNAPSHOTS_NAME));
+    for height in snapshots.list()?.into_iter().filter(|&height| height > last_height) {
+        snapshots.0.remove(&snapshot::format_name(height))?;
+    }
+    let (proofs, end) = (HeightLog::open(root.get_child(PROOFS_NAME), 0)?, last_height.next().0);
+    for heights in proofs.list_segments().iter().filter(|heights| heights.end > end) {
+        proofs.shrink_segment(heights, end)?;
+    }
+    if read_aggregate_height(root)? > Some(last_height) {
+        root.remove(AGGREGATE_NAME)?;
+    }
+    write_seals(root, read_seals(root)?, last_height).map(drop)
+}
+
+/// Stores those of `seals` that are at most at `last_height`. Returns the number of bytes written.
+fn write_seals(
+    root: &Directory,
+    mut seals: Vec<CertifiedSeal>,
+    last_height: Height,
+) -> Result<u64> {
+    seals.retain(|link| link.header().height <= last_height);
+    if seals.len() == read_seals(root)?.len() {
+        return Ok(0);
+    }
+    Ok(write_value(root, EPOCHS_NAME, &seals)?.get_length())
 }
 
 fn merge_snapshots(source: &Directory, target: &Directory) -> Result<u64> {
@@ -65,33 +131,25 @@ fn merge_evidence(source: &Directory, target: &Directory) -> Result<u64> {
 }
 
 /// The aggregate replaces the proofs that it covers, so those are kept only while `source` has them.
-fn merge_proofs(source: &Directory, target: &Directory) -> Result<u64> {
-    let source_log = HeightLog::open_read_only(source.get_child(PROOFS_NAME))?;
-    // Unlike a batch, a proof can be computed again.
-    let directory = target.get_child(PROOFS_NAME);
-    for heights in HeightLog::open(directory.clone(), 0)?.find_damaged_segments()? {
-        directory.remove(&format_range_name(&heights, segment::EXTENSION))?;
-    }
-    let target_log = HeightLog::open(directory, 0)?;
-    let first_uncovered = read_aggregate_height(target)?.unwrap_or_default().next().0;
-    let first_stored = source_log.get_stored().first().map_or(u64::MAX, |heights| heights.start);
-    target_log.remove_below(first_uncovered.min(first_stored))?;
-    target_log.merge_from(&source_log)
+fn remove_obsolete_proofs(root: &Directory, proofs: &HeightLog, source: &HeightLog) -> Result<()> {
+    let first_uncovered = read_aggregate_height(root)?.unwrap_or_default().next().0;
+    let first_stored = source.get_stored().first().map_or(u64::MAX, |heights| heights.start);
+    proofs.remove_below(first_uncovered.min(first_stored))?;
+    // The merge has repaired each segment whose entries all have an intact copy.
+    let stored = proofs.get_stored();
+    let mut damaged = proofs.list_segments();
+    damaged.retain(|heights| stored.gaps(heights).next().is_some());
+    damaged.iter().try_for_each(|heights| proofs.shrink_segment(heights, u64::MAX))
 }
 
-fn merge_history(source: &Directory, target: &Directory) -> Result<(History, u64)> {
-    let source = History::new(source, HeightLog::open_read_only(source.get_child(HISTORY_NAME))?)?;
-    let log = HeightLog::open(target.get_child(HISTORY_NAME), 0)?;
-    let copied_bytes = log.merge_from(&source.log)?;
+/// A height that a backup has ever held does not count as pruned.
+fn merge_pruned_heights(source: &History, target: &History, last_height: Height) -> Result<()> {
     source.reload_retention()?;
-    // Pruning at the source hides no height that the target holds.
-    let first_unpruned = source.find_first_unpruned();
-    let first_stored = log.list_segments().first().map(|heights| Height(heights.start));
-    let first_height = first_stored.map_or(first_unpruned, |height| height.min(first_unpruned));
-    let merged = History::new(target, log)?;
-    merged.mark_gaps_pruned(first_unpruned)?;
-    merged.set_first_height(first_height)?;
-    Ok((merged, copied_bytes))
+    let mut pruned = &source.list_pruned() | &target.list_pruned();
+    let held = &super::read_recorded_heights(&source.root)? | &list_held_heights(target)?;
+    held.into_iter().for_each(|heights| pruned.remove(heights));
+    pruned.remove(last_height.next().0..u64::MAX);
+    write_pruned_heights(&target.root, &pruned)
 }
 
 /// Copies the file atomically, if it exists. Returns its length.

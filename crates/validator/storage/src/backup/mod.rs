@@ -4,25 +4,33 @@
 //! contradict votes that it cast later; without one, it rejoins through its peers. The index is left
 //! out too, because it is rebuilt from the history.
 //!
-//! An update only adds heights, whatever the validator has pruned or lost since the last one.
+//! An update only adds heights, whatever the validator has pruned or lost since the last one. One
+//! that fails at any point leaves the backup usable.
 
 mod inspection;
 mod merge;
 
+use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 
+use itertools::Itertools;
+use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{EpochHistory, GenesisRoot, Height};
+use silverbrook_types::{EpochHistory, Height, SealError};
 
 pub use self::inspection::BackupDefect;
 use self::inspection::Inspection;
-use self::merge::merge_state;
+use self::merge::{merge_state, remove_state_above};
+use crate::blobs::read_aggregate_height;
 use crate::disk::Directory;
+use crate::epochs::read_seals;
 use crate::error::tolerate_loss;
 use crate::frame::{has_magic, read_value, write_value};
-use crate::history::History;
+use crate::history::{History, get_last_height};
+use crate::pruning::defer_pruning;
 use crate::storage::{MARKER_NAME, lock_unused};
-use crate::{Progress, Result, StorageError, check_unlocked, voting_log};
+use crate::{Progress, Result, StorageError, voting_log};
 
 /// Marks a backup directory, and holds whether a backup to it has completed.
 const BACKUP_NAME: &str = "backup";
@@ -34,7 +42,7 @@ pub struct BackupSummary {
     /// The finalized height from which a validator starts on the copy.
     pub height: Height,
     pub first_height: Height,
-    /// Heights that are absent or damaged. A validator fetches them from its peers.
+    /// Heights that are absent or damaged. An operation that leaves any fails.
     pub missing_heights: u64,
     /// Heights above `first_height` that were pruned before a backup copied them.
     pub pruned_heights: u64,
@@ -45,11 +53,12 @@ pub struct BackupSummary {
 /// and it lacks or has damaged. It fails afterwards if a defect remains.
 pub fn create_backup(
     data_directory: &Path,
-    genesis_root: GenesisRoot,
+    epochs: &EpochHistory,
     backup_directory: &Path,
 ) -> Result<BackupSummary> {
+    let genesis_root = epochs.genesis_root();
     let source = Directory::new(data_directory, genesis_root);
-    History::open_read_only(&source)?;
+    let history = History::open_read_only(&source)?;
     source.check_outside(backup_directory)?;
     let target = Directory::new(backup_directory, genesis_root);
     target.create()?;
@@ -62,12 +71,21 @@ pub fn create_backup(
     // Refuses the backup of another ledger.
     read_completion(&target)?;
     let _lock = target.lock()?;
-    let (history, copied_bytes) = merge_state(&source, &target)?;
-    let inspection = Inspection::new(history)?;
-    inspection.record_heights()?;
+    let previous = History::open_without_marker(&target)?;
+    remove_state_above(&target, get_last_height(&list_held_heights(&previous)?))?;
+    check_same_history(&history, &previous, epochs)?;
+
+    let merged = merge_state(&source, &target, epochs, History::open_read_only)?;
+    let mut held = list_held_heights(&merged.target)?;
+    // No gap shows that the validator's newest batches are damaged, so they are recorded.
+    let damaged =
+        get_last_height(&held).next().0..get_last_height(&merged.source.list_held()).next().0;
+    held.extend(Some(damaged).filter(|heights| !heights.is_empty()));
+    write_value(&target, HEIGHTS_NAME, &held.iter().collect_vec())?;
+    let inspection = Inspection::new(merged.target, held)?;
     inspection.remove_obsolete_snapshots()?;
     write_value(&target, BACKUP_NAME, &true)?;
-    inspection.check_defects().map(|()| inspection.summarize(copied_bytes))
+    inspection.check_backup(epochs).map(|()| inspection.summarize(merged.copied_bytes))
 }
 
 /// Checks every file of a backup, each batch against its certificate, and the snapshot from which
@@ -77,22 +95,28 @@ pub fn verify_backup(
     epochs: &EpochHistory,
     progress: Progress,
 ) -> Result<BackupSummary> {
-    let backup = open_backup(backup_directory, epochs.genesis_root())?;
-    let inspection = Inspection::verify_contents(&backup, epochs, progress)?;
-    inspection.check_defects().map(|()| inspection.summarize(0))
+    let (backup, _lock) = open_backup(backup_directory, epochs)?;
+    let history = open_usable_history(&backup)?;
+    history.load_epochs(epochs)?;
+    let held = list_expected_heights(&history)?;
+    let inspection = Inspection::verify_contents(history, held, epochs, progress)?;
+    inspection.check_backup(epochs).map(|()| inspection.summarize(0))
 }
 
-/// Copies what is intact in a backup to `data_directory`, which must hold no state.
+/// Copies what is intact in a backup to `data_directory`, which must hold no state. It fails
+/// afterwards if the copy lacks a height, or cannot restart the ledger without a peer.
 pub fn restore_backup(
     backup_directory: &Path,
-    genesis_root: GenesisRoot,
+    epochs: &EpochHistory,
     data_directory: &Path,
 ) -> Result<BackupSummary> {
-    let source = open_backup(backup_directory, genesis_root)?;
-    let target = Directory::new(data_directory, genesis_root);
+    let (source, _source_lock) = open_backup(backup_directory, epochs)?;
+    let target = Directory::new(data_directory, epochs.genesis_root());
     let _lock = lock_unused(&target)?;
-    let (history, copied_bytes) = merge_state(&source, &target)?;
-    Ok(Inspection::new(history)?.summarize(copied_bytes))
+    let merged = merge_state(&source, &target, epochs, open_usable_history)?;
+    defer_pruning(&target)?;
+    let inspection = Inspection::new(merged.target, list_expected_heights(&merged.source)?)?;
+    inspection.check_restored(epochs).map(|()| inspection.summarize(merged.copied_bytes))
 }
 
 /// A validator would prune a backup that it used as its data directory.
@@ -103,12 +127,77 @@ pub(crate) fn check_not_backup(root: &Directory) -> Result<()> {
     }
 }
 
-fn open_backup(path: &Path, genesis_root: GenesisRoot) -> Result<Directory> {
-    let backup = Directory::new(path, genesis_root);
+/// The returned file keeps updates out while it is open.
+fn open_backup(path: &Path, epochs: &EpochHistory) -> Result<(Directory, Option<File>)> {
+    let backup = Directory::new(path, epochs.genesis_root());
     if read_completion(&backup)? == Some(false) || !is_backup(&backup) {
         return Err(StorageError::IncompleteBackup { path: backup.path });
     }
-    check_unlocked(path).map(|()| backup)
+    backup.lock_shared().map(|lock| (backup, lock))
+}
+
+/// Opens a backup's history without the heights that a restart has discarded, and without those that
+/// an interrupted update has added after a gap, to which no aggregate or proof leads.
+fn open_usable_history(backup: &Directory) -> Result<History> {
+    let history = History::open_without_marker(backup)?;
+    for heights in history.list_discarded(&read_seals(backup)?)? {
+        history.log.exclude_heights(heights);
+    }
+    if let Some(recorded) = read_recorded_heights(backup)?.last() {
+        let held = history.list_held();
+        let aggregate_end = read_aggregate_height(backup)?.unwrap_or_default().next().0;
+        let end = recorded.end.max(aggregate_end);
+        history.log.exclude_heights(held.get(&end).map_or(end, |added| added.end)..u64::MAX);
+    }
+    let last = history.read_certificate_below(Height(u64::MAX))?;
+    history.set_finalized(last.map(|certificate| certificate.statement));
+    Ok(history)
+}
+
+/// The heights that a history from [`open_usable_history`] must have.
+fn list_expected_heights(history: &History) -> Result<RangeSet<u64>> {
+    let recorded = read_recorded_heights(&history.root)?;
+    Ok(if recorded.is_empty() {
+        history.list_held()
+    } else {
+        &recorded | &history.log.get_stored()
+    })
+}
+
+/// Fails unless one history continues the other. Appends the seals of both to `epochs`.
+fn check_same_history(source: &History, backup: &History, epochs: &EpochHistory) -> Result<()> {
+    let reject =
+        |history: &History| Err(StorageError::OtherHistory { path: history.root.path.clone() });
+    match source.load_epochs(epochs).and_then(|()| backup.load_epochs(epochs)) {
+        Err(StorageError::EpochChain(SealError::Conflict(_))) => return reject(backup),
+        result => result?,
+    }
+    let seals = epochs.list_all_seals();
+    for (history, other) in [(backup, source), (source, backup)] {
+        if !history.list_discarded(&seals)?.is_empty() {
+            return reject(history);
+        } else if let Some(last) = history.get_finalized()
+            && other.contradicts_header(&last)?
+        {
+            return reject(backup);
+        }
+    }
+    // The snapshots and proofs of discarded heights remain even if their batches are lost.
+    let lost = backup.get_finalized_height()..get_last_height(&list_held_heights(backup)?);
+    let new_seals = seals.iter().skip(read_seals(&backup.root)?.len());
+    match new_seals.filter_map(|link| link.seal.find_restart()).any(|(at, _)| lost.contains(&at)) {
+        true => reject(backup),
+        false => Ok(()),
+    }
+}
+
+fn read_recorded_heights(root: &Directory) -> Result<RangeSet<u64>> {
+    let recorded = tolerate_loss(read_value::<Vec<Range<u64>>>(root, HEIGHTS_NAME))?;
+    Ok(recorded.into_iter().flatten().filter(|heights| !heights.is_empty()).collect())
+}
+
+fn list_held_heights(history: &History) -> Result<RangeSet<u64>> {
+    Ok(&read_recorded_heights(&history.root)? | &history.list_held())
 }
 
 /// Any one of the markers may be damaged or deleted.

@@ -1,5 +1,7 @@
 //! Archives, pruning and imports.
 
+mod faults;
+
 use std::fs;
 use std::sync::Arc;
 

@@ -1,5 +1,7 @@
 //! Creating, repairing and restoring backups.
 
+mod faults;
+
 use std::fs;
 use std::path::Path;
 
@@ -11,15 +13,31 @@ use super::fixture::*;
 use super::validator::{PRUNE_ALL, Validator};
 use crate::*;
 
-fn update_backup(ledger: &Ledger, source: &Validator, backup: &Path) -> Result<BackupSummary> {
-    create_backup(source.directory.path(), ledger.get_root(), backup)
+pub fn update_backup(ledger: &Ledger, source: &Validator, backup: &Path) -> Result<BackupSummary> {
+    create_backup(source.directory.path(), &ledger.epochs, backup)
 }
 
 /// Restores `backup`. Returns the height at which the validator starts, and its readable heights.
-fn restore_heights(ledger: &Ledger, backup: &Path) -> (u64, Vec<u64>) {
+pub fn restore_heights(ledger: &Ledger, backup: &Path) -> (u64, Vec<u64>) {
     let restored = TempDir::new().unwrap();
-    restore_backup(backup, ledger.get_root(), restored.path()).unwrap();
-    let (storage, recovered) = ledger.open(restored.path());
+    restore_backup(backup, &ledger.epochs, restored.path()).unwrap();
+    list_readable_heights(ledger, restored.path())
+}
+
+/// Like [`restore_heights`] for a restore that must fail with `expected_message`.
+pub fn restore_defective(
+    ledger: &Ledger,
+    backup: &Path,
+    expected_message: &str,
+) -> (u64, Vec<u64>) {
+    let restored = TempDir::new().unwrap();
+    let message = restore_backup(backup, &ledger.epochs, restored.path()).unwrap_err().to_string();
+    assert!(message.contains(expected_message), "{message}");
+    list_readable_heights(ledger, restored.path())
+}
+
+fn list_readable_heights(ledger: &Ledger, data_directory: &Path) -> (u64, Vec<u64>) {
+    let (storage, recovered) = ledger.open(data_directory);
     let height = ledger.check_recovered(&storage, &recovered);
     (height, (1..=height).filter(|&height| storage.read_batch(Height(height)).is_ok()).collect())
 }
@@ -34,21 +52,21 @@ fn backup_is_incremental_and_restores_all_but_the_safety_record() {
     ledger.finalize(&storage, 1..=55);
     ledger.write_snapshot(&storage, 50).unwrap();
     storage.write_aggregate(Height(52), b"aggregate").unwrap();
-    let root = ledger.get_root();
-    let first = create_backup(directory.path(), root, &backup).unwrap();
+    let epochs = &ledger.epochs;
+    let first = create_backup(directory.path(), epochs, &backup).unwrap();
     ledger.finalize(&storage, 56..=60);
-    let second = create_backup(directory.path(), root, &backup).unwrap();
+    let second = create_backup(directory.path(), epochs, &backup).unwrap();
     assert_eq!((first.height, second.height, second.missing_heights), (Height(55), Height(60), 0));
     assert!(second.copied_bytes < first.copied_bytes / 3);
     assert!(list_files(&backup).iter().all(|file| !file.to_string_lossy().contains("voting")));
 
-    let result = create_backup(directory.path(), root, ledger.init().path());
+    let result = create_backup(directory.path(), epochs, ledger.init().path());
     assert!(matches!(result, Err(StorageError::OutputExists { .. })));
-    let result = restore_backup(&backup, root, ledger.init().path());
+    let result = restore_backup(&backup, epochs, ledger.init().path());
     assert!(matches!(result, Err(StorageError::AlreadyInitialized { .. })));
-    let result = restore_backup(directory.path(), root, &restored);
+    let result = restore_backup(directory.path(), epochs, &restored);
     assert!(matches!(result, Err(StorageError::IncompleteBackup { .. })));
-    restore_backup(&backup, root, &restored).unwrap();
+    restore_backup(&backup, epochs, &restored).unwrap();
     let (storage, recovered) = ledger.open(&restored);
     assert_eq!((ledger.check_recovered(&storage, &recovered), recovered.state.safety), (60, None));
     assert_eq!(storage.read_aggregate().unwrap(), Some((Height(52), b"aggregate".to_vec())));
@@ -112,7 +130,8 @@ fn lost_segment_that_the_validator_has_pruned_is_a_failure() {
         let message = update_backup(&ledger, &source, backup.path()).unwrap_err().to_string();
         assert!(message.contains("heights 1 to 10 are missing"), "{message}");
     }
-    assert_eq!(restore_heights(&ledger, backup.path()), (60, (11..=60).collect()));
+    let restored = restore_defective(&ledger, backup.path(), "heights 1 to 10 are missing");
+    assert_eq!(restored, (60, (11..=60).collect()));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use silverbrook_types::{Height, Lane, LaneStart, MemberIndex};
 
 use super::fixture::*;
 use crate::frame::write_value;
-use crate::history::RETENTION_NAME;
+use crate::retention::RETENTION_NAME;
 use crate::*;
 
 /// Reads and verifies all pages of a key lane, or else of the feed. Returns the links' heights.

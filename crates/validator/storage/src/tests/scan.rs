@@ -1,5 +1,7 @@
 //! The scan for damage.
 
+pub mod repair;
+
 use std::ops::ControlFlow;
 
 use silverbrook_types::Height;

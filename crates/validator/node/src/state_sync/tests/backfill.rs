@@ -29,7 +29,7 @@ fn sync_storage(source: &Source) -> (TempDir, Storage) {
 }
 
 fn run_backfill(source: &Source, storage: &Storage, peers: &[Behaviour]) {
-    source.run_client(storage, peers, |client| client.backfill_history(1, &|| false)).unwrap();
+    source.run_client(storage, peers, |client| client.backfill_history(1, 3, &|| false)).unwrap();
 }
 
 #[test]
@@ -80,9 +80,58 @@ fn interrupted_round_keeps_what_it_fetched_and_marks_nothing_pruned() {
     let (_directory, storage) = sync_storage(&source);
     let check_count = Cell::new(0);
     let is_interrupted = || check_count.replace(check_count.get() + 1) >= 10;
-    let result = source
-        .run_client(&storage, &[PRUNED; 3], |client| client.backfill_history(1, &is_interrupted));
+    let result = source.run_client(&storage, &[PRUNED; 3], |client| {
+        client.backfill_history(1, 3, &is_interrupted)
+    });
     assert!(matches!(result, Err(SyncError::Interrupted)));
     let expected = [Height(1)..PRUNED_END, PRUNED_END + 10..Height(WINDOW_BOUNDARY)];
     assert_eq!(storage.list_gaps(), expected);
+}
+
+#[test]
+fn heights_are_gaps_while_their_only_holder_supplies_them() {
+    let source = Source::generate(250, None);
+    // The holder is absent from the first round, or that round has marked its heights as pruned.
+    for first_peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT], &[PRUNED; 3]] {
+        let (_directory, storage) = sync_storage(&source);
+        run_backfill(&source, &storage, first_peers);
+        let check_count = Cell::new(0);
+        let is_interrupted = || check_count.replace(check_count.get() + 1) >= 10;
+        let result = source.run_client(&storage, &[PRUNED, PRUNED, HONEST], |client| {
+            client.backfill_history(1, 3, &is_interrupted)
+        });
+        assert!(matches!(result, Err(SyncError::Interrupted)));
+        assert_eq!(storage.list_gaps(), [Height(11)..PRUNED_END]);
+    }
+}
+
+#[test]
+fn nothing_is_marked_pruned_while_a_peer_is_silent_or_disconnected() {
+    let source = Source::generate(250, None);
+    for peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT]] {
+        let (_directory, storage) = sync_storage(&source);
+        run_backfill(&source, &storage, peers);
+        assert_eq!(storage.list_gaps(), [Height(1)..PRUNED_END]);
+    }
+}
+
+#[test]
+fn validator_that_starts_below_a_gap_serves_and_completes_its_later_heights() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = open_storage(&source.epochs);
+    storage.append(&source.records[..20]).unwrap();
+    let mut staged = storage.stage_history().unwrap();
+    for height in (22..=30).map(Height) {
+        staged.push(&source.storage.read_batch(height).unwrap()).unwrap();
+    }
+    storage.install_history(staged).unwrap();
+    storage.recover().unwrap();
+    assert_eq!(storage.read_top_certificate().unwrap(), Some(source.get_certificate(30)));
+    assert_eq!(storage.find_resumable_height().unwrap(), None);
+    let request = Request::Batches { first_height: Height(25), count: 1 };
+    assert!(matches!(answer_request(&storage, &source.epochs, request), Response::Batches { .. }));
+
+    run_backfill(&source, &storage, &[HONEST; 3]);
+    assert_eq!(storage.find_resumable_height().unwrap(), Some(Height(21)));
+    assert_eq!(storage.recover().unwrap().state.finalized, Some(source.get_certificate(30)));
 }

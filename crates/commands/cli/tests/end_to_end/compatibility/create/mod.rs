@@ -90,7 +90,9 @@ fn create_fixtures() {
     write_snapshot_and_index(&workspace);
     write_evidence(&workspace);
     remove_unneeded_files(&workspace);
-    workspace.expect_json(0, "backup create --config net/validator-3/node.toml --output backup");
+    // Without proofs the fixture stays small. The backup holds everything else.
+    let backup = "backup create --config net/validator-3/node.toml --output backup";
+    workspace.expect_error(1, backup, "neither its aggregate nor its batch proofs cover heights 1");
 
     let root = format!("--genesis-root {genesis_root}");
     expected["offline"] = record_commands(

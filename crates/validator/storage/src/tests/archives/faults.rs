@@ -1,0 +1,113 @@
+//! Exports, pruning and imports beside gaps, damage and foreign files.
+
+use std::fs::{self, File};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use silverbrook_types::*;
+
+use crate::pruning::DAY_MS;
+use crate::tests::faults::run_on_full_disk;
+use crate::tests::fixture::*;
+use crate::tests::scan::repair::damage_height;
+use crate::tests::validator::{PRUNE_ALL, Validator};
+use crate::*;
+
+#[test]
+fn pruning_stops_at_a_missing_height_and_passes_one_that_peers_have_pruned() {
+    let ledger = Ledger::generate(100, 3);
+    let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 30..101, 100);
+    ledger.install(&storage, 1..10);
+    let (data, epochs) = (directory.path(), &ledger.epochs);
+    extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap_err();
+    let prune =
+        || prune_history(data, epochs, archives.path(), PRUNE_ALL, IGNORE_PROGRESS).unwrap();
+    let summary = prune();
+    assert_eq!((summary.first_height, summary.limited_by), (Height(10), PruneLimit::Archive));
+    finish_maintenance(&storage);
+    assert_eq!(storage.list_gaps(), [Height(10)..Height(30)]);
+    storage.mark_gaps_pruned(Height(30)).unwrap();
+    assert_eq!(prune().first_height, Height(87));
+}
+
+#[test]
+fn heights_that_a_backfill_adds_during_a_prune_are_kept() {
+    let ledger = Ledger::generate(100, 3);
+    let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 30..101, 100);
+    storage.mark_gaps_pruned(Height(30)).unwrap();
+    let (data, epochs) = (directory.path(), &ledger.epochs);
+    extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
+    let backfill = |height| {
+        if height == Height(50) {
+            ledger.install(&storage, 1..30);
+        }
+        std::ops::ControlFlow::Continue(())
+    };
+    let result = prune_history(data, epochs, archives.path(), PRUNE_ALL, &backfill);
+    assert!(matches!(result, Err(StorageError::ArchiveGap { .. })));
+    finish_maintenance(&storage);
+    assert_eq!(storage.list_stored(), [Height(1)..Height(101)]);
+}
+
+#[test]
+fn pruning_frees_space_on_a_full_disk() {
+    let ledger = Ledger::generate(100, 3);
+    let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 1..101, 100);
+    drop(storage);
+    let (data, epochs) = (directory.path(), &ledger.epochs);
+    extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS).unwrap();
+    run_on_full_disk(|| prune_history(data, epochs, archives.path(), PRUNE_ALL, IGNORE_PROGRESS))
+        .unwrap();
+    let (storage, _) = ledger.open(data);
+    assert_eq!((storage.find_first_unpruned(), storage.list_gaps()), (Height(87), vec![]));
+}
+
+#[test]
+fn partial_import_reports_its_gap_defers_pruning_and_hides_no_damage() {
+    let ledger = Ledger::generate(200, 3);
+    let validator = Validator::new(&ledger, 1..31, 30);
+    validator.archive_and_prune(PRUNE_ALL);
+    ledger.finalize(&validator.storage, 31..=200);
+    validator.write_checkpoint(90);
+    validator.archive_and_prune(PRUNE_ALL);
+    let Validator { storage, directory, archives, .. } = validator;
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(!storage.is_pruning_deferred(now_ms).unwrap());
+    drop(storage);
+    let (first_archive, _) = &list_archives(archives.path(), &ledger.epochs).unwrap()[0];
+    let summary = import_archives(directory.path(), &ledger.epochs, first_archive, IGNORE_PROGRESS);
+    assert_eq!(summary.unwrap().pruned_gap, Some((Height(31), Height(73))));
+
+    let (storage, _) = ledger.open(directory.path());
+    finish_maintenance(&storage);
+    let deferrals = [2, 4].map(|days| storage.is_pruning_deferred(now_ms + days * DAY_MS).unwrap());
+    assert_eq!(deferrals, [true, false]);
+    let start = LaneStart { after: Height(0), since_ms: 0 };
+    let query =
+        LaneQuery { member: MemberIndex(0), start, last_height: Height(200), entry_limit: 1000 };
+    let result = storage.read_key_page(query, Lane::Keys);
+    assert!(matches!(result, Err(StorageError::LanePruned { .. })), "{:?}", result.err());
+
+    damage_height(directory.path(), &ledger, 5);
+    assert!(matches!(storage.read_batch(Height(5)), Err(StorageError::Missing { .. })));
+    assert_eq!(storage.list_gaps(), [Height(5)..Height(6)]);
+}
+
+#[test]
+fn export_ignores_hidden_files_and_removes_the_remainder_of_a_killed_export() {
+    let ledger = Ledger::generate(5, 1);
+    let validator = Validator::new(&ledger, 1..6, 5);
+    let get_path = |name: &str| validator.archives.path().join(name);
+    for (name, contents, age_hours) in [
+        ("._1-5.archive", "metadata", 2),
+        (".killed.tmp", "SILVERBK", 2),
+        (".running.tmp", "SILVERBK", 0),
+        (".foreign.tmp", "other contents", 2),
+    ] {
+        fs::write(get_path(name), contents).unwrap();
+        let modified_at = SystemTime::now() - Duration::from_secs(age_hours * 3600);
+        File::open(get_path(name)).unwrap().set_modified(modified_at).unwrap();
+    }
+    validator.archive_and_prune(PRUNE_ALL);
+    assert!(!get_path(".killed.tmp").exists());
+    assert_eq!(list_files(validator.archives.path()).len(), 4);
+}

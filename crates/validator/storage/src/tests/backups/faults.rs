@@ -1,0 +1,180 @@
+//! A backup passes only if it alone can restart the ledger, and no failed update changes that.
+
+use std::fs;
+use std::path::Path;
+
+use itertools::Itertools;
+use silverbrook_types::*;
+use tempfile::TempDir;
+
+use crate::disk::Directory;
+use crate::tests::backups::{restore_defective, restore_heights, update_backup};
+use crate::tests::faults::run_with_fault;
+use crate::tests::fixture::*;
+use crate::tests::scan::repair::damage_height;
+use crate::tests::validator::{PRUNE_ALL, Validator};
+use crate::*;
+
+fn open_restored(ledger: &Ledger, backup: &Path) -> (Storage, TempDir) {
+    let restored = TempDir::new().unwrap();
+    restore_backup(backup, &ledger.epochs, restored.path()).unwrap();
+    (ledger.open(restored.path()).0, restored)
+}
+
+#[test]
+fn backup_of_a_validator_that_finalizes_meanwhile_has_every_proof() {
+    let ledger = Ledger::generate(300, 1);
+    let source = Validator::new(&ledger, 1..2, 1);
+    let backups = std::thread::scope(|scope| {
+        let writer =
+            scope.spawn(|| (2..=300).for_each(|at| ledger.finalize(&source.storage, at..=at)));
+        let mut backups = Vec::new();
+        while backups.is_empty() || !writer.is_finished() {
+            let backup = TempDir::new().unwrap();
+            update_backup(&ledger, &source, backup.path()).unwrap();
+            backups.push(backup);
+        }
+        backups
+    });
+    for backup in backups {
+        assert_eq!(open_restored(&ledger, backup.path()).0.list_missing_proofs(), []);
+    }
+}
+
+#[test]
+fn update_that_fails_at_any_step_restores_a_consistent_state() {
+    let ledger = Ledger::generate(100, 1);
+    let earlier = TempDir::new().unwrap();
+    update_backup(&ledger, &Validator::new(&ledger, 1..21, 10), earlier.path()).unwrap();
+    let [whole, pruned] = [(); 2].map(|()| Validator::new(&ledger, 1..101, 95));
+    pruned.archive_and_prune(PRUNE_ALL);
+    for source in [whole, pruned] {
+        for success_count in 0.. {
+            let backup = copy_directory(earlier.path());
+            let update = || update_backup(&ledger, &source, backup.path()).is_ok();
+            let (is_complete, _) = run_with_fault(success_count, update);
+            let verified = verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap();
+            let (storage, _directory) = open_restored(&ledger, backup.path());
+            let height = storage.get_finalized_height();
+            assert!(height >= Height(20) && height == verified.height, "step {success_count}");
+            assert!(storage.read_aggregate().unwrap().unwrap().0 <= height, "step {success_count}");
+            assert!(storage.list_snapshots().unwrap().last() <= Some(&height));
+            assert_eq!(storage.read_proof(Height(100)).unwrap().is_some(), height == Height(100));
+            assert!(storage.list_missing_proofs().iter().all(|lost| lost.start > Height(20)));
+            if is_complete {
+                assert_eq!((height, storage.list_missing_proofs()), (Height(100), vec![]));
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn backup_without_an_aggregate_or_its_proofs_is_defective() {
+    let ledger = Ledger::generate(60, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..61, 55));
+    source.archive_and_prune(PRUNE_ALL);
+    edit_file(&source.directory.path().join("aggregate"), |bytes| bytes[80] ^= 1);
+    let expected = "neither its aggregate nor its batch proofs cover heights 1 to";
+    let created = update_backup(&ledger, &source, backup.path());
+    for result in [created, verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS)] {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    assert_eq!(restore_defective(&ledger, backup.path(), expected).0, 60);
+}
+
+#[test]
+fn restore_names_the_newest_heights_that_the_backup_has_lost() {
+    let ledger = Ledger::generate(8, 1);
+    let backup = TempDir::new().unwrap();
+    for end in [5, 9] {
+        update_backup(&ledger, &Validator::new(&ledger, 1..end, 1), backup.path()).unwrap();
+    }
+    let (segment, expected) =
+        (backup.path().join("history/0000000000005-0000000000008.log"), "heights 5 to 8");
+    edit_file(&segment, |bytes| bytes.truncate(bytes.len() - 1));
+    assert_eq!(restore_defective(&ledger, backup.path(), expected).0, 4);
+    fs::remove_file(segment).unwrap();
+    assert_eq!(restore_defective(&ledger, backup.path(), expected).0, 4);
+}
+
+#[test]
+fn damaged_height_that_the_validator_has_pruned_is_restored_as_a_gap() {
+    let ledger = Ledger::generate(60, 3);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..61, 55));
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    source.archive_and_prune(PRUNE_ALL);
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    damage_height(backup.path(), &ledger, 7);
+    for is_format_3 in [false, true] {
+        if is_format_3 {
+            let root = Directory::new(backup.path(), ledger.get_root());
+            frame::write_value(&root, retention::PRUNED_GAPS_NAME, &42u64).unwrap();
+        }
+        let restored = TempDir::new().unwrap();
+        let error = restore_backup(backup.path(), &ledger.epochs, restored.path()).unwrap_err();
+        assert!(error.to_string().contains("heights 7 to 7"), "{error}");
+        assert_eq!(ledger.open(restored.path()).0.list_gaps(), [Height(7)..Height(8)]);
+    }
+}
+
+#[test]
+fn damaged_newest_batch_is_named_and_all_others_are_copied() {
+    let ledger = Ledger::generate(6, 1);
+    let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 1..7, 1);
+    let (data, epochs, backup) = (directory.path(), &ledger.epochs, TempDir::new().unwrap());
+    let export = |name, last_height| {
+        export_archive(
+            data,
+            epochs,
+            (None, last_height),
+            &archives.path().join(name),
+            IGNORE_PROGRESS,
+        )
+    };
+    export("whole", None).unwrap();
+    drop(storage);
+    // A start seals the active segment.
+    drop(ledger.open(data));
+    damage_height(data, &ledger, 6);
+
+    let message = create_backup(data, epochs, backup.path()).unwrap_err().to_string();
+    assert!(message.contains("heights 6 to 6"), "{message}");
+    assert_eq!(restore_defective(&ledger, backup.path(), "heights 6 to 6").0, 5);
+    let extended = extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS);
+    assert!(matches!(extended, Err(StorageError::Missing { height: Height(6) })));
+    assert_eq!(list_archives(archives.path(), epochs).unwrap()[0].1, Height(1)..Height(6));
+    assert!(matches!(export("all", None), Err(StorageError::Missing { height: Height(6) })));
+    export("early", Some(Height(2))).unwrap();
+
+    import_archives(data, epochs, &archives.path().join("whole"), IGNORE_PROGRESS).unwrap();
+    create_backup(data, epochs, backup.path()).unwrap();
+    assert_eq!(restore_heights(&ledger, backup.path()), (6, (1..=6).collect_vec()));
+}
+
+#[test]
+fn readers_of_a_backup_share_its_lock_and_exclude_an_update() {
+    let ledger = Ledger::generate(5, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..6, 5));
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    let use_backup = |_| {
+        let result = update_backup(&ledger, &source, backup.path());
+        assert!(matches!(result, Err(StorageError::Locked { .. })));
+        assert_eq!(restore_heights(&ledger, backup.path()).0, 5);
+        std::ops::ControlFlow::Break(())
+    };
+    let result = verify_backup(backup.path(), &ledger.epochs, &use_backup);
+    assert!(matches!(result, Err(StorageError::Interrupted)));
+}
+
+#[test]
+fn backup_holds_the_published_addresses() {
+    let ledger = Ledger::generate(1, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..2, 1));
+    source.storage.write_addresses(&AddressBook::default()).unwrap();
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    let (_storage, restored) = open_restored(&ledger, backup.path());
+    let read_file = |directory: &TempDir| fs::read(directory.path().join("addresses")).unwrap();
+    assert_eq!(read_file(&restored), read_file(&source.directory));
+}
