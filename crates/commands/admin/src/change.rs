@@ -10,7 +10,7 @@ use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, EpochDescriptor};
 
 use crate::approval::{ApprovalFile, select_approvals};
-use crate::change_file::{ChangeFile, write_output};
+use crate::change_file::{ChangeFile, JsonOutput};
 use crate::description::{describe_change, describe_notice};
 use crate::key_files::MemberKeyFiles;
 use crate::pending_key::PendingKey;
@@ -118,12 +118,14 @@ impl ApproveArguments {
                 &self.online_keys[1],
             )?,
         };
+        // A recorded approval of a restart is final, so every input is checked before it.
+        let output = JsonOutput::create(&self.output)?;
         let profile = session.as_ref().map(|session| &session.client);
         if let Some(step) = self.restart.select_step(&change, profile)? {
             let key_path = self.admin_key.as_ref().unwrap_or_else(|| &self.online_keys[0]);
             step.prepare_restart(&mut approval, key_path).await?;
         }
-        write_output(&self.output, &approval)?;
+        output.commit_value(&approval)?;
         print_json(&json!({ "approval": self.output, "digest": change.compute_digest() }))
     }
 }

@@ -1,5 +1,6 @@
 //! The file in which a proposed change travels between members.
 
+use std::marker::PhantomData;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -87,11 +88,27 @@ impl ChangeFile {
     }
 }
 
-/// Replaces only an earlier file of the same type.
+/// A JSON output that replaces only an earlier file of the same type.
+pub(crate) struct JsonOutput<T>(OutputFile, PhantomData<T>);
+
+impl<T: Serialize + DeserializeOwned> JsonOutput<T> {
+    pub fn create(path: &Path) -> Result<Self, InputError> {
+        let is_earlier_output = |bytes: &[u8]| match serde_json::from_slice::<T>(bytes) {
+            // The check sees only the first MiB, and the proofs in a restart can exceed that.
+            Err(error) => error.is_eof() && bytes.len() >= 1 << 20,
+            Ok(_) => true,
+        };
+        Ok(Self(OutputFile::create(path, is_earlier_output)?, PhantomData))
+    }
+
+    pub fn commit_value(self, value: &T) -> anyhow::Result<()> {
+        self.0.commit_bytes((serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    }
+}
+
 pub(crate) fn write_output<T: Serialize + DeserializeOwned>(
     path: &Path,
     value: &T,
 ) -> anyhow::Result<()> {
-    let output = OutputFile::create(path, |bytes| serde_json::from_slice::<T>(bytes).is_ok())?;
-    output.commit_bytes((serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    JsonOutput::create(path)?.commit_value(value)
 }

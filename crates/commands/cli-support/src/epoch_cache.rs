@@ -20,9 +20,13 @@ pub struct EpochCache {
 }
 
 impl EpochCache {
+    pub fn get_path(directory: &Path, epochs: &EpochHistory) -> PathBuf {
+        directory.join(format!("epochs-{:.16}", epochs.genesis_root().to_string()))
+    }
+
     /// Appends the seals that are cached in `directory` to `epochs`.
     pub fn load(directory: &Path, epochs: &EpochHistory) -> (Self, AddressBook) {
-        let path = directory.join(format!("epochs-{:.16}", epochs.genesis_root().to_string()));
+        let path = Self::get_path(directory, epochs);
         let read_addresses = || {
             let (seals, addresses) = read_contents(&path, epochs.genesis_root())?;
             epochs.append_trusted_seals(&seals).ok().map(|()| addresses)

@@ -54,7 +54,7 @@ enum KeySource {
 impl LedgerArguments {
     /// Asks the validators for the epochs and addresses that the cache lacks.
     pub fn open_session(&self) -> Result<Session, InputError> {
-        self.open_offline_session().inspect(|session| _ = session.refresh_epochs())
+        self.open_offline_session()?.check_epochs()
     }
 
     /// With an `archive`, which carries the seals that it needs, the session is offline.
@@ -75,7 +75,7 @@ impl LedgerArguments {
 impl Session {
     /// Like [`LedgerArguments::open_session`].
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
-        Self::load_cluster(directory).inspect(|session| _ = session.refresh_epochs())
+        Self::load_cluster(directory)?.check_epochs()
     }
 
     fn load_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
@@ -158,6 +158,23 @@ impl Session {
         Ok(session)
     }
 
+    fn check_epochs(self) -> Result<Self, InputError> {
+        self.refresh_epochs();
+        self.describe_discarded_seal().map_or(Ok(self), |message| Err(InputError(message)))
+    }
+
+    /// The cache is not replaced, because retired admin keys can sign a restart of a past epoch.
+    fn describe_discarded_seal(&self) -> Option<String> {
+        run_blocking(self.client.has_discarded_seal()).then(|| {
+            format!(
+                "the validators show a restart that has discarded a seal which this profile has verified. \
+                 If the members confirm it, delete {}, and repeat every change of keys or members that \
+                 `change members` then lacks",
+                EpochCache::get_path(&self.state_directory, self.client.epochs()).display()
+            )
+        })
+    }
+
     /// The latest epoch, or the cached one if the validators do not answer.
     pub fn fetch_latest_epoch(&self) -> Arc<EpochState> {
         self.refresh_epochs();
@@ -169,7 +186,9 @@ impl Session {
         *self.epoch_refresh.get_or_init(|| {
             let is_answered = run_blocking(self.client.refresh_epochs());
             self.state_guard.discard_height_above_restart();
-            if !is_answered {
+            if let Some(message) = self.describe_discarded_seal() {
+                tracing::error!("{message}");
+            } else if !is_answered {
                 tracing::warn!(
                     "too few validators answer, so the keys and members of epoch {} may be outdated",
                     self.client.epochs().get_latest().epoch()

@@ -4,13 +4,14 @@
 //! which may be one of the things that have changed.
 
 use std::future::ready;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use silverbrook_api::paths;
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    AddressBook, AddressRecord, Epoch, EpochHistory, EpochPage, Signed, ValidatorIndex,
+    AddressBook, AddressRecord, Epoch, EpochHistory, EpochPage, SealError, Signed, ValidatorIndex,
     compute_quorum,
 };
 use tokio::sync::Mutex;
@@ -31,6 +32,8 @@ pub(crate) struct Refresh {
     started_at: Instant,
     answer_count: usize,
     required_count: usize,
+    /// The validators that have shown a valid seal which contradicts a known one.
+    conflict_count: usize,
 }
 
 impl Endpoint {
@@ -63,6 +66,13 @@ impl Client {
         refresh.answer_count >= refresh.required_count
     }
 
+    /// Whether most validators of the last [`Self::refresh_epochs`] contradict a known seal, as after a
+    /// restart that has discarded it. This client then verifies no later height.
+    pub async fn has_discarded_seal(&self) -> bool {
+        let refresh = self.shared.last_epoch_refresh.lock().await;
+        refresh.is_some_and(|refresh| refresh.conflict_count >= refresh.required_count)
+    }
+
     /// Like [`Self::refresh_epochs`], but asks all validators and waits for a quorum of those with a
     /// URL. After an error, a key or member that the known epochs lack may still exist.
     pub async fn confirm_latest_epoch(&self) -> Result<(), ClientError> {
@@ -93,6 +103,13 @@ impl Client {
         let responses: FuturesUnordered<_> =
             sample.map(|validator| self.fetch_epochs(validator)).collect();
         let required_count = count_required(responses.len());
+        let conflict_count = AtomicUsize::new(0);
+        let responses = responses.inspect(|result| {
+            if let Err(CallError::Invalid(ProofError::EpochChain(SealError::Conflict(_)))) = result
+            {
+                conflict_count.fetch_add(1, Ordering::Relaxed);
+            }
+        });
         let mut answers = responses.filter(|result| ready(result.is_ok())).take(required_count);
         let mut answer_count = 0;
         let get_epoch = || self.epochs().get_latest().epoch();
@@ -102,7 +119,8 @@ impl Client {
             .is_err()
             && std::mem::replace(&mut epoch, get_epoch()) != epoch
         {}
-        *last_refresh.insert(Refresh { started_at, answer_count, required_count })
+        let conflict_count = conflict_count.load(Ordering::Relaxed);
+        *last_refresh.insert(Refresh { started_at, answer_count, required_count, conflict_count })
     }
 
     /// Returns as soon as any validator has supplied the seals that lead to `epoch`.

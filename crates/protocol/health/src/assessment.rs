@@ -22,6 +22,8 @@ pub struct Observations {
     pub ledger_clock: LedgerClock,
     /// Of this validator's member.
     pub admin_key_notice: Option<AdminKeyNotice>,
+    /// Whether its member has approved a restart that is not yet in force here.
+    pub is_awaiting_restart: bool,
     /// The names of the members that run a validator.
     pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,

@@ -195,6 +195,11 @@ impl<'a> Diagnoser<'a> {
         let Heights { applied, finalized, highest_certified, .. } = self.status.heights;
         let phase = self.assessment.observations.state.phase;
         match phase {
+            VotingPhase::Booting if self.assessment.observations.is_awaiting_restart => self.add_critical(
+                DiagnosisKind::Booting,
+                "Booting: the member has approved a restart of the ledger, so this validator votes only \
+                 after one. Stop it, and install the restart with `change apply`.",
+            ),
             VotingPhase::Booting => self.add_critical(
                 DiagnosisKind::Booting,
                 "Booting: waiting for a quorum to report its highest certificates.",

@@ -102,6 +102,7 @@ impl Cluster {
             now: self.get_time(index),
             ledger_clock: Default::default(),
             admin_key_notice: None,
+            is_awaiting_restart: false,
             names: (0..).map(ValidatorIndex).zip(NAMES.map(String::from)).collect(),
             quorum: 5,
             state: *state,

@@ -50,6 +50,8 @@ pub(crate) struct ReplicaView {
     pub ready_height: Option<Height>,
     /// Whether the validator is on proving duty and its working memory is not yet mapped.
     pub is_warming_up: bool,
+    /// Whether the member has approved a restart that is not yet in force here.
+    pub is_awaiting_restart: bool,
     /// Since when work has been waiting without the finalized height advancing.
     waiting_since: Option<Instant>,
     published_at: Option<Instant>,
@@ -149,6 +151,7 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     };
     let muted = handles.network.list_muted_peers();
     Observations {
+        is_awaiting_restart: view.is_awaiting_restart,
         now: get_time(handles.started_at),
         ledger_clock: latest.descriptor.clock.clone(),
         admin_key_notice: (latest.descriptor.get_member(handles.identity.index.into()).ok())

@@ -130,9 +130,9 @@ impl RestartStep<'_> {
             "the ledger has already restarted; start the validator, which recovers from its peers"
         );
         let log = ApprovalLog::new(change.genesis_root, index, &[&config.key_file, key_path]);
-        let stored_restarts = directory.list_approved_restarts(index)?;
-        let mut restarts = log.read_restarts(&stored_restarts)?;
+        let mut restarts = log.read_restarts(&directory.list_approved_restarts(index)?)?;
         let evidence = MemberEvidence {
+            index,
             profile,
             peer_epochs: Some(&peer_epochs),
             approved_restarts: &restarts,
@@ -146,7 +146,7 @@ impl RestartStep<'_> {
         let approved = ApprovedRestart { digest, epoch, height: header.height };
         if restarts.contains(&approved) {
             ensure_input!(
-                stored_restarts.contains(&approved),
+                directory.has_approval(index, &approved)?,
                 "the member has approved this restart with a data_dir that is lost, so its validator may \
                  have voted since; start the validator, which recovers from its peers, or propose a new restart"
             );
@@ -193,8 +193,13 @@ impl RestartStep<'_> {
             );
             let approved_restarts =
                 &log.read_restarts(&validator.directory.list_approved_restarts(identity.index)?)?;
-            let evidence =
-                MemberEvidence { profile, peer_epochs: None, approved_restarts, discard_through };
+            let evidence = MemberEvidence {
+                index: identity.index,
+                profile,
+                peer_epochs: None,
+                approved_restarts,
+                discard_through,
+            };
             validator.check_restart(change, &restart, &evidence)?;
             move_discarded_data(&validator, &restart, change)?;
         }

@@ -7,7 +7,7 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_client::Client;
 use silverbrook_node::{NodeConfig, read_genesis};
 use silverbrook_storage::{ApprovedRestart, LockedDirectory, StoredLedger};
-use silverbrook_types::{EpochHistory, FinalizedBatch, Height};
+use silverbrook_types::{EpochHistory, FinalizedBatch, Height, ValidatorIndex};
 
 use super::proof::VerifiedRestart;
 use super::time_repair::compute_restart_timestamp_ms;
@@ -23,6 +23,7 @@ pub(super) struct StoppedValidator {
 
 /// What a member knows besides its `data_dir`, and what it accepts to lose.
 pub(super) struct MemberEvidence<'a> {
+    pub index: ValidatorIndex,
     pub profile: Option<&'a Client>,
     pub peer_epochs: Option<&'a EpochHistory>,
     /// Oldest first.
@@ -66,8 +67,8 @@ impl StoppedValidator {
         let now_ms = compute_restart_timestamp_ms(&sealed, &header);
         (sealed.descriptor.apply_proposal(&change.proposal, now_ms))
             .with_input_context("the ledger would refuse this restart")?;
+        let digest = change.compute_digest();
         if let Some((last, earlier)) = evidence.approved_restarts.split_last() {
-            let digest = change.compute_digest();
             ensure_input!(
                 earlier.iter().all(|approved| approved.digest != digest),
                 "the member has since approved the restart {}, after height {}, which supersedes this \
@@ -75,10 +76,12 @@ impl StoppedValidator {
                 last.digest,
                 last.height
             );
-            if last.digest == digest {
-                // The member gave any consent with that approval, and its validator has not voted since.
-                return Ok(());
-            }
+        }
+        let recorded =
+            self.directory.list_approved_restarts(evidence.index).with_input_context("data_dir")?;
+        if recorded.last().is_some_and(|last| last.digest == digest) {
+            // The member gave any consent with that approval, and its validator has not voted since.
+            return Ok(());
         }
         let losses = self.list_losses(restart, evidence);
         let Some(last_height) = losses.iter().map(|loss| loss.0).max() else { return Ok(()) };

@@ -156,7 +156,7 @@ impl BatchTree {
     }
 
     /// From `tip` down to genesis.
-    fn iterate_path(&self, tip: BatchIndex) -> impl Iterator<Item = BatchIndex> {
+    pub fn iterate_path(&self, tip: BatchIndex) -> impl Iterator<Item = BatchIndex> {
         std::iter::successors(Some(tip), |&index| Some(self.get_node(index)?.parent))
     }
 }

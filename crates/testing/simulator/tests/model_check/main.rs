@@ -7,6 +7,7 @@ mod blocks;
 mod finality;
 mod model;
 mod properties;
+mod restart;
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -59,25 +60,31 @@ fn check_randomly(variant: Variant, tips: Tips, validator_count: u16) -> BTreeSe
     run_random_executions(Ordering::new(variant, tips, validator_count, 5))
 }
 
+/// Returns the last state.
+fn run_random_execution(model: &Ordering, seed: u64, mut check_state: impl FnMut(&State)) -> State {
+    let (mut rng, mut state) = (StdRng::seed_from_u64(seed), model.init_states().remove(0));
+    // Each execution favours other kinds of action. With equal rates, validators learn every
+    // certificate so soon that few executions have competing branches.
+    let mut scales = HashMap::new();
+    loop {
+        let mut actions = Vec::new();
+        model.actions(&state, &mut actions);
+        actions.sort_by_cached_key(|(_, action)| {
+            let scale = scales.entry(std::mem::discriminant(action));
+            let scale = *scale.or_insert_with(|| rng.random_range(0..8));
+            u64::from(rng.random::<u32>()) << scale
+        });
+        match actions.into_iter().find_map(|action| model.next_state(&state, action)) {
+            Some(next) => state = next,
+            None => return state,
+        }
+        check_state(&state);
+    }
+}
+
 fn run_random_executions(model: Ordering) -> BTreeSet<&'static str> {
     let run_execution = |seed| {
-        let (mut rng, mut state) = (StdRng::seed_from_u64(seed), model.init_states().remove(0));
-        // Each execution favours other kinds of action. With equal rates, validators learn every
-        // certificate so soon that few executions have competing branches.
-        let mut scales = HashMap::new();
-        loop {
-            let mut actions = Vec::new();
-            model.actions(&state, &mut actions);
-            actions.sort_by_cached_key(|(_, action)| {
-                let scale = scales.entry(std::mem::discriminant(action));
-                let scale = *scale.or_insert_with(|| rng.random_range(0..8));
-                u64::from(rng.random::<u32>()) << scale
-            });
-            match actions.into_iter().find_map(|action| model.next_state(&state, action)) {
-                Some(next) => state = next,
-                None => break,
-            }
-        }
+        let state = run_random_execution(&model, seed, |_| {});
         // Votes are never withdrawn, so the last state shows every violation.
         let is_found = |property: &Property<Ordering>| {
             (property.condition)(&model, &state) == (property.expectation == Expectation::Sometimes)

@@ -85,7 +85,7 @@ pub struct Ordering {
 pub struct ModelRecord {
     last_voted_round: u64,
     last_timeout_round: u64,
-    high_round: u64,
+    pub high_round: u64,
     timeout_round: u64,
     may_have_lost_later_epoch: bool,
     /// Present while the validator recovers.

@@ -132,7 +132,7 @@ impl Ordering {
 
     /// Every batch with a finality certificate is one of these or an ancestor, since the certificate
     /// has either only early votes or an honest vote for a committed batch.
-    fn list_final(&self, state: &State) -> BTreeSet<BatchIndex> {
+    pub fn list_final(&self, state: &State) -> BTreeSet<BatchIndex> {
         let committed =
             self.list_committed(state).into_iter().map(|block| self.tree.get_block(block).tip);
         committed.chain(self.list_early_finalized(state).into_keys()).collect()

@@ -84,6 +84,8 @@ fn wait_for_own_epoch(
     inbox: &mut Inbox,
 ) -> Result<NextReplica, NodeError> {
     handles.replica_view.write().ready_height = None;
+    handles.replica_view.write().is_awaiting_restart =
+        chain.latest_epoch() < handles.factory.min_voting_epoch;
     loop {
         let mut needs_rebuild = handles.factory.find_epoch(&read_last_header(handles)?).is_some();
         for input in channels.inputs.try_iter() {

@@ -14,6 +14,8 @@ use crate::frame::{read_value, write_value};
 use crate::{Result, Storage};
 
 const RESTART_NAME: &str = "restart";
+/// The next contents of that file. It has no effect, because the approval has not left yet.
+const PENDING_NAME: &str = "restart.pending";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ApprovedRestart {
@@ -52,8 +54,6 @@ struct ApprovalDetails {
     restarts: Vec<ApprovedRestart>,
     /// That of the stored chain at the approval.
     restart_digest: Option<Digest>,
-    /// Whether the approval is listed outside this directory too, so that no other can repeat it.
-    is_exclusive: bool,
 }
 
 impl LockedDirectory {
@@ -62,8 +62,17 @@ impl LockedDirectory {
         &self,
         validator: ValidatorIndex,
     ) -> Result<Vec<ApprovedRestart>> {
-        let details = read_approval(&self.root, validator)?.and_then(|approval| approval.details);
-        Ok(details.map(|details| details.restarts).unwrap_or_default())
+        read_restarts(&self.root, RESTART_NAME, validator)
+    }
+
+    /// Whether the member's approval of `restart` was made, or begun, with this directory.
+    pub fn has_approval(
+        &self,
+        validator: ValidatorIndex,
+        restart: &ApprovedRestart,
+    ) -> Result<bool> {
+        Ok(read_restarts(&self.root, PENDING_NAME, validator)?.last() == Some(restart)
+            || self.list_approved_restarts(validator)?.last() == Some(restart))
     }
 
     /// Call it before the member's approval of the last of `restarts` leaves. `epochs` is the stored
@@ -76,27 +85,19 @@ impl LockedDirectory {
         write_copy: impl FnOnce() -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
         let Some(last) = restarts.last() else { return Ok(()) };
-        let is_recorded = read_approval(&self.root, validator)?.is_some_and(|stored| {
-            stored.details.is_some_and(|details| {
-                details.restarts.last() == Some(last)
-                    && (details.is_exclusive || stored.is_installed)
-            })
-        });
-        if is_recorded {
+        if self.list_approved_restarts(validator)?.last() == Some(last) {
+            self.root.sync()?;
             return write_copy();
         }
-        let write_approval = |is_exclusive| {
-            let (restarts, restart_digest) =
-                (restarts.to_vec(), epochs.get_latest().get_restart_digest());
-            let details =
-                Some(ApprovalDetails { validator, restarts, restart_digest, is_exclusive });
-            let approval = RestartApproval { epoch: last.epoch, is_installed: false, details };
-            write_value(&self.root, RESTART_NAME, &approval).map(drop)
-        };
-        // Without the first write, an interruption after the copy would look like a lost directory.
-        write_approval(false)?;
+        let (restarts, restart_digest) =
+            (restarts.to_vec(), epochs.get_latest().get_restart_digest());
+        let details = Some(ApprovalDetails { validator, restarts, restart_digest });
+        let approval = RestartApproval { epoch: last.epoch, is_installed: false, details };
+        // Without this file, an interruption after the copy would look like a lost directory.
+        write_value(&self.root, PENDING_NAME, &approval)?;
         write_copy()?;
-        Ok(write_approval(true)?)
+        self.root.rename(PENDING_NAME, RESTART_NAME)?;
+        Ok(self.root.sync()?)
     }
 }
 
@@ -109,7 +110,8 @@ impl Storage {
         epochs: &EpochHistory,
     ) -> Result<(Epoch, Option<SafetyRecord>)> {
         self.assign_voting_log(identity)?;
-        let min_voting_epoch = match read_approval(&self.store.root, identity.index)? {
+        let min_voting_epoch = match read_approval(&self.store.root, RESTART_NAME, identity.index)?
+        {
             Some(approval) => self.apply_approval(approval, epochs)?,
             None => Epoch(0),
         };
@@ -144,7 +146,7 @@ impl Storage {
         }
         let proposal = restarts[0].seal.find_binding_restart();
         let digest = proposal.map(|proposal| proposal.get_signing_digest(epochs.genesis_root()));
-        if details.is_exclusive && digest == details.restarts.last().map(|last| last.digest) {
+        if digest == details.restarts.last().map(|last| last.digest) {
             let record = SafetyRecord { epoch: approval.epoch, ..SafetyRecord::default() };
             self.append(&[Record::Safety(Box::new(record))])?;
         } else {
@@ -158,9 +160,22 @@ impl Storage {
     }
 }
 
+fn read_restarts(
+    root: &Directory,
+    name: &str,
+    validator: ValidatorIndex,
+) -> Result<Vec<ApprovedRestart>> {
+    let details = read_approval(root, name, validator)?.and_then(|approval| approval.details);
+    Ok(details.map(|details| details.restarts).unwrap_or_default())
+}
+
 /// Ignores a file that was copied from another validator.
-fn read_approval(root: &Directory, validator: ValidatorIndex) -> Result<Option<RestartApproval>> {
-    let approval: Option<RestartApproval> = tolerate_loss(read_value(root, RESTART_NAME))?;
+fn read_approval(
+    root: &Directory,
+    name: &str,
+    validator: ValidatorIndex,
+) -> Result<Option<RestartApproval>> {
+    let approval: Option<RestartApproval> = tolerate_loss(read_value(root, name))?;
     Ok(approval.filter(|approval| {
         approval.details.as_ref().is_none_or(|details| details.validator == validator)
     }))

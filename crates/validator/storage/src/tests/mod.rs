@@ -8,6 +8,7 @@ mod fixture;
 mod fuzz;
 mod lanes;
 mod queries;
+mod restarts;
 mod retention;
 mod scan;
 mod validator;

@@ -2,13 +2,16 @@
 
 mod addresses;
 mod circuit;
+mod disaster;
 mod faults;
 mod key_files;
 mod keys;
 pub mod members;
 pub mod restart;
+mod restart_evidence;
 mod stale_cache;
 mod system_faults;
+mod voting_records;
 
 use serde_json::Value;
 

@@ -1,39 +1,54 @@
 //! A quorum of admin keys restarts a halted ledger.
 
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
-use crate::harness::{Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine};
 
 const NO_RECORD_WARNING: &str = "gets no new voting record";
 
-fn format_config_path(index: usize) -> String {
+pub(super) fn format_config_path(index: usize) -> String {
     format!("net/validator-{index}/node.toml")
 }
 
-fn format_proposal(index: usize) -> String {
+pub(super) fn format_proposal(index: usize) -> String {
     format!("change propose --restart-from {} --output restart.json", format_config_path(index))
 }
 
-fn format_approval(index: usize) -> String {
+pub(super) fn format_approval(index: usize) -> String {
     let (key, config) = (format!("net/validator-{index}/admin.key"), format_config_path(index));
     format!("change approve restart.json --admin-key {key} --config {config} --output {index}.json")
 }
 
 /// Returns the balance that validator `index` then serves.
-fn wait_for_height(workspace: &Workspace, index: usize, height: u64) -> serde_json::Value {
+pub(super) fn wait_for_height(
+    workspace: &Workspace,
+    index: usize,
+    height: u64,
+) -> serde_json::Value {
     workspace.expect_json(
         0,
         &format!("balance {CLUSTER} --account 7 --validator {index} --min-height {height}"),
     )
 }
 
+/// Returns the height of the restart that validator `index` proposes.
+pub(super) fn propose_restart(workspace: &Workspace, index: usize) -> u64 {
+    workspace.expect_json(0, &format_proposal(index));
+    let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
+    change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
+}
+
+pub(super) fn delete_data_directories(devnet: &Devnet, indices: &[usize]) {
+    for &index in indices {
+        std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap();
+    }
+}
+
 /// Proposes a restart from the greatest height, which validators 0 to 2 approve.
 pub fn approve_highest_restart(workspace: &Workspace) {
-    let read_proposed_height = |&index: &usize| {
-        workspace.expect_json(0, &format_proposal(index));
-        let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
-        change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
-    };
-    workspace.expect_json(0, &format_proposal((0..4).max_by_key(read_proposed_height).unwrap()));
+    propose_restart(
+        workspace,
+        (0..4).max_by_key(|&index| propose_restart(workspace, index)).unwrap(),
+    );
     (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
 }
 

@@ -1,0 +1,220 @@
+//! A restart keeps every height of which a member has evidence, or needs consent to discard it.
+
+use std::fs;
+use std::path::Path;
+
+use super::restart::{
+    delete_data_directories, format_approval, format_config_path, format_proposal, install_restart,
+    propose_restart, wait_for_height,
+};
+use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
+use crate::gateway::{CREATE, start_gateway};
+use crate::harness::{Devnet, Workspace, lock_machine};
+
+/// Returns a devnet with one saved transfer, and its height, which the backup `old-backup` holds.
+fn start_with_backup(workspace: &Workspace) -> (Devnet, u64) {
+    let devnet = workspace.start_devnet("--accounts 8");
+    let height = submit_transfer(workspace, 0, "");
+    wait_for_height(workspace, 0, height);
+    let config = format_config_path(0);
+    workspace.expect_json(0, &format!("backup create --config {config} --output old-backup"));
+    (devnet, height)
+}
+
+/// Stops all validators once they have `height`. Those in `lost` restore `old-backup`.
+fn halt_ledger(workspace: &Workspace, devnet: &Devnet, height: u64, lost: &[usize]) {
+    (0..4).for_each(|index| drop(wait_for_height(workspace, index, height)));
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    delete_data_directories(devnet, lost);
+    for config in lost.iter().copied().map(format_config_path) {
+        workspace.expect_json(0, &format!("backup restore --config {config} --backup old-backup"));
+    }
+}
+
+/// Members 0 to 2 approve and install `restart.json`, and start their validators.
+fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, approval_flags: &str) {
+    for index in 0..3 {
+        workspace.expect_json(0, format!("{} {approval_flags}", format_approval(index)).trim_end());
+    }
+    for index in 0..3 {
+        assert!(install_restart(workspace, index));
+        devnet.restart_validator(workspace, index);
+    }
+}
+
+/// Leaves only the voting log, as if no finality certificate had ever arrived.
+fn delete_certificates(devnet: &Devnet, index: usize) {
+    let entries = fs::read_dir(devnet.get_field(index, "data_dir")).unwrap().map(Result::unwrap);
+    for entry in entries.filter(|entry| !entry.file_name().to_str().unwrap().starts_with("voting"))
+    {
+        fs::remove_dir_all(entry.path()).or_else(|_| fs::remove_file(entry.path())).unwrap();
+    }
+}
+
+fn check_restart_keeps_uncertified_heights(save_last_height: fn(&Workspace) -> u64) {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    // Every certificate then has the votes of all the others.
+    devnet.kill_validators(&[3]);
+    submit_transfer(&workspace, 0, "--key first");
+    let height = save_last_height(&workspace);
+    let expected = wait_for_height(&workspace, 0, height);
+    let list_members =
+        || workspace.expect_json(0, "change members --cluster net")["members"].take();
+    let expected_members = list_members();
+    devnet.kill_validators(&[0, 1, 2]);
+    delete_data_directories(&devnet, &[2, 3]);
+    (0..2).for_each(|index| delete_certificates(&devnet, index));
+
+    workspace.expect_json(0, &format!("{} --finalized-only", format_proposal(0)));
+    workspace.expect_error(2, &format_approval(1), "has voted for a possibly saved batch");
+    let proposer = (0..2).max_by_key(|&index| propose_restart(&workspace, index)).unwrap();
+    assert!(propose_restart(&workspace, proposer) >= height);
+    complete_restart(&workspace, &mut devnet, "--cluster net");
+    devnet.restart_validator(&workspace, 3);
+    assert_eq!(wait_for_height(&workspace, 3, height)["balance"], expected["balance"]);
+    assert_eq!(list_members(), expected_members);
+    assert!(submit_transfer(&workspace, 0, "") > height);
+    audit_ledger(&workspace, &devnet, 0);
+}
+
+#[test]
+fn restart_keeps_saved_transfers_whose_certificates_are_lost() {
+    check_restart_keeps_uncertified_heights(|workspace| submit_transfer(workspace, 1, ""));
+}
+
+#[test]
+fn restart_keeps_a_saved_revocation_whose_certificate_is_lost() {
+    check_restart_keeps_uncertified_heights(revoke_key);
+}
+
+fn revoke_key(workspace: &Workspace) -> u64 {
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 2"))["height"]
+        .as_u64()
+        .unwrap()
+}
+
+#[test]
+fn superseded_restart_is_neither_approved_nor_installed() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = submit_transfer(&workspace, 0, "");
+    let expected = wait_for_height(&workspace, 3, height);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2]);
+    let use_first_files = |command: String| command.replace(".json", "-first.json");
+    workspace.expect_json(0, &use_first_files(format_proposal(0)));
+    propose_restart(&workspace, 3);
+    for index in 0..3 {
+        workspace.expect_json(0, &use_first_files(format_approval(index)));
+        workspace.expect_json(0, &format_approval(index));
+    }
+    let config = format_config_path(0);
+    let apply =
+        format!("change apply restart.json --config {config} --approvals 0.json 1.json 2.json");
+    for command in [apply, format_approval(0)] {
+        workspace.expect_error(2, &use_first_files(command), "supersedes this one");
+    }
+    workspace.expect_json(0, &use_first_files(format_proposal(0)));
+    workspace.expect_error(2, &use_first_files(format_approval(0)), "has approved a restart after");
+
+    complete_restart(&workspace, &mut devnet, "");
+    assert!(!install_restart(&workspace, 3));
+    devnet.restart_validator(&workspace, 3);
+    assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
+}
+
+#[test]
+fn restart_below_a_payment_of_a_running_gateway_is_refused() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    let (_gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 6, "amount": "5" }] });
+    let height = caller.post_json("/v1/transfers", "invoice-1", body)["height"].as_u64().unwrap();
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    delete_data_directories(&devnet, &[0]);
+    let config = format_config_path(0);
+    workspace.expect_json(0, &format!("backup restore --config {config} --backup old-backup"));
+    assert!(propose_restart(&workspace, 0) < height);
+    let approval = format!("{} --cluster net", format_approval(0));
+    workspace.expect_error(2, &approval, "this profile has verified height");
+}
+
+#[test]
+fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let seal_height = revoke_key(&workspace);
+    let chain_path = Path::new(devnet.get_field(0, "data_dir")).join("epochs");
+    let mut chain = Vec::new();
+    crate::harness::wait_until("the chain is stored", || {
+        fs::read(&chain_path).map(|bytes| chain = bytes).is_ok()
+    });
+    halt_ledger(&workspace, &devnet, seal_height, &[0, 1, 2, 3]);
+    // Validator 0 has fetched the seal from a peer, but not its height.
+    fs::write(&chain_path, chain).unwrap();
+    assert!(propose_restart(&workspace, 0) < seal_height);
+    workspace.expect_error(2, &format_approval(0), "data has verified a seal");
+    let approval =
+        format!("{} --cluster net --discard-through {}", format_approval(1), seal_height - 1);
+    workspace.expect_error(2, &approval, "this profile has verified a seal");
+    complete_restart(&workspace, &mut devnet, &format!("--discard-through {seal_height}"));
+
+    (0..3).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
+    let cache = format!("net/epochs-{:.16}", devnet.get_genesis_root());
+    workspace.expect_error(2, "change members --cluster net", &format!("delete {cache}"));
+    fs::remove_file(workspace.get_path(&cache)).unwrap();
+    submit_transfer(&workspace, 2, "");
+    revoke_key(&workspace);
+}
+
+#[test]
+fn data_behind_a_damaged_history_needs_consent_and_is_moved_out_of_use() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let expected = wait_for_height(&workspace, 0, 0);
+    let [.., height] = [0, 1, 2].map(|from| submit_transfer(&workspace, from, ""));
+    halt_ledger(&workspace, &devnet, height, &[]);
+    let get_path = |index, name| workspace.get_path(&format!("net/validator-{index}/data/{name}"));
+    for (index, name) in itertools::iproduct!(0..3, ["voting.log", "history/active.log"]) {
+        let mut bytes = fs::read(get_path(index, name)).unwrap();
+        bytes[..64].fill(0);
+        fs::write(get_path(index, name), bytes).unwrap();
+    }
+    let damaged_history = fs::read(get_path(0, "history/active.log")).unwrap();
+    assert_eq!(propose_restart(&workspace, 0), 0);
+    workspace.expect_error(2, &format_approval(0), "holds data of height");
+    complete_restart(&workspace, &mut devnet, "--discard-through 1000");
+
+    let digest = workspace.expect_json(0, "change show restart.json")["digest"].take();
+    let name = format!("discarded-{:.16}/history/active.log", digest.as_str().unwrap());
+    assert_eq!(fs::read(get_path(0, &name)).unwrap(), damaged_history);
+    (0..3).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
+    assert_eq!(wait_for_height(&workspace, 0, 0)["balance"], expected["balance"]);
+    audit_ledger(&workspace, &devnet, 0);
+
+    // Only its proofs show that validator 3 is above the restart.
+    fs::remove_dir_all(get_path(3, "history")).unwrap();
+    fs::remove_file(get_path(3, "voting.log")).unwrap();
+    let mut validator = devnet.start_validator(&workspace, 3, &[]);
+    assert_eq!(validator.wait_for_exit(), Some(2));
+}
+
+#[test]
+fn validator_of_a_discarded_epoch_with_the_same_number_exits_and_halts_nobody() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let profile = super::create_profile(&workspace, &devnet, "other-host", 0);
+    rotate_key(&workspace, 3, "transfer");
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 3, ""), &[0, 1, 2]);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    let mut validator = devnet.start_validator(&workspace, 3, &[]);
+    assert_eq!(validator.wait_for_exit(), Some(2));
+    assert!(validator.read_log().contains("has discarded the seal of epoch 0"));
+    workspace
+        .expect_json(0, &format!("transfer {profile} --from 0 --to 6 --amount 2 --timeout 300"));
+    delete_data_directories(&devnet, &[3]);
+    devnet.restart_validator(&workspace, 3);
+    wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
+}

@@ -1,0 +1,122 @@
+//! No repeat or copy gives a validator a second vote, and no ordinary fault takes its vote away.
+
+use std::fs;
+
+use super::restart::{
+    approve_highest_restart, delete_data_directories, format_approval, install_restart,
+    propose_restart,
+};
+use super::{rotate_key, submit_transfer, wait_until_voting};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+
+fn wait_for_status(workspace: &Workspace, devnet: &Devnet, index: usize, text: &str) {
+    let command = format!("status --url {} --timeout 1", devnet.get_field(index, "api_url"));
+    wait_until(&format!("the status contains {text}"), || {
+        workspace.run_command(&command).stdout.contains(text)
+    });
+}
+
+fn copy_data_files(workspace: &Workspace, names: &[&str], source: usize, target: usize) {
+    for name in names {
+        let [from, to] = [source, target]
+            .map(|index| workspace.get_path(&format!("net/validator-{index}/data/{name}")));
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::copy(from, to).unwrap();
+    }
+}
+
+#[test]
+fn voting_log_of_another_validator_counts_as_lost() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    copy_data_files(&workspace, &["voting.log", "voting.watermark"], 3, 1);
+    devnet.restart_validator(&workspace, 1);
+    wait_for_status(&workspace, &devnet, 1, r#""phase":"recovering""#);
+    [0, 2, 3].into_iter().for_each(|index| devnet.restart_validator(&workspace, index));
+    wait_until_voting(&workspace, devnet.get_field(1, "api_url"));
+}
+
+#[test]
+fn repeated_or_copied_approval_gives_no_second_empty_record_while_no_peer_runs() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    approve_highest_restart(&workspace);
+    assert!(install_restart(&workspace, 1));
+    delete_data_directories(&devnet, &[1]);
+    workspace.expect_error(2, &format_approval(1), "with a data_dir that is lost");
+    copy_data_files(&workspace, &["restart"], 2, 1);
+    assert!(!install_restart(&workspace, 1));
+    assert!(install_restart(&workspace, 2));
+}
+
+#[test]
+fn only_a_successful_approval_on_the_validators_own_files_ends_its_voting() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    propose_restart(&workspace, 0);
+    fs::create_dir(workspace.get_path("net/vault")).unwrap();
+    let approval = format_approval(0);
+    for (name, expected) in
+        [("node.toml", "validator.key"), ("validator.key", "runs with another data_dir")]
+    {
+        let [from, to] = ["validator-0", "vault"]
+            .map(|directory| workspace.get_path(&format!("net/{directory}/{name}")));
+        fs::copy(from, to).unwrap();
+        workspace.expect_error(2, &approval.replace("validator-0/node", "vault/node"), expected);
+    }
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    for (argument, replacement, expected) in [
+        ("admin.key", "missing.key", "missing.key"),
+        ("0/admin.key", "1/admin.key", "is the key of member 1"),
+        ("0.json", "missing/0.json", "cannot write"),
+    ] {
+        workspace.expect_error(2, &approval.replace(argument, replacement), expected);
+    }
+    let start_validator = |index| devnet.start_validator(&workspace, index, &[]);
+    let validators = [0, 1, 2].map(start_validator);
+    submit_transfer(&workspace, 0, "");
+
+    drop(validators);
+    propose_restart(&workspace, 0);
+    workspace.expect_json(0, &approval);
+    let _validator = start_validator(0);
+    wait_for_status(&workspace, &devnet, 0, "the member has approved a restart");
+}
+
+#[test]
+fn validator_that_has_recovered_on_an_idle_ledger_stays_intact_across_a_missed_seal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[2]);
+    delete_data_directories(&devnet, &[2]);
+    let validator = devnet.start_validator(&workspace, 2, &[]);
+    wait_until_voting(&workspace, devnet.get_field(2, "api_url"));
+    drop(validator);
+    rotate_key(&workspace, 0, "transfer");
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[3]);
+    delete_data_directories(&devnet, &[3]);
+    (2..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    submit_transfer(&workspace, 0, "");
+}
+
+#[test]
+fn one_peer_that_is_an_epoch_behind_does_not_prove_a_validator_key_unknown() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[3]);
+    rotate_key(&workspace, 0, "validator");
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[0, 1, 2]);
+    delete_data_directories(&devnet, &[0]);
+    devnet.restart_validator(&workspace, 3);
+    wait_for_status(&workspace, &devnet, 3, "phase");
+    assert_eq!(devnet.start_validator(&workspace, 0, &[]).wait_for_exit(), Some(1));
+    [1, 2, 0].into_iter().for_each(|index| devnet.restart_validator(&workspace, index));
+    wait_until_voting(&workspace, devnet.get_field(0, "api_url"));
+}

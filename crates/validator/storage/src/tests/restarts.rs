@@ -1,0 +1,151 @@
+//! Restarts of the ledger and of the validator, with a failure at each write.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use silverbrook_types::*;
+
+use super::faults::run_with_fault;
+use super::fixture::*;
+use crate::{ApprovedRestart, LockedDirectory, Result, StorageError, StoredLedger, VotingIdentity};
+
+const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+
+/// A chain that restarts the ledger after `height`.
+fn create_restart(ledger: &Ledger, height: u64) -> (EpochHistory, ApprovedRestart) {
+    let certificate = ledger.get_batch(height).certificate.clone();
+    let (height, header_digest) = (Height(height), certificate.statement.compute_digest());
+    let actions =
+        vec![Action::Restart { height, header_digest, time_repair: None }, Action::BindSignatures];
+    let proposal =
+        ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
+    let digest = proposal.get_signing_digest(ledger.get_root());
+    let changes = vec![ApprovedChange { proposal, approvals: Vec::new() }];
+    let (epochs, seal) =
+        (ledger.epochs.copy_through(Epoch(0)), Seal { changes, ..Seal::default() });
+    epochs.append_trusted_seals(&[CertifiedSeal { certificate, seal: Arc::new(seal) }]).unwrap();
+    (epochs, ApprovedRestart { digest, epoch: Epoch(1), height })
+}
+
+fn approve_restart(
+    ledger: &Ledger,
+    directory: &Path,
+    restart: ApprovedRestart,
+    copy_result: Result<()>,
+) -> Result<()> {
+    let locked = LockedDirectory::open(directory, ledger.get_root())?;
+    locked.record_restart_approval(VALIDATOR, &ledger.epochs, &[restart], || copy_result)
+}
+
+/// Does what a starting validator does.
+fn prepare_record(
+    ledger: &Ledger,
+    directory: &Path,
+    epochs: &EpochHistory,
+) -> Result<(Epoch, Option<SafetyRecord>)> {
+    let (storage, _) = ledger.try_open(directory)?;
+    storage.write_epochs(epochs)?;
+    let identity = VotingIdentity {
+        index: VALIDATOR,
+        identity_key: Default::default(),
+        other_keys: Vec::new(),
+    };
+    storage.prepare_voting_record(&identity, epochs)
+}
+
+/// Calls `check` after `action` has failed at each of its writes in turn, and after it has succeeded.
+fn check_each_fault(source: &Path, action: impl Fn(&Path) -> Result<()>, check: impl Fn(&Path)) {
+    for success_count in 0.. {
+        let directory = copy_directory(source);
+        let (result, _) = run_with_fault(success_count, || action(directory.path()));
+        check(directory.path());
+        if result.is_ok() {
+            return assert!(success_count > 5);
+        }
+    }
+}
+
+#[test]
+fn approver_gets_exactly_one_empty_record_whichever_write_fails() {
+    let ledger = Ledger::generate(2, 1);
+    let (directory, (epochs, restart)) = (ledger.init(), create_restart(&ledger, 2));
+    let install_restart = |path: &Path| {
+        approve_restart(&ledger, path, restart, Ok(()))?;
+        prepare_record(&ledger, path, &epochs)
+    };
+    check_each_fault(
+        directory.path(),
+        |path| install_restart(path).map(drop),
+        |path| {
+            let empty = SafetyRecord { epoch: Epoch(1), ..SafetyRecord::default() };
+            assert_eq!(install_restart(path).unwrap(), (Epoch(1), Some(empty.clone())));
+            let voted = SafetyRecord { last_voted_round: Round(3), ..empty };
+            ledger.open(path).0.append(&[Record::Safety(Box::new(voted.clone()))]).unwrap();
+            assert_eq!(install_restart(path).unwrap().1, Some(voted));
+        },
+    );
+}
+
+#[test]
+fn approver_votes_in_no_epoch_before_a_restart_and_recovers_under_another_one() {
+    let ledger = Ledger::generate(2, 1);
+    let (directory, (_, approved)) = (ledger.init(), create_restart(&ledger, 2));
+    let prepare = |epochs| prepare_record(&ledger, directory.path(), epochs).unwrap();
+    approve_restart(&ledger, directory.path(), approved, Err(StorageError::Interrupted))
+        .unwrap_err();
+    assert_eq!(prepare(&ledger.epochs), (Epoch(0), Some(SafetyRecord::default())));
+    approve_restart(&ledger, directory.path(), approved, Ok(())).unwrap();
+    assert_eq!(prepare(&ledger.epochs).0, Epoch(u32::MAX));
+    assert_eq!(prepare(&create_restart(&ledger, 1).0), (Epoch(1), None));
+}
+
+#[test]
+fn restart_is_stored_only_after_all_data_above_it_is_moved_whichever_write_fails() {
+    let ledger = Ledger::generate(30, 20);
+    let (directory, (epochs, restart)) = (ledger.init(), create_restart(&ledger, 17));
+    let (storage, _) = ledger.open(directory.path());
+    ledger.finalize(&storage, 1..=30);
+    [10, 25].into_iter().for_each(|height| ledger.write_snapshot(&storage, height).unwrap());
+    finish_maintenance(&storage);
+    let error = storage.write_epochs(&epochs).unwrap_err();
+    assert!(matches!(error, StorageError::DiscardedHeight { height: Height(30), .. }), "{error}");
+    drop(storage);
+
+    let move_data = |path: &Path| {
+        let locked = LockedDirectory::open(path, ledger.get_root())?;
+        locked.move_discarded_data(Epoch(0), restart.height, restart.digest)
+    };
+    check_each_fault(
+        directory.path(),
+        |path| move_data(path).map(drop),
+        |path| {
+            let discarded = move_data(path).unwrap().unwrap();
+            for name in ["history", "proofs", "snapshots", "index"] {
+                assert!(!list_files(&discarded.join(name)).is_empty(), "{name}");
+            }
+            let read_highest_height =
+                |path| StoredLedger::read(path, &ledger.epochs).unwrap().highest_height.0;
+            assert_eq!([path, &discarded].map(read_highest_height), [17, 30]);
+            let (storage, recovered) = ledger.open(path);
+            assert_eq!(ledger.check_recovered(&storage, &recovered), 17);
+            assert!((1..=17).all(|height| storage.read_proof(Height(height)).unwrap().is_some()));
+            assert!(storage.list_gaps().is_empty());
+            storage.write_epochs(&epochs).unwrap();
+        },
+    );
+}
+
+#[test]
+fn start_drops_the_finalized_batches_from_the_voting_log() {
+    let ledger = Ledger::generate(8, 1);
+    let directory = ledger.init();
+    let lengths = (1..=8).map(|height| {
+        let (storage, _) = ledger.open(directory.path());
+        let length = get_length(&directory.path().join("voting.log"));
+        storage.append(&[ledger.create_batch_record(height)]).unwrap();
+        ledger.finalize(&storage, height..=height);
+        length
+    });
+    let lengths: Vec<_> = lengths.collect();
+    assert_eq!(lengths, [lengths[0]; 8]);
+}
