@@ -168,8 +168,8 @@ impl Session {
         run_blocking(self.client.has_discarded_seal()).then(|| {
             format!(
                 "the validators show a restart that has discarded a seal which this profile has verified. \
-                 If the members confirm it, delete {}, and repeat every change of keys or members that \
-                 `change members` then lacks",
+                 If the members confirm it, delete {} and the verified-* files beside it, and repeat \
+                 every change of keys or members that `change members` then lacks",
                 EpochCache::get_path(&self.state_directory, self.client.epochs()).display()
             )
         })

@@ -27,18 +27,36 @@ pub(crate) struct Identity {
 impl Identity {
     /// Finds the one of `candidates` that is a validator's key in the latest epoch.
     pub fn find(circuits: &CircuitSelector, candidates: &[Arc<ValidatorKeys>]) -> Option<Self> {
+        Self::find_in(circuits, candidates, &circuits.epochs().get_latest())
+    }
+
+    /// Finds the one of `candidates` whose validator the last seal has removed.
+    pub fn find_removed(
+        circuits: &CircuitSelector,
+        candidates: &[Arc<ValidatorKeys>],
+    ) -> Option<Self> {
+        let latest = circuits.epochs().get_latest();
+        let sealed = circuits.epochs().get_epoch(latest.previous_seal.as_ref()?.seal.epoch).ok()?;
+        Self::find_in(circuits, candidates, &sealed)
+            .filter(|identity| !latest.committee.contains(identity.index))
+    }
+
+    fn find_in(
+        circuits: &CircuitSelector,
+        candidates: &[Arc<ValidatorKeys>],
+        epoch: &EpochState,
+    ) -> Option<Self> {
         let epochs = circuits.epochs();
-        let latest = epochs.get_latest();
         candidates.iter().find_map(|keys| {
             let public_key = keys.get_public_key();
             let (index, _) =
-                latest.descriptor.iterate_validators().find(|(_, key)| **key == public_key)?;
+                epoch.descriptor.iterate_validators().find(|(_, key)| **key == public_key)?;
             Some(Self {
                 epochs: epochs.clone(),
                 circuits: circuits.clone(),
                 index,
                 keys: keys.clone(),
-                restart_digest: latest.get_restart_digest(),
+                restart_digest: epoch.get_restart_digest(),
             })
         })
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silverbrook_http_server::fit_connection_limit;
-use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig};
+use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig, PeerConfig};
 use silverbrook_storage::Storage;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -112,7 +112,12 @@ impl Node {
         let find_identity = || Identity::find(&circuits, &keys);
         let is_confirmed = api_runtime
             .block_on(fetch_epochs_until(&membership, &config, || find_identity().is_some()));
-        let identity = Arc::new(find_identity().ok_or_else(|| NodeError::NotValidator {
+        // A removed validator may alone hold the certificate of its seal.
+        let identity = find_identity().or_else(|| {
+            Identity::find_removed(&circuits, &keys)
+                .filter(|_| !api_runtime.block_on(membership.is_epoch_shared(&config)))
+        });
+        let identity = Arc::new(identity.ok_or_else(|| NodeError::NotValidator {
             key_file: config.key_file.clone(),
             epoch: epochs.get_latest().epoch(),
             is_final: is_confirmed || keys.iter().all(|keys| is_retired(&epochs, keys)),
@@ -271,12 +276,14 @@ fn start_network(
     membership: &Arc<Membership>,
     runtime: &Runtime,
 ) -> Result<(Network, Inboxes), NodeError> {
-    let server = membership.clone();
+    let (server, mut peers) = (membership.clone(), membership.list_peers(config));
+    let identity_key = identity.keys.get_identity_key();
+    peers[identity.index.as_usize()].get_or_insert(PeerConfig { address: None, identity_key });
     let network_config = NetworkConfig {
         genesis_root: identity.epochs.get_latest().committee.domain().get_root(),
         index: identity.index,
         identity_secret: identity.keys.get_identity_secret(),
-        peers: membership.list_peers(config),
+        peers,
         public_handler: Arc::new(move |query| server.answer_query(query)),
         silence_timeout: DEFAULT_SILENCE_TIMEOUT,
     };

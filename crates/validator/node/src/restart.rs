@@ -11,9 +11,9 @@ use silverbrook_replica::VerifiedProof;
 use silverbrook_state::{LazyState, State};
 use silverbrook_storage::{StoredLedger, VotingIdentity};
 use silverbrook_types::{
-    AccountOwners, BatchProof, Certificate, ChainBatch, EpochHistory, FinalityCertificate,
-    FinalityHeader, FinalizedBatch, HeaderVersion, Height, LaneState, OrderedBranch, Signed,
-    SignedProof, ValidatorKeys,
+    AccountOwners, Batch, BatchProof, Certificate, CertifiedSeal, ChainBatch, Epoch, EpochHistory,
+    FinalityCertificate, FinalityHeader, FinalizedBatch, HeaderVersion, Height, LaneState,
+    OrderedBranch, QuorumCertificate, Record, Signed, SignedProof, ValidatorKeys,
 };
 
 use crate::identity::{Identity, read_genesis_accounts, read_validator_keys};
@@ -40,14 +40,26 @@ impl UnfinalizedHeights {
         epochs: &EpochHistory,
         stored: &StoredLedger,
     ) -> Result<Option<Self>, NodeError> {
-        let (mut state, base) = rebuild_state(config, epochs, stored)?;
+        let (state, base) = rebuild_state(config, epochs, stored)?;
         let latest = epochs.get_latest();
         let Some(branch) = stored.voting.find_branch(latest.epoch(), base.get_batch_ref()) else {
             return Ok(None);
         };
+        Self::prove_branch(config, epochs, stored, state, branch).map(|proved| Some(proved.0))
+    }
+
+    /// `state` is that of the last finalized height of `stored`. Also returns the derived batches.
+    fn prove_branch(
+        config: &NodeConfig,
+        epochs: &EpochHistory,
+        stored: &StoredLedger,
+        mut state: State,
+        branch: OrderedBranch,
+    ) -> Result<(Self, Vec<FinalizedBatch>), NodeError> {
+        let (latest, base) = (epochs.get_latest(), stored.get_last_certificate(epochs).statement);
         let mut heights = Self { branch, proofs: Vec::new(), headers: Vec::new() };
         if heights.branch.batches.is_empty() {
-            return Ok(Some(heights));
+            return Ok((heights, Vec::new()));
         }
         let Identity { circuits, index, keys, .. } = load_identity(config, epochs)?;
         for entry in &heights.branch.batches {
@@ -71,7 +83,7 @@ impl UnfinalizedHeights {
         }
         let derived = heights.derive_batches(epochs, stored, &state, base)?;
         heights.headers = derived.iter().map(|batch| *batch.header()).collect();
-        Ok(Some(heights))
+        Ok((heights, derived))
     }
 
     /// Checks all that needs no state: everything but the lane table and the history root.
@@ -182,6 +194,46 @@ impl UnfinalizedHeights {
         };
         proved.filter(|(entry, _)| entry.height > last.height).map(derive_batch).collect()
     }
+}
+
+/// Proves the height after the stored ones, if it is a known seal. The chain holds its batch and
+/// its certificate, but its proof may have reached only the validators that it removes.
+pub(crate) fn prove_next_seal(
+    config: &NodeConfig,
+    identity: &Identity,
+    finalized_height: Height,
+) -> Result<Option<Record>, NodeError> {
+    let sealed = identity.epochs.get_epoch_at(finalized_height.next());
+    let link = identity.epochs.list_seals(sealed.epoch(), sealed.epoch().next()).pop();
+    let Some(CertifiedSeal { certificate, seal }) = link.filter(|link| {
+        link.header().height == finalized_height.next()
+            && link.seal.find_restart().is_none()
+            && identity.has_key_in(&sealed)
+    }) else {
+        return Ok(None);
+    };
+    let stored = StoredLedger::read(&config.data_dir, &identity.epochs.copy_through(Epoch(0)))?;
+    let (epochs, header) = (identity.epochs.copy_through(sealed.epoch()), certificate.statement);
+    let parent = stored.get_last_certificate(&epochs).statement.get_batch_ref();
+    let batch = Arc::new(Batch { requests: Vec::new(), seal: Some(seal) });
+    let branch = OrderedBranch {
+        // The finality certificate takes the role of this one.
+        certificate: QuorumCertificate::genesis(&sealed.committee).into_inner(),
+        batches: vec![Arc::new(ChainBatch::with_round(
+            parent,
+            header.round,
+            header.timestamp_ms,
+            batch,
+        ))],
+    };
+    let (state, _) = rebuild_state(config, &epochs, &stored)?;
+    let (mut heights, mut batches) =
+        UnfinalizedHeights::prove_branch(config, &epochs, &stored, state, branch)?;
+    let proved = batches.pop().filter(|batch| *batch.header() == header).zip(heights.proofs.pop());
+    Ok(proved.map(|(batch, proof)| Record::Finalized {
+        batch: Arc::new(FinalizedBatch { certificate, ..batch }),
+        proof,
+    }))
 }
 
 /// Stands for the certificate that the approvals of a restart will form.

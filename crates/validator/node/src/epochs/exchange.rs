@@ -130,16 +130,17 @@ impl Membership {
     /// Returns once an honest validator has the latest epoch. Until then this one may alone hold
     /// the certificate of the seal, which the others may be unable to form again without it.
     pub(super) async fn wait_until_epoch_is_shared(self: &Arc<Self>, config: &NodeConfig) {
-        let committee = self.epochs.get_latest().committee.clone();
-        loop {
-            let addresses = self.list_peers(config).into_iter().filter_map(|peer| peer?.address);
-            let mut answers = self.query_peers(addresses).await;
-            answers.retain(|answer| answer.latest_epoch >= committee.epoch());
-            if answers.len() > self.epochs.get_latest().committee.max_faulty() {
-                return;
-            }
+        while !self.is_epoch_shared(config).await {
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    pub(crate) async fn is_epoch_shared(self: &Arc<Self>, config: &NodeConfig) -> bool {
+        let epoch = self.epochs.get_latest().epoch();
+        let addresses = self.list_peers(config).into_iter().filter_map(|peer| peer?.address);
+        let mut answers = self.query_peers(addresses).await;
+        answers.retain(|answer| answer.latest_epoch >= epoch);
+        answers.len() > self.epochs.get_latest().committee.max_faulty()
     }
 
     /// Returns the answers that arrive in time.

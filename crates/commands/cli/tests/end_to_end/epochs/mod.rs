@@ -7,6 +7,7 @@ mod faults;
 mod key_files;
 mod keys;
 pub mod members;
+mod removal;
 pub mod restart;
 mod restart_evidence;
 mod stale_cache;

@@ -163,7 +163,9 @@ fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
     (0..3).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
     let cache = format!("net/epochs-{:.16}", devnet.get_genesis_root());
     workspace.expect_error(2, "change members --cluster net", &format!("delete {cache}"));
-    fs::remove_file(workspace.get_path(&cache)).unwrap();
+    for name in ["epochs", "verified-epoch", "verified-height"] {
+        fs::remove_file(workspace.get_path(&cache.replace("epochs", name))).unwrap();
+    }
     submit_transfer(&workspace, 2, "");
     revoke_key(&workspace);
 }
