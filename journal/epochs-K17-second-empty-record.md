@@ -12,4 +12,6 @@ it too. A pending file in `data_dir` tells an interrupted approval from a lost d
 **Cost.** One of the two keys must be in a writable directory. A member that loses `data_dir` and both lists, and reaches no peer, has nothing that
 tells a repeat from a first approval.
 
+See also [the lost host](restart2-lost-host-approves-again.md).
+
 **Test.** `repeated_or_copied_approval_gives_no_second_empty_record_while_no_peer_runs`.

@@ -8,8 +8,9 @@ certificate had not reached them. The restart ended one height lower, and that h
 **Cause.** `propose` and `approve` read only the finalized history, and ignored the voting log.
 
 **Fix.** A proposal carries the batches that the proposer's highest QC orders, with that QC and new proofs. Each approval carries finality votes for
-their headers, so `apply` forms ordinary certificates and no verifier changes. The voting log keeps the QCs of its batches, and a finality vote stores
-the batches up to the certified tip. `approve` refuses a proposal that omits what its own log may have saved. Two other designs were rejected on
+their headers, so `apply` forms ordinary certificates and no verifier changes. The voting log keeps the QCs of its batches, and an early vote stores the batches of its lock.
+Doing so for every finality vote failed the simulated burst on circuit 1, with a late p99 of 1.66 s against 1 s.
+`approve` refuses a proposal that omits what its own log may have saved. Two other designs were rejected on
 paper. A header that only admin keys sign would be a second kind of certificate in every receipt and archive. Carrying only signed headers fails if
 the only survivor with the deciding QC has not signed yet, while another has signed a competing batch. Without the QC, a faulty proposer could have
 forged requests certified, because the proof does not check their signatures.

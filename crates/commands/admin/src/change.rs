@@ -54,6 +54,9 @@ pub struct ApproveArguments {
     online_keys: Vec<PathBuf>,
     #[command(flatten)]
     restart: RestartArguments,
+    /// For a restart that is older than this host's `init --recover`: assert that the lost host neither approved nor installed it
+    #[arg(long, requires = "config")]
+    first_approval: bool,
     /// The approval, to send to the member that applies the change
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -123,7 +126,7 @@ impl ApproveArguments {
         let profile = session.as_ref().map(|session| &session.client);
         if let Some(step) = self.restart.select_step(&change, profile)? {
             let key_path = self.admin_key.as_ref().unwrap_or_else(|| &self.online_keys[0]);
-            step.prepare_restart(&mut approval, key_path).await?;
+            step.prepare_restart(&mut approval, key_path, self.first_approval).await?;
         }
         output.commit_value(&approval)?;
         print_json(&json!({ "approval": self.output, "digest": change.compute_digest() }))

@@ -112,7 +112,10 @@ fn describe_action(
         Action::SwitchCircuit => {
             "Prove all later heights with circuit 2. This cannot be undone.".into()
         }
-        Action::BindSignatures => "Bind the validators' later signatures to this restart.".into(),
+        Action::BindSignatures { proposed_at_ms } => format!(
+            "Bind the validators' later signatures to this restart, proposed at {}.",
+            convert_time(*proposed_at_ms)
+        ),
         Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
              transfer that was saved at a greater height is lost.{}",

@@ -1,9 +1,10 @@
-//! The marker file that shows which of a member's contributions no validator has started from.
+//! The marker files that show whether a member's validator has run before.
 
 use std::path::{Path, PathBuf};
 
 use silverbrook_cli_support::error::{InputError, ensure_input};
-use silverbrook_cli_support::files::{read_file, sync_parent, write_file};
+use silverbrook_cli_support::files::{read_file, read_json, sync_parent, write_file, write_json};
+use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::Digest;
 
 const MARKER_FILE: &str = "validator.unused";
@@ -45,6 +46,24 @@ impl FirstStartMarker {
     fn read_text(&self) -> Result<String, InputError> {
         let bytes = if self.0.exists() { read_file(&self.0)? } else { Vec::new() };
         Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+}
+
+/// `init --recover` writes it, because the lost host may have approved a restart of the ledger.
+pub struct RecoveryMarker(PathBuf);
+
+impl RecoveryMarker {
+    pub fn new(validator_key_path: &Path) -> Self {
+        Self(validator_key_path.with_file_name("validator.recovered"))
+    }
+
+    pub fn write_time(&self) -> anyhow::Result<()> {
+        write_json(&self.0, &get_unix_time_ms())
+    }
+
+    /// The Unix time before which this host knows nothing of what its member has signed.
+    pub fn read_time_ms(&self) -> Result<Option<u64>, InputError> {
+        self.0.exists().then(|| read_json(&self.0)).transpose()
     }
 }
 

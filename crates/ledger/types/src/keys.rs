@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use crate::bls::{self, SIGNATURE_DOMAIN, VotingKeys, parse_vote};
 use crate::ed25519_batch::{DecompressedKey, verify_batch};
 use crate::{
-    Action, ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
+    ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
     Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
     SignatureScheme, ValidatorIndex, ValidatorPublicKey, ValidatorSigner,
 };
@@ -237,7 +237,7 @@ impl RequestScheme for EpochKeys {
         let mut descriptor = (*self.descriptor).clone();
         let check_change = |change: &ApprovedChange| {
             if change.proposal.find_restart().is_some()
-                || change.proposal.actions.contains(&Action::BindSignatures)
+                || change.proposal.find_restart_time_ms().is_some()
             {
                 return Err(ChangeError::Restart);
             }

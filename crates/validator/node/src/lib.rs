@@ -52,6 +52,8 @@ pub use identity::read_genesis;
 pub use node::{Node, init_data_dir, run_node};
 pub use predecessor::{check_resources, wait_for_resources};
 pub use proof_system::verify_evidence;
-pub use restart::{UnfinalizedHeights, create_unsigned_certificate, load_validator_keys};
+pub use restart::{
+    UnfinalizedHeights, create_unsigned_certificate, load_validator_keys, prepare_voting,
+};
 pub use silverbrook_replica::{Config as ReplicaConfig, Evidence};
 pub use storage_config::StorageConfig;

@@ -21,6 +21,7 @@ use crate::identity::{Identity, is_retired, read_genesis, read_validator_keys};
 use crate::metrics::Metrics;
 use crate::proof_system::{StarkProofSystem, check_packing_width, select_circuits};
 use crate::read_store::CertifiedState;
+use crate::restart::prepare_voting;
 use crate::supervisor::{Priority, Supervisor, build_runtime};
 use crate::wiring::{Resources, start_services};
 use crate::{NodeConfig, NodeError};
@@ -125,7 +126,7 @@ impl Node {
         storage.write_epochs(&epochs)?;
         let min_voting_epoch;
         (min_voting_epoch, recovered.state.safety) =
-            storage.prepare_voting_record(&identity.get_voting_identity(), &epochs)?;
+            prepare_voting(&config, &storage, &identity.get_voting_identity(), &epochs)?;
         membership.publish_addresses(&identity, &config.advertise);
         let access = Arc::new(AccessControl::new(&config, &identity)?);
         let head = get_finalized_head(&recovered.state);

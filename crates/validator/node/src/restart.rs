@@ -9,11 +9,11 @@ use silverbrook_circuit2::history::append_leaf;
 use silverbrook_executor::execute_batch;
 use silverbrook_replica::VerifiedProof;
 use silverbrook_state::{LazyState, State};
-use silverbrook_storage::{StoredLedger, VotingIdentity};
+use silverbrook_storage::{ApprovalLog, Storage, StoredLedger, VotingIdentity};
 use silverbrook_types::{
     AccountOwners, Batch, BatchProof, Certificate, CertifiedSeal, ChainBatch, Epoch, EpochHistory,
     FinalityCertificate, FinalityHeader, FinalizedBatch, HeaderVersion, Height, LaneState,
-    OrderedBranch, QuorumCertificate, Record, Signed, SignedProof, ValidatorKeys,
+    OrderedBranch, QuorumCertificate, Record, SafetyRecord, Signed, SignedProof, ValidatorKeys,
 };
 
 use crate::identity::{Identity, read_genesis_accounts, read_validator_keys};
@@ -247,6 +247,21 @@ pub fn load_validator_keys(
     epochs: &EpochHistory,
 ) -> Result<(VotingIdentity, Arc<ValidatorKeys>), NodeError> {
     load_identity(config, epochs).map(|identity| (identity.get_voting_identity(), identity.keys))
+}
+
+/// [`Storage::prepare_voting_record`], with the restarts that are listed beside the validator key.
+pub fn prepare_voting(
+    config: &NodeConfig,
+    storage: &Storage,
+    identity: &VotingIdentity,
+    epochs: &EpochHistory,
+) -> Result<(Epoch, Option<SafetyRecord>), NodeError> {
+    let log = ApprovalLog::new(epochs.genesis_root(), identity.index, &[&config.key_file]);
+    let listed_restarts = log.record_installed_restart(epochs).unwrap_or_else(|error| {
+        tracing::warn!(%error, "only the approvals of restarts in data_dir apply");
+        Vec::new()
+    });
+    Ok(storage.prepare_voting_record(identity, epochs, &listed_restarts)?)
 }
 
 fn load_identity(config: &NodeConfig, epochs: &EpochHistory) -> Result<Identity, NodeError> {

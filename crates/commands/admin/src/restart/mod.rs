@@ -1,7 +1,6 @@
 //! Restarts a ledger whose validators have lost too many voting records to recover by themselves.
 //! `docs/epochs.md` has the rules, D1 to D7.
 
-mod approval_log;
 mod proof;
 mod time_repair;
 mod validator;
@@ -9,16 +8,20 @@ mod validator;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_client::Client;
-use silverbrook_node::{NodeConfig, UnfinalizedHeights, fetch_peer_epochs, load_validator_keys};
-use silverbrook_storage::{ApprovedRestart, Options, Storage, StoredLedger};
+use silverbrook_client::{Client, get_unix_time_ms};
+use silverbrook_node::{
+    NodeConfig, UnfinalizedHeights, fetch_peer_epochs, load_validator_keys, prepare_voting,
+};
+use silverbrook_storage::{
+    ApprovalLog, ApprovalTerms, ApprovedRestart, Options, Storage, StoredLedger,
+};
 use silverbrook_types::{
     Action, Authority, Epoch, EpochDescriptor, EpochHistory, EpochState, FinalityCertificate,
     FinalizedBatch, Height, Record, ValidatorIndex, encode,
 };
 
-use self::approval_log::ApprovalLog;
 use self::proof::{RestartProof, VerifiedRestart};
 use self::time_repair::{check_time_repair, compute_restart_timestamp_ms, plan_time_repair};
 use self::validator::{MemberEvidence, StoppedValidator, load_config};
@@ -89,8 +92,8 @@ pub(crate) fn propose_restart(
         header_digest: header.compute_digest(),
         time_repair: plan_time_repair(&sealed, &header),
     };
-    let (actions, now_ms) =
-        (vec![action, Action::BindSignatures], compute_restart_timestamp_ms(&sealed, &header));
+    let actions = vec![action, Action::BindSignatures { proposed_at_ms: get_unix_time_ms() }];
+    let now_ms = compute_restart_timestamp_ms(&sealed, &header);
     let change =
         ChangeFile::with_start_time(&sealed, Authority::Quorum, actions, validity, now_ms)?;
     Ok((ChangeFile { restart_proof: encode(&restart.proof), ..change }, sealed))
@@ -103,6 +106,7 @@ impl RestartStep<'_> {
         &self,
         approval: &mut ApprovalFile,
         key_path: &Path,
+        is_first_approval: bool,
     ) -> anyhow::Result<()> {
         let Self { change, profile, discard_through, .. } = *self;
         let (config, epochs) = load_config(self.config_path)?;
@@ -124,9 +128,9 @@ impl RestartStep<'_> {
         let validator = StoppedValidator::open(config, epochs)?;
         let StoppedValidator { config, epochs, directory, .. } = &validator;
         let peer_epochs = query_peers(config, epochs, index).await?;
-        let mut chains = [epochs, &peer_epochs].into_iter().chain(profile.map(Client::epochs));
+        let chains = [epochs, &peer_epochs].into_iter().chain(profile.map(Client::epochs));
         ensure_input!(
-            chains.all(|epochs| AppliedChange::find(epochs, &change.proposal).is_none()),
+            chains.clone().all(|epochs| AppliedChange::find(epochs, &change.proposal).is_none()),
             "the ledger has already restarted; start the validator, which recovers from its peers"
         );
         let log = ApprovalLog::new(change.genesis_root, index, &[&config.key_file, key_path]);
@@ -143,14 +147,25 @@ impl RestartStep<'_> {
         validator.list_next_batches(&restart)?;
 
         let (digest, epoch) = (change.compute_digest(), sealed.epoch().next());
-        let approved = ApprovedRestart { digest, epoch, height: header.height };
-        if restarts.contains(&approved) {
+        let min_voting_epoch =
+            chains.map(|known| known.get_latest().epoch().next()).fold(epoch, Epoch::max);
+        let terms = ApprovalTerms { min_voting_epoch, discard_through };
+        let approved =
+            ApprovedRestart { digest, epoch, height: header.height, approval: Some(terms) };
+        if restarts.iter().any(|listed| listed.digest == digest) {
             ensure_input!(
                 directory.has_approval(index, &approved)?,
-                "the member has approved this restart with a data_dir that is lost, so its validator may \
-                 have voted since; start the validator, which recovers from its peers, or propose a new restart"
+                "the member has approved or installed this restart with a data_dir that is lost, so its \
+                 validator may have voted since; start the validator, which recovers from its peers"
             );
         } else {
+            let recovered_at_ms = RecoveryMarker::new(&config.key_file).read_time_ms()?;
+            ensure_input!(
+                is_first_approval || recovered_at_ms < change.proposal.find_restart_time_ms(),
+                "the restart was proposed before `init --recover` replaced this host, and a second \
+                 approval can fork the ledger. If the lost host has approved or installed it, only start \
+                 the validator. Otherwise give --first-approval"
+            );
             restarts.push(approved);
         }
         directory
@@ -195,7 +210,10 @@ impl RestartStep<'_> {
                 &log.read_restarts(&validator.directory.list_approved_restarts(identity.index)?)?;
             let evidence = MemberEvidence {
                 index: identity.index,
-                profile,
+                // What a profile has verified after this restart is no loss.
+                profile: profile.filter(|client| {
+                    AppliedChange::find(client.epochs(), &change.proposal).is_none()
+                }),
                 peer_epochs: None,
                 approved_restarts,
                 discard_through,
@@ -211,7 +229,7 @@ impl RestartStep<'_> {
         storage.append(&records)?;
         storage.write_epochs(&epochs)?;
         let applied = AppliedChange { epoch: sealed.epoch().next(), height };
-        let (_, record) = storage.prepare_voting_record(&identity, &epochs)?;
+        let (_, record) = prepare_voting(&config, &storage, &identity, &epochs)?;
         if record.is_none_or(|record| record.epoch < applied.epoch || record.is_recovering) {
             tracing::warn!(
                 "this data_dir gets no new voting record: only one that approved the restart does, once. \

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_node::{UnfinalizedHeights, create_unsigned_certificate};
 use silverbrook_types::{
-    ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Epoch, EpochHistory,
+    ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Digest, Epoch, EpochHistory,
     FinalityCertificate, FinalityHeader, Seal, Signable, ValidatorKeys, ValidatorSigner,
 };
 
@@ -77,6 +77,13 @@ impl VerifiedRestart {
 
     pub fn get_unfinalized_headers(&self) -> &[FinalityHeader] {
         self.proof.unfinalized.as_ref().map_or(&[], |unfinalized| &unfinalized.headers)
+    }
+
+    pub fn keeps_change(&self, digest: Digest) -> bool {
+        let (seals, genesis_root) =
+            (self.kept_epochs.list_all_seals(), self.kept_epochs.genesis_root());
+        let mut changes = seals.iter().flat_map(|link| &link.seal.changes);
+        changes.any(|change| change.proposal.get_signing_digest(genesis_root) == digest)
     }
 
     pub fn sign_votes(&self, keys: &ValidatorKeys) -> Vec<BlsSignature> {

@@ -77,20 +77,32 @@ impl StoppedValidator {
                 last.height
             );
         }
-        let recorded =
-            self.directory.list_approved_restarts(evidence.index).with_input_context("data_dir")?;
-        if recorded.last().is_some_and(|last| last.digest == digest) {
-            // The member gave any consent with that approval, and its validator has not voted since.
-            return Ok(());
+        let mut losses = self.list_losses(restart, evidence);
+        let mut discard_through = evidence.discard_through;
+        match evidence.approved_restarts.last() {
+            Some(last) if last.digest == digest => {
+                discard_through =
+                    discard_through.max(last.approval.and_then(|terms| terms.discard_through));
+            }
+            Some(last)
+                if !restart.keeps_change(last.digest)
+                    && !self
+                        .directory
+                        .has_approval(evidence.index, last)
+                        .with_input_context("data_dir")? =>
+            {
+                let source = "with another data_dir, this validator may have voted under an earlier restart from";
+                losses.push((last.height.next(), source.into()));
+            }
+            _ => {}
         }
-        let losses = self.list_losses(restart, evidence);
         let Some(last_height) = losses.iter().map(|loss| loss.0).max() else { return Ok(()) };
         let reasons = losses
             .iter()
             .map(|(height, source)| format!("{source} height {height}"))
             .join(", and ");
         ensure_input!(
-            evidence.discard_through >= Some(last_height),
+            discard_through >= Some(last_height),
             "the restart is after height {}, but {reasons}. Propose it from a validator or a restored \
              backup that has those heights. If none has them, `--discard-through {last_height}` gives up \
              every transfer and every change of keys or members in them",

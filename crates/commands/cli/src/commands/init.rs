@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde_json::json;
 use silverbrook_ceremony::assembly::assemble_descriptor;
 use silverbrook_ceremony::contribution::{Declaration, check_contributions};
-use silverbrook_ceremony::first_start::FirstStartMarker;
+use silverbrook_ceremony::first_start::{FirstStartMarker, RecoveryMarker};
 use silverbrook_cli_support::profile::{PROFILE_FILE, Profile, ValidatorUrls};
 use silverbrook_client::{is_proxy_url, parse_api_url};
 use silverbrook_node::{AccessConfig, AdvertiseConfig, NodeConfig, init_data_dir};
@@ -235,7 +235,9 @@ impl Arguments {
         };
         let config_text = add_comments(&toml::to_string_pretty(&config)?);
         write_profile(&profile_path, &profile)?;
-        if !self.recover {
+        if self.recover {
+            RecoveryMarker::new(&key_path).write_time()?;
+        } else {
             init_data_dir(&NodeConfig {
                 data_dir: self.dir.join(&config.data_dir),
                 key_file: key_path,

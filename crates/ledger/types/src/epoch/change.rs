@@ -106,7 +106,10 @@ pub enum Action {
     },
     /// Follows a restart, and binds the signatures of all later epochs to it (rule D6). The restarts
     /// of release 2 lack it.
-    BindSignatures,
+    BindSignatures {
+        /// Unix time.
+        proposed_at_ms: u64,
+    },
 }
 
 /// Sets the number of accounts that `member` may still open.
@@ -234,7 +237,7 @@ impl Action {
             | Self::SetSetting { .. }
             | Self::SetRulesVersion { .. }
             | Self::SwitchCircuit
-            | Self::BindSignatures
+            | Self::BindSignatures { .. }
             | Self::Restart { .. } => None,
         }
     }

@@ -292,7 +292,7 @@ impl EpochDescriptor {
             Action::Restart { time_repair, .. } => {
                 time_repair.into_iter().for_each(|repair| self.clock.add_repair(repair))
             }
-            Action::BindSignatures => {}
+            Action::BindSignatures { .. } => {}
         }
         Ok(())
     }

@@ -81,7 +81,7 @@ impl Seal {
             Action::SetSetting { .. }
             | Action::SetRulesVersion { .. }
             | Action::SwitchCircuit
-            | Action::BindSignatures
+            | Action::BindSignatures { .. }
             | Action::Restart { .. } => false,
         })
     }
@@ -150,8 +150,16 @@ impl ChangeProposal {
         })
     }
 
+    /// When a restart was proposed.
+    pub fn find_restart_time_ms(&self) -> Option<u64> {
+        self.actions.iter().find_map(|action| match *action {
+            Action::BindSignatures { proposed_at_ms } => Some(proposed_at_ms),
+            _ => None,
+        })
+    }
+
     pub fn is_binding_restart(&self) -> bool {
-        matches!(self.actions[..], [Action::Restart { .. }, Action::BindSignatures])
+        matches!(self.actions[..], [Action::Restart { .. }, Action::BindSignatures { .. }])
     }
 
     pub fn find_restart(&self) -> Option<(Height, Digest)> {

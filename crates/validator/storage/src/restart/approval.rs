@@ -17,7 +17,7 @@ const RESTART_NAME: &str = "restart";
 /// The next contents of that file. It has no effect, because the approval has not left yet.
 const PENDING_NAME: &str = "restart.pending";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ApprovedRestart {
     /// Of the change.
     pub digest: Digest,
@@ -25,6 +25,16 @@ pub struct ApprovedRestart {
     pub epoch: Epoch,
     /// The last height that it keeps.
     pub height: Height,
+    /// `None` if the member has only installed the restart.
+    pub approval: Option<ApprovalTerms>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ApprovalTerms {
+    /// The epoch after all that the member knew. If the others reach it, they have abandoned the restart.
+    pub min_voting_epoch: Epoch,
+    /// The last height whose loss the member has accepted.
+    pub discard_through: Option<Height>,
 }
 
 /// The validator that is about to vote from a data directory.
@@ -33,6 +43,19 @@ pub struct VotingIdentity {
     pub identity_key: Ed25519PublicKey,
     /// Its identity keys of other epochs.
     pub other_keys: Vec<Ed25519PublicKey>,
+}
+
+impl ApprovedRestart {
+    /// The first restart of `epochs` that begins this one's epoch or a later one.
+    fn find_restart_in_force(&self, epochs: &EpochHistory) -> Option<Digest> {
+        let mut links = epochs.list_binding_restarts().into_iter();
+        let link = links.find(|link| link.seal.epoch.next() >= self.epoch)?;
+        Some(link.seal.find_binding_restart()?.get_signing_digest(epochs.genesis_root()))
+    }
+
+    fn get_min_voting_epoch(&self) -> Epoch {
+        self.approval.map_or(self.epoch, |terms| terms.min_voting_epoch)
+    }
 }
 
 /// The member has approved a restart. No backup holds this file.
@@ -71,21 +94,23 @@ impl LockedDirectory {
         validator: ValidatorIndex,
         restart: &ApprovedRestart,
     ) -> Result<bool> {
-        Ok(read_restarts(&self.root, PENDING_NAME, validator)?.last() == Some(restart)
-            || self.list_approved_restarts(validator)?.last() == Some(restart))
+        let pending = read_restarts(&self.root, PENDING_NAME, validator)?.pop();
+        let recorded = self.list_approved_restarts(validator)?.pop();
+        Ok(pending.into_iter().chain(recorded).any(|last| last.digest == restart.digest))
     }
 
     /// Call it before the member's approval of the last of `restarts` leaves. `epochs` is the stored
     /// chain. `write_copy` stores `restarts` where they survive the loss of this directory.
-    pub fn record_restart_approval<E: From<crate::StorageError>>(
+    pub fn record_restart_approval(
         &self,
         validator: ValidatorIndex,
         epochs: &EpochHistory,
         restarts: &[ApprovedRestart],
-        write_copy: impl FnOnce() -> std::result::Result<(), E>,
-    ) -> std::result::Result<(), E> {
+        write_copy: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let Some(last) = restarts.last() else { return Ok(()) };
-        if self.list_approved_restarts(validator)?.last() == Some(last) {
+        let recorded = self.list_approved_restarts(validator)?.pop();
+        if recorded.is_some_and(|recorded| recorded.digest == last.digest) {
             self.root.sync()?;
             return write_copy();
         }
@@ -97,25 +122,47 @@ impl LockedDirectory {
         write_value(&self.root, PENDING_NAME, &approval)?;
         write_copy()?;
         self.root.rename(PENDING_NAME, RESTART_NAME)?;
-        Ok(self.root.sync()?)
+        self.root.sync()
     }
 }
 
 impl Storage {
     /// Call it before `identity` signs under the restarts of `epochs`, and after they are stored.
-    /// Returns the first epoch in which it may vote, and its safety record.
+    /// `listed_restarts` is its [`ApprovalLog`](super::ApprovalLog). Returns the first epoch in which it
+    /// may vote, and its safety record.
     pub fn prepare_voting_record(
         &self,
         identity: &VotingIdentity,
         epochs: &EpochHistory,
+        listed_restarts: &[ApprovedRestart],
     ) -> Result<(Epoch, Option<SafetyRecord>)> {
         self.assign_voting_log(identity)?;
-        let min_voting_epoch = match read_approval(&self.store.root, RESTART_NAME, identity.index)?
+        let mut min_voting_epoch =
+            match read_approval(&self.store.root, RESTART_NAME, identity.index)? {
+                Some(approval) => self.apply_approval(approval, epochs)?,
+                None => Epoch(0),
+            };
+        let recorded = read_restarts(&self.store.root, RESTART_NAME, identity.index)?;
+        // The member has approved with another directory, as while this one was not mounted.
+        if let Some(last) = listed_restarts.iter().rfind(|listed| listed.approval.is_some())
+            && recorded.iter().all(|restart| restart.digest != last.digest)
         {
-            Some(approval) => self.apply_approval(approval, epochs)?,
-            None => Epoch(0),
-        };
+            let record_epoch =
+                self.store.voting_log.lock().state.safety.as_ref().map(|record| record.epoch);
+            if last.find_restart_in_force(epochs).is_none() {
+                min_voting_epoch = min_voting_epoch.max(last.get_min_voting_epoch());
+            } else if record_epoch.is_some_and(|epoch| epoch < last.epoch) {
+                self.discard_safety_record("another data_dir has approved the restart")?;
+            }
+        }
         Ok((min_voting_epoch, self.store.voting_log.lock().state.safety.clone()))
+    }
+
+    fn discard_safety_record(&self, reason: &str) -> Result<()> {
+        tracing::warn!("{reason}; rejoining");
+        let mut log = self.store.voting_log.lock();
+        log.state.replace_safety(None);
+        log.write_checkpoint()
     }
 
     /// Another validator's record says nothing of this one's votes. A log of version 3 has no owner.
@@ -135,25 +182,20 @@ impl Storage {
     /// The record is written before the approval is marked, and the validator votes only after both.
     /// So a repeat after an interruption overwrites no vote.
     fn apply_approval(&self, approval: RestartApproval, epochs: &EpochHistory) -> Result<Epoch> {
-        let Some(details) = approval.details.as_ref().filter(|_| !approval.is_installed) else {
+        let details = approval.details.as_ref().filter(|_| !approval.is_installed);
+        let Some((details, last)) =
+            details.and_then(|details| Some((details, details.restarts.last()?)))
+        else {
             return Ok(approval.epoch);
         };
-        let mut restarts = epochs.list_binding_restarts();
-        restarts.retain(|link| link.seal.epoch.next() >= approval.epoch);
-        if restarts.is_empty() || epochs.get_latest().get_restart_digest() == details.restart_digest
-        {
-            return Ok(Epoch(u32::MAX));
-        }
-        let proposal = restarts[0].seal.find_binding_restart();
-        let digest = proposal.map(|proposal| proposal.get_signing_digest(epochs.genesis_root()));
-        if digest == details.restarts.last().map(|last| last.digest) {
-            let record = SafetyRecord { epoch: approval.epoch, ..SafetyRecord::default() };
-            self.append(&[Record::Safety(Box::new(record))])?;
-        } else {
-            tracing::warn!("the restart in force is not the one that the member approved last");
-            let mut log = self.store.voting_log.lock();
-            log.state.replace_safety(None);
-            log.write_checkpoint()?;
+        let has_restarted = epochs.get_latest().get_restart_digest() != details.restart_digest;
+        match last.find_restart_in_force(epochs).filter(|_| has_restarted) {
+            None => return Ok(last.get_min_voting_epoch()),
+            Some(digest) if digest == last.digest => {
+                let record = SafetyRecord { epoch: approval.epoch, ..SafetyRecord::default() };
+                self.append(&[Record::Safety(Box::new(record))])?;
+            }
+            Some(_) => self.discard_safety_record("the member has approved another restart")?,
         }
         let installed = RestartApproval { is_installed: true, ..approval };
         write_value(&self.store.root, RESTART_NAME, &installed).map(|_| installed.epoch)

@@ -1,6 +1,7 @@
 //! What a data directory does for the restart of a halted ledger. `docs/epochs.md` numbers the rules.
 
 mod approval;
+mod approval_log;
 mod discard;
 mod stored_ledger;
 
@@ -10,6 +11,7 @@ use std::path::Path;
 use silverbrook_types::GenesisRoot;
 
 pub use self::approval::{ApprovedRestart, VotingIdentity};
+pub use self::approval_log::ApprovalLog;
 pub use self::stored_ledger::StoredLedger;
 use crate::Result;
 use crate::backup::check_not_backup;

@@ -7,7 +7,10 @@ use silverbrook_types::*;
 
 use super::faults::run_with_fault;
 use super::fixture::*;
-use crate::{ApprovedRestart, LockedDirectory, Result, StorageError, StoredLedger, VotingIdentity};
+use crate::{
+    ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError, StoredLedger,
+    VotingIdentity,
+};
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 
@@ -15,8 +18,10 @@ const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 fn create_restart(ledger: &Ledger, height: u64) -> (EpochHistory, ApprovedRestart) {
     let certificate = ledger.get_batch(height).certificate.clone();
     let (height, header_digest) = (Height(height), certificate.statement.compute_digest());
-    let actions =
-        vec![Action::Restart { height, header_digest, time_repair: None }, Action::BindSignatures];
+    let actions = vec![
+        Action::Restart { height, header_digest, time_repair: None },
+        Action::BindSignatures { proposed_at_ms: 0 },
+    ];
     let proposal =
         ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
     let digest = proposal.get_signing_digest(ledger.get_root());
@@ -24,7 +29,8 @@ fn create_restart(ledger: &Ledger, height: u64) -> (EpochHistory, ApprovedRestar
     let (epochs, seal) =
         (ledger.epochs.copy_through(Epoch(0)), Seal { changes, ..Seal::default() });
     epochs.append_trusted_seals(&[CertifiedSeal { certificate, seal: Arc::new(seal) }]).unwrap();
-    (epochs, ApprovedRestart { digest, epoch: Epoch(1), height })
+    let approval = Some(ApprovalTerms { min_voting_epoch: Epoch(3), discard_through: None });
+    (epochs, ApprovedRestart { digest, epoch: Epoch(1), height, approval })
 }
 
 fn approve_restart(
@@ -37,6 +43,10 @@ fn approve_restart(
     locked.record_restart_approval(VALIDATOR, &ledger.epochs, &[restart], || copy_result)
 }
 
+fn create_identity() -> VotingIdentity {
+    VotingIdentity { index: VALIDATOR, identity_key: Default::default(), other_keys: Vec::new() }
+}
+
 /// Does what a starting validator does.
 fn prepare_record(
     ledger: &Ledger,
@@ -45,12 +55,7 @@ fn prepare_record(
 ) -> Result<(Epoch, Option<SafetyRecord>)> {
     let (storage, _) = ledger.try_open(directory)?;
     storage.write_epochs(epochs)?;
-    let identity = VotingIdentity {
-        index: VALIDATOR,
-        identity_key: Default::default(),
-        other_keys: Vec::new(),
-    };
-    storage.prepare_voting_record(&identity, epochs)
+    storage.prepare_voting_record(&create_identity(), epochs, &[])
 }
 
 /// Calls `check` after `action` has failed at each of its writes in turn, and after it has succeeded.
@@ -95,8 +100,19 @@ fn approver_votes_in_no_epoch_before_a_restart_and_recovers_under_another_one() 
         .unwrap_err();
     assert_eq!(prepare(&ledger.epochs), (Epoch(0), Some(SafetyRecord::default())));
     approve_restart(&ledger, directory.path(), approved, Ok(())).unwrap();
-    assert_eq!(prepare(&ledger.epochs).0, Epoch(u32::MAX));
+    assert_eq!(prepare(&ledger.epochs).0, Epoch(3));
     assert_eq!(prepare(&create_restart(&ledger, 1).0), (Epoch(1), None));
+}
+
+#[test]
+fn approval_with_another_directory_ends_the_voting_of_this_one() {
+    let ledger = Ledger::generate(2, 1);
+    let (directory, (epochs, restart)) = (ledger.init(), create_restart(&ledger, 2));
+    let (storage, _) = ledger.open(directory.path());
+    let prepare =
+        |epochs| storage.prepare_voting_record(&create_identity(), epochs, &[restart]).unwrap();
+    assert_eq!(prepare(&ledger.epochs), (Epoch(3), Some(SafetyRecord::default())));
+    assert_eq!(prepare(&epochs).1, None);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::restart::{
     propose_restart,
 };
 use super::{rotate_key, submit_transfer, wait_until_voting};
-use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 fn wait_for_status(workspace: &Workspace, devnet: &Devnet, index: usize, text: &str) {
     let command = format!("status --url {} --timeout 1", devnet.get_field(index, "api_url"));
@@ -50,6 +50,55 @@ fn repeated_or_copied_approval_gives_no_second_empty_record_while_no_peer_runs()
     copy_data_files(&workspace, &["restart"], 2, 1);
     assert!(!install_restart(&workspace, 1));
     assert!(install_restart(&workspace, 2));
+    assert!(!install_restart(&workspace, 3));
+    delete_data_directories(&devnet, &[1, 3]);
+    workspace.expect_error(2, &format_approval(3), "with a data_dir that is lost");
+    propose_restart(&workspace, 0);
+    for index in [1, 3] {
+        workspace.expect_error(
+            2,
+            &format_approval(index),
+            "may have voted under an earlier restart",
+        );
+    }
+}
+
+#[test]
+fn replaced_host_approves_only_a_restart_that_the_lost_one_cannot_have_approved() {
+    let workspace = Workspace::new();
+    let port = find_free_ports(2).unwrap();
+    let addresses =
+        format!("--api-url http://127.0.0.1:{port} --peer-address 127.0.0.1:{}", port + 1);
+    workspace.expect_json(
+        0,
+        &format!("genesis contribute --dir net/validator-0 --index 0 --name first {addresses}"),
+    );
+    workspace.write_file("accounts.csv", "account,member,balance\n0,0,5\n1,0,5\n");
+    let inputs = "--contributions net/validator-0/contribution.json --accounts-file accounts.csv";
+    let genesis = workspace.expect_json(0, &format!("genesis assemble {inputs} --output genesis"));
+    let replace_host = || {
+        let root = genesis["genesis_root"].as_str().unwrap();
+        for name in [
+            "node.toml",
+            "profile.toml",
+            "data/restart",
+            &format!("approved-restarts-{root:.16}-0"),
+        ] {
+            fs::remove_file(workspace.get_path("net/validator-0").join(name)).ok();
+        }
+        workspace.expect_json(
+            0,
+            &format!(
+                "init --dir net/validator-0 --genesis genesis --genesis-root {root} --recover"
+            ),
+        );
+    };
+    replace_host();
+    propose_restart(&workspace, 0);
+    workspace.expect_json(0, &format_approval(0));
+    replace_host();
+    workspace.expect_error(2, &format_approval(0), "before `init --recover` replaced this host");
+    workspace.expect_json(0, &format!("{} --first-approval", format_approval(0)));
 }
 
 #[test]
