@@ -60,7 +60,9 @@ pub use lanes::LaneQuery;
 pub use pruning::{DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history};
 pub use query::*;
 pub use recovery::Recovered;
-pub use restart::{ApprovedRestart, LockedDirectory, StoredLedger, VotingIdentity};
+pub use restart::{
+    ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger, VotingIdentity,
+};
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};
 pub use verification::decode_certified_batch;

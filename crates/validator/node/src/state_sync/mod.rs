@@ -43,6 +43,7 @@ use crate::finalized::FinalizedHead;
 use crate::identity::Identity;
 use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
+use crate::restart::prove_next_seal;
 use crate::supervisor::{Priority, Supervisor};
 use crate::{NodeConfig, NodeError};
 
@@ -276,9 +277,16 @@ impl Shared {
                 result => result?,
             }
         }
-        let result = self.run_with_client(retry_factor, |client| {
+        let mut result = self.run_with_client(retry_factor, |client| {
             client.finalize_through(&target, &**proof_system)
         });
+        if let Err(SyncError::Unavailable(_) | SyncError::MissingBatch(_)) = result {
+            match prove_next_seal(&self.handles.config, identity, storage.get_finalized_height()) {
+                Ok(Some(record)) => result = Ok(storage.append(&[record])?),
+                Ok(None) => {}
+                Err(error) => tracing::warn!(%error, "cannot prove the next seal"),
+            }
+        }
         if storage.get_finalized_height() > finalized_head.borrow().height {
             driver.send(Input::Rebuild);
             self.wait_for_rebuild(storage.get_finalized_height(), runtime)?;
