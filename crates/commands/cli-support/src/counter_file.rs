@@ -46,6 +46,17 @@ impl CounterFile {
         self.store_value(value, |current| current == expected);
     }
 
+    /// Runs `action` if the file holds `value`, which no process changes meanwhile.
+    pub fn run_if_stored(
+        &self,
+        value: u64,
+        action: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let file = File::open(&self.path)?;
+        file.lock_shared()?;
+        if read_value(&file)? == Some(value) { action() } else { Ok(()) }
+    }
+
     fn store_value(&mut self, value: u64, is_replaced: impl Fn(Option<u64>) -> bool) {
         let write_file = || {
             let mut options = File::options();
@@ -103,6 +114,7 @@ mod tests {
         second.lower_value(3);
         third.raise_value(9);
         assert_eq!(std::fs::read_to_string(&file).unwrap(), "12\n");
+        second.run_if_stored(3, || panic!("the file holds 12")).unwrap();
         first.lower_value(3);
         assert_eq!(std::fs::read_to_string(&file).unwrap(), "3\n");
     }

@@ -96,7 +96,9 @@ impl StateFiles {
             && self.written_height_epoch.replace((height, epoch)) != Some((height, epoch))
         {
             // Without the file, a restart only does not lower the height.
-            _ = std::fs::write(&self.height_epoch_path, format!("{height} {epoch}\n"));
+            _ = self.height.run_if_stored(height.0, || {
+                std::fs::write(&self.height_epoch_path, format!("{height} {epoch}\n"))
+            });
         }
         self.epoch_cache.store(client.get_addresses());
     }

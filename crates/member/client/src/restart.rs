@@ -53,7 +53,7 @@ pub fn find_restart_height(epochs: &EpochHistory, epoch: Epoch) -> Option<Height
 }
 
 /// The height of a restart that more than half of `endpoints` show in place of a seal of `epochs`.
-/// A refresh does not find it, because it asks only for the seals after the known ones.
+/// A refresh does not find one of release 2, because no page repeats it.
 pub async fn find_contradicting_restart(
     epochs: &EpochHistory,
     endpoints: &[Endpoint],
@@ -80,8 +80,11 @@ async fn read_contradicting_restart(
     let (endpoint, known_seals) = (Endpoint::new(&endpoint.url()).ok()?, epochs.list_all_seals());
     let mut remaining = &known_seals[..];
     loop {
-        let path = paths::format_epochs(remaining.first()?.seal.epoch);
-        let page: EpochPage = endpoint.get_borsh(&path, EpochPage::MAX_BYTES).await.ok()?;
+        let first_epoch = remaining.first()?.seal.epoch;
+        let path = paths::format_epochs(first_epoch);
+        let mut page: EpochPage = endpoint.get_borsh(&path, EpochPage::MAX_BYTES).await.ok()?;
+        // A page starts with the restarts of earlier epochs.
+        page.seals.retain(|link| link.seal.epoch >= first_epoch);
         let restart = page.seals.iter().zip(remaining).find_map(|(shown, known)| {
             shown.seal.find_restart().filter(|&restart| known.seal.find_restart() != Some(restart))
         });
