@@ -51,14 +51,17 @@ fn delete_certificates(devnet: &Devnet, index: usize) {
     }
 }
 
-fn check_restart_keeps_uncertified_heights(save_last_height: fn(&Workspace) -> u64) {
+fn check_restart_keeps_uncertified_heights(ends_with_seal: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
     // Every certificate then has the votes of all the others.
     devnet.kill_validators(&[3]);
-    submit_transfer(&workspace, 0, "--key first");
-    let height = save_last_height(&workspace);
+    let mut height = [0, 1].map(|from| submit_transfer(&workspace, from, ""))[1];
+    // A read can order an empty batch, and a vote after the seal would show that its certificate arrived.
     let expected = wait_for_height(&workspace, 0, height);
+    if ends_with_seal {
+        height = revoke_key(&workspace);
+    }
     let list_members =
         || workspace.expect_json(0, "change members --cluster net")["members"].take();
     let expected_members = list_members();
@@ -80,12 +83,12 @@ fn check_restart_keeps_uncertified_heights(save_last_height: fn(&Workspace) -> u
 
 #[test]
 fn restart_keeps_saved_transfers_whose_certificates_are_lost() {
-    check_restart_keeps_uncertified_heights(|workspace| submit_transfer(workspace, 1, ""));
+    check_restart_keeps_uncertified_heights(false);
 }
 
 #[test]
 fn restart_keeps_a_saved_revocation_whose_certificate_is_lost() {
-    check_restart_keeps_uncertified_heights(revoke_key);
+    check_restart_keeps_uncertified_heights(true);
 }
 
 fn revoke_key(workspace: &Workspace) -> u64 {
