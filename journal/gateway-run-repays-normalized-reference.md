@@ -21,4 +21,4 @@ or budgets. It also records no `id`, so a row whose reference was replaced is ne
 
 **Test:** `gateway::runs::rewritten_reference_is_refused_and_an_equal_amount_is_not`,
 `row_in_flight_under_several_keys_and_gateways_is_paid_once`, `gateway_compares_a_run_with_the_retained_history`, and the ignored
-`row_in_flight_in_submit_and_under_a_key_is_paid_once`.
+`row_in_flight_in_submit_and_under_a_key_is_paid_once`. `row_with_a_paid_id_and_another_reference_is_not_paid_again` is a known failure.

@@ -11,7 +11,7 @@ use silverbrook_api::{Cursor, ErrorCode, Problem};
 use silverbrook_client::ProofFile;
 use silverbrook_submitter::{CallGuard, CallHandle, CallRecord, IdempotencyKey, Resolution};
 use silverbrook_types::{Amount, Call};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::release1::{Location, Release1Store};
@@ -38,6 +38,8 @@ pub struct KeyAccess<'a> {
     deadline: Instant,
     /// For each submission.
     pub guard: CallGuard,
+    /// Set for an open run's own access, whose look-ups must not wait for that run.
+    pub is_open_run: bool,
 }
 
 impl<'a> KeyAccess<'a> {
@@ -53,6 +55,7 @@ impl<'a> KeyAccess<'a> {
             key,
             deadline: Instant::now() + timeout,
             guard: CallGuard::default(),
+            is_open_run: false,
         }
     }
 
@@ -123,6 +126,21 @@ impl<'a> KeyAccess<'a> {
 
     /// `call` is what the token submits, or `None` in a look-up.
     async fn find_use(&self, call: Option<&Call>) -> Result<KeyStatus, Problem> {
+        let watch_run = || self.gateway.open_runs.watch_run(self.key).filter(|_| !self.is_open_run);
+        loop {
+            // A run may close, or open, during the look-up.
+            let earlier_run = watch_run();
+            let status = self.find_submitted_use(call).await?;
+            let Some(run) = earlier_run.or_else(watch_run).filter(|_| !status.is_in_use()) else {
+                return Ok(status);
+            };
+            if timeout_at(self.deadline, run).await.is_err() {
+                return Ok(KeyStatus::Pending);
+            }
+        }
+    }
+
+    async fn find_submitted_use(&self, call: Option<&Call>) -> Result<KeyStatus, Problem> {
         let first = self.find_first_use(call).await?;
         let record =
             first.get_record().filter(|record| record.get_owner() != Some(self.token.owner));

@@ -13,6 +13,7 @@ mod keys;
 mod late_results;
 mod monitoring;
 mod open_calls;
+mod open_runs;
 mod paid_rows;
 mod permission_history;
 mod reads;

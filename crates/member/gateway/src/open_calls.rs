@@ -26,7 +26,8 @@ const CALL_BYTES: usize = 2 << 10;
 #[derive(Default)]
 pub struct MemoryBudget(Mutex<(usize, HashMap<Owner, usize>)>);
 
-struct Reservation {
+/// A request extension of each submission. A task that outlives the response keeps it.
+pub struct Reservation {
     budget: Arc<MemoryBudget>,
     owner: Owner,
     byte_count: usize,
@@ -38,14 +39,15 @@ struct DetachOnDrop(Option<BoxFuture<'static, Response>>);
 /// Middleware for every route. A submission's handler logs its result, so it runs to its end.
 pub async fn run_submission(
     State(gateway): State<Gateway>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let token = request.extensions().get::<Arc<Token>>().filter(|_| !request.method().is_safe());
     let Some(owner) = token.map(|token| token.owner) else { return Ok(next.run(request).await) };
     let body_length = request.body().size_hint().lower() as usize;
     let byte_count = estimate_memory(request.uri().path(), body_length);
-    let reservation = gateway.memory_budget.reserve_bytes(owner, byte_count)?;
+    let reservation = Arc::new(gateway.memory_budget.reserve_bytes(owner, byte_count)?);
+    request.extensions_mut().insert(reservation.clone());
     let handler = next.run(request).inspect(move |_| drop(reservation));
     let mut guard = DetachOnDrop(None);
     let response = guard.0.insert(handler.boxed()).await;

@@ -4,11 +4,13 @@
 //! another gateway may have made the payments, or spent the balances, that the check read.
 //!
 //! Invariant: a run executes only if its check has seen every earlier run, of any gateway, that may have
-//! one of its references. Otherwise its guard expires it, and it is checked again.
+//! one of its references. Otherwise its guard expires it, and it is checked again, also after its caller's
+//! `wait_ms` has passed.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
@@ -25,16 +27,21 @@ use silverbrook_table::LineErrors;
 use silverbrook_types::limits::{MAX_HEIGHT, MAX_REQUEST_OPERATIONS};
 use silverbrook_types::{Amount, Call, Height, Outcome, Reference};
 use tokio::task::block_in_place;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::RETRY_AFTER_MS;
 use crate::bodies::{SavedSubmission, TransferList};
 use crate::call_log::CallEvent;
 use crate::keys::{KeyAccess, KeyStatus};
+use crate::open_calls::Reservation;
+use crate::open_runs::RunRegistration;
 use crate::reads::{READ_TIMEOUT, TABLE_TIMEOUT, describe_client_error};
 use crate::state::Gateway;
 use crate::writes::{BinaryFile, Caller, KeyHeader, convert_status};
+
+/// After a transient failure of a run for which no caller waits.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Result<T> = std::result::Result<T, Problem>;
 
@@ -77,11 +84,13 @@ enum RunOutcomes {
 }
 
 /// One HTTP call's attempt at a run.
-struct Run<'a> {
-    gateway: &'a Gateway,
-    caller: &'a Caller,
-    query: &'a RunQuery,
-    file: &'a Arc<PaymentFile>,
+struct Run {
+    gateway: Gateway,
+    caller: Caller,
+    query: RunQuery,
+    file: Arc<PaymentFile>,
+    call: Call,
+    _reservation: Arc<Reservation>,
 }
 
 /// Pay a CSV file
@@ -99,6 +108,7 @@ struct Run<'a> {
 pub async fn submit_run(
     State(gateway): State<Gateway>,
     caller: Caller,
+    Extension(reservation): Extension<Arc<Reservation>>,
     Query(query): Query<RunQuery>,
     body: std::result::Result<Bytes, BytesRejection>,
 ) -> Result<Response> {
@@ -110,55 +120,123 @@ pub async fn submit_run(
         caller.log_call(&gateway, CallEvent::Transfers { transfers: &list.transfers })?;
     }
     let start = Instant::now();
-    let run = Run { gateway: &gateway, caller: &caller, query: &query, file: &file };
-    let outcomes = run.resolve_call(list.into()).await;
+    let run = Arc::new(Run {
+        gateway,
+        caller,
+        query,
+        file,
+        call: list.into(),
+        _reservation: reservation,
+    });
+    let outcomes = run.resolve_call().await;
+    let Run { gateway, caller, query, .. } = &*run;
     match &outcomes {
         Ok(RunOutcomes::Saved(record)) if !query.dry_run => {
-            caller.record_result(&gateway, Ok(&SavedSubmission::from(&**record)), start);
+            caller.record_result(gateway, Ok(&SavedSubmission::from(&**record)), start);
         }
-        Err(problem) if !query.dry_run => caller.record_result(&gateway, Err(problem), start),
+        Err(problem) if !query.dry_run => caller.record_result(gateway, Err(problem), start),
         _ => {}
     }
     Ok(run.create_response(&outcomes?))
 }
 
-impl Run<'_> {
-    async fn resolve_call(&self, call: Call) -> Result<RunOutcomes> {
-        let Self { gateway, caller, query, .. } = *self;
-        let mut access =
-            KeyAccess::new(gateway, &caller.token, &caller.key, convert_wait(query.wait_ms));
-        let convert = |status| convert_status(gateway, status).map(RunOutcomes::Saved);
+impl Run {
+    async fn resolve_call(self: &Arc<Self>) -> Result<RunOutcomes> {
+        let mut access = self.create_access(convert_wait(self.query.wait_ms));
         // First, because the checks reveal balances and payments. `submit_call` makes the refusal final.
-        if caller.token.check_call(&call).is_err() {
-            return convert(access.submit_call(call).await?);
+        if self.caller.token.check_call(&self.call).is_err() {
+            return self.convert_status(access.submit_call(self.call.clone()).await?);
         }
-        let status = access.find_status(&call).await?;
+        let status = access.find_status(&self.call).await?;
         if status.is_in_use() {
-            return convert(status);
+            return self.convert_status(status);
         }
-        access.guard.classes = list_reference_classes(self.file, CallGuard::CLASS_COUNT);
-        let prediction = loop {
-            let height = gateway.submitter.get_status().height;
-            if let Some(prediction) = self.check_file(height).await.transpose() {
-                break prediction;
+        if let Some(outcomes) = self.renew_guard(&mut access).await? {
+            return Ok(outcomes);
+        }
+        let registration = self.gateway.open_runs.register_run(&self.caller.key);
+        let deadline = Instant::now() + self.gateway.expiry;
+        let result = self.send_attempts(&mut access).await;
+        let is_unfinished = result.as_ref().is_err_and(|problem| {
+            matches!(problem.code, ErrorCode::ResultPending | ErrorCode::RequestExpired)
+        });
+        if !is_unfinished || Instant::now() >= deadline {
+            return result;
+        }
+        tokio::spawn(self.clone().finish_detached(access.guard, deadline, registration));
+        self.convert_status(KeyStatus::Pending)
+    }
+
+    /// Continues after the response `result_pending`, and starts no check after `deadline`.
+    async fn finish_detached(
+        self: Arc<Self>,
+        guard: CallGuard,
+        deadline: Instant,
+        _registration: RunRegistration,
+    ) {
+        let Self { gateway, caller, .. } = &*self;
+        let mut access = self.create_access(deadline.saturating_duration_since(Instant::now()));
+        access.guard = guard;
+        while let Err(problem) = self.send_attempts(&mut access).await {
+            match problem.code {
+                ErrorCode::Overloaded | ErrorCode::NotReady
+                    if access.get_timeout() > RETRY_DELAY =>
+                {
+                    sleep(RETRY_DELAY).await;
+                }
+                // `log_result_later` finds these results, like a saved one, by the key.
+                ErrorCode::ResultPending | ErrorCode::RequestConflict => return,
+                _ => {
+                    gateway.late_results.cancel_task(caller.token.owner, &caller.key);
+                    return caller.log_result(gateway, Err(&problem));
+                }
             }
-            access.guard.checked_height =
-                if query.repeat { Height(MAX_HEIGHT - 1) } else { height };
-            match access.submit_call(call.clone()).await? {
+        }
+    }
+
+    /// Sends the run under the guard of `access`. Until the timeout of `access`, an expired attempt is
+    /// followed by another check and attempt.
+    async fn send_attempts(&self, access: &mut KeyAccess<'_>) -> Result<RunOutcomes> {
+        access.is_open_run = true;
+        loop {
+            match access.submit_call(self.call.clone()).await? {
                 KeyStatus::Resolved(Resolution::Expired) if !access.get_timeout().is_zero() => {}
-                status => return convert(status),
+                status => return self.convert_status(status),
             }
-        };
-        let status = access.find_status(&call).await?;
-        if status.is_in_use() || matches!(status, KeyStatus::Resolved(Resolution::Pruned)) {
-            return convert(status);
+            if let Some(outcomes) = self.renew_guard(access).await? {
+                return Ok(outcomes);
+            }
         }
-        prediction.map(RunOutcomes::Predicted)
+    }
+
+    /// Checks the file at the current height. Returns `None` if `access` may now send it.
+    async fn renew_guard(&self, access: &mut KeyAccess<'_>) -> Result<Option<RunOutcomes>> {
+        let height = self.gateway.submitter.get_status().height;
+        let Some(prediction) = self.check_file(height).await.transpose() else {
+            access.guard = CallGuard {
+                classes: list_reference_classes(&self.file, CallGuard::CLASS_COUNT),
+                checked_height: if self.query.repeat { Height(MAX_HEIGHT - 1) } else { height },
+            };
+            return Ok(None);
+        };
+        let status = access.find_status(&self.call).await?;
+        if status.is_in_use() || matches!(status, KeyStatus::Resolved(Resolution::Pruned)) {
+            return self.convert_status(status).map(Some);
+        }
+        prediction.map(|outcomes| Some(RunOutcomes::Predicted(outcomes)))
+    }
+
+    fn create_access(&self, timeout: Duration) -> KeyAccess<'_> {
+        KeyAccess::new(&self.gateway, &self.caller.token, &self.caller.key, timeout)
+    }
+
+    fn convert_status(&self, status: KeyStatus) -> Result<RunOutcomes> {
+        convert_status(&self.gateway, status).map(RunOutcomes::Saved)
     }
 
     /// Fails if the run must not be sent. Returns the predicted outcomes in a dry run.
     async fn check_file(&self, height: Height) -> Result<Option<Vec<Outcome>>> {
-        let Self { query, file, .. } = *self;
+        let Self { query, file, .. } = self;
         let expected_total = query.expect_total.map(|total| total.0.into());
         (file.check_row_count(query.expect_rows, "expect_rows"))
             .and_then(|()| file.check_total(expected_total, "expect_total"))
@@ -185,7 +263,7 @@ impl Run<'_> {
 
     /// The search includes every payment through `height`.
     async fn check_rows_unpaid(&self, height: Height) -> Result<()> {
-        let Self { gateway, caller, query, file } = *self;
+        let Self { gateway, caller, query, file, .. } = self;
         let similar = gateway.paid_rows.find_rows(file, &caller.token, height).await?;
         let mut errors = LineErrors::default();
         for (line_number, height) in similar.lines {
@@ -208,7 +286,7 @@ impl Run<'_> {
 
     /// The balances include every keyed call that was saved before the look-up of the key.
     async fn predict_outcomes(&self) -> Result<Vec<Outcome>> {
-        let Self { gateway, file, .. } = *self;
+        let Self { gateway, file, .. } = self;
         let _lock = timeout(READ_TIMEOUT, gateway.prediction_lock.lock(self.caller.token.owner))
             .await
             .map_err(|_| {

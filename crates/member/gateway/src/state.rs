@@ -16,6 +16,7 @@ use crate::fair_lock::FairLock;
 use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
 use crate::open_calls::MemoryBudget;
+use crate::open_runs::OpenRuns;
 use crate::paid_rows::PaidRowFinder;
 use crate::permission_history::HistoryFile;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
@@ -39,6 +40,9 @@ pub struct GatewayState {
     /// Held during a run's prediction, which may download the table of all accounts.
     pub prediction_lock: FairLock,
     pub paid_rows: PaidRowFinder,
+    pub open_runs: OpenRuns,
+    /// The time from accepting a call to its expiry.
+    pub expiry: Duration,
     pub member: MemberIndex,
     pub submitter: Submitter,
     pub tokens: Arc<TokenTable>,
@@ -80,6 +84,8 @@ impl GatewayState {
             account_list: AccountListCache::default(),
             prediction_lock: FairLock::default(),
             paid_rows,
+            open_runs: OpenRuns::default(),
+            expiry: config.submitter.expiry,
             client,
             member,
             tokens,

@@ -137,12 +137,16 @@ impl Caller {
         start: Instant,
     ) {
         gateway.metrics.record_submission(result.err(), start.elapsed());
+        self.log_result(gateway, result);
+        if result.is_err_and(|problem| problem.code == ErrorCode::ResultPending) {
+            log_result_later(gateway, &self.token.name, self.key.clone());
+        }
+    }
+
+    pub fn log_result(&self, gateway: &Gateway, result: Result<&SavedSubmission, &Problem>) {
         if let Some(log) = &gateway.call_log {
             let event = result.map_or_else(CallEvent::Error, CallEvent::Saved);
             log.append_event(&self.token.name, self.key.as_str(), event);
-        }
-        if result.is_err_and(|problem| problem.code == ErrorCode::ResultPending) {
-            log_result_later(gateway, &self.token.name, self.key.clone());
         }
     }
 

@@ -232,6 +232,19 @@ mod tests {
         }
     }
 
+    // Known failure: the first key is also read as unescaped text in quotes, which is the second's value.
+    #[test]
+    #[should_panic(expected = "the two keys share a digest")]
+    fn quoted_keys_that_differ_by_a_doubled_backslash_are_distinct() {
+        let [first, second] = [r#""a\\b""#, r#""a\\\\b""#].map(parse_key);
+        assert_ne!(first.compute_digest(), second.compute_digest());
+        assert_ne!(
+            first.compute_alias_digest(),
+            Some(second.compute_digest()),
+            "the two keys share a digest"
+        );
+    }
+
     #[test]
     fn spellings_of_one_key_have_one_digest() {
         let uuid = "8e03978e-40d5-43e8-bc93-6894a57f9324";

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::tokens::add_token;
-use super::{CREATE, Caller, RUNTIME, start_gateway_in};
+use super::{CREATE, Caller, RUNTIME, retry_call, start_gateway_in};
 use crate::harness::{Process, Workspace, lock_machine, wait_until};
 
 const ACCOUNTS: &str = "account,member,balance\n0,0,5000\n1,1,0\n2,0,50\n";
@@ -242,6 +242,47 @@ fn row_in_flight_under_several_keys_and_gateways_is_paid_once() {
         assert_eq!(codes.collect_vec(), ["invalid_request"; 3]);
     }
     assert_eq!(gateways.iter().map(|(_, caller)| caller.get_balance(1)).max(), Some(25));
+}
+
+#[test]
+fn concurrent_runs_finish_after_their_responses_and_pay_each_row_once() {
+    const PART_COUNT: usize = 6;
+    const ROW_COUNT: usize = 100;
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let gateways = ["a", "b"].map(|directory| start_ready_gateway(&workspace, directory, ""));
+    // Each part is posted once under each of three keys, of which two share a gateway.
+    let post_and_look_up = async |index: usize| {
+        let (caller, key) = (&gateways[index % 2].1, format!("key-{index}"));
+        let rows = (0..ROW_COUNT).map(|row| format!("0,1,1,INV-{}X{row}\n", index / 3)).join("");
+        let call = caller.create_post("/v1/runs?wait_ms=0", &key, format!("{HEADER}{rows}"));
+        // A 503 accepts nothing.
+        while call.try_clone().unwrap().send().await.unwrap().status() == 503 {}
+        retry_call(caller.create_get(&format!("/v1/submissions/{key}"))).await.unwrap()
+    };
+    let results = RUNTIME.block_on(join_all((0..3 * PART_COUNT).map(post_and_look_up)));
+    for part_results in results.chunks(3) {
+        let codes = part_results.iter().filter_map(|result| result["code"].as_str());
+        assert_eq!(codes.collect_vec(), ["unknown_request"; 2]);
+    }
+    let balance = gateways.iter().map(|(_, caller)| caller.get_balance(1)).max();
+    assert_eq!(balance, Some((PART_COUNT * ROW_COUNT) as u64));
+}
+
+// Known failure: the ledger has no `id` of a row that a gateway has paid.
+#[test]
+#[should_panic(expected = "the row with id A-1 was paid twice")]
+fn row_with_a_paid_id_and_another_reference_is_not_paid_again() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_ready_gateway(&workspace, "a", "");
+    let [first, second] = ["INV-17", "Grid fee"]
+        .map(|reference| format!("from,to,amount,reference,id\n0,1,5,{reference},A-1\n"));
+    assert_eq!(post_run(&caller, "first", "", &first).paid_amount, 5);
+    _ = RUNTIME.block_on(send_run(&caller, "second", "", &second));
+    assert_eq!(caller.get_balance(1), 5, "the row with id A-1 was paid twice");
 }
 
 #[test]
