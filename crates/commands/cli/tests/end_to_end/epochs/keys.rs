@@ -198,7 +198,11 @@ fn key_is_reported_as_unknown_only_after_a_quorum_confirmed_the_epoch() {
     // Exit code 2 would keep a service manager from starting the validator again.
     let data_directory = devnet.get_field(3, "data_dir").to_owned();
     std::fs::remove_dir_all(data_directory).unwrap();
-    workspace.expect_error(1, "node --config net/validator-3/node.toml", "no peer has answered");
+    workspace.expect_error(
+        1,
+        "node --config net/validator-3/node.toml",
+        "too few peers have answered",
+    );
 
     let start_unready_gateway = |profile: &str, data_directory: &str| {
         let process = workspace.start_command(&format!(
