@@ -169,3 +169,20 @@ fn one_peer_that_is_an_epoch_behind_does_not_prove_a_validator_key_unknown() {
     [1, 2, 0].into_iter().for_each(|index| devnet.restart_validator(&workspace, index));
     wait_until_voting(&workspace, devnet.get_field(0, "api_url"));
 }
+
+// Known failure: nothing on a host that is restored from an image shows the first approval.
+#[test]
+#[should_panic(expected = "a second empty voting record")]
+fn host_that_is_restored_from_an_image_gets_no_second_empty_record() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    approve_highest_restart(&workspace);
+    assert!(install_restart(&workspace, 1));
+    delete_data_directories(&devnet, &[1]);
+    let list_name =
+        format!("net/validator-1/approved-restarts-{:.16}-1", devnet.get_genesis_root());
+    fs::remove_file(workspace.get_path(&list_name)).unwrap();
+    workspace.run_command(&format_approval(1));
+    assert!(!install_restart(&workspace, 1), "validator 1 got a second empty voting record");
+}
