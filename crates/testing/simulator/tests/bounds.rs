@@ -96,6 +96,7 @@ fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p9
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn five_faulty_of_sixteen_replace_no_honest_leader_and_leave_evidence_or_bans() {
     let mut failures = Vec::new();
@@ -130,6 +131,7 @@ fn five_faulty_of_sixteen_at_most_double_the_memory_and_the_bandwidth() {
 }
 
 /// The strategy is the worst that the search has found at this size.
+// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn colluders_at_most_quadruple_the_p99_of_every_minute() {
     (0..scale_count(2)).into_par_iter().for_each(|seed| {

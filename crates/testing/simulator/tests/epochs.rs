@@ -126,6 +126,7 @@ fn new_leader_commits_a_seal_again_for_a_restarted_validator() {
 /// The faulty third orders a seal but withholds its finality votes, so the seal needs the vote of an
 /// honest validator that is down. That one returns after a change of leader has superseded the QC that
 /// commits the seal. It is the last to lead, so another leader has to commit the seal again.
+// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn validator_that_missed_the_commit_of_a_seal_finalizes_it_without_leading() {
     (0..scale_count(8)).into_par_iter().for_each(|seed| {

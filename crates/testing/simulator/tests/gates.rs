@@ -150,6 +150,7 @@ fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
 }
 
 /// Weaker than G3, which 1 of 8 seeds misses with 22 s.
+// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn small_leader_keeps_its_term_and_drains_small_requests_if_clients_back_off() {
     let options = CaseOptions { duration: 30, ..create_small_requests() };
@@ -247,6 +248,7 @@ fn load_that_is_stable_before_a_trigger_of_two_seconds_is_stable_five_seconds_af
     check_stability(Circuit::V2, &[Trigger::Pause, Trigger::Loss, Trigger::Burst]);
 }
 
+// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn load_on_circuit_1_is_stable_five_seconds_after_a_burst_of_two_seconds() {
     check_stability(Circuit::V1, &[Trigger::Burst]);

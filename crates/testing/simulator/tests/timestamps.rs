@@ -40,11 +40,8 @@ fn leader_whose_proposal_an_outage_has_outlasted_is_replaced_within_the_leader_t
         check_seeds(return_ms + 5000, pause_half, |report, label| {
             let delay_ms = report.saved_operations.range(return_ms..).next().unwrap().0 - return_ms;
             assert!(delay_ms <= 5000, "{label}: {delay_ms} ms after a pause of {duration_ms} ms");
-            let term_start_ms = report.term_starts_ms.last().copied();
-            assert!(
-                term_start_ms <= Some(return_ms + RECONNECT_MS + 1000),
-                "{label}: {term_start_ms:?}"
-            );
+            let term_start_ms = *report.term_starts_ms.last().expect(label);
+            assert!(term_start_ms <= return_ms + RECONNECT_MS + 1000, "{label}: {term_start_ms}");
         });
     }
 }
