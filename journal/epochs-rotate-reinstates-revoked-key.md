@@ -6,7 +6,7 @@
 
 **Cause.** The command reused any `FILE.new`. The second host still had its copy from the previous rotation, and the ledger compares a new key only with the keys in force.
 
-**Fix.** `EpochHistory::find_key_holder` searches every epoch. `rotate-key` sets a pending key aside if it has ever been in force, or if it is a transfer key whose file is older than the member's last revocation, because a thief of the host has that file too. `change apply` and `POST /v1/changes` refuse a change with a key that has been in force.
+**Fix.** `EpochHistory::find_key_holder` searches every epoch. `rotate-key` [sets a pending key aside](keys2-rotation-installs-stolen-pending-key.md). `change apply` and `POST /v1/changes` refuse a change with a key that has been in force.
 
 It is not a rule of the seal: an existing chain may hold such a change, and must still verify. So a faulty leader can still order one that the member's admin key has approved.
 

@@ -6,18 +6,16 @@
 use std::fs::File;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
-use itertools::Itertools;
 use silverbrook_cli_support::error::{InputError, ensure_input};
 use silverbrook_cli_support::files::{lock_file, sync_parent};
 use silverbrook_cli_support::keys::{
-    Seed, get_pending_key_path, load_or_generate_key, read_key_file,
+    Seed, get_pending_key_path, list_pending_key_paths, load_or_generate_key, read_key_file,
 };
 use silverbrook_cli_support::session::Session;
 use silverbrook_client::Client;
-use silverbrook_types::{Action, ChangeProposal, Ed25519PublicKey, EpochState, MemberIndex};
+use silverbrook_types::{Action, Authority, ChangeProposal, Ed25519PublicKey, MemberIndex};
 
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::submission::SubmissionArguments;
@@ -63,15 +61,15 @@ impl<'a> PendingKey<'a> {
             };
             let files = MemberKeyFiles::locate(session, member);
             let path = files.get_path(role);
-            let seed = role.get_kind().read_file(&get_pending_key_path(path)).ok()?;
-            (role.derive_public_key(&seed) == key.public_key)
-                .then(|| Self::open(&session.client, member, role, path))
+            find_pending_path(path, role, |pending| pending == key.public_key)?;
+            Some(Self::open(&session.client, member, role, path))
         });
         keys.collect()
     }
 
-    /// Generates the new key, unless an earlier attempt has left one that is still unused.
-    pub fn prepare_seed(&self) -> anyhow::Result<Seed> {
+    /// Generates the new key. That of an earlier attempt may have been stolen with the old key, so it is
+    /// set aside. Only the claim of an admin key under notice takes an existing one.
+    pub fn prepare_seed(&self, authority: Authority) -> anyhow::Result<Seed> {
         let Self { path, pending_path, member, .. } = self;
         if let Some(key) = self.read_public_key(pending_path)? {
             let holder = self.client.epochs().find_key_holder(key);
@@ -81,17 +79,17 @@ impl<'a> PendingKey<'a> {
                 pending_path.display(),
                 holder.unwrap_or_default()
             );
-            if holder.is_some() || self.predates_revocation()? {
-                let retired_path =
-                    path.with_added_extension(format!("retired-{:.16}", key.to_string()));
-                std::fs::rename(pending_path, &retired_path)?;
-                tracing::info!(
-                    "moved a key that may be stolen to {}; erase it",
-                    retired_path.display()
-                );
-            }
+            let id = format!("{:.16}", key.to_string());
+            std::fs::rename(pending_path, pending_path.with_added_extension(id))?;
         } else if pending_path.exists() {
             std::fs::remove_file(pending_path)?;
+        }
+        let notice =
+            self.client.epochs().get_latest().descriptor.get_member(*member)?.admin_key_notice;
+        if let Some(notice) = notice.filter(|_| authority != Authority::Quorum)
+            && let Some(claimed_path) = find_pending_path(path, self.role, |key| key == notice.key)
+        {
+            std::fs::rename(claimed_path, pending_path)?;
         }
         let seed = load_or_generate_key(pending_path, self.role.get_kind())?;
         // The service that reads the old key must be able to read the new one.
@@ -108,12 +106,12 @@ impl<'a> PendingKey<'a> {
     /// If the pending key is in force, moves it over the old one once no validator can need that
     /// again. Returns whether it did.
     pub async fn install_key(&self, submission: SubmissionArguments) -> anyhow::Result<bool> {
-        let Self { path, pending_path, .. } = self;
-        let latest = self.client.epochs().get_latest();
+        let (path, latest) = (&self.path, self.client.epochs().get_latest());
         let record = latest.descriptor.get_member(self.member)?;
-        if !self.read_public_key(pending_path)?.is_some_and(|key| record.has_key(key)) {
+        let Some(pending_path) = &find_pending_path(path, self.role, |key| record.has_key(key))
+        else {
             return Ok(false);
-        }
+        };
         submission.wait_until_replicated(self.client, &latest).await?;
         self.check_replaceable()?;
         let rename = std::fs::rename(pending_path, path).and_then(|()| sync_parent(path));
@@ -134,31 +132,13 @@ impl<'a> PendingKey<'a> {
             holder == Some(self.member),
             "{} holds a key of {}, not of member {}. {KEY_FILE_ADVICE}",
             self.path.display(),
-            holder.map_or("no member of this ledger".into(), |holder| format!("member {holder}")),
+            holder.map_or(
+                "no member in the epochs that this host has fetched".into(),
+                |holder| format!("member {holder}")
+            ),
             self.member
         );
         Ok(())
-    }
-
-    /// Whether the pending key was already on this host when the member's transfer key was last revoked.
-    fn predates_revocation(&self) -> std::io::Result<bool> {
-        let epochs = self.client.epochs();
-        let has_transfer_key = |state: &EpochState| {
-            state
-                .descriptor
-                .get_member(self.member)
-                .is_ok_and(|record| record.transfer_key.is_some())
-        };
-        let revocations = (epochs.iterate_epochs().tuple_windows())
-            .filter(|(previous, next)| has_transfer_key(previous) && !has_transfer_key(next));
-        let Some((_, revoked)) = revocations.last().filter(|_| self.role == KeyRole::Transfer)
-        else {
-            return Ok(false);
-        };
-        let revoked_ms =
-            epochs.get_clock().to_unix_ms(revoked.committee.start_header().timestamp_ms);
-        Ok(self.pending_path.metadata()?.modified()?
-            < UNIX_EPOCH + Duration::from_millis(revoked_ms))
     }
 
     /// `None` if `path` is absent or empty.
@@ -170,4 +150,14 @@ impl<'a> PendingKey<'a> {
             .map_err(|error| InputError(format!("{error}. {KEY_FILE_ADVICE}")))?;
         Ok(Some(self.role.derive_public_key(&seed)))
     }
+}
+
+fn find_pending_path(
+    path: &Path,
+    role: KeyRole,
+    is_expected: impl Fn(Ed25519PublicKey) -> bool,
+) -> Option<PathBuf> {
+    list_pending_key_paths(path).into_iter().find(|path| {
+        role.get_kind().read_file(path).is_ok_and(|seed| is_expected(role.derive_public_key(&seed)))
+    })
 }

@@ -71,8 +71,8 @@ impl RotateArguments {
         if pending_key.install_key(self.own.submission).await? {
             tracing::info!("finished an earlier rotation; starting the new one");
         }
-        let seed = pending_key.prepare_seed()?;
         let authority = if self.by_quorum { Authority::Quorum } else { Authority::Member(member) };
+        let seed = pending_key.prepare_seed(authority)?;
         let purpose = KeyPurpose {
             genesis_root: latest.committee.genesis_root(),
             member_name: &latest.descriptor.get_member(member)?.name,

@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::Context;
-pub use silverbrook_key_file::{KeyKind, Seed, get_pending_key_path};
+pub use silverbrook_key_file::{KeyKind, Seed, get_pending_key_path, list_pending_key_paths};
 
 use crate::error::{InputError, ensure_input};
 use crate::files::sync_parent;

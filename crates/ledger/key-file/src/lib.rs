@@ -40,6 +40,16 @@ pub fn get_pending_key_path(path: &Path) -> PathBuf {
     path.with_added_extension("new")
 }
 
+/// The pending key of `path`, and those that later rotations have set aside as `FILE.new.ID`. The change
+/// of any of them may still take effect.
+pub fn list_pending_key_paths(path: &Path) -> Vec<PathBuf> {
+    let pending_path = get_pending_key_path(path);
+    let entries = pending_path.with_file_name(".").read_dir().into_iter().flatten().flatten();
+    let paths = entries.map(|entry| pending_path.with_file_name(entry.file_name()));
+    let earlier_paths = paths.filter(|other| other.file_stem() == pending_path.file_name());
+    std::iter::once(pending_path.clone()).chain(earlier_paths).collect()
+}
+
 /// Parses a configuration file. The parser's error quotes the invalid line, which holds a secret if
 /// a key file was given by mistake, so long hexadecimal numbers are masked in it.
 pub fn parse_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
@@ -69,12 +79,14 @@ impl KeyKind {
         read_seed().map_err(|error| KeyFileError { path: path.into(), reason: error.to_string() })
     }
 
-    /// The key in `path`, and the pending one beside it. Fails only if it can read neither.
+    /// The key in `path`, and the pending ones beside it. Fails only if it can read none.
     pub fn read_with_pending(self, path: &Path) -> Result<Vec<Seed>, KeyFileError> {
         // In this order, a concurrent rename of the pending key to `path` cannot hide it.
-        match (self.read_file(&get_pending_key_path(path)), self.read_file(path)) {
-            (Err(_), Err(error)) => Err(error),
-            (pending, current) => Ok(current.into_iter().chain(pending).collect()),
+        let pending_paths = list_pending_key_paths(path);
+        let pending: Vec<_> = pending_paths.iter().flat_map(|path| self.read_file(path)).collect();
+        match self.read_file(path) {
+            Err(error) if pending.is_empty() => Err(error),
+            current => Ok(current.into_iter().chain(pending).collect()),
         }
     }
 

@@ -39,6 +39,27 @@ fn rotation_installs_no_leftover_key_that_may_be_stolen() {
 }
 
 #[test]
+fn repeated_rotation_generates_another_key_and_the_earlier_change_still_applies() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    for role in ["transfer", "validator", "admin"] {
+        let path = format!("net/validator-0/{role}.key");
+        let [first_key, second_key] = ["first", "second"].map(|name| {
+            workspace.expect_json(
+                0,
+                &format!("rotate-key --cluster net --member 0 --key {role} --output {name}.json"),
+            );
+            workspace.read_file(&format!("{path}.new"))
+        });
+        assert_ne!(first_key, second_key, "{role}");
+        workspace.expect_json(0, &format!("change apply first.json {CLUSTER}"));
+        assert_eq!(workspace.read_file(&path), first_key);
+    }
+    devnet.kill_validators(&[3]);
+    submit_transfer(&workspace, 0, "");
+}
+
+#[test]
 fn validator_refuses_a_change_that_installs_a_revoked_key() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
