@@ -152,6 +152,8 @@ impl<'a> Driver<'a> {
             let is_reading = !adversary::is_active(Kind::StopReading, self.context.index);
             #[cfg(not(feature = "adversary"))]
             let is_reading = true;
+            // With a hung or slow disk, the validator stops following the ledger and catches up later.
+            let is_reading = is_reading && !self.workers.writer.is_backlogged();
             let is_polling = is_reading && poll_limiter.get_delay(Instant::now()).is_zero();
             let (mut event_count, mut has_broadcast) = (0, false);
             while event_count < MAX_BURST_EVENTS

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crossbeam_channel::{Receiver, Sender};
 use silverbrook_storage::Storage;
 use silverbrook_types::Record;
+use silverbrook_types::limits::MAX_UNFINALIZED_BATCHES;
 
 use crate::NodeError;
 use crate::driver_handle::{DriverHandle, Input, Watermark};
@@ -20,7 +21,8 @@ pub(crate) struct Handles {
     pub write_monitor: Arc<WriteMonitor>,
 }
 
-/// The queues need no bound: the replica's windows limit the records that are not yet durable.
+/// A write never blocks. The replica thread bounds the queues: it reads no peer message while
+/// [`Self::is_backlogged`] holds.
 pub(crate) struct StorageWriter {
     voting: Sender<Write>,
     history: Sender<Write>,
@@ -60,6 +62,11 @@ impl StorageWriter {
         lane.send(Write::Record { generation, watermark, record: Box::new(record) }).ok();
     }
 
+    /// Whether a whole window of finalized heights waits for the write in progress.
+    pub fn is_backlogged(&self) -> bool {
+        self.history.len() as u64 >= MAX_UNFINALIZED_BATCHES
+    }
+
     /// Blocks until all earlier records are durable, or the node stops.
     pub fn flush(&self, supervisor: &Supervisor) {
         let (sender, barriers) = crossbeam_channel::bounded(0);
@@ -95,4 +102,25 @@ fn run_lane(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writer_is_backlogged_while_a_window_of_writes_waits() {
+        let [(voting, _), (history, writes)] = [(); 2].map(|()| crossbeam_channel::unbounded());
+        let writer = StorageWriter { voting, history };
+        for _ in 0..MAX_UNFINALIZED_BATCHES {
+            assert!(!writer.is_backlogged());
+            writer
+                .history
+                .send(Write::Barrier { _sender: crossbeam_channel::bounded(0).0 })
+                .unwrap();
+        }
+        assert!(writer.is_backlogged());
+        writes.recv().unwrap();
+        assert!(!writer.is_backlogged());
+    }
 }

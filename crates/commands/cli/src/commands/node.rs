@@ -39,7 +39,11 @@ impl Arguments {
             Err(
                 error @ (NodeError::Config(_)
                 | NodeError::DiscardedSeal { .. }
-                | NodeError::Storage(StorageError::DiscardedHeight { .. })
+                | NodeError::Storage(
+                    StorageError::DiscardedHeight { .. }
+                    | StorageError::OtherLedger { .. }
+                    | StorageError::BackupAsDataDirectory { .. },
+                )
                 | NodeError::File { .. }
                 | NodeError::Genesis(_)
                 | NodeError::NotValidator { is_final: true, .. }

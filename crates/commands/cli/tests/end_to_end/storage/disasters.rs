@@ -192,3 +192,17 @@ fn backups_and_exports_that_are_killed_under_load_restart_the_ledger() {
     audit_and_archive(&workspace, &devnet, save_transfers(&workspace, 1));
     assert_eq!(read_balances(), expected);
 }
+
+#[test]
+fn data_directory_of_another_ledger_is_bad_configuration() {
+    let workspace = Workspace::new();
+    for (directory, account_count) in [("net", 8), ("other", 12)] {
+        let options = format!("--dir {directory} --validators 4 --accounts {account_count}");
+        assert_eq!(workspace.run_command(&format!("devnet {options} --generate-only")).code, 0);
+    }
+    let [own, other] =
+        ["net", "other"].map(|name| workspace.get_path(name).join("validator-0/data"));
+    fs::remove_dir_all(&own).unwrap();
+    fs::rename(other, own).unwrap();
+    workspace.expect_error(2, &format!("node {CONFIG}"), "belongs to the ledger");
+}
