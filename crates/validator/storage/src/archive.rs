@@ -134,8 +134,17 @@ impl ArchiveFile {
         })
     }
 
-    pub fn count_restarts(&self) -> usize {
-        self.seals.iter().filter(|link| link.seal.find_restart().is_some()).count()
+    /// The time of its last restart, and the number of its restarts. It is greater in a later history.
+    pub fn get_restart_order(&self) -> (Option<u64>, usize) {
+        let restarts = self.seals.iter().filter(|link| link.seal.find_restart().is_some());
+        (
+            restarts
+                .clone()
+                .flat_map(|link| &link.seal.changes)
+                .filter_map(|change| change.proposal.find_restart_time_ms())
+                .max(),
+            restarts.count(),
+        )
     }
 
     /// Appends its seals to `epochs`, and returns its heights. Both end at the first restart in
@@ -143,8 +152,12 @@ impl ArchiveFile {
     pub fn adopt_seals(&self, epochs: &EpochHistory) -> Result<Range<u64>> {
         let later_restart = epochs.list_all_seals().into_iter().find(|link| {
             let own = self.seals.get(link.seal.epoch.as_usize());
-            let restart = link.seal.find_restart();
-            restart.is_some() && own.and_then(|own| own.seal.find_restart()) != restart
+            let is_shared = own.is_some_and(|own| {
+                let [own, known] =
+                    [own, link].map(|link| link.seal.changes.iter().map(|change| &change.proposal));
+                own.eq(known)
+            });
+            link.seal.find_restart().is_some() && !is_shared
         });
         let Some(restart) = later_restart else {
             epochs.append_seals(&self.seals)?;

@@ -100,7 +100,7 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
         // As in a shell, the pattern matches no hidden file, such as the metadata that macOS leaves.
         let path = path.join(&name);
         if !name.starts_with('.') && path.extension().is_some_and(|found| found == EXTENSION) {
-            files.push((Reverse(ArchiveFile::open(&path, epochs)?.count_restarts()), path));
+            files.push((Reverse(ArchiveFile::open(&path, epochs)?.get_restart_order()), path));
         }
     }
     // All restarts must be known before an archive of the heights that they discarded is read.

@@ -12,7 +12,7 @@ use rangemap::{RangeMap, RangeSet};
 
 use crate::disk::{Directory, format_range_name, parse_range_name};
 use crate::error::tolerate_loss;
-use crate::frame::{FrameReader, FrameWriter};
+use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter};
 use crate::segment::{self, EXTENSION, Layout, SegmentWriter};
 use crate::{Result, StorageError};
 
@@ -38,6 +38,8 @@ struct Table {
     active: Option<(Arc<FrameReader>, Layout)>,
     /// The heights known to be damaged in the active segment.
     active_damage: RangeSet<u64>,
+    /// The first height of a damaged end of the active segment. Only a read-only log has one.
+    damaged_tail: Option<u64>,
     /// The heights of `sources`, and the undamaged ones of `active`.
     stored: RangeSet<u64>,
 }
@@ -67,13 +69,24 @@ impl HeightLog {
     pub fn open_read_only(directory: Directory) -> Result<Self> {
         let mut table = Table::default();
         // The active segment comes first: if it is sealed meanwhile, the listing has it.
-        if let Some((reader, layout, _)) = scan_active(&directory)? {
+        let active = scan_active(&directory)?;
+        let has_damaged_tail = match &active {
+            Some((reader, _, length)) => is_frame_damaged(reader, *length),
+            None => FrameReader::open(&directory, ACTIVE_NAME)
+                .and_then(|reader| is_frame_damaged(&reader, FILE_HEADER_BYTES)),
+        };
+        let has_damaged_tail =
+            matches!(has_damaged_tail, Ok(true) | Err(StorageError::Damaged { .. }));
+        let active_end = active.as_ref().map(|(_, layout, _)| layout.get_heights().end);
+        if let Some((reader, layout, _)) = active {
             table.stored.insert(layout.get_heights());
             table.active = Some((Arc::new(reader), layout));
         }
         let names = directory.list()?;
         let segments = names.iter().filter_map(|name| parse_range_name(name, EXTENSION));
         segments.for_each(|heights| table.add_sealed(heights));
+        let sealed_end = table.stored.last().map_or(1, |heights| heights.end);
+        table.damaged_tail = has_damaged_tail.then_some(active_end.unwrap_or(sealed_end));
         Ok(Self { directory, segment_bytes: 0, writer: Mutex::new(None), table: table.into() })
     }
 
@@ -104,6 +117,30 @@ impl HeightLog {
         }
         table.add_active();
         Ok(())
+    }
+
+    /// Replaces an active segment that has a damaged file header or entry with a sealed copy, once
+    /// all its heights are readable. Only the open file is readable without that header.
+    pub fn repair_active(&self) -> Result<()> {
+        let header = FrameReader::open(&self.directory, ACTIVE_NAME);
+        if !matches!(header, Err(StorageError::Damaged { .. }))
+            && self.table.read().active_damage.is_empty()
+        {
+            return Ok(());
+        }
+        let mut writer = self.writer.lock();
+        let Some(active) = &*writer else { return Ok(()) };
+        let mut copy = SegmentWriter::create(&self.directory)?;
+        for height in active.layout.get_heights() {
+            let Some(payload) = self.read(height)? else { return Ok(()) };
+            copy.append(height, &payload)?;
+        }
+        self.install(copy)?;
+        *writer = None;
+        let mut table = self.table.write();
+        (table.active, table.active_damage) = Default::default();
+        drop(table);
+        self.directory.remove(ACTIVE_NAME)
     }
 
     /// Atomically adds a segment that was written in this log's directory.
@@ -151,7 +188,8 @@ impl HeightLog {
         let table = self.table.read();
         let active = table.active.iter().map(|(_, layout)| layout.get_heights());
         let sealed = table.sealed.keys().map(|&(start, end)| start..end);
-        sealed.chain(active).filter(|heights| !heights.is_empty()).collect()
+        let tail = table.damaged_tail.map(|height| height..height + 1);
+        sealed.chain(active).chain(tail).filter(|heights| !heights.is_empty()).collect()
     }
 
     /// The heights of each sealed segment, sorted by their start.
@@ -311,4 +349,9 @@ fn scan_active(directory: &Directory) -> Result<Option<(FrameReader, Layout, u64
     };
     let (layout, length) = Layout::scan(&reader)?;
     Ok((!layout.offsets.is_empty()).then_some((reader, layout, length)))
+}
+
+/// Whether the frame at `offset` fails its checksums, although it is not a write in progress.
+fn is_frame_damaged(reader: &FrameReader, offset: u64) -> Result<bool> {
+    Ok(!reader.is_frame_truncated(offset)? && tolerate_loss(reader.read_frame(offset))?.is_none())
 }

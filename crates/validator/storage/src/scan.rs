@@ -30,7 +30,10 @@ impl Storage {
         let batch_sizes = heights.map(|height| -> Result<_> { read_entry(&history.log, height) });
         let aggregate_size =
             self.read_aggregate().map(|found| found.map_or(0, |(_, bytes)| bytes.len()));
-        let mut result = self.repair_voting_log();
+        let mut result = self
+            .repair_voting_log()
+            .and(history.log.repair_active())
+            .and(self.store.proofs.repair_active());
         for size in itertools::chain!([aggregate_size], snapshot_sizes, proof_sizes, batch_sizes) {
             let byte_count = *size.as_ref().unwrap_or(&0);
             result = result.and(size.map(drop));

@@ -7,10 +7,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use serde_json::Value;
+use silverbrook_storage::Storage;
 
 use crate::epochs::restart::{approve_highest_restart, install_restart};
 use crate::epochs::{CLUSTER, rotate_key, submit_transfer};
-use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
 const BACKUP: &str = "backup create --config net/validator-0/node.toml --output backup";
@@ -195,14 +196,13 @@ fn backups_and_exports_that_are_killed_under_load_restart_the_ledger() {
 
 #[test]
 fn data_directory_of_another_ledger_is_bad_configuration() {
-    let workspace = Workspace::new();
-    for (directory, account_count) in [("net", 8), ("other", 12)] {
-        let options = format!("--dir {directory} --validators 4 --accounts {account_count}");
-        assert_eq!(workspace.run_command(&format!("devnet {options} --generate-only")).code, 0);
-    }
-    let [own, other] =
-        ["net", "other"].map(|name| workspace.get_path(name).join("validator-0/data"));
-    fs::remove_dir_all(&own).unwrap();
-    fs::rename(other, own).unwrap();
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let generate = "devnet --dir net --validators 4 --accounts 8 --generate-only --base-port";
+    assert_eq!(
+        workspace.run_command(&format!("{generate} {}", find_free_ports(8).unwrap())).code,
+        0
+    );
+    let data_directory = workspace.get_path("net/validator-0/data");
+    drop(Storage::open(&data_directory, Default::default(), Default::default()).unwrap());
     workspace.expect_error(2, &format!("node {CONFIG}"), "belongs to the ledger");
 }

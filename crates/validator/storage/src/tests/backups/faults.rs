@@ -178,3 +178,27 @@ fn backup_holds_the_published_addresses() {
     let read_file = |directory: &TempDir| fs::read(directory.path().join("addresses")).unwrap();
     assert_eq!(read_file(&restored), read_file(&source.directory));
 }
+
+#[test]
+fn damaged_header_or_end_of_the_active_segment_fails_a_backup_until_its_repair() {
+    let ledger = Ledger::generate(2, 1);
+    for is_in_header in [true, false] {
+        let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
+        let data = source.directory.path();
+        match is_in_header {
+            true => edit_file(&data.join("history/active.log"), |bytes| bytes[48] ^= 1),
+            false => damage_height(data, &ledger, 2),
+        }
+        let message = update_backup(&ledger, &source, backup.path()).unwrap_err().to_string();
+        assert!(message.contains("are missing or damaged"), "{message}");
+        let exported =
+            extend_archives(data, &ledger.epochs, source.archives.path(), IGNORE_PROGRESS);
+        assert!(matches!(exported, Err(StorageError::Missing { .. })));
+
+        source.storage.scan_files(|_| std::ops::ControlFlow::Continue(())).unwrap();
+        for gap in source.storage.list_gaps() {
+            ledger.install(&source.storage, gap.start.0..gap.end.0);
+        }
+        assert_eq!(update_backup(&ledger, &source, backup.path()).unwrap().height, Height(2));
+    }
+}
