@@ -1,6 +1,7 @@
 //! Which heights a validator has and lacks, and how batches and proofs from peers are added.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use silverbrook_types::{FinalityCertificate, Height, SignedProof, encode};
 
@@ -80,6 +81,7 @@ impl Storage {
     pub fn install_history(&self, staged: StagedHistory) -> Result<()> {
         let heights = staged.0.layout.get_heights();
         self.store.history.log.install(staged.0)?;
+        self.store.has_new_history.store(true, Ordering::Relaxed);
         self.store.history.mark_unpruned(heights)
     }
 }

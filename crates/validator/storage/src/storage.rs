@@ -83,6 +83,8 @@ pub(crate) struct Store {
     pub writing_epochs: Mutex<()>,
     /// Held while the finalized height changes.
     finalizing: Mutex<()>,
+    /// Whether history was installed since the last search for a resumable height.
+    pub has_new_history: AtomicBool,
     is_poisoned: AtomicBool,
     _lock: File,
 }
@@ -146,6 +148,7 @@ impl Storage {
             voting_log: Mutex::new(voting_log),
             writing_epochs: Mutex::new(()),
             finalizing: Mutex::new(()),
+            has_new_history: AtomicBool::new(false),
             is_poisoned: AtomicBool::new(false),
             root,
             options,
@@ -187,7 +190,7 @@ impl Storage {
         Ok(recovered)
     }
 
-    /// The height after the finalized one, if it is stored. [`Self::recover`] then advances.
+    /// A height above the finalized one that [`Self::recover`] would now reach.
     pub fn find_resumable_height(&self) -> Result<Option<Height>> {
         let history = &self.store.history;
         let find_stored = || {
@@ -199,6 +202,16 @@ impl Storage {
             let _finalizing = self.store.finalizing.lock();
             find_stored()
         });
+        let has_new_history = self.store.has_new_history.swap(false, Ordering::Relaxed);
+        if stored.is_none() && has_new_history && self.read_top_certificate()?.is_some() {
+            // The next height may be pruned, while a repair has made a later snapshot usable.
+            let snapshots = &self.store.snapshots;
+            let recovered = recover_history(history, snapshots.list()?, |height| {
+                snapshots.read_if_intact(height)
+            })?;
+            let height = recovered.state.finalized.map(|last| last.statement.height);
+            return Ok(height.filter(|&height| height > self.get_finalized_height()));
+        }
         match stored.map(|height| history.read_batch(height)) {
             None | Some(Err(StorageError::Missing { .. } | StorageError::Pruned { .. })) => {
                 Ok(None)

@@ -9,7 +9,7 @@ use silverbrook_types::{Height, encode};
 use crate::StorageError;
 use crate::tests::faults::run_with_unreadable;
 use crate::tests::fixture::*;
-use crate::tests::validator::Validator;
+use crate::tests::validator::{PRUNE_ALL, Validator};
 
 /// Flips a bit in each copy of the batch at `height`.
 pub fn damage_height(root: &Path, ledger: &Ledger, height: u64) {
@@ -97,4 +97,21 @@ fn active_segment_with_a_damaged_header_is_set_aside() {
     let expected = fs::read(&path).unwrap();
     drop(ledger.open(directory.path()));
     assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), expected);
+}
+
+#[test]
+fn pruned_validator_that_starts_from_genesis_resumes_once_its_damage_is_repaired() {
+    let ledger = Ledger::generate(50, 3);
+    let validator = Validator::new(&ledger, 1..51, 50);
+    validator.archive_and_prune(PRUNE_ALL);
+    let Validator { storage, directory, .. } = validator;
+    drop(storage);
+    damage_height(directory.path(), &ledger, 45);
+    let (storage, _) = ledger.open(directory.path());
+    assert_eq!(
+        (storage.get_finalized_height(), storage.find_resumable_height().unwrap()),
+        (Height(0), None)
+    );
+    ledger.install(&storage, 45..46);
+    assert_eq!(storage.find_resumable_height().unwrap(), Some(Height(50)));
 }
