@@ -353,5 +353,8 @@ fn scan_active(directory: &Directory) -> Result<Option<(FrameReader, Layout, u64
 
 /// Whether the frame at `offset` fails its checksums, although it is not a write in progress.
 fn is_frame_damaged(reader: &FrameReader, offset: u64) -> Result<bool> {
-    Ok(!reader.is_frame_truncated(offset)? && tolerate_loss(reader.read_frame(offset))?.is_none())
+    // A segment that is being sealed ends with its footer, which starts with the first frame's offset.
+    Ok(!reader.is_frame_truncated(offset)?
+        && reader.read_bytes(offset, 8)? != FILE_HEADER_BYTES.to_le_bytes()
+        && tolerate_loss(reader.read_frame(offset))?.is_none())
 }
