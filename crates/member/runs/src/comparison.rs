@@ -23,19 +23,25 @@ pub(crate) struct Query {
     pub after: Height,
 }
 
-/// What a fingerprint leaves out of a reference.
+/// What a fingerprint leaves out of a reference or an id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Omission {
     None,
     NonAsciiLetters,
     WholeReference,
+    NonAsciiIdLetters,
 }
 
 impl Query {
     /// Whether `saved`, which has the fingerprint, is a result apart from its id and height.
     pub fn accepts_reference(&self, saved: &SavedTransfer) -> bool {
-        self.omission != Omission::NonAsciiLetters
-            || !Charset::classify_text(&saved.get_reference().to_string()).has_intact_letters()
+        match self.omission {
+            Omission::NonAsciiLetters => {
+                !Charset::classify_text(&saved.get_reference().to_string()).has_intact_letters()
+            }
+            Omission::NonAsciiIdLetters => saved.get_recorded_id().is_none(),
+            Omission::None | Omission::WholeReference => true,
+        }
     }
 }
 
@@ -48,9 +54,13 @@ pub(crate) fn iterate_queries(
     payment.rows.clone().flat_map(move |row_index| {
         let row = &file.rows[row_index];
         let own_id = payment.get_row_id(row_index);
-        let by_id = (own_id.or_else(|| payment.iterate_row_ids().next()).into_iter())
+        let id = own_id.or_else(|| payment.iterate_row_ids().next());
+        let by_ascii_id = id.and_then(|id| id.get_ascii_fingerprint());
+        let by_id = id
+            .into_iter()
             .flat_map(|id| id.iterate_search_fingerprints())
-            .map(|fingerprint| (fingerprint, Omission::None));
+            .map(|fingerprint| (fingerprint, Omission::None))
+            .chain(by_ascii_id.map(|fingerprint| (fingerprint, Omission::NonAsciiIdLetters)));
         let by_reference = list_reference_fingerprints(&row.transfer, &row.reference);
         let by_reference = by_reference.into_iter().map(|(fingerprint, omits_letters)| {
             (fingerprint, if omits_letters { Omission::NonAsciiLetters } else { Omission::None })

@@ -63,6 +63,13 @@ impl RowId {
         self.recorded.fingerprint == Fingerprint::from_id(self.key)
     }
 
+    /// That of the ASCII characters, unless the other searches have it. Format version 3 recorded no
+    /// other spelling of an id.
+    pub fn get_ascii_fingerprint(&self) -> Option<Fingerprint> {
+        (!self.is_spelled_by_key() && self.charset != Charset::Damaged)
+            .then(|| Fingerprint::from_id(self.key))
+    }
+
     /// The fingerprints of the rows that may have this id: as it is spelled, as format version 3
     /// recorded it, and in another encoding.
     pub fn iterate_search_fingerprints(&self) -> impl Iterator<Item = Fingerprint> + use<> {

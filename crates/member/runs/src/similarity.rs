@@ -140,7 +140,7 @@ pub(crate) fn search_index(
             candidates.insert(query, found);
         } else if let Some(run) = samples.get(&query.fingerprint)
             && !query.excludes_stable_ids
-            && query.omission != Omission::NonAsciiLetters
+            && !matches!(query.omission, Omission::NonAsciiLetters | Omission::NonAsciiIdLetters)
             && query.after < gap.height
         {
             latest_runs.push(run.name.id);
@@ -248,4 +248,39 @@ fn collect_samples(index: &Index) -> Result<HashMap<Fingerprint, Rc<RunSummary>>
         samples.extend(run.samples.iter().flatten().map(|&sample| (sample, run.clone())));
     }
     Ok(samples)
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_types::{Outcome, RequestId};
+
+    use super::*;
+    use crate::record::Source;
+    use crate::row_id::{IdKind, RowId};
+
+    #[test]
+    fn ascii_characters_of_an_id_refuse_a_row_only_if_the_ledger_has_no_other_spelling() {
+        let text = "from,to,amount,id\n0,1,5,MÜLLER-1\n";
+        let file = PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
+        let count_findings = |id: RowId, id_kind| {
+            let saved = SavedTransfer {
+                time: LedgerTime { height: Height(1), timestamp_ms: 1 },
+                index: 0,
+                request_id: RequestId([0; 16]),
+                transfer: file.rows[0].transfer,
+                text_reference: None,
+                outcome: Outcome::Applied,
+                source: Source::Program,
+                key: Some(id.key),
+                id_kind: Some(id_kind),
+            };
+            let findings = search_transfers(&file, &[&file.payments[0]], &[&saved]);
+            (findings.pairs.len(), findings.conflicts.len())
+        };
+        let [same, other] = ["Müller-1", "Möller-1"].map(RowId::new);
+        // Format version 3 wrote only the key.
+        assert_eq!(count_findings(same, IdKind::Stable), (0, 1));
+        assert_eq!(count_findings(same, IdKind::Recorded(same.recorded)), (1, 0));
+        assert_eq!(count_findings(other, IdKind::Recorded(other.recorded)), (0, 0));
+    }
 }

@@ -1,0 +1,15 @@
+# An id with other letters than ASCII ones was new after the upgrade
+
+**Found** by a model-made review of [the fix for such letters](files-non-ascii-letters-ignored.md). After 9e58f39 had paid the id `Müller-1`,
+a dry run of `MÜLLER-1` passed, although 9e58f39 refuses it.
+
+**Cause.** Format version 3 recorded only an id's ASCII characters and its exact text, and the search used only the latter.
+
+**Fix.** A row is refused if its id has the ASCII characters of a paid id without a recorded spelling.
+
+**Cost.** As at 9e58f39, `Β-17` needs `--repeat` after the id `17`, or after an `Α-17` of version 3.
+
+**Open,** by reading. The samples of a pruned run of version 3 likewise hold only ASCII characters, and the search ignores that form in
+samples. Comparing it made the model of clerks report a needless refusal, since a sample does not show its version.
+
+**Test:** `ascii_characters_of_an_id_refuse_a_row_only_if_the_ledger_has_no_other_spelling`.
