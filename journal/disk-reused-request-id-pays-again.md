@@ -15,3 +15,4 @@ Refusing all requests after any gap would stop a ledger on which every validator
 its batch and the leader has restarted since.
 
 **Test.** `reused_id_does_not_execute_through_a_validator_that_missed_its_first_use`.
+The known failure is `reused_id_does_not_execute_after_a_restart_of_the_leader`.

@@ -11,3 +11,4 @@ calls with its keys and contents. A failed read gives `unknown`. Reporting the l
 execute. `request --id` of the first id still answers `unknown`, which promises nothing.
 
 **Test:** `payments::resubmitted_request_returns_the_result_of_its_later_signature`.
+The known failure is `first_id_of_a_request_returns_the_result_of_its_later_signature`.

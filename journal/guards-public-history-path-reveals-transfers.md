@@ -13,3 +13,4 @@ state root, which only the holder of a file of that height has. A certificate wo
 balances or all earlier batches. Only a circuit with a salt ends that.
 
 **Test.** `history_path_needs_a_token_or_evidence_of_its_height`.
+The known failure is `history_paths_do_not_reveal_that_two_transfers_are_equal`.

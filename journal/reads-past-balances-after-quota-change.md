@@ -13,3 +13,4 @@ root. Storing a count with each seal would not have helped a validator that had 
 accounts from before different pruned grants can exceed.
 
 **Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned`.
+The known failure is `past_balances_are_read_after_many_openings_before_two_pruned_grants`.

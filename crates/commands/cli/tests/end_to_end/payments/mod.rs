@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use serde_json::Value;
+use silverbrook_types::SignedRequest;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 
 use self::proxy::write_proxy_profile;
@@ -70,26 +71,46 @@ fn transfer_that_is_killed_after_it_printed_its_result_is_not_repeated() {
     workspace.expect_error(2, TRANSFER, "an equal command was applied");
 }
 
-#[test]
-fn resubmitted_request_returns_the_result_of_its_later_signature() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (devnet, is_open) = (start_devnet(&workspace), Arc::new(AtomicBool::new(false)));
+/// Pays a transfer under a later signature than its first. Returns the result and the first `signed_request`.
+fn pay_under_later_signature(workspace: &Workspace, devnet: &Devnet) -> (Value, String) {
+    let is_open = Arc::new(AtomicBool::new(false));
     let accepts_submissions = is_open.clone();
-    write_proxy_profile(&workspace, &devnet, 4, move |chunk| {
+    write_proxy_profile(workspace, devnet, 4, move |chunk| {
         accepts_submissions.load(Ordering::Relaxed) || !chunk.starts_with(b"POST ")
     });
     let mut process = workspace.start_command(&format!("{TRANSFER} --timeout 40"));
     wait_until("the request is signed", || process.read_log().contains("signed_request"));
     // Its checked height is that of genesis, and leaves the key window once height 1 does.
-    advance_ledger(&workspace);
+    advance_ledger(workspace);
     let start = Instant::now();
     while start.elapsed().as_millis() <= KEY_WINDOW_MS.into() {
-        advance_ledger(&workspace);
+        advance_ledger(workspace);
     }
-    advance_ledger(&workspace);
+    advance_ledger(workspace);
     is_open.store(true, Ordering::Relaxed);
     let (saved, log) = (process.expect_json(0), process.read_log());
     let signed = log.split("signed_request=").nth(1).unwrap().split_whitespace().next().unwrap();
+    (saved, signed.to_owned())
+}
+
+// Known failure: the ledger has only the id of the signature that executed.
+#[test]
+#[should_panic(expected = "the first id has the status \"unknown\"")]
+fn first_id_of_a_request_returns_the_result_of_its_later_signature() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    let (_, signed) = pay_under_later_signature(&workspace, &devnet);
+    let signed: SignedRequest = borsh::from_slice(&hex::decode(signed).unwrap()).unwrap();
+    let request = format!("request --cluster net --member 0 --id {}", signed.request.key.id);
+    let result: Value = workspace.run_command(&request).stdout.parse().unwrap();
+    assert!(result["status"] == "saved", "the first id has the status {}", result["status"]);
+}
+
+#[test]
+fn resubmitted_request_returns_the_result_of_its_later_signature() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    let (saved, signed) = pay_under_later_signature(&workspace, &devnet);
     let result = workspace.expect_json(0, &format!("request --cluster net --resubmit {signed}"));
     assert_eq!((&result["status"], &result["height"]), (&"saved".into(), &saved["height"]));
 }
@@ -136,6 +157,14 @@ fn open_account_without_a_key_advises_a_retry_on_its_own_host() {
     let devnet = start_devnet(&workspace);
     write_proxy_profile(&workspace, &devnet, 4, |chunk| !chunk.starts_with(b"POST "));
     workspace.expect_error(1, "open-account --profile proxy.toml --timeout 2", "on this host");
+}
+
+// Known failure: the title has the form of a row with one mistyped value.
+#[test]
+#[should_panic(expected = "no header above the data")]
+fn title_with_a_numbered_name_a_date_and_a_total_is_skipped() {
+    let text = "Run 12;09.01.2027;1700\nfrom;to;amount\n0;1;1700\n";
+    silverbrook_runs::PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
 }
 
 #[test]

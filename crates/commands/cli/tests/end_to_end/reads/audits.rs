@@ -1,6 +1,6 @@
 //! What an auditor without a token can check, and what it cannot read.
 
-use silverbrook_audit::HeightEvidence;
+use silverbrook_audit::{HeightEvidence, decode_path};
 use silverbrook_types::merkle::MerklePath;
 use silverbrook_types::{FinalityHeader, encode};
 
@@ -38,6 +38,47 @@ fn history_path_needs_a_token_or_evidence_of_its_height() {
         let result = workspace.expect_json(0, &format!("verify {source} {claim}"));
         assert!(result["audited_height"].as_u64() >= Some(last_height), "{claim}");
     }
+}
+
+// Known failure: the digest has no salt, so it depends only on the transfer, which can be guessed.
+#[test]
+#[should_panic(expected = "the paths show that the transfers are equal")]
+fn history_paths_do_not_reveal_that_two_transfers_are_equal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let heights = [0, 0].map(|from| submit_transfer(&workspace, from, ""));
+    let read =
+        format!("balance --cluster net --account 0 --validator 0 --min-height {}", heights[1]);
+    workspace.expect_json(0, &read);
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let [first, second] = heights.map(|height| {
+        let url = devnet.get_field(0, "api_url");
+        let call =
+            http.get(format!("{url}/v1/history-path?height={height}&audited_height={height}"));
+        let path = call.send().unwrap().error_for_status().unwrap().bytes().unwrap();
+        decode_path(&path).unwrap().leaf
+    });
+    assert_ne!(first.transition, second.transition);
+    assert_ne!(
+        first.operations_digest, second.operations_digest,
+        "the paths show that the transfers are equal"
+    );
+}
+
+// Known failure: the state of genesis is public, so a validator takes it as no evidence of a height.
+#[test]
+#[should_panic(expected = "the true proof is refused without a key")]
+fn balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
+    submit_transfer(&workspace, 0, "");
+    let refund = workspace.expect_json(0, "transfer --cluster net --from 7 --to 0 --amount 1");
+    let read = "balance --cluster net --account 0 --proof balance.proof --min-height";
+    workspace.expect_json(0, &format!("{read} {}", refund["height"]));
+    let (root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+    let verify = format!("verify balance.proof --genesis-root {root} --url {url} --timeout 300");
+    workspace.expect_json(0, &format!("{verify} --cluster net"));
+    assert_eq!(workspace.run_command(&verify).code, 0, "the true proof is refused without a key");
 }
 
 #[test]

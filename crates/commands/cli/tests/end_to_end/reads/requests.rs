@@ -95,8 +95,23 @@ fn search_finds_a_number_that_was_sent_as_text_and_an_audit_finds_a_key_that_pai
 
 #[test]
 fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
+    check_reused_id(|_, _, _| {});
+}
+
+#[test]
+#[ignore = "known failure: a restarted leader's filter lacks the ids from before its restart"]
+fn reused_id_does_not_execute_after_a_restart_of_the_leader() {
+    check_reused_id(|workspace, devnet, paused| {
+        let others = Vec::from_iter((0..4).filter(|&index| index != paused));
+        devnet.kill_validators(&others);
+        others.iter().for_each(|&index| devnet.restart_validator(workspace, index));
+    });
+}
+
+/// Calls `inject_fault` between the id's two uses, with the index of the validator that missed the first.
+fn check_reused_id(inject_fault: impl FnOnce(&Workspace, &mut Devnet, usize)) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = workspace.start_devnet("--accounts 8");
+    let mut devnet = workspace.start_devnet("--accounts 8");
     let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
     let (sender, paused) = (RequestSender::new(&workspace, &devnet, 0), (leader + 2) % 4);
     devnet.send_signal(paused, Signal::STOP);
@@ -109,6 +124,8 @@ fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
     let first = attempts.find(|request| sender.send_request(leader, request).unwrap().is_some());
     let first = first.unwrap();
     wait_until("the first request has expired", || get_unix_time_ms() > first.expiry_ms);
+    inject_fault(&workspace, &mut devnet, paused);
+    let sender = RequestSender::new(&workspace, &devnet, 0);
     submit_transfer(&workspace, leader as u32, "");
 
     let second = Request { expiry_ms: get_unix_time_ms() + 110_000, ..first };

@@ -1,9 +1,11 @@
 //! Reads after the clocks have advanced far enough for pruning.
 
 use serde_json::Value;
+use silverbrook_types::{Call, MemberIndex, Operation};
 
+use super::requests::{RequestSender, create_request};
 use crate::epochs::CLUSTER;
-use crate::harness::{BINARY, Workspace, lock_machine, wait_until};
+use crate::harness::{BINARY, Devnet, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
 
 const LATER: &str = "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+2d \
@@ -14,10 +16,8 @@ fn run_wrapped(workspace: &Workspace, wrapper: &str, arguments: &str) -> Value {
     workspace.start_process(command.split(' ')).expect_json(0)
 }
 
-#[test]
-#[ignore = "needs the Debian package libfaketime"]
-fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
+/// Its validators prune their history once they run under `LATER`.
+fn start_pruning_devnet(workspace: &Workspace) -> Devnet {
     let settings = [
         "snapshot_interval_heights=1",
         "archive_dir='archives'",
@@ -26,16 +26,37 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
         "max_history_days=1",
     ];
     let settings = settings.map(|setting| format!("--set storage.{setting}")).join(" ");
-    let devnet = workspace.start_devnet(&format!("--accounts 8 {settings}"));
-    let set_quotas = |wrapper, actions: &str| {
-        let propose = format!("change propose --cluster net --output change.json {actions}");
-        run_wrapped(&workspace, wrapper, &propose);
-        run_wrapped(&workspace, wrapper, &format!("change apply change.json {CLUSTER}"))
-    };
-    let open_account = |wrapper, member, key| {
-        let command = format!("open-account {CLUSTER} --member {member} --key {key}");
-        run_wrapped(&workspace, wrapper, &command)["height"].clone()
-    };
+    workspace.start_devnet(&format!("--accounts 8 {settings}"))
+}
+
+fn apply_wrapped_change(workspace: &Workspace, wrapper: &str, actions: &str) {
+    let propose = format!("change propose --cluster net --output change.json {actions}");
+    run_wrapped(workspace, wrapper, &propose);
+    run_wrapped(workspace, wrapper, &format!("change apply change.json {CLUSTER}"));
+}
+
+/// Returns the height of the opening.
+fn open_wrapped_account(workspace: &Workspace, wrapper: &str, member: u16, key: &str) -> Value {
+    let command = format!("open-account {CLUSTER} --member {member} --key {key}");
+    run_wrapped(workspace, wrapper, &command)["height"].clone()
+}
+
+fn wait_until_pruned(devnet: &Devnet, index: usize, height: &Value) {
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let url = format!("{}/v1/headers?from={height}", devnet.get_field(index, "api_url"));
+    wait_until(&format!("validator {index} has pruned height {height}"), || {
+        http.get(&url).send().is_ok_and(|response| response.status() == 410)
+    });
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_pruning_devnet(&workspace);
+    let set_quotas = |wrapper, actions| apply_wrapped_change(&workspace, wrapper, actions);
+    let open_account =
+        |wrapper, member, key| open_wrapped_account(&workspace, wrapper, member, key);
     open_account("env", 2, "before");
     set_quotas("env", "--set-quota 2=50");
     open_account("env", 3, "before");
@@ -48,10 +69,7 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
     let height = open_account(LATER, 2, "kept");
     set_quotas(LATER, "--set-quota 2=100 --set-quota 3=100");
     let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-    let url = format!("{}/v1/headers?from={pruned_height}", devnet.get_field(0, "api_url"));
-    wait_until("validator 0 has pruned both grants", || {
-        http.get(&url).send().is_ok_and(|response| response.status() == 410)
-    });
+    wait_until_pruned(&devnet, 0, &pruned_height);
     // A validator that is behind `min_height` reports a pruned start without waiting.
     let page =
         format!("{}/v1/members/2/lanes/keys?min_height=999999", devnet.get_field(0, "api_url"));
@@ -59,4 +77,41 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
     let balances =
         format!("balances {CLUSTER} --validator 0 --at-height {height} --output all.csv");
     assert_eq!(run_wrapped(&workspace, LATER, &balances)["accounts"], 14);
+}
+
+// Known failure: the true counts are at about the 160,000th candidate, and the search ends at 100,000.
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+#[should_panic(expected = "the balances of a kept height are reported as pruned")]
+fn past_balances_are_read_after_many_openings_before_two_pruned_grants() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_pruning_devnet(&workspace);
+    apply_wrapped_change(&workspace, "env", "--set-quota 2=500 --set-quota 3=500");
+    for member in [2, 3] {
+        let call = Call { operations: vec![Operation::OpenAccount; 400], ..Call::default() };
+        let mut request = create_request(call, 0, 110_000);
+        request.key.member = MemberIndex(member);
+        RequestSender::new(&workspace, &devnet, member).send_request(0, &request).unwrap().unwrap();
+        apply_wrapped_change(&workspace, "env", &format!("--set-quota {member}=600"));
+    }
+    let pruned_height = open_wrapped_account(&workspace, "env", 0, "pruned");
+    open_wrapped_account(&workspace, "env", 0, "next");
+    open_wrapped_account(&workspace, "env", 0, "last");
+
+    let _validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
+    let height = open_wrapped_account(&workspace, LATER, 2, "kept");
+    apply_wrapped_change(&workspace, LATER, "--set-quota 2=100 --set-quota 3=100");
+    wait_until_pruned(&devnet, 0, &pruned_height);
+    let balances = format!(
+        "{LATER} {} balances {CLUSTER} --validator 0 --at-height {height} --output all.csv",
+        *BINARY
+    );
+    let mut process = workspace.start_process(balances.split(' '));
+    let is_pruned = process.wait_for_exit() != Some(0) && process.read_log().contains("pruned");
+    assert!(
+        !is_pruned,
+        "the balances of a kept height are reported as pruned: {}",
+        process.read_log()
+    );
+    assert_eq!(process.expect_json(0)["accounts"], 812);
 }
