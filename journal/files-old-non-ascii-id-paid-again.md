@@ -13,3 +13,4 @@ a dry run of `MÜLLER-1` passed, although 9e58f39 refuses it.
 samples. Comparing it made the model of clerks report a needless refusal, since a sample does not show its version.
 
 **Test:** `ascii_characters_of_an_id_refuse_a_row_only_if_the_ledger_has_no_other_spelling`.
+Another Unicode form is still new: `id_of_version_3_is_found_in_another_unicode_form` is a known failure.

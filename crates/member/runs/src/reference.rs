@@ -178,4 +178,13 @@ mod tests {
             assert!(is_shared || expected.is_none(), "{left} and {right}");
         }
     }
+
+    // Known failure: one code page that is read as another gives valid letters.
+    #[test]
+    #[should_panic(expected = "the misread reference is new")]
+    fn reference_that_was_read_in_another_code_page_matches() {
+        let [left, right] =
+            ["Dvořák 17", "Dvoøák 17"].map(|text| Reference::Text(text.parse().unwrap()));
+        assert!(compare_references(&left, &right, true).is_some(), "the misread reference is new");
+    }
 }

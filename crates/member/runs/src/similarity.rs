@@ -258,25 +258,35 @@ mod tests {
     use crate::record::Source;
     use crate::row_id::{IdKind, RowId};
 
-    #[test]
-    fn ascii_characters_of_an_id_refuse_a_row_only_if_the_ledger_has_no_other_spelling() {
+    /// The pairs and conflicts of a row with the id `MÜLLER-1`, after a payment with `id`.
+    fn count_findings(id: RowId, id_kind: IdKind) -> (usize, usize) {
         let text = "from,to,amount,id\n0,1,5,MÜLLER-1\n";
         let file = PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
-        let count_findings = |id: RowId, id_kind| {
-            let saved = SavedTransfer {
-                time: LedgerTime { height: Height(1), timestamp_ms: 1 },
-                index: 0,
-                request_id: RequestId([0; 16]),
-                transfer: file.rows[0].transfer,
-                text_reference: None,
-                outcome: Outcome::Applied,
-                source: Source::Program,
-                key: Some(id.key),
-                id_kind: Some(id_kind),
-            };
-            let findings = search_transfers(&file, &[&file.payments[0]], &[&saved]);
-            (findings.pairs.len(), findings.conflicts.len())
+        let saved = SavedTransfer {
+            time: LedgerTime { height: Height(1), timestamp_ms: 1 },
+            index: 0,
+            request_id: RequestId([0; 16]),
+            transfer: file.rows[0].transfer,
+            text_reference: None,
+            outcome: Outcome::Applied,
+            source: Source::Program,
+            key: Some(id.key),
+            id_kind: Some(id_kind),
         };
+        let findings = search_transfers(&file, &[&file.payments[0]], &[&saved]);
+        (findings.pairs.len(), findings.conflicts.len())
+    }
+
+    // Known failure: the ASCII characters of the two Unicode forms differ.
+    #[test]
+    #[should_panic(expected = "the id is new")]
+    fn id_of_version_3_is_found_in_another_unicode_form() {
+        let counts = count_findings(RowId::new("Mu\u{308}ller-1"), IdKind::Stable);
+        assert_ne!(counts, (0, 0), "the id is new");
+    }
+
+    #[test]
+    fn ascii_characters_of_an_id_refuse_a_row_only_if_the_ledger_has_no_other_spelling() {
         let [same, other] = ["Müller-1", "Möller-1"].map(RowId::new);
         // Format version 3 wrote only the key.
         assert_eq!(count_findings(same, IdKind::Stable), (0, 1));
