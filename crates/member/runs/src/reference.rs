@@ -179,6 +179,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn variants_of_one_letter_match() {
+        for texts in [
+            ["Τιμολόγιο 17", "ΤΙΜΟΛΟΓΙΟ 17"],
+            ["Счёт", "Счет"],
+            ["Ştefan", "Ștefan"],
+            ["Oʻzbek", "O'zbek"],
+        ] {
+            let [left, right] = texts.map(|text| Reference::Text(text.parse().unwrap()));
+            assert!(compare_references(&left, &right, false).is_some(), "{texts:?}");
+        }
+    }
+
     // Known failure: one code page that is read as another gives valid letters.
     #[test]
     #[should_panic(expected = "the misread reference is new")]

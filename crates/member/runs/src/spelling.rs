@@ -118,16 +118,23 @@ fn fold_text(text: &str) -> String {
     let blank_punctuation = |character: char| {
         let category = CodePointMapData::<GeneralCategory>::new().get(character);
         let is_kept = character.is_alphanumeric() || GeneralCategoryGroup::Mark.contains(category);
-        // Unicode counts the ordinal indicators and the modifier apostrophe as letters.
-        if is_kept && !matches!(character, 'º' | 'ª' | 'ʼ') { character } else { ' ' }
+        // Unicode counts the ordinal indicators and the modifier apostrophes as letters.
+        if is_kept && !matches!(character, 'º' | 'ª' | 'ʼ' | 'ʻ') { character } else { ' ' }
     };
     // NFKC would turn a symbol such as `№` into letters, and a change of case can decompose a letter.
     let normalizer = ComposingNormalizerBorrowed::new_nfkc();
     let normalized = normalizer.normalize_iter(text.chars().map(blank_punctuation));
     let lowercase = normalized.flat_map(char::to_uppercase).flat_map(char::to_lowercase);
-    let folded: String = normalizer.normalize_iter(lowercase).map(blank_punctuation).collect();
+    let folded: String =
+        normalizer.normalize_iter(lowercase).map(blank_punctuation).map(fold_letter).collect();
     // The lower case of the Turkish `İ` has a combining dot.
     folded.replace("i\u{307}", "i")
+}
+
+/// Greek capitals omit the accent, Russian may omit the dots of `ё`, and Romanian has two forms of `ș` and `ț`.
+fn fold_letter(letter: char) -> char {
+    let mut pairs = "άέήίόύώΐΰёşţ".chars().zip("αεηιουωϊϋеșț".chars());
+    pairs.find(|&(variant, _)| variant == letter).map_or(letter, |(_, folded)| folded)
 }
 
 fn fold_ascii_text(text: &str) -> String {
