@@ -111,9 +111,17 @@ time. The current rules and figures are in [docs/](../docs).
 
 ## Bugs
 
+- [A failed update ruined its backup](backup-failed-update-ruins-backup.md)
 - [The gateway paid a file of release 1 again](backup-gateway-run-repays-release-1-file.md)
 - [A late payment of release 1 was paid again](backup-known-k5.md)
+- [A backup under load lacked its last proofs](backup-live-backup-lacks-proofs.md)
 - [An old copy of release 1's gateway data paid a key again](backup-old-release-1-gateway-data-pays-twice.md)
+- [A partial import stopped new gateways](backup-partial-import-stops-new-gateways.md)
+- [Archives of discarded heights stood for the new ones](backup-prune-trusts-abandoned-archive.md)
+- [A write-protected backup could not be read](backup-read-only-backup-not-restorable.md)
+- [A restore hid missing heights](backup-restore-hides-missing-heights.md)
+- [Scheduled pruning undid an import](backup-schedule-prunes-import-at-once.md)
+- [A wiped validator was ready before it had its history](backup-wiped-validator-ready-before-refetch.md)
 - [`audit --follow` ignored `--min-height`](client-audit-follow-ignores-min-height.md)
 - [A pause of the own validator hid kept history for two minutes](client-brief-pause-hides-kept-history.md)
 - [A dry run exited with 0 without its output](client-dry-run-exits-0-without-output.md)
@@ -130,6 +138,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A gateway stayed ready for 5 s without a quorum](clients-gateway-ready-after-quorum-loss.md)
 - [A gateway's file of rejected rows could not be retried with `submit`](clients-gateway-rejected-file-not-retryable.md)
 - [Concurrent `transfer --key` commands refused new keys after pruning](clients-keyed-transfer-after-pruning.md)
+- [A hidden file stopped every read of an archive directory](clients-macos-file-stops-archives.md)
 - [Payments of the preview were paid again after the upgrade](clients-preview-payments-paid-again.md)
 - [A cut-off validator made an account and a request unknown](clients-reads-need-own-validator.md)
 - [One validator could omit calls from `request --id`](clients-request-id-omits-rejections.md)
@@ -144,12 +153,23 @@ time. The current rules and figures are in [docs/](../docs).
 - [After disks had hung, finality resumed late](core-hung-disks-inflate-leader-timeout.md)
 - [A validator that was killed at its key's seal lost its published addresses](core-kill-at-rotation-unpublishes-address.md)
 - [A leader with a slow clock banned every honest peer](core-notice-period-bans-honest-peers.md)
+- [A removal halted the ledger if only the removed validators had its seal](core-removal-drops-only-holders-of-seal.md)
 - [A rotation erased the old key while one validator had the seal](core-rotation-erases-key-before-seal-spreads.md)
 - [A leader with a slow clock dropped a valid request](core-slow-leader-clock-drops-request.md)
+- [Validators answered from the index of discarded heights](disk-restart-keeps-discarded-index.md)
 - [A reused request id executed again](disk-reused-request-id-pays-again.md)
+- [An unreadable sector was never repaired](disk-unreadable-sector-never-repaired.md)
+- [A repeated approval gave a second empty voting record](epochs-K17-second-empty-record.md)
 - [A frozen member could not revoke its stolen key](epochs-frozen-member-cannot-revoke.md)
 - [After a time repair, a running gateway paid nothing](epochs-gateway-stuck-after-time-repair.md)
 - [`init` commented out the addresses that it was given](epochs-init-comments-out-addresses.md)
+- [A restart was approved away from its validator](epochs-restart-approved-without-data-dir.md)
+- [A restart named a height whose state nobody had](epochs-restart-at-height-without-state.md)
+- [A restart dropped a saved height that both intact validators had signed](epochs-restart-drops-signed-height.md)
+- [`change approve` ignored a running gateway's payments](epochs-restart-ignores-gateway-height.md)
+- [`change apply` installed a superseded restart](epochs-restart-installs-superseded.md)
+- [A validator of a discarded epoch halted the restarted ledger](epochs-restart-reuses-epoch-number.md)
+- [A restart undid a verified revocation](epochs-restart-undoes-revocation.md)
 - [A rotation destroyed another key](epochs-rotate-overwrites-other-key.md)
 - [A rotation put a revoked key back in force](epochs-rotate-reinstates-revoked-key.md)
 - [Clients kept calling a lost host](epochs-stale-address-after-recovery.md)
@@ -159,6 +179,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A linked group kept only its first id](files-linked-row-id-ignored.md)
 - [A timeout above 24.8 days caused a panic](files-long-timeout-panics.md)
 - [Letters outside ASCII counted as punctuation](files-non-ascii-letters-ignored.md)
+- [An id with other letters than ASCII ones was new after the upgrade](files-old-non-ascii-id-paid-again.md)
 - [`open-account` advised a retry on any host](files-open-account-retry-other-host.md)
 - [A row counted as paid because an equal row with another id was](files-other-id-counted-as-paid.md)
 - [A repeated run paid a part without `--allow-partial`](files-partial-without-flag.md)
@@ -172,8 +193,11 @@ time. The current rules and figures are in [docs/](../docs).
 - [A later payment hid an interrupted `--repeat`](files-unnamed-repeat-hidden.md)
 - [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
 - [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
+- [A reference or id that was read in a wrong code page is paid again](files2-code-page-pays-again.md)
+- [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
 - [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
 - [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
+- [A confirmation that a key is unpaid could miss the newest height](gateway-confirmation-misses-height.md)
 - [A tokens file that was cut short lifted limits](gateway-cut-tokens-file-lifts-limits.md)
 - [A new daily limit ignored the day's earlier payments](gateway-daily-limit-omits-earlier-payments.md)
 - [A token with a daily limit starved on the slower gateway](gateway-daily-limit-starves-gateway.md)
@@ -189,9 +213,14 @@ time. The current rules and figures are in [docs/](../docs).
 - [`POST /v1/runs` had a comparison of its own](gateway-run-repays-normalized-reference.md)
 - [A small run waited behind all dry runs of another token](gateway-run-waits-behind-dry-runs.md)
 - [Waiting runs exhausted the gateway's memory](gateway-runs-exhaust-memory.md)
+- [Concurrent runs were dropped once `wait_ms` had passed](gateway2-concurrent-runs-dropped.md)
+- [A UUID's URN paid twice, and two quoted keys count as one](gateway2-key-spellings.md)
 - [One member's address kept every other validator from starting](guards-advertised-address-stops-every-restart.md)
 - [A public history path revealed transfers](guards-public-history-path-reveals-transfers.md)
+- [A rotation installed a pending key that was stolen](keys2-rotation-installs-stolen-pending-key.md)
 - [A repeated contribution replaced an admin key that was offline](operator-contribute-replaces-offline-admin-key.md)
+- [A refused `change approve` stopped its validator from voting](operator-failed-approve-stops-voting.md)
+- [A restored validator did not find peers that had moved](operator-lost-disk-after-peers-moved.md)
 - [A proposer could replace a new member's keys unseen](operator-proposer-swaps-new-member-keys.md)
 - [`status --all` failed until a new member's validator had started](operator-status-all-fails-after-join.md)
 - [One switch of circuit in seven ended aggregation](operator-switch-circuit-ends-aggregation.md)
@@ -210,7 +239,30 @@ time. The current rules and figures are in [docs/](../docs).
 - [After pruning, a second change of a quota made past balances unreadable](reads-past-balances-after-quota-change.md)
 - [Reads waited for a dead own validator, and then omitted kept history](reads-pruned-reads-own-validator-down.md)
 - [A search missed a number that was sent as text](reads-search-misses-numeric-text.md)
+- [After pruning, a cut-off validator delayed reads with a proof](reads2-cut-off-validator-delays-pruned-reads.md)
+- [A balance proof of the genesis state needs a token for its path](reads2-genesis-state-proof-refused.md)
+- [Junk tokens gave members' new tokens 429 behind a proxy](reads2-invalid-tokens-drain-rate-limit.md)
+- [One stopped validator made every read without a start fail](reads2-other-validator-down-fails-reads.md)
+- [A recovered validator recovered again after a missed seal](record-intact-validator-recovers-again-and-halts.md)
 - [A long pause multiplied the leader timeout](record-pause-inflates-leader-timeout.md)
+- [One stale peer made a validator with a valid key exit with code 2](record-stale-peer-makes-validator-exit-2.md)
 - [After an outage, the leader kept proposing a batch that was too old](record-stale-proposal-after-outage.md)
+- [An approver voted in the ended epoch once its volume was back](restart2-approver-votes-with-remounted-volume.md)
 - [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
+- [A replaced host approved a restart a second time](restart2-lost-host-approves-again.md)
+- [A second restart of one epoch discarded the first without consent](restart2-second-restart-needs-no-consent.md)
 - [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
+- [A damaged active segment shortened backups and exports](storage2-damaged-active-segment-shortens-backup.md)
+- [A pruned validator did not resume after its repair](storage2-pruned-scattered-damage-halts.md)
+- [A second restart at one height blocked the archives](storage2-second-restart-blocks-archives.md)
+- [A backup without an aggregate passed](store-backup-without-aggregate-ends-audits.md)
+- [A damaged aggregate was never repaired](store-damaged-aggregate-never-repaired.md)
+- [A damaged newest batch blocked every offline command](store-damaged-top-batch-blocks-backup.md)
+- [A failed `change apply` used up the empty voting record](store-failed-apply-uses-up-voting-record.md)
+- [Another ledger's data directory gave exit code 1](store-foreign-data-dir-exit-code.md)
+- [A validator voted from another validator's record](store-foreign-voting-record-forks.md)
+- [A hung disk queued every later height in memory](store-hung-disk-queues-without-bound.md)
+- [Pruning needed free space](store-prune-fails-on-full-disk.md)
+- [Pruning passed heights that no archive held](store-prune-skips-unarchived-gap.md)
+- [Scattered damage halted the ledger with stale reads](store-scattered-damage-halts-with-stale-reads.md)
+- [The voting log grew across starts](store-voting-log-grows-across-restarts.md)
