@@ -1,10 +1,11 @@
-# A reference or id that was read in a wrong code page is paid again
+# An invoice was paid again after a wrong code page
 
-**Found** by a model-made test of payment files at 0c12027. `Dvoøák 17` was paid after `Dvořák 17`. 9e58f39 refuses it.
+**Found by** a model-made test of payment files at 0c12027.
 
-**Cause.** Since [all letters count](files-non-ascii-letters-ignored.md), the ASCII form matches only if a text shows damage. One code page
-that is read as another gives valid letters.
+**Symptom.** `Dvořák 17` was paid, and a second run paid the same export read as `Dvoøák 17`.
 
-**Open.** No fix was tried. One would compare each text's readings in the common code pages.
+**Cause.** Once the comparison told all letters apart, it took a text for damaged only if it had replacement characters or was misread UTF-8. One code page that is read as another gives valid letters.
 
-**Test:** the known failure `reference_that_was_read_in_another_code_page_matches`.
+**Fix.** A row also searches for each reading of its id and reference between five common code pages. Such a match only refuses the row. Box-drawing characters mark UTF-8 that was read in a code page of DOS. A text outside ASCII costs up to 20 more look-ups, which was not timed.
+
+**Test.** `reference_that_was_read_in_another_code_page_matches` and `id_that_was_paid_as_read_in_another_code_page_refuses_a_row`.

@@ -10,7 +10,7 @@ use crate::payment::Payment;
 use crate::record::SavedTransfer;
 use crate::reference::{Match, compare_references, list_reference_fingerprints};
 use crate::row_id::IdKind;
-use crate::spelling::Charset;
+use crate::spelling::{Charset, list_misreadings};
 
 /// A search, which all rows with the same parameters share.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,11 +75,22 @@ pub(crate) fn iterate_queries(
                 (Fingerprint::from_amount(&row.transfer, class), omission)
             })
         });
-        by_id.chain(by_reference).chain(by_amount).map(move |(fingerprint, omission)| {
-            let excludes_stable_ids = own_id.is_some_and(|id| id.recorded.is_stable)
-                && fingerprint.kind() != FingerprintKind::Id;
-            (row_index, Query { fingerprint, omission, excludes_stable_ids, after })
-        })
+        let misread_ids = row.id.iter().flat_map(|text| list_misreadings(text));
+        let misread_references = list_misreadings(&row.reference.to_string()).into_iter();
+        let by_misreading = (misread_ids
+            .map(|spelling| Fingerprint::from_id(spelling.compute_digest(()))))
+        .chain(
+            misread_references
+                .map(|spelling| Fingerprint::from_reference(&row.transfer, &spelling)),
+        )
+        .map(|fingerprint| (fingerprint, Omission::None));
+        by_id.chain(by_reference).chain(by_misreading).chain(by_amount).map(
+            move |(fingerprint, omission)| {
+                let excludes_stable_ids = own_id.is_some_and(|id| id.recorded.is_stable)
+                    && fingerprint.kind() != FingerprintKind::Id;
+                (row_index, Query { fingerprint, omission, excludes_stable_ids, after })
+            },
+        )
     })
 }
 

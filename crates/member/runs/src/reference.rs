@@ -4,7 +4,7 @@ use itertools::Itertools;
 use silverbrook_types::{Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
-use crate::spelling::{Charset, Spelling, join_text};
+use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
 use crate::spreadsheet::list_cell_values;
 
 /// How closely a row resembles a payment.
@@ -84,13 +84,18 @@ pub(crate) fn compare_references(
     } else if left.joined == right.joined {
         left.compare_separators(&right, is_amount_equal)
     } else {
-        (left.may_differ_by_encoding(&right) || is_amount_equal && left.has_common_value(&right))
-            .then_some(Match::Loose)
+        let is_misread = || {
+            list_misreadings(&left.text).contains(&right.spelling)
+                || list_misreadings(&right.text).contains(&left.spelling)
+        };
+        (left.may_differ_by_encoding(&right)
+            || is_amount_equal && (left.has_common_value(&right) || is_misread()))
+        .then_some(Match::Loose)
     }
 }
 
-/// Two references that [`compare_references`] relates share one of these. Each comes with whether it
-/// omits letters, and so can only lead to a reference that has lost them.
+/// Two references that [`compare_references`] relates share one of these, unless one is misread in a
+/// code page. Each comes with whether it omits letters, and so can only lead to a reference that has lost them.
 pub(crate) fn list_reference_fingerprints(
     transfer: &Transfer,
     reference: &Reference,
@@ -192,9 +197,7 @@ mod tests {
         }
     }
 
-    // Known failure: one code page that is read as another gives valid letters.
     #[test]
-    #[should_panic(expected = "the misread reference is new")]
     fn reference_that_was_read_in_another_code_page_matches() {
         let [left, right] =
             ["Dvořák 17", "Dvoøák 17"].map(|text| Reference::Text(text.parse().unwrap()));

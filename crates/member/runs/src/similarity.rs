@@ -277,6 +277,13 @@ mod tests {
         (findings.pairs.len(), findings.conflicts.len())
     }
 
+    #[test]
+    fn id_that_was_paid_as_read_in_another_code_page_refuses_a_row() {
+        for id in ["MЬLLER-1", "MŸller-1"].map(RowId::new) {
+            assert_eq!(count_findings(id, IdKind::Recorded(id.recorded)), (0, 1));
+        }
+    }
+
     // Known failure: the ASCII characters of the two Unicode forms differ.
     #[test]
     #[should_panic(expected = "the id is new")]

@@ -1,7 +1,7 @@
 //! The words and numbers of a reference or an id, which remain when it is typed or saved again.
 
 use borsh::BorshSerialize;
-use encoding_rs::{MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
+use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
@@ -10,6 +10,8 @@ use silverbrook_types::KeyDigest;
 
 /// The Latin letters with diacritics that European languages use are below this code point.
 const LATIN_END: char = '\u{250}';
+static CODE_PAGES: [&Encoding; 5] =
+    [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, WINDOWS_1253, MACINTOSH];
 
 /// Equal for texts that differ in letter case, Unicode normalization, leading zeros or the kind of
 /// punctuation. The ledger holds digests of this encoding.
@@ -110,6 +112,25 @@ pub(crate) fn join_text(text: &str) -> String {
     fold_text(text).replace(' ', "")
 }
 
+/// The other spellings of `text` if it is written in one code page and read in another, as `Dvoøák` is of
+/// `Dvořák`. Omits those that have only its ASCII characters left.
+pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
+    if text.is_ascii() {
+        return Vec::new();
+    }
+    let encoded =
+        CODE_PAGES.iter().map(|page| page.encode(text)).filter(|(.., has_errors)| !has_errors);
+    let readings = encoded.flat_map(|(bytes, ..)| {
+        CODE_PAGES.map(|page| page.decode_without_bom_handling(&bytes).0.into_owned())
+    });
+    let own = [Spelling::new(text), Spelling::from_ascii_characters(text)];
+    readings
+        .unique()
+        .map(|reading| Spelling::new(&reading))
+        .filter(|spelling| !own.contains(spelling))
+        .collect()
+}
+
 /// Like [`join_text`], with a space in place of each other character.
 fn fold_text(text: &str) -> String {
     if text.is_ascii() {
@@ -143,10 +164,11 @@ fn fold_ascii_text(text: &str) -> String {
 
 /// Whether `text` is UTF-8 that was read in a code page, as `MÃ¤rz` is.
 fn is_misdecoded_utf8(text: &str) -> bool {
-    let encodings = [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, WINDOWS_1253, MACINTOSH];
-    !text.is_ascii()
-        && encodings.iter().any(|encoding| {
-            let (bytes, _, has_errors) = encoding.encode(text);
-            !has_errors && str::from_utf8(&bytes).is_ok()
-        })
+    // In the code pages of DOS, the first byte of a UTF-8 letter is a box-drawing character.
+    text.contains(|character| ('\u{2500}'..='\u{257f}').contains(&character))
+        || !text.is_ascii()
+            && CODE_PAGES.iter().any(|encoding| {
+                let (bytes, _, has_errors) = encoding.encode(text);
+                !has_errors && str::from_utf8(&bytes).is_ok()
+            })
 }
