@@ -193,7 +193,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A later payment hid an interrupted `--repeat`](files-unnamed-repeat-hidden.md)
 - [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
 - [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
-- [A reference or id that was read in a wrong code page is paid again](files2-code-page-pays-again.md)
+- [An invoice was paid again after a wrong code page](files2-code-page-pays-again.md)
 - [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
 - [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
 - [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
