@@ -42,7 +42,7 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
                 header
                     .check_names()
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
-                if text.lines().take(line_number - 1).any(|title| header.matches_row(title)) {
+                if text.lines().take(line_number - 1).any(|title| !header.may_be_title(title)) {
                     return Err(TableError::MissingHeader { expected });
                 }
                 return Ok((header, &text[body_offset..]));
@@ -80,13 +80,24 @@ impl Header {
     /// Whether `line`, with its quotes ignored, may be a row. One of its required values may have a
     /// unit or a typing error.
     pub fn matches_row(&self, line: &str) -> bool {
+        let values = self.list_required_values(line);
+        resembles_row(line, self.delimiter, self.schema)
+            || values.iter().all(|value| value.bytes().any(|byte| byte.is_ascii_digit()))
+                && values.iter().filter(|value| !resembles_number(value)).count() <= 1
+    }
+
+    /// A title such as `Run 12;09.01.2027;1700` differs from a row by a text in the place of an account.
+    /// Only the last required column, which is the amount, has notations with text.
+    fn may_be_title(&self, line: &str) -> bool {
+        let mut accounts = self.list_required_values(line).into_iter().rev().skip(1);
+        !self.matches_row(line) || !accounts.all(resembles_number)
+    }
+
+    /// In the order of the schema, with the quotes of `line` ignored.
+    fn list_required_values<'a>(&self, line: &'a str) -> Vec<&'a str> {
         let fields: Vec<_> = line.split(char::from(self.delimiter)).collect();
         let indexes = self.schema.required.iter().filter_map(|column| self.find_column(column));
-        let values = indexes.map(|index| fields.get(index).copied().unwrap_or_default());
-        let has_digit = |value: &str| value.bytes().any(|byte| byte.is_ascii_digit());
-        resembles_row(line, self.delimiter, self.schema)
-            || values.clone().all(has_digit)
-                && values.filter(|value| !resembles_number(value)).count() <= 1
+        indexes.map(|index| fields.get(index).copied().unwrap_or_default()).collect()
     }
 
     /// The index that follows the last required column.

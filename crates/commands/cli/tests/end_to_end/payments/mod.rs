@@ -159,12 +159,12 @@ fn open_account_without_a_key_advises_a_retry_on_its_own_host() {
     workspace.expect_error(1, "open-account --profile proxy.toml --timeout 2", "on this host");
 }
 
-// Known failure: the title has the form of a row with one mistyped value.
 #[test]
-#[should_panic(expected = "no header above the data")]
 fn title_with_a_numbered_name_a_date_and_a_total_is_skipped() {
-    let text = "Run 12;09.01.2027;1700\nfrom;to;amount\n0;1;1700\n";
-    silverbrook_runs::PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
+    for title in ["Run 12;09.01.2027;1700", "2027-01-09;1;1700", "Q1;2027;1.700,00"] {
+        let text = format!("{title}\nfrom;to;amount\n0;1;1700\n");
+        silverbrook_runs::PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
+    }
 }
 
 #[test]
