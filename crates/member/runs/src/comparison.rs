@@ -4,13 +4,15 @@
 
 use silverbrook_types::{Height, Reference};
 
-use crate::PaymentFile;
 use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
 use crate::payment::Payment;
 use crate::record::SavedTransfer;
 use crate::reference::{Match, compare_references, list_reference_fingerprints};
-use crate::row_id::IdKind;
-use crate::spelling::{Charset, list_misreadings};
+use crate::row_id::{IdKind, RowId};
+use crate::spelling::{
+    Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters,
+};
+use crate::{PaymentFile, PaymentRow};
 
 /// A search, which all rows with the same parameters share.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,9 +41,18 @@ impl Query {
             Omission::NonAsciiLetters => {
                 !Charset::classify_text(&saved.get_reference().to_string()).has_intact_letters()
             }
-            Omission::NonAsciiIdLetters => saved.get_recorded_id().is_none(),
+            Omission::NonAsciiIdLetters => {
+                saved.get_recorded_id().is_none_or(|id| id.fingerprint == self.fingerprint)
+            }
             Omission::None | Omission::WholeReference => true,
         }
+    }
+
+    /// The samples of a pruned run that stand for a result, as [`Self::accepts_reference`] selects those.
+    pub fn iterate_samples(&self) -> impl Iterator<Item = Fingerprint> {
+        let has_all_letters = matches!(self.omission, Omission::None | Omission::WholeReference);
+        std::iter::once(self.fingerprint)
+            .chain(has_all_letters.then(|| self.fingerprint.mark_partial()))
     }
 }
 
@@ -55,12 +66,7 @@ pub(crate) fn iterate_queries(
         let row = &file.rows[row_index];
         let own_id = payment.get_row_id(row_index);
         let id = own_id.or_else(|| payment.iterate_row_ids().next());
-        let by_ascii_id = id.and_then(|id| id.get_ascii_fingerprint());
-        let by_id = id
-            .into_iter()
-            .flat_map(|id| id.iterate_search_fingerprints())
-            .map(|fingerprint| (fingerprint, Omission::None))
-            .chain(by_ascii_id.map(|fingerprint| (fingerprint, Omission::NonAsciiIdLetters)));
+        let by_id = id.copied().into_iter().flat_map(iterate_id_searches);
         let by_reference = list_reference_fingerprints(&row.transfer, &row.reference);
         let by_reference = by_reference.into_iter().map(|(fingerprint, omits_letters)| {
             (fingerprint, if omits_letters { Omission::NonAsciiLetters } else { Omission::None })
@@ -75,16 +81,7 @@ pub(crate) fn iterate_queries(
                 (Fingerprint::from_amount(&row.transfer, class), omission)
             })
         });
-        let misread_ids = row.id.iter().flat_map(|text| list_misreadings(text));
-        let misread_references = list_misreadings(&row.reference.to_string()).into_iter();
-        let by_misreading = (misread_ids
-            .map(|spelling| Fingerprint::from_id(spelling.compute_digest(()))))
-        .chain(
-            misread_references
-                .map(|spelling| Fingerprint::from_reference(&row.transfer, &spelling)),
-        )
-        .map(|fingerprint| (fingerprint, Omission::None));
-        by_id.chain(by_reference).chain(by_misreading).chain(by_amount).map(
+        by_id.chain(by_reference).chain(list_encoding_searches(row)).chain(by_amount).map(
             move |(fingerprint, omission)| {
                 let excludes_stable_ids = own_id.is_some_and(|id| id.recorded.is_stable)
                     && fingerprint.kind() != FingerprintKind::Id;
@@ -92,6 +89,32 @@ pub(crate) fn iterate_queries(
             },
         )
     })
+}
+
+fn iterate_id_searches(id: RowId) -> impl Iterator<Item = (Fingerprint, Omission)> {
+    let by_spelling = id.iterate_search_fingerprints().map(|it| (it, Omission::None));
+    by_spelling.chain(id.get_ascii_fingerprint().map(|it| (it, Omission::NonAsciiIdLetters)))
+}
+
+/// The searches for the id and the reference of `row` in another Unicode form or code page.
+fn list_encoding_searches(row: &PaymentRow) -> Vec<(Fingerprint, Omission)> {
+    let mut searches = Vec::new();
+    if let Some(id) = row.id.as_deref().filter(|id| !id.is_ascii()) {
+        searches.extend(
+            list_other_forms(id).iter().flat_map(|form| iterate_id_searches(RowId::new(form))),
+        );
+        let digests = list_misreadings(id).into_iter().map(|spelling| spelling.compute_digest(()));
+        searches.extend(digests.map(|digest| (Fingerprint::from_id(digest), Omission::None)));
+    }
+    if let Some(reference) = Some(row.reference.to_string()).filter(|text| !text.is_ascii()) {
+        let forms = (list_other_forms(&reference).into_iter())
+            .map(|form| (Spelling::from_ascii_characters(&form), Omission::NonAsciiLetters));
+        let misreadings = list_misreadings(&reference).into_iter().map(|it| (it, Omission::None));
+        searches.extend(forms.chain(misreadings).map(|(spelling, omission)| {
+            (Fingerprint::from_reference(&row.transfer, &spelling), omission)
+        }));
+    }
+    searches
 }
 
 /// Compares a row of `payment` with `saved`, which its query of `kind` has found.
@@ -109,7 +132,8 @@ pub(crate) fn compare_row(
         FingerprintKind::Id
             if has_other_id && payment.iterate_row_ids().all(|id| id.is_spelled_by_key()) =>
         {
-            return None;
+            let is_damaged = row.id.as_deref().is_some_and(may_have_lost_letters);
+            (is_damaged && row.transfer.to == saved.transfer.to).then_some(Match::Loose)?
         }
         FingerprintKind::Reference => {
             let is_amount_equal = row.transfer.amount == saved.transfer.amount;

@@ -59,6 +59,12 @@ impl Fingerprint {
         Self::new(FingerprintKind::Amount, KeyDigest::compute("row amount", &contents))
     }
 
+    /// As a run's sample, of a text that is known to have further letters than the digested ASCII ones.
+    /// Format version 3 digested no others, and marked no sample.
+    pub fn mark_partial(self) -> Self {
+        Self(self.0 ^ 4)
+    }
+
     pub fn kind(self) -> FingerprintKind {
         FingerprintKind::ALL[(self.0 & 3).min(2) as usize]
     }

@@ -167,8 +167,9 @@ impl Pairing<'_> {
                     }) && compare_row(self.file, payment, row_index, kind, saved).is_some()
                 };
                 // Equal rows share the result, which takes a pass over the query's candidates.
+                let id = row.id.as_ref().filter(|_| kind == FingerprintKind::Id);
                 let result = results
-                    .entry((query, &row.reference, row.transfer.amount))
+                    .entry((query, id, &row.reference, row.transfer.to, row.transfer.amount))
                     .or_insert_with(|| candidates[&query].iter().rfind(is_conflict));
                 conflicts.extend(result.map(|saved| (row_index, saved.clone())));
             }

@@ -169,7 +169,13 @@ impl RunSummary {
         self.last_timestamp_ms = self.last_timestamp_ms.max(saved.time.timestamp_ms);
         self.row_count += 1;
         self.amount += u128::from(saved.transfer.amount.0);
+        let partial = saved.list_partial_fingerprints();
         for &fingerprint in fingerprints {
+            let fingerprint = if partial.contains(&fingerprint) {
+                fingerprint.mark_partial()
+            } else {
+                fingerprint
+            };
             let samples = &mut self.samples[fingerprint.kind() as usize];
             if let Err(index) = samples.binary_search(&fingerprint) {
                 samples.insert(index, fingerprint);
@@ -262,6 +268,17 @@ impl SavedTransfer {
         let by_amount = classes.map(|class| Fingerprint::from_amount(&self.transfer, class));
         let by_reference = by_reference.into_iter().map(|(fingerprint, _)| fingerprint);
         by_id.chain(by_reference).chain(by_amount).collect()
+    }
+
+    /// The fingerprints that omit letters which another of its fingerprints has.
+    fn list_partial_fingerprints(&self) -> Vec<Fingerprint> {
+        let by_id = (self.key.map(Fingerprint::from_id))
+            .filter(|&by_key| self.get_recorded_id().is_some_and(|id| id.fingerprint != by_key));
+        let reference = Some(self.get_reference()).filter(|it| !it.to_string().is_ascii());
+        let by_reference = (reference.iter())
+            .flat_map(|reference| list_reference_fingerprints(&self.transfer, reference))
+            .filter_map(|(fingerprint, omits_letters)| omits_letters.then_some(fingerprint));
+        by_id.into_iter().chain(by_reference).collect()
     }
 }
 

@@ -138,9 +138,8 @@ pub(crate) fn search_index(
             latest_runs.extend(found.iter().rev().find_map(|saved| saved.get_run()));
             limits.extend((found.len() >= limit).then_some((query, limit)));
             candidates.insert(query, found);
-        } else if let Some(run) = samples.get(&query.fingerprint)
+        } else if let Some(run) = query.iterate_samples().find_map(|sample| samples.get(&sample))
             && !query.excludes_stable_ids
-            && !matches!(query.omission, Omission::NonAsciiLetters | Omission::NonAsciiIdLetters)
             && query.after < gap.height
         {
             latest_runs.push(run.name.id);
@@ -252,29 +251,75 @@ fn collect_samples(index: &Index) -> Result<HashMap<Fingerprint, Rc<RunSummary>>
 
 #[cfg(test)]
 mod tests {
-    use silverbrook_types::{Outcome, RequestId};
+    use silverbrook_types::{Outcome, Reference, RequestId};
 
     use super::*;
     use crate::record::Source;
     use crate::row_id::{IdKind, RowId};
+    use crate::spelling::Spelling;
 
-    /// The pairs and conflicts of a row with the id `MÜLLER-1`, after a payment with `id`.
-    fn count_findings(id: RowId, id_kind: IdKind) -> (usize, usize) {
-        let text = "from,to,amount,id\n0,1,5,MÜLLER-1\n";
-        let file = PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
-        let saved = SavedTransfer {
+    fn parse_row(cells: &str) -> PaymentFile {
+        let text = format!("from,to,amount,reference,id\n0,1,5,{cells}\n");
+        PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap()
+    }
+
+    fn create_payment(file: &PaymentFile, id: Option<(RowId, IdKind)>) -> SavedTransfer {
+        let row = &file.rows[0];
+        SavedTransfer {
             time: LedgerTime { height: Height(1), timestamp_ms: 1 },
             index: 0,
             request_id: RequestId([0; 16]),
-            transfer: file.rows[0].transfer,
-            text_reference: None,
+            transfer: row.transfer,
+            text_reference: match &row.reference {
+                Reference::Text(text) => Some(text.clone()),
+                Reference::Number(_) => None,
+            },
             outcome: Outcome::Applied,
             source: Source::Program,
-            key: Some(id.key),
-            id_kind: Some(id_kind),
-        };
+            key: id.map(|(id, _)| id.key),
+            id_kind: id.map(|(_, kind)| kind),
+        }
+    }
+
+    /// The pairs and conflicts of a row with the id `MÜLLER-1`, after a payment with `id`.
+    fn count_findings(id: RowId, id_kind: IdKind) -> (usize, usize) {
+        let file = parse_row(",MÜLLER-1");
+        let saved = create_payment(&file, Some((id, id_kind)));
         let findings = search_transfers(&file, &[&file.payments[0]], &[&saved]);
         (findings.pairs.len(), findings.conflicts.len())
+    }
+
+    /// Whether a row with the reference and id in `cells` resembles the pruned `run`.
+    fn resembles_pruned_run(cells: &str, run: &RunSummary) -> bool {
+        let (file, index) = (parse_row(cells), Index::from_pruned_run(run.clone()));
+        !search_index(&index, &file, &[&file.payments[0]], Identity::None).unwrap().is_empty()
+    }
+
+    #[test]
+    fn pruned_run_of_version_3_is_found_by_ascii_characters() {
+        let spelling = Spelling::from_ascii_characters("Müller-1");
+        let by_id = Fingerprint::from_id(spelling.compute_digest(()));
+        let by_reference = Fingerprint::from_reference(&parse_row(",").rows[0].transfer, &spelling);
+        let samples = [vec![by_id], vec![by_reference], Vec::new()];
+        let run = RunSummary { samples, ..RunSummary::new("a".parse().unwrap()) };
+        for cells in [",Müller-1", "Müller-1,", ",MU\u{308}LLER 1", "Mu\u{308}ller-1,"] {
+            assert!(resembles_pruned_run(cells, &run), "{cells}");
+        }
+    }
+
+    #[test]
+    fn pruned_run_of_this_version_is_not_found_by_other_letters() {
+        let id = RowId::new("Müller-1");
+        for (cells, id) in
+            [(",Müller-1", Some((id, IdKind::Recorded(id.recorded)))), ("Müller-1,", None)]
+        {
+            let saved = create_payment(&parse_row(cells), id);
+            let mut run = RunSummary::new("a".parse().unwrap());
+            run.add_transfer(&saved, &saved.list_fingerprints());
+            let actual =
+                ["Ü", "?", "ö"].map(|it| resembles_pruned_run(&cells.replace('ü', it), &run));
+            assert_eq!(actual, [true, true, false], "{cells}");
+        }
     }
 
     #[test]
@@ -283,9 +328,7 @@ mod tests {
         assert_eq!(count_findings(id, IdKind::Recorded(id.recorded)), (0, 1));
     }
 
-    // Known failure: the ASCII characters of the two Unicode forms differ.
     #[test]
-    #[should_panic(expected = "the id is new")]
     fn id_of_version_3_is_found_in_another_unicode_form() {
         let counts = count_findings(RowId::new("Mu\u{308}ller-1"), IdKind::Stable);
         assert_ne!(counts, (0, 0), "the id is new");

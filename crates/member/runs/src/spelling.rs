@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
-use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use itertools::Itertools;
@@ -112,16 +112,36 @@ pub(crate) fn join_text(text: &str) -> String {
     fold_text(text).replace(' ', "")
 }
 
+/// The composed and the decomposed form of `text`, if they differ from it.
+pub(crate) fn list_other_forms(text: &str) -> Vec<String> {
+    let forms = [
+        ComposingNormalizerBorrowed::new_nfc().normalize(text),
+        DecomposingNormalizerBorrowed::new_nfd().normalize(text),
+    ];
+    forms.into_iter().filter(|form| form != text).map(String::from).collect()
+}
+
+/// Whether punctuation may stand for every letter outside ASCII that `text` had, as in `Z_hler 7`. A
+/// common separator before a digit does not.
+pub(crate) fn may_have_lost_letters(text: &str) -> bool {
+    let is_substitute = |(character, next): (char, char)| {
+        !(character.is_alphanumeric() || " -./".contains(character) && next.is_ascii_digit())
+    };
+    text.chars().chain([' ']).tuple_windows().any(is_substitute)
+}
+
 /// The other spellings of `text` if it is written in one code page and read in another, as `Dvoøák` is of
-/// `Dvořák`. Omits those that have only its ASCII characters left.
+/// `Dvořák`, before or after a change of case. Omits those that have only its ASCII characters left.
 pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
     if text.is_ascii() {
         return Vec::new();
     }
-    let encoded =
-        CODE_PAGES.iter().map(|page| page.encode(text)).filter(|(.., has_errors)| !has_errors);
-    let readings = encoded.flat_map(|(bytes, ..)| {
-        CODE_PAGES.map(|page| page.decode_without_bom_handling(&bytes).0.into_owned())
+    let variants = list_case_variants(&ComposingNormalizerBorrowed::new_nfc().normalize(text));
+    let encoded = (variants.iter().cartesian_product(CODE_PAGES))
+        .map(|(variant, page)| page.encode(variant))
+        .filter_map(|(bytes, _, has_errors)| (!has_errors).then_some(bytes));
+    let readings = encoded.unique().flat_map(|bytes| {
+        CODE_PAGES.map(|page| page.decode_without_bom_handling(&bytes).0.to_lowercase())
     });
     let own = [Spelling::new(text), Spelling::from_ascii_characters(text)];
     readings
@@ -129,6 +149,16 @@ pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
         .map(|reading| Spelling::new(&reading))
         .filter(|spelling| !own.contains(spelling))
         .collect()
+}
+
+/// `text`, and `text` with either case for its first letter outside ASCII and for the further ones. A
+/// misreading may turn the two cases of one letter into unrelated characters.
+fn list_case_variants(text: &str) -> Vec<String> {
+    let first = text.split_inclusive(|character: char| !character.is_ascii()).next();
+    let parts: [_; 2] = text.split_at(first.map_or(0, str::len)).into();
+    let [heads, tails] = parts.map(|part| [part.to_lowercase(), part.to_uppercase()]);
+    let variants = heads.into_iter().cartesian_product(tails).map(|(head, tail)| head + &tail);
+    variants.chain([text.to_owned()]).map(|variant| variant.to_ascii_lowercase()).unique().collect()
 }
 
 /// Like [`join_text`], with a space in place of each other character.

@@ -118,6 +118,17 @@ impl Index {
         self.execute_statement("REPLACE INTO runs VALUES (?, ?, ?, ?)", columns)
     }
 
+    /// An index that knows of `run` only from a checkpoint.
+    #[cfg(test)]
+    pub(crate) fn from_pruned_run(run: RunSummary) -> Self {
+        let index = Self::open(":memory:".as_ref(), Default::default()).unwrap();
+        let result = index.apply_update(|update| {
+            update.progress.gap.height = Height(1);
+            index.write_run(&StoredRun { summary: run, is_pruned: true, recorded: None })
+        });
+        result.map(|()| index).unwrap()
+    }
+
     fn list_summaries(&self, query: &str) -> Result<Vec<RunSummary>> {
         let runs = self.list_values::<StoredRun>(query, [])?;
         Ok(runs.into_iter().map(|run| run.summary).collect())

@@ -121,6 +121,30 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn id_whose_letters_were_replaced_only_refuses_a_row() {
+    for ids in [
+        ["Zähler 7", "Z_hler 7"],
+        ["Zähler 7", "Z HLER 7"],
+        ["Café 7", "Caf- 7"],
+        ["наем-май-2027", "____-___-2027"],
+        ["Zähler 7", "zšhler 7"],
+        ["ZÄHLER 7", "ZŠhler 7"],
+        ["Zähler-Müll 7", "ZŠHLER-MŸLL 7"],
+        ["Zähler-Müll 7", "zšhler-mÿll 7"],
+        ["Dvor\u{30c}a\u{301}k 17", "DVOØÁK 17"],
+    ] {
+        for ([first, second], link) in
+            [ids, [ids[1], ids[0]]].into_iter().cartesian_product(["", ",true\n0,4,1,,fee-1"])
+        {
+            let (host, first) = (Host::new(), format!("0,3,5,Rent,{first}{link}"));
+            host.expect_rows("a", &first, Ok(first.lines().count())).await;
+            host.expect_rows("b --skip-paid", &format!("0,3,5,Rent,{second}"), Err("resemble"))
+                .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn largest_linked_group_records_all_ids_beside_a_full_checkpoint() {
     let host = Host::new();
     for index in 0..200 {
