@@ -7,7 +7,7 @@ use serde_json::json;
 use silverbrook_cli_support::error::InputError;
 use silverbrook_cli_support::files::{list_json_files, print_json, read_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
-use silverbrook_types::{Action, Authority, EpochDescriptor};
+use silverbrook_types::{Action, Authority, EpochDescriptor, ValidatorIndex};
 
 use crate::approval::{ApprovalFile, select_approvals};
 use crate::change_file::{ChangeFile, JsonOutput};
@@ -71,6 +71,9 @@ pub struct ApplyArguments {
     approvals: Vec<PathBuf>,
     #[command(flatten)]
     restart: RestartArguments,
+    /// For a restart: do not wait for these validators, and accept the loss of any saved height that only they hold
+    #[arg(long, value_name = "INDEX", value_delimiter = ',', requires = "config")]
+    without_validator: Vec<ValidatorIndex>,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -144,7 +147,7 @@ impl ApplyArguments {
         };
         let profile = session.as_ref().map(|session| &session.client);
         if let Some(step) = self.restart.select_step(&change, profile)? {
-            return print_json(&step.install_restart(read_approvals)?);
+            return print_json(&step.install_restart(&self.without_validator, read_approvals)?);
         }
         let collect_approvals = |descriptor| {
             read_approvals(descriptor).map(|files| select_approvals(&change, descriptor, &files))

@@ -18,6 +18,7 @@ pub struct Committee {
     ledger: LedgerId,
     epoch: Epoch,
     restart_digest: Option<Digest>,
+    follows_binding_restart: bool,
     /// In increasing order.
     validators: Arc<[ValidatorIndex]>,
     /// Of the last height before the epoch.
@@ -73,6 +74,7 @@ impl Committee {
             ledger,
             epoch,
             restart_digest,
+            follows_binding_restart: false,
             validators,
             start_certificate,
             sealing_leader,
@@ -98,6 +100,7 @@ impl Committee {
             ledger: self.ledger,
             epoch: self.epoch.next(),
             restart_digest: restart_digest.or(self.restart_digest),
+            follows_binding_restart: restart_digest.is_some(),
             start_certificate: Arc::new(last_certificate),
             sealing_leader: Some(seal.leader),
             newcomers: admitted.chain(seal.iterate_rekeyed()).collect(),
@@ -120,6 +123,11 @@ impl Committee {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Whether the epoch begins with a restart to which its signatures are bound.
+    pub fn follows_binding_restart(&self) -> bool {
+        self.follows_binding_restart
     }
 
     pub fn domain(&self) -> SigningDomain {

@@ -9,12 +9,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::KEY_WINDOW_MS;
 use crate::{
     AccountOwners, BatchKeys, ChainBatch, Epoch, FinalityCertificate, FinalityHeader,
-    FinalizedBatch, Outcome, QuorumCertificate, RequestKey, Round, SignedProof, TermCertificate,
-    TimeoutCertificate,
+    FinalizedBatch, Outcome, QuorumCertificate, RequestKey, Round, SignedProof, SignerSet,
+    TermCertificate, TimeoutCertificate,
 };
 
 /// Stands where formats 1 and 2 end with `is_recovering`, and precedes the fields of format 3.
 const VERSION_3_TAG: u8 = 3;
+/// The same, if a [`RestartPermit`] follows those fields.
+const PERMIT_TAG: u8 = 4;
 
 /// The state that keeps a validator from contradicting its own ordering votes and timeouts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,6 +39,16 @@ pub struct SafetyRecord {
     pub is_recovering: bool,
     /// The validator has rejoined, but the record that it lost may have been of a later epoch.
     pub may_have_lost_later_epoch: bool,
+    /// Only while the validator is recovering.
+    pub restart_permit: Option<RestartPermit>,
+}
+
+/// Rule D5: the member has approved the restart that begins the epoch, so its validator may end its
+/// recovery once enough peers confirm that nobody has voted yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RestartPermit {
+    /// The member accepts the loss of the heights that only these validators hold.
+    pub absent_validators: SignerSet,
 }
 
 /// One write. Writes take effect in order.
@@ -86,8 +98,10 @@ impl BorshSerialize for SafetyRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.last_voted_round, self.last_proposed_round).serialize(writer)?;
         (&self.high_certificate, &self.high_timeout, &self.term_certificate).serialize(writer)?;
-        (VERSION_3_TAG, self.epoch, self.last_timeout_round).serialize(writer)?;
-        [self.is_locked, self.is_recovering, self.may_have_lost_later_epoch].serialize(writer)
+        let tag = if self.restart_permit.is_some() { PERMIT_TAG } else { VERSION_3_TAG };
+        (tag, self.epoch, self.last_timeout_round).serialize(writer)?;
+        [self.is_locked, self.is_recovering, self.may_have_lost_later_epoch].serialize(writer)?;
+        self.restart_permit.iter().try_for_each(|permit| permit.serialize(writer))
     }
 }
 
@@ -96,9 +110,10 @@ impl BorshDeserialize for SafetyRecord {
         let (last_voted_round, last_proposed_round) = BorshDeserialize::deserialize_reader(reader)?;
         let (high_certificate, high_timeout, term_certificate) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let tag = u8::deserialize_reader(reader)?;
         let (epoch, last_timeout_round, [is_locked, is_recovering, may_have_lost_later_epoch]) =
-            match u8::deserialize_reader(reader)? {
-                VERSION_3_TAG => BorshDeserialize::deserialize_reader(reader)?,
+            match tag {
+                VERSION_3_TAG | PERMIT_TAG => BorshDeserialize::deserialize_reader(reader)?,
                 // The earlier formats do not say whether the last vote was a timeout.
                 byte => (Epoch(0), last_voted_round, [false, borsh::from_slice(&[byte])?, false]),
             };
@@ -113,6 +128,9 @@ impl BorshDeserialize for SafetyRecord {
             term_certificate,
             is_recovering,
             may_have_lost_later_epoch,
+            restart_permit: (tag == PERMIT_TAG)
+                .then(|| RestartPermit::deserialize_reader(reader))
+                .transpose()?,
         })
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::{Rng, RngExt};
 use silverbrook_types::{
-    Committee, QuorumCertificate, Round, SignerSet, Term, ValidatorIndex, VerificationError,
-    Verified,
+    Committee, Height, QuorumCertificate, Round, SignerSet, Term, ValidatorIndex,
+    VerificationError, Verified,
 };
 
 use crate::{Consensus, RejoinReport};
@@ -25,6 +25,8 @@ pub struct Rejoin {
     reporters: SignerSet,
     intact_reporters: SignerSet,
     rejoin_round: Option<Round>,
+    /// Whether a height of this epoch is known to be finalized.
+    has_finalized_height: bool,
     /// The first term that this validator may lead. Known once a quorum has reported.
     first_own_term: Option<Term>,
     /// For each validator, the newest certificate that carries its vote.
@@ -38,6 +40,7 @@ impl Rejoin {
             reporters: SignerSet::default(),
             intact_reporters: SignerSet::default(),
             rejoin_round: None,
+            has_finalized_height: false,
             first_own_term: None,
             witnesses: vec![None; committee.index_count()],
         }
@@ -79,12 +82,46 @@ impl Consensus {
 
     /// Whether fewer than a quorum have reported. A recovering validator counts neither itself nor
     /// other recovering validators, and needs all the others if a quorum is the whole committee.
+    /// After a restart of the ledger, a quorum may not suffice.
     pub fn needs_reports(&self) -> bool {
         let (quorum, peer_count) = (self.committee.quorum(), self.committee.size() - 1);
         match self.safety.record().is_recovering {
             true => self.rejoin.intact_reporters.count_signers() < quorum.min(peer_count).max(1),
-            false => self.rejoin.reporters.count_signers() + 1 < quorum,
+            false if self.is_at_restart() => !self.is_restart_confirmed(),
+            false => !self.has_quorum_reported(),
         }
+    }
+
+    /// Call it before [`Self::handle_report`], with the highest height of a verified certificate.
+    pub fn observe_finalized_height(&mut self, height: Height) {
+        self.rejoin.has_finalized_height |= height > self.committee.start_header().height;
+    }
+
+    fn has_quorum_reported(&self) -> bool {
+        self.rejoin.reporters.count_signers() + 1 >= self.committee.quorum()
+    }
+
+    /// Whether the epoch begins with a restart of the ledger, and no certificate of it is known.
+    fn is_at_restart(&self) -> bool {
+        self.committee.follows_binding_restart()
+            && self.get_round() == Round(1)
+            && !self.rejoin.has_finalized_height
+    }
+
+    /// Rule D5. A validator reports only if it holds nothing that the restart discards. So no disk has
+    /// a later saved height if every quorum includes an intact reporter, or if all have reported.
+    fn is_restart_confirmed(&self) -> bool {
+        let (record, Rejoin { reporters, intact_reporters, .. }) = (self.record(), &self.rejoin);
+        let intact_count = intact_reporters.count_signers() + usize::from(!record.is_recovering);
+        let is_accounted_for = |validator| {
+            validator == self.index
+                || reporters.contains(validator)
+                || (record.restart_permit.as_ref())
+                    .is_some_and(|permit| permit.absent_validators.contains(validator))
+        };
+        self.has_quorum_reported()
+            && (intact_count > self.committee.max_faulty()
+                || self.committee.validators().all(is_accounted_for))
     }
 
     /// The nonce with which to query `peer`, if its report is still needed.
@@ -132,6 +169,12 @@ impl Consensus {
     }
 
     pub(crate) fn advance_rejoin(&mut self) {
+        if self.is_at_restart()
+            && self.is_restart_confirmed()
+            && self.safety.try_use_restart_permit()
+        {
+            self.store_safety_record();
+        }
         if self.needs_reports() {
             return;
         }

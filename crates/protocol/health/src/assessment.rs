@@ -24,6 +24,8 @@ pub struct Observations {
     pub admin_key_notice: Option<AdminKeyNotice>,
     /// Whether its member has approved a restart that is not yet in force here.
     pub is_awaiting_restart: bool,
+    /// Whether a restart is in force, and no round has ended since.
+    pub is_at_restart: bool,
     /// The names of the members that run a validator.
     pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,

@@ -173,6 +173,14 @@ impl<'a> Diagnoser<'a> {
                      one's version.",
                     missing.len()
                 );
+            } else if self.assessment.observations.is_at_restart && self.count_recovering() > 0 {
+                summary = format!(
+                    "No quorum: after the restart, the ledger resumes once all {count} validators run, \
+                     or a quorum of which {} kept their voting records, because another may hold a later \
+                     saved height. Start the missing ones. For one that is gone for good, repeat \
+                     `change apply` with `--without-validator INDEX`.",
+                    count - quorum + 1
+                );
             } else if self.is_recovery_impossible() {
                 summary = format!(
                     "No quorum: {} of {count} validators have lost their voting records, and each \

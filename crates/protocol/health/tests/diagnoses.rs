@@ -103,6 +103,7 @@ impl Cluster {
             ledger_clock: Default::default(),
             admin_key_notice: None,
             is_awaiting_restart: false,
+            is_at_restart: false,
             names: (0..).map(ValidatorIndex).zip(NAMES.map(String::from)).collect(),
             quorum: 5,
             state: *state,

@@ -10,7 +10,7 @@ use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhas
 use silverbrook_network::Network;
 use silverbrook_replica::{Phase, Status};
 use silverbrook_storage::Storage;
-use silverbrook_types::{Height, ValidatorIndex};
+use silverbrook_types::{Height, Round, ValidatorIndex};
 use tokio::sync::watch;
 
 use crate::NodeConfig;
@@ -152,6 +152,9 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     let muted = handles.network.list_muted_peers();
     Observations {
         is_awaiting_restart: view.is_awaiting_restart,
+        is_at_restart: latest.committee.follows_binding_restart()
+            && view.status.round == Round(1)
+            && view.status.certified_height <= latest.committee.start_header().height,
         now: get_time(handles.started_at),
         ledger_clock: latest.descriptor.clock.clone(),
         admin_key_notice: (latest.descriptor.get_member(handles.identity.index.into()).ok())

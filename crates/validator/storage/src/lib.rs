@@ -61,7 +61,8 @@ pub use pruning::{DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummar
 pub use query::*;
 pub use recovery::Recovered;
 pub use restart::{
-    ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger, VotingIdentity,
+    ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger,
+    VotingIdentity,
 };
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};

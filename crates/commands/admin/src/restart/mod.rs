@@ -15,7 +15,7 @@ use silverbrook_node::{
     NodeConfig, UnfinalizedHeights, fetch_peer_epochs, load_validator_keys, prepare_voting,
 };
 use silverbrook_storage::{
-    ApprovalLog, ApprovalTerms, ApprovedRestart, Options, Storage, StoredLedger,
+    ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, Options, Storage, StoredLedger,
 };
 use silverbrook_types::{
     Action, Authority, Epoch, EpochDescriptor, EpochHistory, EpochState, FinalityCertificate,
@@ -168,21 +168,36 @@ impl RestartStep<'_> {
             );
             restarts.push(approved);
         }
-        directory
-            .record_restart_approval(index, epochs, &restarts, || log.write_restarts(&restarts))?;
+        let mut signed_headers = directory.list_signed_headers(index)?;
+        signed_headers.retain(|signed| !restart.get_unfinalized_headers().contains(signed));
+        signed_headers.extend(restart.get_unfinalized_headers());
+        let has_intact_record = validator.has_intact_record(index, &restart);
+        let evidence = ApprovalEvidence { has_intact_record, signed_headers };
+        directory.record_restart_approval(index, epochs, &restarts, evidence, || {
+            log.write_restarts(&restarts)
+        })?;
         approval.finality_votes = votes;
         Ok(())
     }
 
-    /// A repeat completes an interrupted call.
+    /// A repeat completes an interrupted call, and can add `absent_validators`.
     pub fn install_restart(
         &self,
+        absent_validators: &[ValidatorIndex],
         read_approvals: impl FnOnce(&EpochDescriptor) -> Result<Vec<(String, ApprovalFile)>, InputError>,
     ) -> anyhow::Result<AppliedChange> {
         let Self { change, profile, discard_through, .. } = *self;
         let (config, epochs) = load_config(self.config_path)?;
         let restart = VerifiedRestart::from_change(change, &epochs)?;
         let (sealed, height) = (restart.kept_epochs.get_latest(), restart.get_header().height);
+        if let Some(unknown) =
+            absent_validators.iter().find(|&&index| !sealed.committee.contains(index))
+        {
+            return Err(InputError(format!(
+                "--without-validator: the ledger has no validator {unknown}"
+            ))
+            .into());
+        }
         let files = read_approvals(&sealed.descriptor)?;
         let approved = select_approvals(change, &sealed.descriptor, &files);
         (sealed.descriptor.verify_change(&approved, change.genesis_root))
@@ -230,7 +245,14 @@ impl RestartStep<'_> {
         storage.write_epochs(&epochs)?;
         let applied = AppliedChange { epoch: sealed.epoch().next(), height };
         let (_, record) = prepare_voting(&config, &storage, &identity, &epochs)?;
-        if record.is_none_or(|record| record.epoch < applied.epoch || record.is_recovering) {
+        storage.extend_restart_permit(absent_validators)?;
+        let record = record.filter(|record| record.epoch >= applied.epoch);
+        if record.as_ref().is_some_and(|record| record.restart_permit.is_some()) {
+            tracing::info!(
+                "this validator has lost its voting record, so it votes once more than a third of the \
+                 validators run with theirs, or all run that --without-validator does not name"
+            );
+        } else if record.is_none_or(|record| record.is_recovering) {
             tracing::warn!(
                 "this data_dir gets no new voting record: only one that approved the restart does, once. \
                  Without an intact record, the validator votes once a quorum of the others runs"

@@ -7,7 +7,7 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_node::{UnfinalizedHeights, create_unsigned_certificate};
 use silverbrook_types::{
     ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Digest, Epoch, EpochHistory,
-    FinalityCertificate, FinalityHeader, Seal, Signable, ValidatorKeys, ValidatorSigner,
+    FinalityCertificate, FinalityHeader, Height, Seal, Signable, ValidatorKeys, ValidatorSigner,
 };
 
 use crate::approval::FinalityVotes;
@@ -77,6 +77,14 @@ impl VerifiedRestart {
 
     pub fn get_unfinalized_headers(&self) -> &[FinalityHeader] {
         self.proof.unfinalized.as_ref().map_or(&[], |unfinalized| &unfinalized.headers)
+    }
+
+    /// The greatest unfinalized height whose header differs from one of `signed_headers`.
+    pub fn find_replaced_height(&self, signed_headers: &[FinalityHeader]) -> Option<Height> {
+        let replacement = self.get_unfinalized_headers().iter().rfind(|&header| {
+            signed_headers.iter().any(|signed| signed.height == header.height && signed != header)
+        });
+        replacement.map(|header| header.height)
     }
 
     pub fn keeps_change(&self, digest: Digest) -> bool {

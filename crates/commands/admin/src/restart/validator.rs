@@ -55,6 +55,18 @@ impl StoppedValidator {
             .with_input_context("restart_proof")
     }
 
+    /// Whether this validator would object if `restart` omitted a height that it has voted for.
+    pub fn has_intact_record(&self, index: ValidatorIndex, restart: &VerifiedRestart) -> bool {
+        let StoredLedger { voting, has_complete_record, owner, .. } = &self.stored;
+        *has_complete_record
+            && owner.is_none_or(|key| self.epochs.find_key_holder(key) == Some(index.into()))
+            && voting.has_ordered_batches(
+                restart.finalized_epochs.get_latest().epoch(),
+                &restart.proof.certificate.statement,
+                restart.proof.unfinalized.as_ref().map(|unfinalized| &unfinalized.branch),
+            )
+    }
+
     /// Refuses a restart that has expired, is superseded, or loses a height without consent.
     pub fn check_restart(
         &self,
@@ -78,6 +90,12 @@ impl StoppedValidator {
             );
         }
         let mut losses = self.list_losses(restart, evidence);
+        let signed_headers =
+            self.directory.list_signed_headers(evidence.index).with_input_context("data_dir")?;
+        if let Some(height) = restart.find_replaced_height(&signed_headers) {
+            let source = "an earlier approval has signed, and may have saved, another batch at";
+            losses.push((height, source.into()));
+        }
         let mut discard_through = evidence.discard_through;
         match evidence.approved_restarts.last() {
             Some(last) if last.digest == digest => {

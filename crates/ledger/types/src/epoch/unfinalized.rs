@@ -89,6 +89,23 @@ impl VotingEvidence {
         signed.min(self.find_omitted_height(epoch, base, None))
     }
 
+    /// Whether the batches that the certificates order are all known. Otherwise a finalized batch may
+    /// have left this log for a history that is lost, and [`Self::find_omitted_height`] misses it.
+    pub fn has_ordered_batches(
+        &self,
+        epoch: Epoch,
+        base: &FinalityHeader,
+        proposed: Option<&OrderedBranch>,
+    ) -> bool {
+        let own = self.find_branch(epoch, base.get_batch_ref());
+        let rounds =
+            own.iter().chain(proposed).map(|branch| branch.find_round(base.get_batch_ref()));
+        let known_round = rounds.fold((base.epoch == epoch).then_some(base.round), Option::max);
+        (self.certificates.iter()).all(|(own_epoch, found)| {
+            (*own_epoch, Some(found.statement.round)) <= (epoch, known_round)
+        })
+    }
+
     fn iterate_certificates(&self, epoch: Epoch) -> impl Iterator<Item = &QuorumCertificate> {
         self.certificates.iter().filter(move |entry| entry.0 == epoch).map(|entry| &entry.1)
     }

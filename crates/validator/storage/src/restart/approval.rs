@@ -1,10 +1,10 @@
 //! Decides with which voting record a validator starts: its own, none, or after a restart that its
-//! member has approved, an empty one (rules D4 and D5).
+//! member has approved, an empty one or a permit for it (rules D4 and D5).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{
-    Digest, Ed25519PublicKey, Epoch, EpochHistory, Height, Record, SafetyRecord, ValidatorIndex,
-    deserialize_or_default,
+    Digest, Ed25519PublicKey, Epoch, EpochHistory, FinalityHeader, Height, Record, RestartPermit,
+    SafetyRecord, ValidatorIndex, deserialize_or_default,
 };
 
 use super::LockedDirectory;
@@ -35,6 +35,15 @@ pub struct ApprovalTerms {
     pub min_voting_epoch: Epoch,
     /// The last height whose loss the member has accepted.
     pub discard_through: Option<Height>,
+}
+
+/// What only the data directory records of an approval.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ApprovalEvidence {
+    /// Whether the directory shows every vote of the validator.
+    pub has_intact_record: bool,
+    /// The headers that this approval and the superseded ones have signed.
+    pub signed_headers: Vec<FinalityHeader>,
 }
 
 /// The validator that is about to vote from a data directory.
@@ -77,6 +86,8 @@ struct ApprovalDetails {
     restarts: Vec<ApprovedRestart>,
     /// That of the stored chain at the approval.
     restart_digest: Option<Digest>,
+    #[borsh(deserialize_with = "deserialize_or_default")]
+    evidence: ApprovalEvidence,
 }
 
 impl LockedDirectory {
@@ -86,6 +97,13 @@ impl LockedDirectory {
         validator: ValidatorIndex,
     ) -> Result<Vec<ApprovedRestart>> {
         read_restarts(&self.root, RESTART_NAME, validator)
+    }
+
+    /// The headers that the approvals of the member of `validator` have signed.
+    pub fn list_signed_headers(&self, validator: ValidatorIndex) -> Result<Vec<FinalityHeader>> {
+        let approval = read_approval(&self.root, RESTART_NAME, validator)?;
+        let details = approval.and_then(|approval| approval.details);
+        Ok(details.map(|details| details.evidence.signed_headers).unwrap_or_default())
     }
 
     /// Whether the member's approval of `restart` was made, or begun, with this directory.
@@ -106,6 +124,7 @@ impl LockedDirectory {
         validator: ValidatorIndex,
         epochs: &EpochHistory,
         restarts: &[ApprovedRestart],
+        evidence: ApprovalEvidence,
         write_copy: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         let Some(last) = restarts.last() else { return Ok(()) };
@@ -116,7 +135,7 @@ impl LockedDirectory {
         }
         let (restarts, restart_digest) =
             (restarts.to_vec(), epochs.get_latest().get_restart_digest());
-        let details = Some(ApprovalDetails { validator, restarts, restart_digest });
+        let details = Some(ApprovalDetails { validator, restarts, restart_digest, evidence });
         let approval = RestartApproval { epoch: last.epoch, is_installed: false, details };
         // Without this file, an interruption after the copy would look like a lost directory.
         write_value(&self.root, PENDING_NAME, &approval)?;
@@ -158,6 +177,15 @@ impl Storage {
         Ok((min_voting_epoch, self.store.voting_log.lock().state.safety.clone()))
     }
 
+    /// Adds `validators` to those for which an unused permit does not wait.
+    pub fn extend_restart_permit(&self, validators: &[ValidatorIndex]) -> Result<()> {
+        let mut log = self.store.voting_log.lock();
+        let permit = log.state.safety.as_mut().and_then(|record| record.restart_permit.as_mut());
+        let Some(RestartPermit { absent_validators }) = permit else { return Ok(()) };
+        validators.iter().for_each(|&validator| absent_validators.insert(validator));
+        log.write_checkpoint()
+    }
+
     fn discard_safety_record(&self, reason: &str) -> Result<()> {
         tracing::warn!("{reason}; rejoining");
         let mut log = self.store.voting_log.lock();
@@ -192,7 +220,13 @@ impl Storage {
         match last.find_restart_in_force(epochs).filter(|_| has_restarted) {
             None => return Ok(last.get_min_voting_epoch()),
             Some(digest) if digest == last.digest => {
-                let record = SafetyRecord { epoch: approval.epoch, ..SafetyRecord::default() };
+                let is_recovering = !details.evidence.has_intact_record;
+                let record = SafetyRecord {
+                    epoch: approval.epoch,
+                    is_recovering,
+                    restart_permit: is_recovering.then(RestartPermit::default),
+                    ..SafetyRecord::default()
+                };
                 self.append(&[Record::Safety(Box::new(record))])?;
             }
             Some(_) => self.discard_safety_record("the member has approved another restart")?,

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use silverbrook_types::GenesisRoot;
 
-pub use self::approval::{ApprovalTerms, ApprovedRestart, VotingIdentity};
+pub use self::approval::{ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingIdentity};
 pub use self::approval_log::ApprovalLog;
 pub use self::stored_ledger::StoredLedger;
 use crate::Result;

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use silverbrook_types::{
-    EpochHistory, FinalityCertificate, FinalizedBatch, Height, VotingEvidence,
+    Ed25519PublicKey, EpochHistory, FinalityCertificate, FinalizedBatch, Height, VotingEvidence,
 };
 
 use super::discard::find_highest_stored_height;
@@ -19,6 +19,10 @@ pub struct StoredLedger {
     /// The state from which a validator would start, without the voting log's part.
     pub recovered: Recovered,
     pub voting: VotingEvidence,
+    /// Whether the voting log has a safety record that shows all of its owner's votes.
+    pub has_complete_record: bool,
+    /// The identity key that the voting log names.
+    pub owner: Option<Ed25519PublicKey>,
     /// Of any batch, proof, snapshot, index file or aggregate, whether or not it is usable.
     pub highest_height: Height,
     history: History,
@@ -29,7 +33,7 @@ impl StoredLedger {
     pub fn read(directory: &Path, epochs: &EpochHistory) -> Result<Self> {
         let root = Directory::new(directory, epochs.genesis_root());
         // It comes first, because a running validator evicts from it what the history has gained.
-        let voting = VotingState::read(&root)?.0.collect_evidence();
+        let (log, _) = VotingState::read(&root)?;
         let history =
             History::new(&root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
         history.load_epochs(epochs)?;
@@ -37,7 +41,14 @@ impl StoredLedger {
         let recovered = recover_history(&history, snapshots.list()?, |height| {
             snapshots.read_if_intact(height)
         })?;
-        Ok(Self { recovered, voting, highest_height: find_highest_stored_height(&root)?, history })
+        Ok(Self {
+            recovered,
+            voting: log.collect_evidence(),
+            has_complete_record: log.safety.is_some_and(|record| record.is_complete()),
+            owner: log.extension.owner,
+            highest_height: find_highest_stored_height(&root)?,
+            history,
+        })
     }
 
     /// Of the highest height from which a validator can start.

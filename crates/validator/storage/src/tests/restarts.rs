@@ -8,8 +8,8 @@ use silverbrook_types::*;
 use super::faults::run_with_fault;
 use super::fixture::*;
 use crate::{
-    ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError, StoredLedger,
-    VotingIdentity,
+    ApprovalEvidence, ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError,
+    StoredLedger, VotingIdentity,
 };
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
@@ -40,7 +40,10 @@ fn approve_restart(
     copy_result: Result<()>,
 ) -> Result<()> {
     let locked = LockedDirectory::open(directory, ledger.get_root())?;
-    locked.record_restart_approval(VALIDATOR, &ledger.epochs, &[restart], || copy_result)
+    let stored = StoredLedger::read(directory, &ledger.epochs.copy_through(Epoch(0)))?;
+    let evidence =
+        ApprovalEvidence { has_intact_record: stored.has_complete_record, ..Default::default() };
+    locked.record_restart_approval(VALIDATOR, &ledger.epochs, &[restart], evidence, || copy_result)
 }
 
 fn create_identity() -> VotingIdentity {
@@ -89,6 +92,24 @@ fn approver_gets_exactly_one_empty_record_whichever_write_fails() {
             assert_eq!(install_restart(path).unwrap().1, Some(voted));
         },
     );
+}
+
+#[test]
+fn approver_without_a_record_gets_one_permit_which_a_lost_log_does_not_renew() {
+    let ledger = Ledger::generate(2, 1);
+    let (directory, (epochs, restart)) = (ledger.init(), create_restart(&ledger, 2));
+    let install_without_log = || {
+        std::fs::remove_file(directory.path().join("voting.log")).unwrap();
+        approve_restart(&ledger, directory.path(), restart, Ok(())).unwrap();
+        prepare_record(&ledger, directory.path(), &epochs).unwrap();
+        ledger.open(directory.path()).0.extend_restart_permit(&[ValidatorIndex(3)]).unwrap();
+        prepare_record(&ledger, directory.path(), &epochs).unwrap().1
+    };
+    let record = install_without_log().unwrap();
+    let absent_validators = SignerSet::from_iter([ValidatorIndex(3)]);
+    assert!(record.is_recovering);
+    assert_eq!(record.restart_permit, Some(RestartPermit { absent_validators }));
+    assert_eq!(install_without_log(), None);
 }
 
 #[test]

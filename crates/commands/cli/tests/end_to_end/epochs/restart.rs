@@ -52,12 +52,19 @@ pub fn approve_highest_restart(workspace: &Workspace) {
     (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
 }
 
-/// Returns whether the validator has an intact voting record afterwards.
-pub fn install_restart(workspace: &Workspace, index: usize) -> bool {
+pub(super) fn format_installation(index: usize) -> String {
     let config = format_config_path(index);
-    let output = workspace.run_command(&format!(
-        "change apply restart.json --config {config} --approvals 0.json 1.json 2.json"
-    ));
+    format!("change apply restart.json --config {config} --approvals 0.json 1.json 2.json")
+}
+
+/// Returns whether the validator has a voting record for the restart afterwards, or a permit for one.
+pub fn install_restart(workspace: &Workspace, index: usize) -> bool {
+    install_restart_with(workspace, index, "")
+}
+
+pub(super) fn install_restart_with(workspace: &Workspace, index: usize, flags: &str) -> bool {
+    let output =
+        workspace.run_command(format!("{} {flags}", format_installation(index)).trim_end());
     assert!(output.stdout.contains("\"epoch\""), "{}", output.stderr);
     !output.stderr.contains(NO_RECORD_WARNING)
 }
@@ -193,7 +200,7 @@ fn validator_with_a_height_above_the_restart_refuses_to_run() {
     workspace.expect_json(0, &format_proposal(0));
     (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
     for index in 0..3 {
-        assert!(install_restart(&workspace, index));
+        assert!(install_restart_with(&workspace, index, "--without-validator 3"));
         devnet.restart_validator(&workspace, index);
     }
     let start = format!("node --config {}", format_config_path(3));

@@ -4,15 +4,15 @@ use std::fs;
 use std::path::Path;
 
 use super::restart::{
-    delete_data_directories, format_approval, format_config_path, format_proposal, install_restart,
-    propose_restart, wait_for_height,
+    delete_data_directories, format_approval, format_config_path, format_installation,
+    format_proposal, install_restart, install_restart_with, propose_restart, wait_for_height,
 };
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
 use crate::gateway::{CREATE, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine};
 
 /// Returns a devnet with one saved transfer, and its height, which the backup `old-backup` holds.
-fn start_with_backup(workspace: &Workspace) -> (Devnet, u64) {
+pub(super) fn start_with_backup(workspace: &Workspace) -> (Devnet, u64) {
     let devnet = workspace.start_devnet("--accounts 8");
     let height = submit_transfer(workspace, 0, "");
     wait_for_height(workspace, 0, height);
@@ -22,7 +22,7 @@ fn start_with_backup(workspace: &Workspace) -> (Devnet, u64) {
 }
 
 /// Stops all validators once they have `height`. Those in `lost` restore `old-backup`.
-fn halt_ledger(workspace: &Workspace, devnet: &Devnet, height: u64, lost: &[usize]) {
+pub(super) fn halt_ledger(workspace: &Workspace, devnet: &Devnet, height: u64, lost: &[usize]) {
     (0..4).for_each(|index| drop(wait_for_height(workspace, index, height)));
     devnet.kill_validators(&[0, 1, 2, 3]);
     delete_data_directories(devnet, lost);
@@ -31,13 +31,13 @@ fn halt_ledger(workspace: &Workspace, devnet: &Devnet, height: u64, lost: &[usiz
     }
 }
 
-/// Members 0 to 2 approve and install `restart.json`, and start their validators.
+/// Members 0 to 2 approve and install `restart.json`, and start their validators without the fourth.
 fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, approval_flags: &str) {
     for index in 0..3 {
         workspace.expect_json(0, format!("{} {approval_flags}", format_approval(index)).trim_end());
     }
     for index in 0..3 {
-        assert!(install_restart(workspace, index));
+        assert!(install_restart_with(workspace, index, "--without-validator 3"));
         devnet.restart_validator(workspace, index);
     }
 }
@@ -111,10 +111,7 @@ fn superseded_restart_is_neither_approved_nor_installed() {
         workspace.expect_json(0, &use_first_files(format_approval(index)));
         workspace.expect_json(0, &format_approval(index));
     }
-    let config = format_config_path(0);
-    let apply =
-        format!("change apply restart.json --config {config} --approvals 0.json 1.json 2.json");
-    for command in [apply, format_approval(0)] {
+    for command in [format_installation(0), format_approval(0)] {
         workspace.expect_error(2, &use_first_files(command), "supersedes this one");
     }
     workspace.expect_json(0, &use_first_files(format_proposal(0)));

@@ -4,9 +4,10 @@ use std::fs;
 
 use super::restart::{
     approve_highest_restart, delete_data_directories, format_approval, install_restart,
-    propose_restart,
+    install_restart_with, propose_restart, wait_for_height,
 };
-use super::{rotate_key, submit_transfer, wait_until_voting};
+use super::restart_evidence::{halt_ledger, start_with_backup};
+use super::{create_profile, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 fn wait_for_status(workspace: &Workspace, devnet: &Devnet, index: usize, text: &str) {
@@ -170,19 +171,76 @@ fn one_peer_that_is_an_epoch_behind_does_not_prove_a_validator_key_unknown() {
     wait_until_voting(&workspace, devnet.get_field(0, "api_url"));
 }
 
-// Known failure: nothing on a host that is restored from an image shows the first approval.
+/// Asserts that the running validators, of which `index` is one, save nothing.
+fn check_ledger_waits(workspace: &Workspace, devnet: &Devnet, index: usize) {
+    wait_for_status(workspace, devnet, index, "phase");
+    let profile = create_profile(workspace, devnet, "other-host", 1);
+    let transfer = format!("transfer {profile} --from 1 --to 2 --amount 1 --timeout 10");
+    assert_eq!(workspace.run_command(&transfer).code, 1, "a saved height was finalized again");
+    wait_for_status(workspace, devnet, index, "--without-validator");
+}
+
 #[test]
-#[should_panic(expected = "a second empty voting record")]
-fn host_that_is_restored_from_an_image_gets_no_second_empty_record() {
+fn hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     devnet.kill_validators(&[0, 1, 2, 3]);
+    delete_data_directories(&devnet, &[1, 2]);
     approve_highest_restart(&workspace);
-    assert!(install_restart(&workspace, 1));
-    delete_data_directories(&devnet, &[1]);
-    let list_name =
-        format!("net/validator-1/approved-restarts-{:.16}-1", devnet.get_genesis_root());
-    fs::remove_file(workspace.get_path(&list_name)).unwrap();
-    workspace.run_command(&format_approval(1));
-    assert!(!install_restart(&workspace, 1), "validator 1 got a second empty voting record");
+    workspace.expect_json(0, &format_approval(3));
+    let start_validator = |index| {
+        install_restart_with(&workspace, index, "--without-validator 3");
+        devnet.start_validator(&workspace, index, &[])
+    };
+    let validators = [0, 1, 2].map(start_validator);
+    let height = submit_transfer(&workspace, 0, "");
+    let expected = wait_for_height(&workspace, 0, height);
+    drop(validators);
+
+    // Nothing on these two hosts, or on that of validator 3, shows that the ledger has run.
+    delete_data_directories(&devnet, &[1, 2]);
+    for index in [1, 2] {
+        let root = devnet.get_genesis_root();
+        let list_path = format!("net/validator-{index}/approved-restarts-{root:.16}-{index}");
+        for path in [list_path, format!("{index}.json")] {
+            fs::remove_file(workspace.get_path(&path)).unwrap();
+        }
+        workspace.expect_json(0, &format_approval(index));
+    }
+    let _validators = [1, 2, 3].map(start_validator);
+    check_ledger_waits(&workspace, &devnet, 3);
+    let _holder = devnet.start_validator(&workspace, 0, &[]);
+    assert_eq!(wait_for_height(&workspace, 3, height)["balance"], expected["balance"]);
+    wait_for_status(&workspace, &devnet, 3, "2 of 4 validators have lost their voting records");
+}
+
+#[test]
+fn height_that_only_a_non_approver_holds_survives_a_restart_by_members_without_disks() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = submit_transfer(&workspace, 0, "");
+    let expected = wait_for_height(&workspace, 3, height);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2]);
+    let first_height = propose_restart(&workspace, 0);
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    let validators = [0, 1, 2].map(|index| {
+        install_restart(&workspace, index);
+        devnet.start_validator(&workspace, index, &[])
+    });
+    check_ledger_waits(&workspace, &devnet, 0);
+    assert_eq!(devnet.start_validator(&workspace, 3, &[]).wait_for_exit(), Some(2));
+    drop(validators);
+
+    // The consent covers only the seal of the first restart.
+    assert!(propose_restart(&workspace, 3) >= height && first_height < height);
+    for index in 0..3 {
+        let approval = format!("{} --discard-through {first_height}", format_approval(index));
+        workspace.expect_json(0, &approval);
+    }
+    for index in 0..4 {
+        install_restart(&workspace, index);
+        devnet.restart_validator(&workspace, index);
+    }
+    assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
+    assert!(submit_transfer(&workspace, 0, "") > height);
 }
