@@ -35,8 +35,8 @@ pub enum NodeError {
     RulesVersion { epoch: Epoch, actual: u16, max: u16 },
     #[error(
         "a quorum has restarted the ledger after height {restart_height}, and so has discarded the seal \
-         of epoch {epoch} in data_dir; move data_dir aside, because it alone may hold the discarded \
-         transfers, and start again"
+         of epoch {epoch} in data_dir, which may alone hold the later transfers. If the ledger has not \
+         resumed yet, propose a restart from this validator. Otherwise move data_dir aside, and start again"
     )]
     DiscardedSeal { epoch: Epoch, restart_height: Height },
     #[error("the unfinalized heights of the restart are invalid: {0}")]
