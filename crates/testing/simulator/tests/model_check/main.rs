@@ -8,6 +8,7 @@ mod finality;
 mod model;
 mod properties;
 mod restart;
+mod resumption;
 
 use std::collections::{BTreeSet, HashMap};
 
