@@ -1,0 +1,29 @@
+# A host that was restored from an image voted twice after a restart
+
+Found by a model-made review of the first repair of restarts, at feae561.
+
+**Symptom.** Validators 0 to 2 saved a height after a restart. The hosts of 1 and 2 were restored from images without `data_dir` and `approved-restarts-*`.
+They approved again while no peer ran, and saved another batch at that height with validator 3.
+
+**Cause.** `apply` gave an approver an empty voting record offline. Nothing on such a host tells a second approval from the first, and the approval of validator 0,
+which has since voted, still looks current.
+
+| Option | Verdict |
+| --- | --- |
+| More copies of the list of approvals | An image can lose them all |
+| A nonce in each approval, which `apply` pins | Fails if validator 3 installs the restart only afterwards |
+| A second round of approvals over those nonces | Sound, but every restart gets a further manual step for 400 members |
+| Ask the running peers | Chosen |
+
+**Fix.** An approver without an intact record gets only a permit (rule D5). It takes effect once the reports that every start collects come from `f` + 1 validators with
+a record, or from all, and show no certificate of the new epoch. Every quorum includes one of those, so no quorum has stored a certificate, and nobody has signed
+above round 2. Nobody votes in rounds 1 and 2 (rule S7), so no vote is forgotten, however often a permit is issued. No message changed.
+
+**Cost.** Validators 0 to 2, of which two lost their disks, now wait for validator 3 or for `--without-validator 3`. They cannot tell that case from the fork above, so
+every fix has this cost or a second round. A restart takes one more timeout round. A safety record with a permit has a new tag.
+
+**Limit.** An image that includes `data_dir` is a rolled-back disk. If `f` + 1 validators are rolled back and the only witnesses are down, the rest see exactly what they
+would see had the witnesses crashed before the votes. The ledger has to continue in that case, so no protocol prevents this fork.
+
+**Test.** `hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote`, and `ledger_resumes_under_one_restart_without_a_lost_height_or_a_second_vote`
+in the model check. `permit_that_waits_only_for_a_quorum_is_detected` finds the second vote under the earlier rule.
