@@ -17,6 +17,9 @@ use crate::{
 };
 
 const CONTENT_DOMAIN: &str = "call content";
+/// Makes a call of the lane `keys` that has no operations a row guard. Its key and the same key in the lane
+/// `rows` exclude each other, but two row guards do not.
+pub const ROW_GUARD_ANNOTATION: &[u8] = b"row guard";
 
 define_bytes!(
     /// Digest of a caller's idempotency key.
@@ -49,7 +52,20 @@ pub enum Lane {
 pub struct LaneKey {
     pub member: MemberIndex,
     pub lane: Lane,
+    pub is_row_guard: bool,
     pub digest: KeyDigest,
+}
+
+impl LaneKey {
+    /// The keys whose use above a request's `checked_height` excludes a request with this one.
+    pub fn iterate_conflicts(self) -> impl Iterator<Item = Self> {
+        let (first, second) = match (self.lane, self.is_row_guard) {
+            (Lane::Keys, false) => (self, None),
+            (Lane::Keys, true) => (Self { lane: Lane::Rows, is_row_guard: false, ..self }, None),
+            (Lane::Rows, _) => (self, Some(Self { lane: Lane::Keys, is_row_guard: true, ..self })),
+        };
+        std::iter::once(first).chain(second)
+    }
 }
 
 /// The operations that one caller submitted together. A call with a key may have none.
@@ -60,7 +76,8 @@ pub struct Call {
     pub operations: Vec<Operation>,
     /// By index in `operations`. Such a transfer has the numeric reference 0.
     pub references: BTreeMap<u16, TextReference>,
-    /// At most `MAX_ANNOTATION_BYTES` that the signer keeps with the key. No rule reads them.
+    /// At most `MAX_ANNOTATION_BYTES` that the signer keeps with the key. Only [`ROW_GUARD_ANNOTATION`]
+    /// means anything to a validator.
     pub annotation: Vec<u8>,
 }
 
@@ -144,6 +161,11 @@ impl KeyDigest {
 }
 
 impl Call {
+    /// For the lane `keys`. See [`ROW_GUARD_ANNOTATION`].
+    pub fn create_row_guard(key: KeyDigest) -> Self {
+        Self { key: Some(key), annotation: ROW_GUARD_ANNOTATION.to_vec(), ..Self::default() }
+    }
+
     /// Appends `transfer`, with `reference` instead of its own.
     pub fn push_transfer(&mut self, transfer: Transfer, reference: Reference) {
         let reference = match reference {
@@ -222,9 +244,19 @@ impl Request {
 
     pub fn iterate_keys(&self) -> impl Iterator<Item = LaneKey> {
         self.extension.iter().flat_map(|extension| {
-            let digests = extension.calls.iter().filter_map(|call| call.key);
-            digests.map(|digest| LaneKey { member: self.key.member, lane: extension.lane, digest })
+            let (member, lane) = (self.key.member, extension.lane);
+            extension.calls.iter().filter_map(move |call| {
+                let is_row_guard = lane == Lane::Keys
+                    && call.operation_count == 0
+                    && call.annotation == ROW_GUARD_ANNOTATION;
+                Some(LaneKey { member, lane, is_row_guard, digest: call.key? })
+            })
         })
+    }
+
+    /// The keys whose use above its `checked_height`, or earlier in its batch, excludes the request.
+    pub fn iterate_conflicting_keys(&self) -> impl Iterator<Item = LaneKey> {
+        self.iterate_keys().flat_map(LaneKey::iterate_conflicts)
     }
 
     /// The lane to which the request adds keys, if it has any.

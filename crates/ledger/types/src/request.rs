@@ -24,6 +24,14 @@ define_bytes!(
     RequestId[16]
 );
 
+impl RequestId {
+    /// The id under which a writer signs this request's calls again, so that a look-up can follow them.
+    #[must_use]
+    pub fn compute_successor(self) -> Self {
+        Self(Digest::compute("next request id", &self).truncate())
+    }
+}
+
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]

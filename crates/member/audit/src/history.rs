@@ -11,8 +11,8 @@ use silverbrook_state::State;
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{
     AccountOwners, BatchError, BatchKeys, Digest, EpochHistory, FinalityHeader, FinalizedBatch,
-    GenesisRoot, HeaderVersion, Height, HistoryEntry, LaneError, LaneState, LaneTable, Outcome,
-    ProvedBatch, RequestKey, StateRoot, Transition,
+    GenesisRoot, HeaderVersion, Height, HistoryEntry, Lane, LaneError, LaneState, LaneTable,
+    Outcome, ProvedBatch, RequestKey, StateRoot, Transition,
 };
 
 /// Takes consecutive batches whose certificates, batch digests and receipt roots are verified.
@@ -22,7 +22,9 @@ pub struct HistoryVerifier {
     parent: Option<FinalityHeader>,
     first_header: Option<FinalityHeader>,
     ordered_requests: OrderedRequests,
-    key_window: KeyWindow,
+    /// For the lanes `keys` and `rows`. Heights from before format version 4 ignore row guards, and no
+    /// header tells them apart.
+    key_windows: [KeyWindow; 2],
     replay: Option<Replay>,
 }
 
@@ -86,7 +88,7 @@ impl HistoryVerifier {
             parent: None,
             first_header: None,
             ordered_requests: OrderedRequests::new(rand::random()),
-            key_window: KeyWindow::default(),
+            key_windows: Default::default(),
             replay: None,
         }
     }
@@ -134,15 +136,18 @@ impl HistoryVerifier {
             || self
                 .parent
                 .is_some_and(|parent| parent.timestamp_ms - first.timestamp_ms > KEY_WINDOW_MS);
-        let mut selection = self.key_window.start_selection();
-        if has_whole_window
-            && let Some(signed) =
-                batch.requests.iter().find(|signed| !selection.try_add(&signed.request))
-        {
-            return Err(RuleViolation::IdempotencyKey(signed.request.key));
+        let keys = BatchKeys::new(header.height, header.timestamp_ms, batch);
+        for (window, lane) in self.key_windows.iter_mut().zip([Lane::Keys, Lane::Rows]) {
+            let mut selection = window.start_selection();
+            let mut requests = (batch.requests.iter().map(|signed| &signed.request))
+                .filter(|request| request.get_key_lane() == Some((request.key.member, lane)));
+            if has_whole_window && let Some(request) = requests.find(|it| !selection.try_add(it)) {
+                return Err(RuleViolation::IdempotencyKey(request.key));
+            }
+            let lane_keys = keys.keys.iter().copied().filter(|key| key.lane == lane);
+            window.append_batch(BatchKeys { keys: lane_keys.collect(), ..keys });
+            window.finalize_height(header.height);
         }
-        self.key_window.append_batch(BatchKeys::new(header.height, header.timestamp_ms, batch));
-        self.key_window.finalize_height(header.height);
         Ok(())
     }
 

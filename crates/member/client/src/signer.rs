@@ -89,7 +89,20 @@ impl RequestSigner {
         checked_height: Height,
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError> {
-        let (key, salt) = (self.create_request_key(), Salt(rand::random()));
+        self.sign_successor(None, calls, lane, checked_height, expiry_ms)
+    }
+
+    /// Like [`Self::sign_calls`]. The request's id is the successor of `previous_id`, if that is given.
+    pub fn sign_successor(
+        &self,
+        previous_id: Option<RequestId>,
+        calls: impl IntoIterator<Item = Call>,
+        lane: Lane,
+        checked_height: Height,
+        expiry_ms: u64,
+    ) -> Result<SignedRequest, ClientError> {
+        let (mut key, salt) = (self.create_request_key(), Salt(rand::random()));
+        key.id = previous_id.map_or(key.id, RequestId::compute_successor);
         self.sign_checked(Request::from_calls(key, expiry_ms, lane, checked_height, salt, calls))
     }
 

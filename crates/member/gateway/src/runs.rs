@@ -3,9 +3,9 @@
 //! Invariant: a check refuses a run only if its key is still unused after that check. An attempt on
 //! another gateway may have made the payments, or spent the balances, that the check read.
 //!
-//! Invariant: a run executes only if its check has seen every earlier run, of any gateway, that may have
-//! one of its references. Otherwise its guard expires it, and it is checked again, also after its caller's
-//! `wait_ms` has passed.
+//! Invariant: a run executes only if its check has seen every earlier run, of any gateway or of `submit`,
+//! and every keyless `transfer`, that may have one of its references or ids. Otherwise its guard expires it,
+//! and it is checked again, also after its caller's `wait_ms` has passed.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,12 +19,12 @@ use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
 use silverbrook_runs::{
-    LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY, format_time, list_reference_classes,
+    LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY, create_file_guard, format_time,
     predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
-use silverbrook_types::limits::{MAX_HEIGHT, MAX_REQUEST_OPERATIONS};
+use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Amount, Call, Height, Outcome, Reference};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
@@ -213,10 +213,7 @@ impl Run {
     async fn renew_guard(&self, access: &mut KeyAccess<'_>) -> Result<Option<RunOutcomes>> {
         let height = self.gateway.submitter.get_status().height;
         let Some(prediction) = self.check_file(height).await.transpose() else {
-            access.guard = CallGuard {
-                classes: list_reference_classes(&self.file, CallGuard::CLASS_COUNT),
-                checked_height: if self.query.repeat { Height(MAX_HEIGHT - 1) } else { height },
-            };
+            access.guard = create_file_guard(&self.file, (!self.query.repeat).then_some(height));
             return Ok(None);
         };
         let status = access.find_status(&self.call).await?;

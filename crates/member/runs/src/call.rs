@@ -12,6 +12,7 @@ use silverbrook_types::{Call, KeyDigest, KeyedRequest, Reference, SignedRequest}
 use tokio::time::Instant;
 
 use crate::error::Result;
+use crate::guard::compute_call_guard;
 use crate::payment::iterate_reference_keys;
 use crate::record::Header;
 use crate::sender::{RequestEnd, Sender};
@@ -56,8 +57,11 @@ pub async fn pay_call(
 ) -> Result<CallEnd> {
     let key = compute_call_key(call);
     let mut guard_keys = vec![KeyDigest::compute("call header", &key)];
-    guard_keys
-        .extend(convert_to_file(call).iter().flat_map(|file| iterate_reference_keys(&file.rows)));
+    let referenced = convert_to_file(call).filter(has_reference);
+    if let Some(file) = &referenced {
+        guard_keys.extend(iterate_reference_keys(&file.rows).chain([compute_call_guard(key.0[0])]));
+    }
+    let (mut previous_id, mut first_expiry_ms) = (None, None);
     let has_key =
         |request: &KeyedRequest| request.calls.iter().any(|call| guard_keys.contains(&call.key));
     loop {
@@ -85,11 +89,13 @@ pub async fn pay_call(
         let mut calls = vec![Call { key: Some(key), ..call.clone() }];
         calls.extend(Header::Call(checkpoint).encode_calls(&guard_keys));
         index.add_attempt(key, checked)?;
-        let mut sender = Sender::new(ledger, checked);
-        report_request(sender.start_request((), calls, options.expiry, options.deadline)?);
+        let mut sender = Sender::new(ledger, checked, referenced.is_some());
+        sender.previous_id = previous_id;
+        let expiry_ms = *first_expiry_ms.get_or_insert(ledger.compute_expiry_ms(options.expiry));
+        report_request(sender.start_request((), calls, expiry_ms, options.deadline)?);
         match sender.wait_for_ends(has_key).await.remove(0).1 {
             RequestEnd::Saved(mut calls, _) => return Ok(CallEnd::Saved(calls.swap_remove(0))),
-            RequestEnd::Preempted => {}
+            RequestEnd::Preempted(last_id) => previous_id = last_id,
             RequestEnd::Expired => return Ok(CallEnd::Expired),
             RequestEnd::Unknown(cause) => return Ok(CallEnd::Unknown(cause)),
         }
@@ -120,11 +126,6 @@ pub fn finish_call(index: &Index, call: &Call, end: &CallEnd) -> Result<()> {
     index.mark_call_reported(compute_call_key(call), saved)
 }
 
-/// The index has this id as reported once `--repeat` has declared `call` a new payment.
-pub(crate) fn compute_repeat_id(call: &Call) -> KeyDigest {
-    KeyDigest::compute("repeated call", &compute_call_key(call))
-}
-
 /// For a call whose idempotency key is unused. Returns the earlier payment that `skips_paid` selects.
 pub async fn check_keyed_call(
     ledger: &impl Ledger,
@@ -134,7 +135,6 @@ pub async fn check_keyed_call(
 ) -> Result<Option<SavedCall>> {
     let checked = index.synchronize_runs(ledger).await?;
     if intent.is_repeat {
-        index.mark_reported(&compute_repeat_id(call).0)?;
         let key = compute_call_key(call);
         return index.mark_call_reported(key, index.find_call(key)?.as_ref()).map(|()| None);
     }
@@ -189,7 +189,7 @@ async fn find_payment(
     })
 }
 
-fn has_reference(call: &PaymentFile) -> bool {
+pub(crate) fn has_reference(call: &PaymentFile) -> bool {
     call.rows[0].reference != Reference::default()
 }
 

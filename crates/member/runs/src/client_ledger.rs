@@ -11,7 +11,7 @@ use silverbrook_client::{
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
     Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, Lane, LaneLink, LaneStart,
-    MemberIndex, Outcome, RequestKey, SignedRequest, Transfer,
+    MemberIndex, Outcome, RequestId, RequestKey, SignedRequest, Transfer,
 };
 
 use crate::{Ledger, LedgerTime, Page};
@@ -140,11 +140,12 @@ impl Ledger for ClientLedger {
 
     fn sign_calls(
         &self,
+        previous_id: Option<RequestId>,
         calls: Vec<Call>,
         checked_height: Height,
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError> {
-        self.signer.sign_calls(calls, Lane::Rows, checked_height, expiry_ms)
+        self.signer.sign_successor(previous_id, calls, Lane::Rows, checked_height, expiry_ms)
     }
 
     async fn send_request(

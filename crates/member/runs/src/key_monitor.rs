@@ -1,5 +1,5 @@
-//! Notices a payment with an idempotency key for a row that a run has yet to send. No guard key can
-//! exclude it, because it is in the other lane.
+//! Notices a payment with an idempotency key for a row that a run has yet to send. A program's payment
+//! has no row guard, so the ledger does not exclude that row.
 
 use std::collections::HashSet;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::{ClientError, EpochId};
 use silverbrook_types::{
-    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, LaneLink, MemberIndex,
+    Account, AccountId, Call, FeedTransfer, Height, KeyedRequest, LaneLink, MemberIndex, RequestId,
     SignedRequest,
 };
 
@@ -69,9 +69,10 @@ pub trait Ledger {
     /// Returns `None` for an account that does not exist.
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError>;
 
-    /// Signs a request of the lane `rows`.
+    /// Signs a request of the lane `rows`. Its id is the successor of `previous_id`, if that is given.
     fn sign_calls(
         &self,
+        previous_id: Option<RequestId>,
         calls: Vec<Call>,
         checked_height: Height,
         expiry_ms: u64,

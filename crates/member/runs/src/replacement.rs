@@ -1,16 +1,24 @@
 //! Finds the calls of an expired request that executed under another signature.
 //!
-//! A writer signs its calls again once their `checked_height` is too old. Each signature has a request id
-//! of its own, and all have one expiry.
+//! A writer signs its calls again once their `checked_height` is too old. The id of each signature is the
+//! successor of the one before, and all have one expiry.
 
 use std::collections::HashSet;
 use std::time::Duration;
 
 use silverbrook_api::Cursor;
 use silverbrook_client::{Client, ClientError, LaneReader, VerifiedPage};
-use silverbrook_types::{LaneStart, Request};
+use silverbrook_types::{LaneStart, Request, RequestKey};
 
 const POLL_WAIT: Duration = Duration::from_secs(1);
+/// A writer signs again about every 10 s, for at most 60 s, and once for each conflict.
+const MAX_SIGNATURES: usize = 16;
+
+/// `first`, and the keys under which its calls may have been signed again.
+pub fn list_signature_keys(first: RequestKey) -> Vec<RequestKey> {
+    let get_next = |&key: &RequestKey| Some(RequestKey { id: key.id.compute_successor(), ..key });
+    std::iter::successors(Some(first), get_next).take(MAX_SIGNATURES).collect()
+}
 
 /// The position of each call of `request` with operations that is on the ledger under its key.
 /// `request` has expired. Waits until the lane is known through its expiry, and fails if that is pruned.

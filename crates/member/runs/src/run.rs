@@ -3,7 +3,8 @@
 //! Each request carries one of the member's guard keys, and the first request after a plan carries
 //! all of them. So the ledger orders that request only if the plan has seen every row of every run,
 //! and then orders no request of an older plan. A command that is preempted plans again.
-//! A request also carries the keys of its rows' references, which exclude a concurrent `transfer`.
+//! A request also carries the keys of its rows' references, which exclude a concurrent `transfer`
+//! or file of a gateway.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use silverbrook_types::{Call, Height, KeyDigest, KeyedRequest, Outcome, RequestI
 use tokio::time::Instant;
 
 use crate::error::Result;
+use crate::guard::list_run_guards;
 use crate::key_monitor::KeyMonitor;
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call, iterate_reference_keys};
@@ -24,8 +26,6 @@ use crate::record::{Header, SavedTransfer};
 use crate::sender::{RequestEnd, Sender};
 use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall};
 
-/// Also the most requests in flight. Every writer of a lane must use the same value.
-const GUARD_KEY_COUNT: usize = 64;
 /// Two full batches.
 const MAX_ROWS_IN_FLIGHT: usize = 2 * MAX_BATCH_OPERATIONS;
 /// Up to this many, waiting for each request in turn takes only seconds.
@@ -251,9 +251,11 @@ impl<L: Ledger> RunPayment<'_, L> {
         concurrency: usize,
         report_progress: impl Fn(usize),
     ) -> Result<Option<RunEnd>> {
-        let guard_keys: [_; GUARD_KEY_COUNT] =
-            std::array::from_fn(|index| KeyDigest::compute("run guard", &(index as u32)));
-        let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked));
+        let guard_keys = list_run_guards();
+        let id_keys =
+            due.iter().filter_map(|due| Some(self.file.payments[due.payment_index].id?.key));
+        let other_keys: HashSet<_> = id_keys.chain(guard_keys).collect();
+        let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked, true));
         let (mut opening, mut free_guards) = (Some(opening), vec![&guard_keys[..]]);
         let mut end = Some(RunEnd::Finished);
         let unsent_keys = if self.options.intent.is_repeat {
@@ -281,11 +283,12 @@ impl<L: Ledger> RunPayment<'_, L> {
                 sender.start_request(
                     (payments, guards),
                     calls.collect(),
-                    expiry,
+                    self.ledger.compute_expiry_ms(expiry),
                     Instant::now() + timeout,
                 )?;
             }
-            let request_ends = sender.wait_for_ends(|request| self.is_conflict(request)).await;
+            let request_ends =
+                sender.wait_for_ends(|request| self.is_conflict(request, &other_keys)).await;
             if request_ends.is_empty() {
                 return Ok(end);
             }
@@ -297,7 +300,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                         report_progress(calls.iter().map(|call| call.outcomes.len()).sum());
                         self.record_calls(payments, calls, latency);
                     }
-                    RequestEnd::Preempted => is_outdated = true,
+                    RequestEnd::Preempted(_) => is_outdated = true,
                     RequestEnd::Expired => {
                         self.set_states(payments, RowState::Expired);
                         end = Some(RunEnd::Expired);
@@ -317,10 +320,13 @@ impl<L: Ledger> RunPayment<'_, L> {
         }
     }
 
-    /// Whether another command's `request` could change the plan.
-    fn is_conflict(&self, request: &KeyedRequest) -> bool {
+    /// Whether another command's `request` could change the plan. `other_keys` are the plan's keys besides
+    /// those of references.
+    fn is_conflict(&self, request: &KeyedRequest, other_keys: &HashSet<KeyDigest>) -> bool {
         Header::decode(request).is_some_and(|header| header.get_run().is_some())
-            || request.calls.iter().any(|call| self.reference_keys.contains(&call.key))
+            || request.calls.iter().any(|call| {
+                self.reference_keys.contains(&call.key) || other_keys.contains(&call.key)
+            })
     }
 
     fn create_calls(&self, due: &DuePayment) -> impl Iterator<Item = Call> {

@@ -2,7 +2,8 @@
 //!
 //! Requests that share a key exclude each other unless the later one's `checked_height` covers the
 //! earlier one. The sender raises a request's height only over links that share no key with it, so
-//! it executes only while its plan is current, and signing it again is safe.
+//! it executes only while its plan is current, and signing it again is safe. The row guards in the lane
+//! `keys` count as such links.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, MaybeDone, join_all, maybe_done};
 use silverbrook_client::ClientError;
 use silverbrook_types::limits::KEY_WINDOW_MS;
-use silverbrook_types::{Call, KeyedRequest, RequestId, SignedRequest};
+use silverbrook_types::{Call, KeyedRequest, ROW_GUARD_ANNOTATION, RequestId, SignedRequest};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Ledger, LedgerTime, Page, SavedCall};
@@ -29,14 +30,18 @@ pub(crate) struct Sender<'a, L, T> {
     checked: LedgerTime,
     /// Another command's request has outdated the plan, so no further request may start.
     pub has_conflict: bool,
+    /// Whether a row guard may have one of the requests' keys.
+    reads_row_guards: bool,
+    /// The last id of a preempted request that the next one replaces.
+    pub previous_id: Option<RequestId>,
     pending: Vec<PendingRequest<'a, T>>,
 }
 
 pub(crate) enum RequestEnd {
     /// With the result of each call, and the time since the request was first sent.
     Saved(Vec<SavedCall>, Duration),
-    /// Another command's request was ordered first, so this one never executes.
-    Preempted,
+    /// Another command's request was ordered first, so this one never executes. With its last id.
+    Preempted(Option<RequestId>),
     Expired,
     /// With the cause.
     Unknown(String),
@@ -57,8 +62,15 @@ struct PendingRequest<'a, T> {
 
 impl<'a, L: Ledger, T> Sender<'a, L, T> {
     /// The plan has seen the lane through `checked`.
-    pub fn new(ledger: &'a L, checked: LedgerTime) -> Self {
-        Self { ledger, checked, has_conflict: false, pending: Vec::new() }
+    pub fn new(ledger: &'a L, checked: LedgerTime, reads_row_guards: bool) -> Self {
+        Self {
+            ledger,
+            checked,
+            has_conflict: false,
+            reads_row_guards,
+            previous_id: None,
+            pending: Vec::new(),
+        }
     }
 
     /// The request is sent while [`Self::wait_for_ends`] runs.
@@ -66,15 +78,15 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         &mut self,
         tag: T,
         calls: Vec<Call>,
-        expiry: Duration,
+        expiry_ms: u64,
         deadline: Instant,
     ) -> Result<SignedRequest, ClientError> {
         let mut request = PendingRequest {
             tag,
             calls,
-            ids: Vec::new(),
+            ids: Vec::from_iter(self.previous_id.take()),
             checked_ms: 0,
-            expiry_ms: self.ledger.compute_expiry_ms(expiry),
+            expiry_ms,
             start: Instant::now(),
             deadline,
             sending: MaybeDone::Gone,
@@ -111,7 +123,7 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
         let mut last_error = None;
         let read = async {
             loop {
-                match self.ledger.read_lane(self.checked.height, POLL_WAIT).await {
+                match read_lanes(self.ledger, self.checked, self.reads_row_guards).await {
                     Ok(page) => return page,
                     Err(error) => last_error = Some(error),
                 }
@@ -169,7 +181,9 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
                         let excluded = self.pending.extract_if(.., |request| {
                             request.calls.iter().any(|call| keys.contains(&call.key))
                         });
-                        ends.extend(excluded.map(|request| (request.tag, RequestEnd::Preempted)));
+                        ends.extend(excluded.map(|request| {
+                            (request.tag, RequestEnd::Preempted(request.ids.last().copied()))
+                        }));
                     }
                     None => {}
                 }
@@ -194,11 +208,38 @@ impl<'a, T> PendingRequest<'a, T> {
         ledger: &'a impl Ledger,
         checked: LedgerTime,
     ) -> Result<SignedRequest, ClientError> {
-        let signed = ledger.sign_calls(self.calls.clone(), checked.height, self.expiry_ms)?;
+        let signed = ledger.sign_calls(
+            self.ids.last().copied(),
+            self.calls.clone(),
+            checked.height,
+            self.expiry_ms,
+        )?;
         self.ids.push(signed.request.key.id);
         self.checked_ms = checked.timestamp_ms;
         let timeout = (self.deadline - Instant::now()).saturating_sub(SEND_MARGIN);
         self.sending = maybe_done(ledger.send_request(signed.clone(), timeout).boxed_local());
         Ok(signed)
     }
+}
+
+/// The next page of the lane `rows`. With `reads_row_guards`, the row guards of its heights follow its links.
+async fn read_lanes(
+    ledger: &impl Ledger,
+    checked: LedgerTime,
+    reads_row_guards: bool,
+) -> Result<Page<KeyedRequest>, ClientError> {
+    let (mut page, mut after) =
+        (ledger.read_lane(checked.height, POLL_WAIT).await?, checked.height);
+    while reads_row_guards && after < page.end.height {
+        let Page { mut links, end, gap, .. } = ledger.read_keys(after).await?;
+        links.retain(|link| link.height <= page.end.height);
+        for request in links.iter_mut().flat_map(|link| &mut link.entries) {
+            request
+                .calls
+                .retain(|call| call.outcomes.is_empty() && call.annotation == ROW_GUARD_ANNOTATION);
+        }
+        page.links.append(&mut links);
+        (page.gap, after) = (page.gap.or(gap), end.height);
+    }
+    Ok(page)
 }

@@ -14,7 +14,6 @@ use crate::name::RunId;
 use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
 use crate::record::{Namespace, SavedTransfer, compute_position};
-use crate::reference::list_reference_fingerprints;
 use crate::{Index, LedgerTime, PaymentFile, RunSummary};
 
 /// A search first reads this many more transfers than it has rows, since some have other amounts.
@@ -80,14 +79,6 @@ pub fn find_similar_rows(
             .map(|(row_index, saved)| (file.rows[*row_index].line_number, saved.time.height));
         Ok(SimilarRows { lines: lines.sorted().collect(), gap: index.find_gap()? })
     })
-}
-
-/// Two files whose references resemble each other share one of these numbers, which are below `count`.
-pub fn list_reference_classes(file: &PaymentFile, count: u16) -> Vec<u16> {
-    let fingerprints =
-        file.rows.iter().flat_map(|row| list_reference_fingerprints(&row.transfer, &row.reference));
-    let classes = fingerprints.map(|(fingerprint, _)| (fingerprint.0 >> 48) as u16 % count);
-    classes.sorted_unstable().dedup().collect()
 }
 
 /// Compares `payments` with `transfers` alone.
@@ -200,7 +191,7 @@ fn list_candidates(
     let (reads_stable_ids, reads_keys) = match identity {
         Identity::None | Identity::Run(_) => (!query.excludes_stable_ids, true),
         Identity::Key => (!query.excludes_stable_ids, false),
-        // The ledger will not record the file's ids, so they cannot declare a reference new.
+        // Earlier releases recorded no id of such a file, so an id does not declare its reference new.
         Identity::KeyedFile(_) => {
             (!query.excludes_stable_ids || kind == FingerprintKind::Reference, !is_by_amount_alone)
         }

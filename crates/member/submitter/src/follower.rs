@@ -7,7 +7,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, Problem};
 use silverbrook_client::{ClientError, EpochId, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome};
+use silverbrook_types::{
+    Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome, ROW_GUARD_ANNOTATION,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
@@ -244,6 +246,9 @@ fn convert_page(page: KeyPage, clock: &LedgerClock) -> Records {
         let ordered_ms = clock.to_unix_ms(link.timestamp_ms);
         for request in link.entries {
             for call in request.calls {
+                if call.outcomes.is_empty() && call.annotation == ROW_GUARD_ANNOTATION {
+                    continue;
+                }
                 let annotation = match (Annotation::decode(&call.annotation), records.last()) {
                     (Some(Annotation::Alias), Some((_, record)))
                         if record.request_id == request.id =>

@@ -17,6 +17,7 @@ mod cache;
 mod checkpoint;
 mod disk;
 mod follower;
+mod guard;
 mod key;
 mod pending;
 mod preview;
@@ -42,13 +43,13 @@ use self::cache::LaneCursor;
 pub use self::cache::{KeyCache, MAX_CACHED_FILES};
 use self::checkpoint::Checkpoints;
 use self::disk::DiskMonitor;
+pub use self::guard::CallGuard;
 pub use self::key::{IdempotencyKey, KeyError};
 pub use self::pending::CallHandle;
 use self::pending::{CallState, PendingCall};
 use self::quorum::QuorumMonitor;
 pub use self::record::{
-    Annotation, Budget, CallGuard, CallOrigin, CallRecord, Owner, Resolution, Submission,
-    sum_amounts,
+    Annotation, Budget, CallOrigin, CallRecord, Owner, Resolution, Submission, sum_amounts,
 };
 pub use self::release1::{Release1Database, convert_to_release1};
 

@@ -9,7 +9,8 @@ use silverbrook_types::{
     Amount, Call, ContentDigest, Digest, Height, KeyDigest, Operation, Outcome, RequestId, encode,
 };
 
-use crate::IdempotencyKey;
+use crate::guard::compute_guard_key;
+use crate::{CallGuard, IdempotencyKey};
 
 pub(crate) const DAY_MS: u64 = 86_400_000;
 
@@ -36,15 +37,6 @@ pub(crate) struct SubmissionExtension {
     pub alias: Option<KeyDigest>,
     origin: Option<CallOrigin>,
     pub guard: CallGuard,
-}
-
-/// Makes a call depend on its caller's check of the ledger. It executes only if no other call with one
-/// of `classes` was saved above `checked_height`, and is otherwise [`Resolution::Expired`].
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct CallGuard {
-    /// Distinct, and below [`Self::CLASS_COUNT`].
-    pub classes: Vec<u16>,
-    pub checked_height: Height,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -187,26 +179,9 @@ impl Submission {
             annotation: encode(&Annotation::Alias),
             ..Call::default()
         });
-        let guard_keys = self.extension.guard.iterate_keys();
-        let guards = guard_keys.map(|key| Call { key: Some(key), ..Call::default() });
+        let guards = self.extension.guard.create_calls(self.key);
         std::iter::once(self.call.clone()).chain(alias).chain(guards)
     }
-}
-
-impl CallGuard {
-    /// Each class takes one call of a request.
-    pub const CLASS_COUNT: u16 = 512;
-
-    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = KeyDigest> + Clone + use<> {
-        self.classes.clone().into_iter().map(|class| compute_guard_key("call guard", &class))
-    }
-}
-
-/// It does not start with a time, so a cache keeps its last use.
-fn compute_guard_key(domain: &str, value: &impl BorshSerialize) -> KeyDigest {
-    let KeyDigest(mut bytes) = KeyDigest::compute(domain, value);
-    bytes[0] = u8::MAX;
-    KeyDigest(bytes)
 }
 
 /// Saturates at the largest amount.

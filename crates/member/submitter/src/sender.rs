@@ -152,7 +152,13 @@ async fn send_request(
     let budget = get_budget(&calls[0]);
     let guard = budget.map(Budget::create_guard_call);
     let contents = calls.iter().flat_map(|call| call.submission().create_calls()).chain(guard);
-    let signed = state.signer.sign_calls(contents, Lane::Keys, checked.height, expiry_ms)?;
+    let signed = state.signer.sign_successor(
+        request_ids.last().copied(),
+        contents,
+        Lane::Keys,
+        checked.height,
+        expiry_ms,
+    )?;
     request_ids.push(signed.request.key.id);
 
     let mut sending = std::pin::pin!(async {
@@ -173,6 +179,7 @@ async fn send_request(
     tokio::select! {
         () = &mut sending => return Ok(()),
         result = wait_until_obsolete(state, calls, checked, expiry_ms) => result?,
+        Some(()) = wait_for_row_conflict(state, calls, checked) => {}
     }
     if calls.iter().all(PendingCall::is_resolved) {
         _ = timeout(RECEIPT_GRACE_PERIOD, sending).await;
@@ -190,17 +197,23 @@ async fn select_calls(
     calls: &[PendingCall],
     checked: LaneCursor,
 ) -> Result<Vec<PendingCall>> {
+    let row_conflicts = find_row_conflicts(state, calls, checked).await;
     let budget = calls.first().and_then(get_budget);
     let spent = state.read_spent_amount(budget)?;
     // Each key takes one call of the request. Two spellings of one key cannot share it.
     let mut keys: HashSet<_> = budget.iter().map(Budget::compute_guard_key).collect();
     let (mut selected, mut resolutions, mut planned) = (Vec::new(), Vec::new(), spent.0);
     let max_expiry_ms = state.client.get_timestamp_ms().max(checked.timestamp_ms) + MAX_EXPIRY_MS;
-    for call in calls.iter().filter(|call| !call.is_resolved()) {
+    for (call, has_row_conflict) in
+        calls.iter().zip(row_conflicts).filter(|(call, _)| !call.is_resolved())
+    {
         let total = planned.saturating_add(sum_amounts(call.as_ref()).0);
-        let (submission, resolution) =
-            (call.submission(), state.find_unsent_resolution(call.accepted(), checked, spent)?);
-        let call_keys = submission.iterate_keys().chain(submission.extension.guard.iterate_keys());
+        let submission = call.submission();
+        let resolution = (state.find_unsent_resolution(call.accepted(), checked, spent)?)
+            .or((has_row_conflict == Some(true)).then_some(Resolution::Expired));
+        let guard_calls = submission.extension.guard.create_calls(submission.key);
+        let call_keys =
+            submission.iterate_keys().chain(guard_calls.iter().filter_map(|call| call.key));
         if matches!(resolution, None | Some(Resolution::LimitExceeded { .. }))
             && !state.is_permitted(submission)
         {
@@ -212,7 +225,8 @@ async fn select_calls(
             // This or an earlier attempt has a later expiry than can be signed now, usually from a
             // wrong clock. A validator may still hold its request, so the result is unknown.
             resolutions.push((call, None));
-        } else if submission.limit.is_none_or(|(_, limit)| total <= limit.0)
+        } else if has_row_conflict.is_some()
+            && submission.limit.is_none_or(|(_, limit)| total <= limit.0)
             && keys.len() + call_keys.clone().count() <= MAX_REQUEST_CALLS
             && call_keys.clone().all(|key| !keys.contains(&key))
         {
@@ -225,6 +239,41 @@ async fn select_calls(
         resolve_unsent_calls(state, resolutions, checked).await?;
     }
     Ok(selected)
+}
+
+/// For each call, whether the lane `rows` has outdated its guard. `None` if the lane cannot be read.
+async fn find_row_conflicts(
+    state: &State,
+    calls: &[PendingCall],
+    checked: LaneCursor,
+) -> Vec<Option<bool>> {
+    let guards = calls.iter().map(|call| &call.submission().extension.guard);
+    if guards.clone().all(|guard| guard.row_keys.is_empty()) {
+        return vec![Some(false); calls.len()];
+    }
+    let results = join_all(guards.map(|guard| state.has_row_conflict(guard, checked.height))).await;
+    if let Some(Err(error)) = results.iter().find(|result| result.is_err()) {
+        tracing::warn!(%error, "cannot read the member's rows from the ledger");
+        sleep(MIN_SIGNING_INTERVAL).await;
+    }
+    results.into_iter().map(|result| result.ok()).collect()
+}
+
+/// Completes once the cache has reached a call of the lane `rows` that excludes a request under `checked`.
+/// `None` without row guards, or if the lane cannot be read.
+async fn wait_for_row_conflict(
+    state: &State,
+    calls: &[PendingCall],
+    checked: LaneCursor,
+) -> Option<()> {
+    let keys = calls
+        .iter()
+        .flat_map(|call| &call.submission().extension.guard.row_keys)
+        .copied()
+        .collect();
+    let height = state.find_row_key(keys, checked.height, None).await.ok()??;
+    state.wait_for_height(height).await;
+    Some(())
 }
 
 /// A restart resumes a stored call that may still execute, so only the others stay stored: an expired

@@ -26,7 +26,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         let keys: Vec<_> = std::iter::repeat_with(create_key).take(request_count).collect();
         let create_lane_key = |index: usize| {
             let member = keys[index * request_count / key_count].member;
-            LaneKey { member, lane: Lane::Keys, digest: KeyDigest(rand::random()) }
+            LaneKey {
+                member,
+                lane: Lane::Keys,
+                is_row_guard: false,
+                digest: KeyDigest(rand::random()),
+            }
         };
         let (height, lane_keys) =
             (Height(timestamp_ms / 50 + 1), (0..key_count).map(create_lane_key).collect());

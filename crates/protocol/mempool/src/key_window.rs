@@ -3,7 +3,8 @@
 //! A request that has keys may extend a chain only if:
 //! 1. every height above its `checked_height` is at most `KEY_WINDOW_MS` older than the chain's
 //!    last batch; and
-//! 2. none of its keys is at a height above its `checked_height`, or earlier in the same batch.
+//! 2. no key that conflicts with one of its own is at a height above its `checked_height`, or earlier
+//!    in the same batch. [`LaneKey::iterate_conflicts`] has those keys.
 //!
 //! The signer has checked the heights up to `checked_height`. Both rules depend only on the chain,
 //! so all validators agree, and a request that fails on a chain fails on every extension of it.
@@ -14,12 +15,15 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use silverbrook_types::limits::KEY_WINDOW_MS;
 use silverbrook_types::{BatchKeys, Height, KeyDigest, Lane, LaneKey, MemberIndex, Request};
 
+/// The fields of a [`LaneKey`] other than its digest.
+type TableId = (MemberIndex, Lane, bool);
+
 #[derive(Default)]
 pub struct KeyWindow {
     /// Consecutive heights: the window of the finalized height, then the unfinalized chain.
     batches: VecDeque<WindowBatch>,
     /// The last height of each key. A table per lane, so that no rehash delays a vote.
-    heights: BTreeMap<(MemberIndex, Lane), HashMap<KeyDigest, Height>>,
+    heights: BTreeMap<TableId, HashMap<KeyDigest, Height>>,
     finalized_height: Height,
 }
 
@@ -130,16 +134,15 @@ impl KeyWindow {
     }
 
     fn check_prefix(&self, request: &Request, last_height: Height) -> Result<(), KeyError> {
-        let mut keys = request.iterate_keys().peekable();
+        let mut keys = request.iterate_conflicting_keys().peekable();
         let (Some(extension), Some(_)) = (&request.extension, keys.peek()) else { return Ok(()) };
         let min_height = self.find_min_checked_height(last_height);
         let actual = extension.checked_height;
         if actual < min_height {
             return Err(KeyError::StaleCheckedHeight { actual, min_height });
         }
-        let heights = self.heights.get(&(request.key.member, extension.lane));
-        let find_conflict = |LaneKey { digest: key, .. }| {
-            let height = *heights?.get(&key)?;
+        let find_conflict = |lane_key @ LaneKey { digest: key, .. }| {
+            let height = *self.heights.get(&get_table_id(&lane_key))?.get(&key)?;
             (actual < height && height <= last_height).then_some(KeyError::Conflict { key, height })
         };
         keys.find_map(find_conflict).map_or(Ok(()), Err)
@@ -155,7 +158,7 @@ impl KeyWindow {
     }
 
     fn get_table(&mut self, key: LaneKey) -> &mut HashMap<KeyDigest, Height> {
-        self.heights.entry((key.member, key.lane)).or_default()
+        self.heights.entry(get_table_id(&key)).or_default()
     }
 
     /// Removes the keys of `batch` that no later batch has reused.
@@ -177,16 +180,20 @@ impl KeyWindow {
     }
 }
 
-/// The runs of consecutive keys with the same member and lane.
+fn get_table_id(key: &LaneKey) -> TableId {
+    (key.member, key.lane, key.is_row_guard)
+}
+
+/// The runs of consecutive keys of one table.
 fn split_by_lane(batch: &BatchKeys) -> impl Iterator<Item = &[LaneKey]> {
-    batch.keys.chunk_by(|left, right| (left.member, left.lane) == (right.member, right.lane))
+    batch.keys.chunk_by(|left, right| get_table_id(left) == get_table_id(right))
 }
 
 impl KeySelection<'_> {
     /// Whether `request` may be the batch's next request. If so, its keys are added.
     pub fn try_add(&mut self, request: &Request) -> bool {
         let is_allowed = self.window.check_request(request).is_ok()
-            && !request.iterate_keys().any(|key| self.keys.contains(&key));
+            && !request.iterate_conflicting_keys().any(|key| self.keys.contains(&key));
         if is_allowed {
             self.keys.extend(request.iterate_keys());
         }

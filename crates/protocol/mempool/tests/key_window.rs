@@ -95,6 +95,25 @@ fn batch_holds_a_key_once_per_member_and_lane() {
 }
 
 #[test]
+fn row_guard_and_row_key_exclude_each_other_and_nothing_else() {
+    let [row, keyed] = [Lane::Rows, Lane::Keys].map(|lane| create_request(0, lane, 0, Some(7)));
+    let calls = [Call::create_row_guard(KeyDigest::compute("test", &7u32))];
+    let guard = Request::from_calls(row.key, 0, Lane::Keys, Height(0), Salt::default(), calls);
+    let foreign_row = create_request(1, Lane::Rows, 0, Some(7));
+    for (other, expected) in [(&row, false), (&keyed, true), (&guard, true), (&foreign_row, true)] {
+        for (first, second) in [(&guard, other), (other, &guard)] {
+            let mut window = KeyWindow::default();
+            let mut selection = window.start_selection();
+            assert_eq!([first, second].map(|it| selection.try_add(it)), [true, expected]);
+            window.append_batch(create_batch(1, 1, first));
+            assert_eq!(window.check_request(second).is_ok(), expected);
+            window.revert_above(Height(0));
+            assert_eq!((window.count_keys(), window.check_request(second)), (0, Ok(())));
+        }
+    }
+}
+
+#[test]
 fn h2_reverted_batch_with_a_repeated_key_leaves_no_key() {
     let (mut window, request) = (KeyWindow::default(), create_request(0, Lane::Keys, 1, Some(0)));
     let mut invalid = create_batch(2, 2, &request);

@@ -34,7 +34,7 @@ impl KeyConflicts {
             let create_entry = || WaitingRequest {
                 request: request.key,
                 checked_height: extension.checked_height,
-                keys: request.iterate_keys().collect(),
+                keys: request.iterate_conflicting_keys().collect(),
                 sender: watch::Sender::default(),
             };
             self.0.lock().entry(digest).or_insert_with(create_entry).sender.subscribe()

@@ -172,10 +172,6 @@ impl Index {
         self.visit_values(query, parameters, visit)
     }
 
-    pub(crate) fn find_transfer(&self, position: i64) -> Result<Option<SavedTransfer>> {
-        self.read_value("SELECT value FROM transfers WHERE position = ?", [position])
-    }
-
     /// Gives all reads of `read` one state of the index.
     pub(crate) fn read_snapshot<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
         self.run_transaction(TransactionBehavior::Deferred, read)

@@ -15,6 +15,7 @@ use super::integrity::{Entry, encode_value};
 use super::{Index, Progress};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
+use crate::guard::{KeyedCheck, KeyedId};
 use crate::name::RunId;
 use crate::record::{Header, Namespace, SavedTransfer, Source, compute_position};
 use crate::row_id::{IdKind, decode_ids};
@@ -35,6 +36,8 @@ struct LaneRequest {
 #[derive(Default)]
 struct KeyedRequests {
     requests: BTreeSet<(Height, RequestId)>,
+    /// By the position of the row.
+    ids: HashMap<i64, KeyedId>,
     end: Height,
 }
 
@@ -98,7 +101,11 @@ impl Index {
                     } else {
                         Source::KeylessProgram
                     };
-                    transfers.push(convert_entry(time, entry, source));
+                    let saved = convert_entry(time, entry, source);
+                    let id = keyed.ids.get(&saved.get_position());
+                    let (key, id_kind) =
+                        id.map(|id| (id.get_key(), IdKind::Recorded(id.recorded))).unzip();
+                    transfers.push(SavedTransfer { key, id_kind, ..saved });
                 }
             }
             if after == end || transfers.len() >= MAX_BUFFERED_TRANSFERS {
@@ -264,11 +271,23 @@ impl KeyedRequests {
     ) -> Result<bool> {
         while self.end < height {
             let page = ledger.read_keys(height.previous()).await?;
-            let requests = (page.links.iter())
-                .flat_map(|link| link.entries.iter().map(|request| (link.height, request.id)));
-            *self = Self { requests: requests.collect(), end: page.end.height };
+            *self = Self { end: page.end.height, ..Self::default() };
+            for link in &page.links {
+                link.entries.iter().for_each(|request| self.add_request(link.height, request));
+            }
         }
         Ok(self.requests.contains(&(height, id)))
+    }
+
+    fn add_request(&mut self, height: Height, request: &KeyedRequest) {
+        self.requests.insert((height, request.id));
+        for (call, check) in KeyedCheck::decode_all(request) {
+            let positions =
+                (compute_position(height, call.first_index)..).take(call.outcomes.len());
+            self.ids.extend(
+                positions.zip(check.ids).filter_map(|(position, id)| Some((position, id?))),
+            );
+        }
     }
 }
 

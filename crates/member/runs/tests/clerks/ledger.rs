@@ -118,7 +118,7 @@ impl MockLedger {
     }
 
     pub fn execute_keyless_call(&self, call: Call) -> SavedCall {
-        let request = self.sign_calls(vec![call], Height(0), u64::MAX).unwrap().request;
+        let request = self.sign_calls(None, vec![call], Height(0), u64::MAX).unwrap().request;
         let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
         state.append_batch(vec![(self.command_index, request)]);
         let LaneLink { height, timestamp_ms, ref entries } = *state.feed.last().unwrap();
@@ -237,6 +237,7 @@ impl Ledger for MockLedger {
 
     fn sign_calls(
         &self,
+        _: Option<RequestId>,
         mut calls: Vec<Call>,
         mut checked_height: Height,
         expiry_ms: u64,

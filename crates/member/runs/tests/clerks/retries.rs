@@ -52,7 +52,10 @@ impl Host {
     async fn submit_file(&self, command: &str, text: &str) -> Result<(usize, String), String> {
         let (file, result) = self.send_file(command, text).await?;
         index_run(&self.ledger, &self.index, &result).await.unwrap();
-        if let Some(found) = ConcurrentPayments::find_for_run(&self.index, &file, &result).unwrap()
+        if let Some(found) =
+            ConcurrentPayments::find_for_run(&self.ledger, &self.index, &file, &result)
+                .await
+                .unwrap()
         {
             return Err(found.to_string());
         }

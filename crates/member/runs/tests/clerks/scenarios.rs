@@ -35,7 +35,9 @@ async fn submit_rows(
     let result = result.map_err(|error| error.to_string())?;
     index_run(ledger, index, &result).await.unwrap();
     finish_run(index, &result).unwrap();
-    if let Some(concurrent) = ConcurrentPayments::find_for_run(index, &file, &result).unwrap() {
+    if let Some(concurrent) =
+        ConcurrentPayments::find_for_run(ledger, index, &file, &result).await.unwrap()
+    {
         return Err(concurrent.to_string());
     }
     let payers = result.rows.iter().filter_map(|row| row.get_payer());
@@ -142,8 +144,15 @@ async fn file_and_keyed_transfer_never_both_succeed_for_one_invoice() {
             sleep(Duration::from_millis(seed / 20 * 100)).await;
             let end = CallEnd::Saved(ledger.execute_call(call.clone()));
             transfer_host.synchronize_payments(&ledger).await.unwrap();
-            let found =
-                ConcurrentPayments::find_for_call(&transfer_host, &call, &end, true, Height(0));
+            let found = ConcurrentPayments::find_for_call(
+                &ledger,
+                &transfer_host,
+                &call,
+                &end,
+                true,
+                Height(0),
+            )
+            .await;
             found.unwrap().map_or(Ok(()), |concurrent| Err(concurrent.to_string()))
         };
         let run = submit_rows(&ledger, &file_host, "", "0,4,1,INV-9,\n1,3,5,inv 9,");

@@ -9,6 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use serde_json::json;
 use silverbrook_api::{Cursor, ErrorCode, RequestRecord, paths};
 use silverbrook_client::{CallError, Client, LaneReader, ProofFile, VerifiedCall};
+use silverbrook_runs::list_signature_keys;
 use silverbrook_types::{
     Height, Lane, LaneStart, Operation, Request, RequestKey, Transfer, ValidatorIndex,
     compute_quorum,
@@ -23,6 +24,7 @@ use crate::history::retry_call;
 /// The number of validators that are asked doubles at this interval.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
+#[derive(Clone, Copy)]
 pub struct Lookup<'a> {
     pub client: &'a Client,
     pub key: RequestKey,
@@ -36,13 +38,13 @@ impl Lookup<'_> {
         let proof_lock = &Mutex::new(());
         let ask_validator = async |(&validator, rank): (&ValidatorIndex, u32)| {
             sleep(HEDGE_DELAY * rank.ilog2()).await;
-            let (record, has_calls) = self.fetch_record(validator).await?;
+            let (lookup, (record, has_calls)) = self.find_signature(validator).await?;
             if !has_calls {
-                return self.fetch_receipt(record).await;
+                return lookup.fetch_receipt(record).await;
             }
-            let first = self.fetch_call(&record, record.operations[0].index).await?;
+            let first = lookup.fetch_call(&record, record.operations[0].index).await?;
             let _lock = proof_lock.lock().await;
-            self.fetch_calls(&record, first.receipt().leaf.lane).await.map(Proof::Calls)
+            lookup.fetch_calls(&record, first.receipt().leaf.lane).await.map(Proof::Calls)
         };
         let mut answers: FuturesUnordered<_> =
             validators.iter().zip(1..).map(ask_validator).collect();
@@ -65,12 +67,28 @@ impl Lookup<'_> {
         Err(failure.unwrap_or_else(|| anyhow!("no validator has a URL")))
     }
 
+    /// The look-up and the record of the first signature that `validator` has, or else the first error.
+    async fn find_signature(
+        &self,
+        validator: ValidatorIndex,
+    ) -> anyhow::Result<(Self, (RequestRecord, bool))> {
+        self.client.pin_validator(validator)?.get_certificate(Height(0), self.timeout).await?;
+        let mut first_error = None;
+        for key in list_signature_keys(self.key) {
+            let lookup = Self { key, ..*self };
+            match lookup.fetch_record(validator).await {
+                Err(error) if is_unknown_request(&error) => _ = first_error.get_or_insert(error),
+                result => return Ok((lookup, result?)),
+            }
+        }
+        Err(first_error.expect("a request has a signature"))
+    }
+
     /// The record has an operation. Also returns whether the request is divided into calls.
     async fn fetch_record(
         &self,
         validator: ValidatorIndex,
     ) -> anyhow::Result<(RequestRecord, bool)> {
-        self.client.pin_validator(validator)?.get_certificate(Height(0), self.timeout).await?;
         let (endpoint, path) =
             (&self.client.endpoints()[validator.as_usize()], paths::format_request(self.key));
         let record: RequestRecord =

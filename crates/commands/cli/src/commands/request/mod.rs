@@ -11,7 +11,7 @@ use silverbrook_api::Cursor;
 use silverbrook_client::{
     Client, Completion, ProofFile, ProofVerifier, VerifiedCall, VerifiedClaim, VerifiedReceipt,
 };
-use silverbrook_runs::find_replacement;
+use silverbrook_runs::{find_replacement, list_signature_keys};
 use silverbrook_storage::search_archives;
 use silverbrook_types::{MemberIndex, Request, RequestId, RequestKey, SignedRequest};
 
@@ -90,14 +90,14 @@ impl Arguments {
     fn read_archived(&self, source: &HistorySource, archives: &Path) -> anyhow::Result<Proof> {
         let (client, member) =
             (&source.session.client, source.session.resolve_member(self.member)?);
-        let key = RequestKey { member, id: self.id.unwrap_or_default() };
+        let keys = list_signature_keys(RequestKey { member, id: self.id.unwrap_or_default() });
         let height = self.position.map(|position| position.height);
         // Selects a request's index and a range of its calls.
         let found = search_archives(archives, client.epochs(), height, |finalized| {
             let Some(position) = self.position else {
                 let mut requests = finalized.batch.requests.iter();
                 return Some((
-                    requests.position(|signed| signed.request.key == key)?,
+                    requests.position(|signed| keys.contains(&signed.request.key))?,
                     0..usize::MAX,
                 ));
             };

@@ -104,9 +104,11 @@ impl Arguments {
             return Ok(());
         }
         // The exit code reports the payment: a failure here would invite a second one.
-        let concurrent = (index_run(&context.ledger, &context.index, &result).await)
-            .and_then(|()| ConcurrentPayments::find_for_run(&context.index, &file, &result))
-            .inspect_err(warn_of_skipped_check);
+        let find_concurrent = async {
+            index_run(&context.ledger, &context.index, &result).await?;
+            ConcurrentPayments::find_for_run(&context.ledger, &context.index, &file, &result).await
+        };
+        let concurrent = find_concurrent.await.inspect_err(warn_of_skipped_check);
         let mut failures = Vec::new();
         if failure_count > 0 {
             failures.push(self.describe_failure(&context, &result, failure_count).await);

@@ -14,9 +14,10 @@ use silverbrook_client::{
 };
 use silverbrook_runs::{
     CallEnd, CallOptions, ConcurrentPayments, Doubt, Intent, Ledger, RunError, SavedCall,
-    check_keyed_call, compute_call_key, explain_rejection, finish_call, index_call, pay_call,
+    check_keyed_call, compute_call_key, create_call_guard, explain_rejection, finish_call,
+    index_call, pay_call,
 };
-use silverbrook_submitter::{IdempotencyKey, Resolution, Submission};
+use silverbrook_submitter::{CallGuard, IdempotencyKey, Resolution, Submission, Submitter};
 use silverbrook_types::{
     AccountId, Amount, Call, MemberIndex, Operation, Outcome, Reference, SignedRequest, Transfer,
     encode,
@@ -154,10 +155,13 @@ impl SubmissionArguments {
         );
 
         // The exit code reports the transfer: a failure below would invite a second payment.
-        let concurrent = index_call(ledger, index, &call, &end).await.and_then(|()| {
-            ConcurrentPayments::find_for_call(index, &call, &end, self.key.is_some(), start_height)
-        });
-        let concurrent = concurrent.inspect_err(warn_of_skipped_check).ok().flatten();
+        let find_concurrent = async {
+            index_call(ledger, index, &call, &end).await?;
+            let has_key = self.key.is_some();
+            ConcurrentPayments::find_for_call(ledger, index, &call, &end, has_key, start_height)
+                .await
+        };
+        let concurrent = find_concurrent.await.inspect_err(warn_of_skipped_check).ok().flatten();
         let failure =
             failure.or(concurrent.filter(|_| !self.repeat).map(|found| found.to_string()));
         if let CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) = &end {
@@ -178,7 +182,7 @@ impl SubmissionArguments {
         &self,
         session: &Session,
         signer: &RequestSigner,
-        PaymentContext { ledger, index, .. }: &PaymentContext,
+        context: &PaymentContext,
         key: &IdempotencyKey,
         call: &Call,
         result: &mut Value,
@@ -189,6 +193,33 @@ impl SubmissionArguments {
             Ok(started) => started,
             Err(error) => return Ok(advise_retry(error, ANY_HOST)),
         };
+        let deadline = Instant::now() + self.get_expiry();
+        loop {
+            let height = submitter.get_status().height;
+            context.ledger.client().raise_verified_height(height);
+            let guard = create_call_guard(call, (!self.repeat).then_some(height));
+            let end =
+                self.attempt_keyed_call(submitter, context, key, call, &guard, result).await?;
+            if !matches!(end, CallEnd::Expired)
+                || Instant::now() >= deadline
+                || !submitter.has_row_conflict(&guard).await.unwrap_or(false)
+            {
+                return Ok(end);
+            }
+            tracing::info!("another command has sent this reference; checking the transfer again");
+        }
+    }
+
+    /// Compares `call` with the payments through at least the height of `guard`, and then sends it.
+    async fn attempt_keyed_call(
+        &self,
+        submitter: &Submitter,
+        PaymentContext { ledger, index, .. }: &PaymentContext,
+        key: &IdempotencyKey,
+        call: &Call,
+        guard: &CallGuard,
+        result: &mut Value,
+    ) -> anyhow::Result<CallEnd> {
         let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
         if let Some(similar) = similar.transpose() {
             // Only the ledger's record of the key decides before a resemblance.
@@ -204,9 +235,9 @@ impl SubmissionArguments {
                 None => return Ok(advise_retry("an earlier attempt has no result yet", ANY_HOST)),
             }
         }
-        let submission = Submission::new(key, call.clone());
+        let submission = Submission::new(key, call.clone()).with_guard(guard.clone());
         let (resolution, request_ids) = submitter.submit_request(submission, self.timeout).await?;
-        result["request_id"] = json!(request_ids.last());
+        result["request_id"] = json!(request_ids.first());
         Ok(match resolution {
             Some(Resolution::Saved(record)) if request_ids.contains(&record.request_id) => {
                 CallEnd::Saved(SavedCall::from(&*record))

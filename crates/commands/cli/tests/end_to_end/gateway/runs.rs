@@ -64,7 +64,11 @@ pub fn expect_refusal(caller: &Caller, key: &str, query: &str, file: &str, expec
     assert!(problem["code"] == expected[0] && detail.contains(expected[1]), "{problem}");
 }
 
-fn start_ready_gateway(workspace: &Workspace, directory: &str, flags: &str) -> (Process, Caller) {
+pub fn start_ready_gateway(
+    workspace: &Workspace,
+    directory: &str,
+    flags: &str,
+) -> (Process, Caller) {
     let (process, caller) =
         start_gateway_in(workspace, directory, format!("{CREATE} {flags}").trim_end());
     caller.wait_until_ready();
@@ -270,9 +274,7 @@ fn concurrent_runs_finish_after_their_responses_and_pay_each_row_once() {
     assert_eq!(balance, Some((PART_COUNT * ROW_COUNT) as u64));
 }
 
-// Known failure: the ledger has no `id` of a row that a gateway has paid.
 #[test]
-#[should_panic(expected = "the row with id A-1 was paid twice")]
 fn row_with_a_paid_id_and_another_reference_is_not_paid_again() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
@@ -286,7 +288,6 @@ fn row_with_a_paid_id_and_another_reference_is_not_paid_again() {
 }
 
 #[test]
-#[ignore = "known failure: the two are in different lanes, so the ledger orders both"]
 fn row_in_flight_in_submit_and_under_a_key_is_paid_once() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);

@@ -1,5 +1,6 @@
 //! The commands that pay, and `request`, after a failed link, a lying validator or a failed write.
 
+mod concurrent;
 mod proxy;
 
 use std::fs::File;
@@ -93,9 +94,7 @@ fn pay_under_later_signature(workspace: &Workspace, devnet: &Devnet) -> (Value, 
     (saved, signed.to_owned())
 }
 
-// Known failure: the ledger has only the id of the signature that executed.
 #[test]
-#[should_panic(expected = "the first id has the status \"unknown\"")]
 fn first_id_of_a_request_returns_the_result_of_its_later_signature() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_devnet(&workspace);

@@ -1,0 +1,88 @@
+//! One invoice in a file and under an idempotency key.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use itertools::Itertools;
+
+use super::proxy::write_proxy_profile;
+use super::{SUBMIT, get_payee_balance, start_devnet};
+use crate::gateway::runs::{expect_refusal, post_run, start_ready_gateway};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+
+const HEADER: &str = "from,to,amount,reference,id\n";
+const TRANSFER: &str = "transfer --from 0 --to 1 --amount 1 --reference";
+
+/// Holds the signed request of `command` while `pay_first` runs, and returns its exit code.
+fn overtake_command(
+    workspace: &Workspace,
+    devnet: &Devnet,
+    command: &str,
+    pay_first: impl FnOnce(),
+) -> Option<i32> {
+    let flags = Arc::new([AtomicBool::new(false), AtomicBool::new(false)]);
+    let (proxy_flags, [is_signed, is_open]) = (flags.clone(), &*flags);
+    write_proxy_profile(workspace, devnet, 4, move |chunk| {
+        let ([is_signed, is_open], is_request) = (&*proxy_flags, chunk.starts_with(b"POST "));
+        is_signed.fetch_or(is_request, Ordering::Relaxed);
+        !is_request || is_open.load(Ordering::Relaxed)
+    });
+    let mut process =
+        workspace.start_command(&format!("{command} --profile proxy.toml --timeout 120"));
+    wait_until("the request is signed", || is_signed.load(Ordering::Relaxed));
+    pay_first();
+    is_open.store(true, Ordering::Relaxed);
+    process.wait_for_exit()
+}
+
+#[test]
+fn row_and_keyed_transfer_in_flight_together_are_paid_once() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    let (submit, keyless) = ("submit --transfers rows.csv", &*format!("{TRANSFER} INV-#"));
+    let keyed = &*format!("{TRANSFER} inv# --key key-#");
+    let orders = [(submit, keyed), (keyed, submit), (keyless, keyed), (keyed, keyless)];
+    for (number, commands) in (1..).map(|number: u8| number.to_string()).zip(orders) {
+        let [held, first] = <[_; 2]>::from(commands).map(|command| command.replace('#', &number));
+        workspace.write_file("rows.csv", format!("{HEADER}0,1,1,INV-{number},\n"));
+        let pay_first = || drop(workspace.expect_json(0, &format!("{first} --cluster net")));
+        assert_eq!(overtake_command(&workspace, &devnet, &held, pay_first), Some(2), "{held}");
+        assert_eq!(get_payee_balance(&workspace), number);
+    }
+}
+
+#[test]
+fn file_of_any_size_that_a_gateway_pays_stops_only_its_own_rows_in_flight() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    let (_process, caller) = start_ready_gateway(&workspace, "a", "");
+    let (submit, keyless) = ("submit --transfers rows.csv", &*format!("{TRANSFER} INV-#"));
+    let cases =
+        [(submit, "INV-#,", 2), (submit, "Fee #,A-#", 2), (keyless, ",", 2), (submit, "B-#,", 0)];
+    for (number, (row_count, (held, cells, expected))) in
+        [1, 1024].into_iter().cartesian_product(cases).enumerate()
+    {
+        let [held, cells] = [held, cells].map(|text| text.replace('#', &number.to_string()));
+        workspace.write_file("rows.csv", format!("{HEADER}0,1,1,{cells}\n"));
+        let others = (1..row_count).map(|row| format!("0,3,1,R{number}x{row},I{number}x{row}\n"));
+        let file = format!("{HEADER}{}0,1,1,INV-{number},A-{number}\n", others.format(""));
+        let pay_first = || drop(post_run(&caller, &format!("key-{number}"), "", &file));
+        let code = overtake_command(&workspace, &devnet, &held, pay_first);
+        assert_eq!(code, Some(expected), "{row_count} rows, {held}, {cells}");
+    }
+    assert_eq!(get_payee_balance(&workspace), "10");
+    let file = format!("{HEADER}0,1,7,Reminder,i7 x 1000\n");
+    expect_refusal(&caller, "last", "", &file, ["invalid_request", "line 2: paid at height"]);
+}
+
+#[test]
+fn retry_on_another_host_does_not_take_an_instalment_for_a_concurrent_payment() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_devnet(&workspace);
+    workspace.expect_json(0, SUBMIT);
+    let transfer = format!("{TRANSFER} INV-18 --key instalment-2");
+    workspace.expect_json(0, &format!("{transfer} --cluster net --repeat"));
+    write_proxy_profile(&workspace, &devnet, 0, |_| true);
+    let result = workspace.expect_json(0, &format!("{transfer} --profile proxy.toml"));
+    assert_eq!(result["saved_earlier"], true);
+}

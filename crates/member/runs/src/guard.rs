@@ -1,0 +1,129 @@
+//! What a payment with an idempotency key carries, so that it excludes the rows and keyless calls that
+//! resemble it, and so that later checks find its ids.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use silverbrook_submitter::CallGuard;
+use silverbrook_types::limits::MAX_HEIGHT;
+use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, KeyedRequest, encode};
+
+use crate::PaymentFile;
+use crate::call::{convert_to_file, has_reference};
+use crate::fingerprint::get_prefix;
+use crate::payment::iterate_reference_keys;
+use crate::reference::list_reference_fingerprints;
+use crate::row_id::RecordedId;
+
+/// Also the most requests of a run in flight. Every writer of a lane must use the same value.
+const RUN_GUARD_COUNT: usize = 64;
+/// As many as the guard keys of all runs and keyless calls. They fit in a request beside 1,024 ids.
+const MAX_ROW_KEYS: usize = RUN_GUARD_COUNT + (1 << u8::BITS);
+
+/// The attachment of a keyed call.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyedCheck {
+    /// The call resembled no payment through this height. `None` for a repeat.
+    pub height: Option<Height>,
+    /// For each row, or empty if none has an id.
+    pub ids: Vec<Option<KeyedId>>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyedId {
+    key_prefix: [u8; 8],
+    pub recorded: RecordedId,
+}
+
+impl KeyedCheck {
+    /// Each call of `request` that has one.
+    pub fn decode_all(request: &KeyedRequest) -> impl Iterator<Item = (&KeyedCall, Self)> {
+        let groups = request.calls.chunk_by(|_, next| next.outcomes.is_empty());
+        groups.filter(|group| group.len() > 1).filter_map(|group| {
+            Some((&group[0], borsh::from_slice(&CallGuard::read_attachment(&group[1..])).ok()?))
+        })
+    }
+}
+
+impl KeyedId {
+    /// Has the fingerprint of the key that a row of a run would have.
+    pub fn get_key(&self) -> KeyDigest {
+        KeyDigest(std::array::from_fn(|index| self.key_prefix[index % self.key_prefix.len()]))
+    }
+}
+
+/// For a file that is paid as one keyed call. It resembles no payment through `checked_height`, which is
+/// `None` for a repeat.
+pub fn create_file_guard(file: &PaymentFile, checked_height: Option<Height>) -> CallGuard {
+    let by_reference =
+        file.rows.iter().flat_map(|row| list_reference_fingerprints(&row.transfer, &row.reference));
+    let ids = file.payments.iter().flat_map(|payment| payment.iterate_row_ids());
+    let classes = (by_reference.map(|(fingerprint, _)| fingerprint))
+        .chain(ids.map(|id| id.recorded.fingerprint))
+        .map(|fingerprint| (fingerprint.0 >> 48) as u16 % CallGuard::CLASS_COUNT);
+    CallGuard {
+        classes: classes.sorted_unstable().dedup().collect(),
+        ..create_guard(file, checked_height)
+    }
+}
+
+/// Like [`create_file_guard`], for `transfer`. It has no classes, because two keys are two payments.
+pub fn create_call_guard(call: &Call, checked_height: Option<Height>) -> CallGuard {
+    let file = convert_to_file(call).filter(has_reference).filter(|_| checked_height.is_some());
+    file.map(|file| create_guard(&file, checked_height)).unwrap_or_default()
+}
+
+/// The first request after a run's plan carries all of them, and each further one carries one.
+pub(crate) fn list_run_guards() -> [KeyDigest; RUN_GUARD_COUNT] {
+    std::array::from_fn(|index| KeyDigest::compute("run guard", &(index as u32)))
+}
+
+/// Each keyless call with a reference carries one.
+pub(crate) fn compute_call_guard(index: u8) -> KeyDigest {
+    KeyDigest::compute("keyless call guard", &index)
+}
+
+fn create_guard(file: &PaymentFile, height: Option<Height>) -> CallGuard {
+    let ids = file.payments.iter().flat_map(|payment| {
+        payment.rows.clone().map(|row_index| {
+            let id = payment.get_row_id(row_index)?;
+            Some(KeyedId { key_prefix: get_prefix(id.key), recorded: id.recorded })
+        })
+    });
+    let ids = Some(ids.collect_vec()).filter(|ids| ids.iter().any(Option::is_some));
+    CallGuard {
+        classes: Vec::new(),
+        checked_height: height.unwrap_or(Height(MAX_HEIGHT - 1)),
+        row_keys: height.map(|_| list_row_keys(file)).unwrap_or_default(),
+        attachment: encode(&KeyedCheck { height, ids: ids.unwrap_or_default() }),
+    }
+}
+
+/// The keys of the references and ids of `file`. If those are too many, the file takes turns with every
+/// run and every keyless call that has a reference.
+fn list_row_keys(file: &PaymentFile) -> Vec<KeyDigest> {
+    let by_reference = file.rows.chunks(1).flat_map(iterate_reference_keys);
+    let by_id = file.payments.iter().flat_map(|payment| payment.iterate_id_keys());
+    let keys = by_reference.chain(by_id).unique().take(MAX_ROW_KEYS + 1).collect_vec();
+    if keys.len() <= MAX_ROW_KEYS {
+        return keys;
+    }
+    list_run_guards().into_iter().chain((0..=u8::MAX).map(compute_call_guard)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_types::limits::{MAX_REQUEST_CALLS, MAX_REQUEST_OPERATIONS};
+
+    use super::*;
+
+    #[test]
+    fn guard_of_the_largest_file_fits_beside_its_call_an_alias_and_a_budget() {
+        let mut rows =
+            (0..MAX_REQUEST_OPERATIONS).map(|index| format!("0,1,1,A b {index},{index}"));
+        let text = format!("from,to,amount,reference,id\n{}\n", rows.join("\n"));
+        let file = PaymentFile::parse(text.as_bytes(), None).unwrap();
+        let calls = create_file_guard(&file, Some(Height(1))).create_calls(KeyDigest::default());
+        assert!(calls.len() + 3 <= MAX_REQUEST_CALLS, "{}", calls.len());
+        assert!(calls.iter().map(|call| call.key).all_unique());
+    }
+}

@@ -1,0 +1,115 @@
+//! Makes a call depend on its caller's check of the ledger, in both lanes.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_client::{ClientError, LaneReader, VerifiedPage};
+use silverbrook_types::limits::MAX_ANNOTATION_BYTES;
+use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, Lane, LaneStart};
+
+use crate::{State, Submitter};
+
+/// The first byte of an annotation that holds a part of an attachment. No `Annotation` starts with it.
+const ATTACHMENT_TAG: u8 = u8::MAX;
+/// How long a validator holds a poll of the lane `rows` for a height that it does not have yet.
+const POLL_WAIT: Duration = Duration::from_secs(1);
+
+/// A call with a guard executes only if no other call with one of `classes`, and no call of the lane `rows`
+/// with one of `row_keys`, was saved above `checked_height`. It is otherwise
+/// [`Resolution::Expired`](crate::Resolution::Expired).
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CallGuard {
+    /// Distinct, and below [`Self::CLASS_COUNT`].
+    pub classes: Vec<u16>,
+    pub checked_height: Height,
+    /// Distinct. Each takes one call of a request.
+    pub row_keys: Vec<KeyDigest>,
+    /// What the ledger keeps about the check. The calls of `classes` hold 31 bytes each, and further calls
+    /// the rest.
+    pub attachment: Vec<u8>,
+}
+
+impl CallGuard {
+    /// Each class takes one call of a request.
+    pub const CLASS_COUNT: u16 = 512;
+
+    /// The attachment of the call that precedes `following` in its request.
+    pub fn read_attachment(following: &[KeyedCall]) -> Vec<u8> {
+        let calls = following.iter().take_while(|call| call.outcomes.is_empty());
+        let parts = calls.filter_map(|call| call.annotation.strip_prefix(&[ATTACHMENT_TAG]));
+        parts.flatten().copied().collect()
+    }
+
+    /// The keys of `classes`.
+    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = KeyDigest> {
+        self.classes.iter().map(|class| compute_guard_key("call guard", class))
+    }
+
+    /// The calls without operations that follow the call with `key`.
+    pub fn create_calls(&self, key: KeyDigest) -> Vec<Call> {
+        let mut parts = self.attachment.chunks(MAX_ANNOTATION_BYTES - 1);
+        let further_keys = (self.classes.len() as u32..parts.len() as u32)
+            .map(|index| compute_guard_key("call attachment", &(key, index)));
+        let calls = self.iterate_keys().chain(further_keys).map(|key| {
+            let annotation = parts.next().map(|part| [&[ATTACHMENT_TAG], part].concat());
+            Call { key: Some(key), annotation: annotation.unwrap_or_default(), ..Call::default() }
+        });
+        calls.chain(self.row_keys.iter().copied().map(Call::create_row_guard)).collect()
+    }
+}
+
+/// It does not start with a time, so a cache keeps its last use.
+pub(crate) fn compute_guard_key(domain: &str, value: &impl BorshSerialize) -> KeyDigest {
+    let KeyDigest(mut bytes) = KeyDigest::compute(domain, value);
+    bytes[0] = u8::MAX;
+    KeyDigest(bytes)
+}
+
+impl Submitter {
+    /// Whether a call of the lane `rows` has outdated `guard`, through the height of the cache.
+    pub async fn has_row_conflict(&self, guard: &CallGuard) -> Result<bool, ClientError> {
+        let last = self.state.view.borrow().cursor.height;
+        self.state.has_row_conflict(guard, last).await
+    }
+}
+
+impl State {
+    /// If so, no signature of the call under a height up to `last` can execute.
+    pub(crate) async fn has_row_conflict(
+        &self,
+        guard: &CallGuard,
+        last: Height,
+    ) -> Result<bool, ClientError> {
+        let keys = guard.row_keys.iter().copied().collect();
+        Ok(self.find_row_key(keys, guard.checked_height, Some(last)).await?.is_some())
+    }
+
+    /// The first height above `after` at which the lane `rows` has one of `keys`. Without `last`, waits
+    /// for one.
+    pub(crate) async fn find_row_key(
+        &self,
+        keys: HashSet<KeyDigest>,
+        mut after: Height,
+        last: Option<Height>,
+    ) -> Result<Option<Height>, ClientError> {
+        if keys.is_empty() {
+            return Ok(None);
+        }
+        let reader = LaneReader::new(&self.client, self.signer.member(), Lane::Rows);
+        let (wait, last) =
+            last.map_or((POLL_WAIT, Height(u64::MAX)), |last| (Duration::ZERO, last));
+        while after < last {
+            let VerifiedPage { page, header } =
+                reader.read_page(LaneStart { after, since_ms: 0 }, wait).await?;
+            for link in page.links.iter().filter(|link| link.height <= last) {
+                let mut calls = link.entries.iter().flat_map(|request| &request.calls);
+                if calls.any(|call| keys.contains(&call.key)) {
+                    return Ok(Some(link.height));
+                }
+            }
+            after = header.height;
+        }
+        Ok(None)
+    }
+}
