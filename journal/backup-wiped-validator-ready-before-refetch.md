@@ -6,7 +6,7 @@
 
 **Cause.** The last `f` peers had 300 ms to answer, and even an interrupted round marked the gaps as pruned.
 
-**Fix.** Those peers get the whole timeout. Only a finished round marks anything, once all validators have answered or 30 s have passed without progress. A supplied batch turns its range back into a gap. A mere claim does not, because it may be false.
+**Fix.** Those peers get the whole timeout. Only a finished round marks anything, once all validators have answered or 30 s have passed without progress. Turning a supplied range back into a gap [was a mistake](storage2-import-makes-peer-unready.md).
 
 **Cost.** A silent validator delays readiness by about 30 s. A faulty one that alone has old heights can prolong `history_gap` by sending them slowly.
 

@@ -49,11 +49,6 @@ impl Storage {
         self.store.history.mark_gaps_pruned(end)
     }
 
-    /// Records that a peer supplies `heights`. Those that are absent here are then gaps.
-    pub fn mark_unpruned(&self, heights: &Range<Height>) -> Result<()> {
-        self.store.history.mark_unpruned(heights.start.0..heights.end.0)
-    }
-
     /// The finalized heights above the aggregate, in increasing order, whose proofs are lost.
     pub fn list_missing_proofs(&self) -> Vec<Range<Height>> {
         let unaggregated = self.get_unaggregated();

@@ -4,15 +4,18 @@
 //! 1. Heights that `f + 1` peers claim come first, newest first. No false claim delays them.
 //! 2. Then come those that any peer claims.
 //! 3. Heights that are still absent, and that `f + 1` peers have pruned, count as pruned here too,
-//!    once enough peers have answered and none is still supplying any. They become gaps again if a
-//!    peer supplies them in a later round.
+//!    once enough peers have answered and none is still supplying any. A later round still fetches
+//!    them, but no peer can turn them into gaps again, and so make this validator unready.
+//!
+//! Fewer than `f + 1` validators may ever have had the heights before a restart, or before the
+//! committee tripled. If a quorum lacks those, one peer that has pruned them suffices for step 3.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use silverbrook_types::{Height, ValidatorIndex};
+use silverbrook_types::{EpochHistory, Height, ValidatorIndex};
 
 use super::RESPONSE_QUEUE_CAPACITY;
 use super::client::{Client, GRACE_PERIOD};
@@ -35,7 +38,7 @@ impl Client<'_> {
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<(), SyncError> {
         let mut inventories = self.collect_inventories(max_faulty)?;
-        let pruned_end = find_pruned_end(&inventories, max_faulty);
+        let mut pruned_end = find_pruned_end(&inventories, max_faulty);
         let is_answered = inventories.len() >= min_answer_count;
         self.fetch_claimed(&inventories, max_faulty + 1, is_interrupted)?;
         let absent = self.storage.list_absent();
@@ -47,6 +50,11 @@ impl Client<'_> {
                 }
                 result => break result?,
             }
+        }
+        // A peer that has stalled counts as silent here, because it may be the only holder.
+        if inventories.len() >= min_answer_count.max(2 * max_faulty) {
+            let inherited_end = find_inherited_end(self.epochs, max_faulty);
+            pruned_end = pruned_end.max(find_pruned_end(&inventories, 0).min(inherited_end));
         }
         if is_answered && self.has_gap_below(pruned_end) {
             self.storage.mark_gaps_pruned(pruned_end)?;
@@ -75,10 +83,7 @@ impl Client<'_> {
         while let Some(heights) = select_step(&self.storage.list_absent(), &claimed) {
             check_interrupt()?;
             let mut staged = self.storage.stage_history()?;
-            let mut supplied = claimed.iter().find(|range| range.contains(&heights.start));
             let result = self.fetch_batches(heights, &has_height, |finalized| {
-                // A claim alone could be false, so it makes no validator unready.
-                supplied.take().map(|heights| self.storage.mark_unpruned(heights)).transpose()?;
                 staged.push(finalized)?;
                 check_interrupt()
             });
@@ -130,6 +135,15 @@ impl Client<'_> {
 fn find_pruned_end(inventories: &Inventories, max_faulty: usize) -> Height {
     let claims = inventories.values().map(|inventory| inventory.first_unpruned);
     claims.sorted().rev().nth(max_faulty).unwrap_or_default()
+}
+
+/// The height below which the committee may have its history from at most `max_faulty` validators.
+fn find_inherited_end(epochs: &EpochHistory, max_faulty: usize) -> Height {
+    let last_seal = epochs.list_all_seals().into_iter().rfind(|link| {
+        link.seal.find_restart().is_some()
+            || epochs.get_epoch_at(link.header().height).committee.size() <= max_faulty
+    });
+    last_seal.map_or(Height(0), |link| link.header().height.next())
 }
 
 /// The heights, in increasing order, that at least `min_claims` inventories hold.

@@ -12,6 +12,10 @@ const PRUNED: Behaviour = |_, response| match response {
     }
     _ => Some(response),
 };
+const INCOMPLETE: Behaviour = |_, response| match response {
+    Response::Inventory(_) => create_inventory(Height(1), PRUNED_END),
+    _ => Some(response),
+};
 const FALSE_HOLDER: Behaviour =
     |_, response| matches!(response, Response::Inventory(_)).then_some(response);
 
@@ -53,11 +57,7 @@ fn one_round_fetches_all_unpruned_heights_and_a_later_one_what_a_new_peer_has() 
 fn gap_stays_a_gap_if_only_a_faulty_minority_says_that_it_was_pruned() {
     let source = Source::generate(250, None);
     let (_directory, storage) = sync_storage(&source);
-    let incomplete: Behaviour = |_, response| match response {
-        Response::Inventory(_) => create_inventory(Height(1), PRUNED_END),
-        _ => Some(response),
-    };
-    run_backfill(&source, &storage, &[PRUNED, incomplete, incomplete]);
+    run_backfill(&source, &storage, &[PRUNED, INCOMPLETE, INCOMPLETE]);
     assert_eq!(storage.list_gaps(), [Height(1)..PRUNED_END]);
 }
 
@@ -88,20 +88,66 @@ fn interrupted_round_keeps_what_it_fetched_and_marks_nothing_pruned() {
     assert_eq!(storage.list_gaps(), expected);
 }
 
+/// Runs a round in which one peer supplies heights 1 to 10 of those that the others have pruned.
+fn fetch_first_heights(source: &Source, storage: &Storage) {
+    let check_count = Cell::new(0);
+    let is_interrupted = || check_count.replace(check_count.get() + 1) >= 10;
+    let result = source.run_client(storage, &[PRUNED, PRUNED, HONEST], |client| {
+        client.backfill_history(1, 3, &is_interrupted)
+    });
+    assert!(matches!(result, Err(SyncError::Interrupted)));
+    assert_eq!(storage.list_absent(), [Height(11)..PRUNED_END]);
+}
+
 #[test]
 fn heights_are_gaps_while_their_only_holder_supplies_them() {
     let source = Source::generate(250, None);
-    // The holder is absent from the first round, or that round has marked its heights as pruned.
-    for first_peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT], &[PRUNED; 3]] {
+    // The holder is absent from the first round.
+    for first_peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT]] {
         let (_directory, storage) = sync_storage(&source);
         run_backfill(&source, &storage, first_peers);
-        let check_count = Cell::new(0);
-        let is_interrupted = || check_count.replace(check_count.get() + 1) >= 10;
-        let result = source.run_client(&storage, &[PRUNED, PRUNED, HONEST], |client| {
-            client.backfill_history(1, 3, &is_interrupted)
-        });
-        assert!(matches!(result, Err(SyncError::Interrupted)));
+        fetch_first_heights(&source, &storage);
         assert_eq!(storage.list_gaps(), [Height(11)..PRUNED_END]);
+    }
+}
+
+#[test]
+fn heights_that_a_peer_imports_after_the_recovery_are_fetched_without_a_gap() {
+    let source = Source::generate(250, None);
+    let (_directory, storage) = sync_storage(&source);
+    run_backfill(&source, &storage, &[PRUNED; 3]);
+    fetch_first_heights(&source, &storage);
+    assert_eq!((storage.list_gaps(), storage.find_first_unpruned()), (vec![], PRUNED_END));
+}
+
+#[test]
+fn one_peer_that_has_pruned_suffices_only_below_a_restart_and_if_a_quorum_lacks_the_heights() {
+    let source = Source::generate(250, None);
+    let [(_first_directory, storage), (_second_directory, other_storage)] =
+        [(); 2].map(|()| sync_storage(&source));
+    for storage in [&storage, &other_storage] {
+        run_backfill(&source, storage, &[INCOMPLETE; 3]);
+    }
+    let certificate = source.get_certificate(40);
+    let (height, header_digest) = (Height(40), certificate.statement.compute_digest());
+    let actions = vec![Action::Restart { height, header_digest, time_repair: None }];
+    let proposal =
+        ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
+    let changes = vec![ApprovedChange { proposal, approvals: Vec::new() }];
+    let seal = Arc::new(Seal { changes, ..Seal::default() });
+    source.epochs.append_trusted_seals(&[CertifiedSeal { certificate, seal }]).unwrap();
+
+    for (storage, peers, min_answer_count, first_missing) in [
+        (&storage, &[PRUNED][..], 0, 1),
+        (&storage, &[INCOMPLETE; 3], 0, 1),
+        (&storage, &[PRUNED, INCOMPLETE], 3, 1),
+        (&storage, &[PRUNED, INCOMPLETE, FALSE_HOLDER], 3, 1),
+        (&storage, &[PRUNED, INCOMPLETE, INCOMPLETE], 3, 41),
+        (&other_storage, &[PRUNED, INCOMPLETE], 0, 41),
+    ] {
+        let backfill = |client: &Client| client.backfill_history(1, min_answer_count, &|| false);
+        source.run_client(storage, peers, backfill).unwrap();
+        assert_eq!(storage.list_gaps(), [Height(first_missing)..PRUNED_END]);
     }
 }
 
