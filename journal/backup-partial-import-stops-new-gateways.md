@@ -6,8 +6,8 @@
 
 **Cause.** A page of keys that crossed the hole failed without the time from which keys are complete.
 
-**Fix.** Such a page fails like one that starts in pruned history. `import` exits with 1 and names the hole.
+**Fix.** Such a page fails like one that starts in pruned history. Statements and past balances below the first pruned height are computed forwards from the snapshot of genesis.
 
-**Cost.** Statements below a hole are still refused, because they are computed backwards.
+**Cost.** Between two pruned ranges no balance is known, so statements there are refused. `import` then exits with 1 and names the hole.
 
-**Test.** `partial_import_reports_its_gap_defers_pruning_and_hides_no_damage`.
+**Test.** `partial_import_reports_its_gap_defers_pruning_and_hides_no_damage`, `statements_and_balances_below_the_first_pruned_height_follow_from_genesis`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are compared by their proposals. In a directory, the archive with the latest restart is read first.
 
-**Test.** `archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones` covers one restart. No test in the project has two.
+**Test.** `archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones` covers one restart, and `archive_directory_gives_the_history_of_the_last_restart_or_an_error` five.

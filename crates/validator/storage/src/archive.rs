@@ -5,11 +5,12 @@ use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
+use itertools::Itertools;
 use rayon::prelude::*;
 use serde::Serialize;
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{
-    CertifiedSeal, Digest, EpochHistory, FinalizedBatch, Height, SealChain, encode,
+    CertifiedSeal, ChangeProposal, Digest, EpochHistory, FinalizedBatch, Height, SealChain, encode,
 };
 
 use crate::codec::decode_certificate;
@@ -134,38 +135,51 @@ impl ArchiveFile {
         })
     }
 
-    /// The time of its last restart, and the number of its restarts. It is greater in a later history.
-    pub fn get_restart_order(&self) -> (Option<u64>, usize) {
-        let restarts = self.seals.iter().filter(|link| link.seal.find_restart().is_some());
-        (
-            restarts
-                .clone()
-                .flat_map(|link| &link.seal.changes)
-                .filter_map(|change| change.proposal.find_restart_time_ms())
-                .max(),
-            restarts.count(),
-        )
+    pub fn get_restart_order(&self) -> impl Ord + use<> {
+        compute_restart_order(&self.seals)
     }
 
-    /// Appends its seals to `epochs`, and returns its heights. Both end at the first restart in
-    /// `epochs` that was approved after the archive was written.
+    /// Appends its seals to `epochs`, and returns its heights. If `epochs` has a later restart, both
+    /// end where the two histories diverge. Fails if the archive has discarded a restart of `epochs`.
     pub fn adopt_seals(&self, epochs: &EpochHistory) -> Result<Range<u64>> {
-        let later_restart = epochs.list_all_seals().into_iter().find(|link| {
-            let own = self.seals.get(link.seal.epoch.as_usize());
-            let is_shared = own.is_some_and(|own| {
-                let [own, known] =
-                    [own, link].map(|link| link.seal.changes.iter().map(|change| &change.proposal));
-                own.eq(known)
-            });
-            link.seal.find_restart().is_some() && !is_shared
-        });
-        let Some(restart) = later_restart else {
+        let known_seals = epochs.list_all_seals();
+        let pairs =
+            known_seals.iter().map(|known| (known, self.seals.get(known.seal.epoch.as_usize())));
+        let differing: Vec<_> = pairs
+            .filter(|(known, own)| {
+                own.is_none_or(|own| list_proposals(own).ne(list_proposals(known)))
+            })
+            .collect();
+        let divergence = (differing.iter())
+            .find(|(known, own)| is_restart(known) || own.is_some_and(is_restart))
+            .filter(|_| differing.iter().any(|(known, _)| is_restart(known)));
+        let Some(&(known, own)) = divergence else {
             epochs.append_seals(&self.seals)?;
             return Ok(self.heights.clone());
         };
-        epochs.append_seals(&self.seals[..self.seals.len().min(restart.seal.epoch.as_usize())])?;
-        Ok(self.heights.start..self.heights.end.min(restart.header().height.next().0))
+        let last_height = known.header().height.min(own.unwrap_or(known).header().height);
+        if compute_restart_order(&self.seals) >= compute_restart_order(&known_seals) {
+            return Err(StorageError::OtherRestart { path: self.path.clone(), last_height });
+        }
+        epochs.append_seals(&self.seals[..self.seals.len().min(known.seal.epoch.as_usize())])?;
+        Ok(self.heights.start..self.heights.end.min(last_height.next().0))
     }
+}
+
+/// Of two chains, it is greater for the one with the latest restart that the other lacks. A restart
+/// of release 2 has no time, so its expiry stands for one.
+fn compute_restart_order(seals: &[CertifiedSeal]) -> Vec<(Option<u64>, u64)> {
+    let proposals = seals.iter().filter(|link| is_restart(link)).flat_map(list_proposals);
+    let times = proposals.map(|proposal| (proposal.find_restart_time_ms(), proposal.expiry_ms));
+    times.sorted().rev().collect()
+}
+
+fn is_restart(link: &CertifiedSeal) -> bool {
+    link.seal.find_restart().is_some()
+}
+
+fn list_proposals(link: &CertifiedSeal) -> impl Iterator<Item = &ChangeProposal> {
+    link.seal.changes.iter().map(|change| &change.proposal)
 }
 
 impl<'a> ArchiveReader<'a> {

@@ -34,8 +34,8 @@ pub struct ImportSummary {
     /// The first height that the validator keeps now.
     pub first_height: Height,
     pub imported_heights: u64,
-    /// The first and last height of the newest range above `first_height` that is still pruned.
-    /// Statements and past balances are computed backwards, so none is served below it.
+    /// The first and last height of the newest pruned range, if an archive lies between two such
+    /// ranges. Its balances then follow from neither genesis nor the present state.
     #[serde(skip)]
     pub pruned_gap: Option<(Height, Height)>,
 }
@@ -60,8 +60,8 @@ pub fn extend_archives(
     for mut unarchived in archived.gaps(&history.get_retained()) {
         while let Some(heights) = take_file_heights(&history, &mut unarchived)? {
             let mut path = archive_directory.join(format_range_name(&heights, EXTENSION));
-            if path.exists() {
-                // An archive of discarded heights keeps its name.
+            // An archive of discarded heights keeps its name, and each restart may leave one.
+            while path.exists() {
                 let epoch = epochs.get_epoch_at(Height(heights.end - 1)).epoch();
                 path.set_extension(format!("epoch-{epoch}.{EXTENSION}"));
             }
@@ -156,7 +156,8 @@ pub fn import_archives(
     history.load_epochs(epochs)?;
     let (mut first_height, mut imported_heights) = (history.get_first_height(), 0);
     let held_end = get_last_height(&history.list_held()).next();
-    for (path, heights) in list_archives(archives, epochs)? {
+    let archives = list_archives(archives, epochs)?;
+    for (path, heights) in archives.iter().cloned() {
         let mut copier = history.log.start_copy();
         let count = held_end.0.saturating_sub(heights.start.0);
         for finalized in ArchiveReader::open(&path, epochs)?.take(count as usize) {
@@ -177,9 +178,13 @@ pub fn import_archives(
     }
     defer_pruning(&root)?;
     history.set_first_height(first_height)?;
-    let pruned_gap = history.list_pruned().last().cloned();
-    let pruned_gap =
-        pruned_gap.filter(|gap| gap.start > 1).map(|gap| (Height(gap.start), Height(gap.end - 1)));
+    let pruned = history.list_pruned();
+    let pruned_gap = pruned.first().zip(pruned.last()).and_then(|(first, last)| {
+        let is_enclosed =
+            |heights: &Range<Height>| (first.end..last.start).contains(&heights.start.0);
+        (archives.iter().any(|(_, heights)| is_enclosed(heights)))
+            .then_some((Height(last.start), Height(last.end - 1)))
+    });
     Ok(ImportSummary { first_height, imported_heights, pruned_gap })
 }
 

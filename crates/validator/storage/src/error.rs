@@ -92,7 +92,8 @@ pub enum StorageError {
     IncompleteRestore { height: Height, defects: Vec<BackupDefect> },
     #[error(
         "the archived heights are imported, but heights {first_height} to {last_height} are still \
-         pruned; import their archives too, because statements and past balances need every later height"
+         pruned; import their archives too, because statements and past balances need either all earlier \
+         or all later heights"
     )]
     IncompleteImport { first_height: Height, last_height: Height },
     #[error(
@@ -100,6 +101,14 @@ pub enum StorageError {
          discarded them; keep it as their record, and choose another path"
     )]
     OtherHistory { path: PathBuf },
+    #[error(
+        "{path} continues after height {last_height} with a restart that was proposed later than the \
+         known one. If the ledger runs under the later restart, delete the file epochs-* beside the \
+         profile, or omit the archives of the earlier one. Otherwise move this file away"
+    )]
+    OtherRestart { path: PathBuf, last_height: Height },
+    #[error("{path} holds an unfinished restore; repeat `backup restore`, or empty the directory")]
+    UnfinishedRestore { path: PathBuf },
     #[error("{path} is a backup; copy it to an empty data directory with `backup restore`")]
     BackupAsDataDirectory { path: PathBuf },
     #[error("{path} is inside the data directory and would be lost with it; choose another path")]

@@ -158,7 +158,7 @@ impl Storage {
     }
 
     /// Returns one page of a statement. Balances are computed backwards from `anchor`, whose height
-    /// must be at least `query.to_height`.
+    /// must be at least `query.to_height`, or from genesis if heights between the two are pruned.
     pub fn read_statement(
         &self,
         query: &StatementQuery,
@@ -178,13 +178,26 @@ impl Storage {
             return Err(StorageError::InvalidQuery(message));
         }
         self.store.history.check_retained(from_height)?;
+        let key = get_account_key(account);
+        let anchor = match self.read_genesis_below_gap(to_height, anchor.height)? {
+            Some(genesis) => {
+                let view = self.collect_view(Height(1)..=to_height)?;
+                let change = view.sum_changes(key, 1..to_height.next().0)?;
+                let initial =
+                    genesis.accounts.get(account.0 as usize).map_or(0, |found| found.balance.0);
+                BalanceAnchor {
+                    height: to_height,
+                    balance: Amount(initial.wrapping_add_signed(change)),
+                }
+            }
+            None => anchor,
+        };
         let is_enough = |first_height, _| first_height <= from_height.0;
         let mut view = self.store.index.collect_view(&self.store.history, anchor.height, is_enough);
         if let Some(error) = view.shortfall.take().filter(|_| from_height <= anchor.height) {
             return Err(error);
         }
 
-        let key = get_account_key(account);
         let compute_balance_before = |height: Height| -> Result<Amount> {
             let change = view.sum_changes(key, height.0..anchor.height.next().0)?;
             Ok(Amount(anchor.balance.0.wrapping_sub(change as u64)))

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use silverbrook_state::State;
 use silverbrook_types::{
-    AccountId, CertifiedSeal, EpochHistory, FinalizedBatch, Height, MemberIndex, Outcome, StateRoot,
+    AccountId, Amount, CertifiedSeal, EpochHistory, FinalizedBatch, Height, MemberIndex, Outcome,
+    StateRoot,
 };
 
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
@@ -37,6 +38,9 @@ impl Storage {
     /// Moves `snapshot` towards the lower `height`, by the heights of one index file. Call it until
     /// the snapshot has that height.
     pub fn rewind_snapshot(&self, snapshot: &mut Snapshot, height: Height) -> Result<()> {
+        if let Some(genesis) = self.read_genesis_below_gap(height, snapshot.height)? {
+            return self.replay_from_genesis(snapshot, &genesis, height);
+        }
         let view = self.collect_view(height.next()..=snapshot.height)?;
         let heights = view.get_last_start().max(height.next().0)..snapshot.height.next().0;
         let end_key = get_account_key(AccountId(snapshot.accounts.len() as u32));
@@ -46,6 +50,43 @@ impl Storage {
         let opened_count = view.sum_changes(ACCOUNT_COUNT_KEY, heights.clone())?;
         snapshot.undo_openings(opened_count as usize);
         snapshot.height = Height(heights.start).previous();
+        Ok(())
+    }
+
+    /// The snapshot of genesis, if the balances at `height` follow from it but not from those at
+    /// `later_height`: the first pruned height lies between the two.
+    pub(crate) fn read_genesis_below_gap(
+        &self,
+        height: Height,
+        later_height: Height,
+    ) -> Result<Option<Snapshot>> {
+        match self.store.history.list_pruned().first() {
+            Some(gap) if (height.next()..=later_height).contains(&Height(gap.start)) => {
+                self.read_snapshot(Height(0))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Moves `snapshot` to `height` without the heights between them. Only its owners and quotas are used.
+    fn replay_from_genesis(
+        &self,
+        snapshot: &mut Snapshot,
+        genesis: &Snapshot,
+        height: Height,
+    ) -> Result<()> {
+        let account_count =
+            genesis.accounts.len() + self.count_opened_accounts(Height(0), height)?;
+        snapshot.undo_openings(snapshot.accounts.len() - account_count);
+        let (initial, opened) = snapshot.accounts.split_at_mut(genesis.accounts.len());
+        initial.copy_from_slice(&genesis.accounts);
+        opened.iter_mut().for_each(|account| account.balance = Amount(0));
+        let end_key = get_account_key(AccountId(account_count as u32));
+        let view = self.collect_view(Height(1)..=height)?;
+        view.visit_changes(end_key, 1..height.next().0, |key, change| {
+            snapshot.undo_change(AccountId(key as u32), change.wrapping_neg());
+        })?;
+        snapshot.height = height;
         Ok(())
     }
 

@@ -111,7 +111,9 @@ impl Storage {
         identity_key: Ed25519PublicKey,
     ) -> Result<()> {
         let root = Directory::new(directory, genesis_root);
-        let _lock = lock_unused(&root)?;
+        root.create()?;
+        let _lock = root.lock()?;
+        check_unused(&root)?;
         VotingLog::init(&root, identity_key)?;
         write_value(&root, MARKER_NAME, &()).map(drop)
     }
@@ -376,13 +378,11 @@ impl Storage {
     }
 }
 
-/// Creates and locks a directory that must not hold a validator's state yet.
-pub(crate) fn lock_unused(root: &Directory) -> Result<File> {
-    root.create()?;
-    let lock = root.lock()?;
+/// Fails if `root` holds a validator's state.
+pub(crate) fn check_unused(root: &Directory) -> Result<()> {
     let state_names = [MARKER_NAME, HISTORY_NAME, voting_log::LOG_NAME, voting_log::WATERMARK_NAME];
     if root.list()?.iter().any(|name| state_names.contains(&name.as_str())) {
         return Err(StorageError::AlreadyInitialized { path: root.path.clone() });
     }
-    Ok(lock)
+    Ok(())
 }

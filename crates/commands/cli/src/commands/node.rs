@@ -42,7 +42,8 @@ impl Arguments {
                 | NodeError::Storage(
                     StorageError::DiscardedHeight { .. }
                     | StorageError::OtherLedger { .. }
-                    | StorageError::BackupAsDataDirectory { .. },
+                    | StorageError::BackupAsDataDirectory { .. }
+                    | StorageError::UnfinishedRestore { .. },
                 )
                 | NodeError::File { .. }
                 | NodeError::Genesis(_)

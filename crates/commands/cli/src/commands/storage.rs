@@ -176,6 +176,7 @@ fn run_operation<T: Serialize>(
             | ArchiveExists { .. }
             | InsideDataDirectory { .. }
             | BackupAsDataDirectory { .. }
+            | UnfinishedRestore { .. }
             | AlreadyInitialized { .. }
             | NotDataDirectory { .. }
             | IncompleteBackup { .. }),

@@ -29,13 +29,15 @@ use crate::error::tolerate_loss;
 use crate::frame::{has_magic, read_value, write_value};
 use crate::history::{History, get_last_height};
 use crate::pruning::defer_pruning;
-use crate::storage::{MARKER_NAME, lock_unused};
+use crate::storage::{MARKER_NAME, check_unused};
 use crate::{Progress, Result, StorageError, voting_log};
 
 /// Marks a backup directory, and holds whether a backup to it has completed.
 const BACKUP_NAME: &str = "backup";
 /// Lists every height that the backup has held, so that a deleted segment shows.
 const HEIGHTS_NAME: &str = "heights";
+/// Marks a data directory from the first write of a restore to the last.
+const PENDING_RESTORE_NAME: &str = "restore.pending";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct BackupSummary {
@@ -71,9 +73,7 @@ pub fn create_backup(
     // Refuses the backup of another ledger.
     read_completion(&target)?;
     let _lock = target.lock()?;
-    let previous = History::open_without_marker(&target)?;
-    remove_state_above(&target, get_last_height(&list_held_heights(&previous)?))?;
-    check_same_history(&history, &previous, epochs)?;
+    prepare_update(&history, &target, epochs)?;
 
     let merged = merge_state(&source, &target, epochs, History::open_read_only)?;
     let mut held = list_held_heights(&merged.target)?;
@@ -103,8 +103,9 @@ pub fn verify_backup(
     inspection.check_backup(epochs).map(|()| inspection.summarize(0))
 }
 
-/// Copies what is intact in a backup to `data_directory`, which must hold no state. It fails
-/// afterwards if the copy lacks a height, or cannot restart the ledger without a peer.
+/// Copies what is intact in a backup to `data_directory`, which must hold no state but that of an
+/// unfinished restore. It fails afterwards if the copy lacks a height, or cannot restart the ledger
+/// without a peer.
 pub fn restore_backup(
     backup_directory: &Path,
     epochs: &EpochHistory,
@@ -112,17 +113,49 @@ pub fn restore_backup(
 ) -> Result<BackupSummary> {
     let (source, _source_lock) = open_backup(backup_directory, epochs)?;
     let target = Directory::new(data_directory, epochs.genesis_root());
-    let _lock = lock_unused(&target)?;
+    let _lock = start_restore(&source, &target, epochs)?;
     let merged = merge_state(&source, &target, epochs, open_usable_history)?;
     defer_pruning(&target)?;
     let inspection = Inspection::new(merged.target, list_expected_heights(&merged.source)?)?;
-    inspection.check_restored(epochs).map(|()| inspection.summarize(merged.copied_bytes))
+    let result = inspection.check_restored(epochs);
+    target.remove(PENDING_RESTORE_NAME)?;
+    target.sync()?;
+    result.map(|()| inspection.summarize(merged.copied_bytes))
 }
 
-/// A validator would prune a backup that it used as its data directory.
+/// Marks `target`, or checks that `source` continues its unfinished restore. Returns its lock.
+fn start_restore(source: &Directory, target: &Directory, epochs: &EpochHistory) -> Result<File> {
+    target.create()?;
+    let lock = target.lock()?;
+    if has_unfinished_restore(target) {
+        prepare_update(&open_usable_history(source)?, target, epochs)?;
+    } else {
+        check_unused(target)?;
+        write_value(target, PENDING_RESTORE_NAME, &())?;
+    }
+    Ok(lock)
+}
+
+/// Undoes the incomplete part of an interrupted copy, and fails if `target` has another history.
+fn prepare_update(source: &History, target: &Directory, epochs: &EpochHistory) -> Result<()> {
+    let previous = History::open_without_marker(target)?;
+    remove_state_above(target, get_last_height(&list_held_heights(&previous)?))?;
+    check_same_history(source, &previous, epochs)
+}
+
+/// An earlier release ignores the marker, and may have run a validator in the directory.
+fn has_unfinished_restore(root: &Directory) -> bool {
+    root.path.join(PENDING_RESTORE_NAME).exists() && !root.path.join(voting_log::LOG_NAME).exists()
+}
+
+/// A validator would prune a backup that it used as its data directory, and a restart from a partial
+/// copy of one would discard the rest.
 pub(crate) fn check_not_backup(root: &Directory) -> Result<()> {
     match is_backup(root) {
         true => Err(StorageError::BackupAsDataDirectory { path: root.path.clone() }),
+        false if has_unfinished_restore(root) => {
+            Err(StorageError::UnfinishedRestore { path: root.path.clone() })
+        }
         false => Ok(()),
     }
 }

@@ -65,6 +65,10 @@ fn pruning_frees_space_on_a_full_disk() {
 fn partial_import_reports_its_gap_defers_pruning_and_hides_no_damage() {
     let ledger = Ledger::generate(200, 3);
     let validator = Validator::new(&ledger, 1..31, 30);
+    let (enclosed, heights) =
+        (validator.archives.path().join("enclosed"), (Some(Height(10)), Some(Height(20))));
+    export_archive(validator.directory.path(), &ledger.epochs, heights, &enclosed, IGNORE_PROGRESS)
+        .unwrap();
     validator.archive_and_prune(PRUNE_ALL);
     ledger.finalize(&validator.storage, 31..=200);
     validator.write_checkpoint(90);
@@ -73,9 +77,11 @@ fn partial_import_reports_its_gap_defers_pruning_and_hides_no_damage() {
     let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     assert!(!storage.is_pruning_deferred(now_ms).unwrap());
     drop(storage);
+    let import =
+        |archive| import_archives(directory.path(), &ledger.epochs, archive, IGNORE_PROGRESS);
+    assert_eq!(import(&enclosed).unwrap().pruned_gap, Some((Height(21), Height(73))));
     let (first_archive, _) = &list_archives(archives.path(), &ledger.epochs).unwrap()[0];
-    let summary = import_archives(directory.path(), &ledger.epochs, first_archive, IGNORE_PROGRESS);
-    assert_eq!(summary.unwrap().pruned_gap, Some((Height(31), Height(73))));
+    assert_eq!(import(first_archive).unwrap().pruned_gap, None);
 
     let (storage, _) = ledger.open(directory.path());
     finish_maintenance(&storage);
@@ -90,6 +96,45 @@ fn partial_import_reports_its_gap_defers_pruning_and_hides_no_damage() {
     damage_height(directory.path(), &ledger, 5);
     assert!(matches!(storage.read_batch(Height(5)), Err(StorageError::Missing { .. })));
     assert_eq!(storage.list_gaps(), [Height(5)..Height(6)]);
+}
+
+#[test]
+fn statements_and_balances_below_the_first_pruned_height_follow_from_genesis() {
+    let ledger = Ledger::generate(100, 3);
+    let (whole, partial) =
+        (Validator::new(&ledger, 1..101, 100), Validator::new(&ledger, 80..101, 100));
+    ledger.write_snapshot(&partial.storage, 0).unwrap();
+    [1..31, 40..50].into_iter().for_each(|heights| ledger.install(&partial.storage, heights));
+    partial.storage.mark_gaps_pruned(Height(80)).unwrap();
+    let read_statement = |validator: &Validator, from_height, to_height| {
+        let (account, from_height, to_height) =
+            (AccountId(0), Height(from_height), Height(to_height));
+        let query = StatementQuery { account, from_height, to_height, cursor: None, limit: 1000 };
+        let anchor = BalanceAnchor { height: Height(100), balance: ledger.states[100][0].balance };
+        validator.storage.read_statement(&query, anchor)
+    };
+    let read_accounts = |height| {
+        let mut accounts = ledger.states[100].clone();
+        // It stands for an account that was opened at a pruned height.
+        accounts.push(Account { owner: MemberIndex(0), balance: Amount(7) });
+        let mut snapshot = Snapshot { height: Height(100), accounts, quotas: vec![4, 5, 5] };
+        partial.storage.rewind_snapshot(&mut snapshot, Height(height)).map(|()| snapshot)
+    };
+    for (first, last) in [(0, 1), (1, 30), (10, 20), (31, 30)] {
+        assert_eq!(
+            read_statement(&partial, first, last).unwrap(),
+            read_statement(&whole, first, last).unwrap()
+        );
+        let (accounts, quotas) = (ledger.states[last as usize].clone(), QUOTAS.to_vec());
+        assert_eq!(
+            read_accounts(last).unwrap(),
+            Snapshot { height: Height(last), accounts, quotas }
+        );
+    }
+    for (first, last) in [(1, 31), (41, 45)] {
+        assert!(matches!(read_statement(&partial, first, last), Err(StorageError::Pruned { .. })));
+        assert!(matches!(read_accounts(last), Err(StorageError::Pruned { .. })));
+    }
 }
 
 #[test]

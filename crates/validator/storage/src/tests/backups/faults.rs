@@ -202,3 +202,34 @@ fn damaged_header_or_end_of_the_active_segment_fails_a_backup_until_its_repair()
         assert_eq!(update_backup(&ledger, &source, backup.path()).unwrap().height, Height(2));
     }
 }
+
+#[test]
+fn restore_that_fails_at_any_step_is_unusable_until_a_repeat_finishes_it() {
+    let ledger = Ledger::generate(60, 1);
+    let [whole, pruned] = [(); 2].map(|()| Validator::new(&ledger, 1..61, 55));
+    pruned.archive_and_prune(PRUNE_ALL);
+    for source in [whole, pruned] {
+        let backup = TempDir::new().unwrap();
+        let first_height = update_backup(&ledger, &source, backup.path()).unwrap().first_height;
+        let restore =
+            |target: &TempDir| restore_backup(backup.path(), &ledger.epochs, target.path());
+        let (_, operations) = run_with_fault(usize::MAX, || restore(&TempDir::new().unwrap()));
+        // The last operation only syncs the removal of the marker.
+        for success_count in 0..operations.len() - 1 {
+            let target = TempDir::new().unwrap();
+            run_with_fault(success_count, || restore(&target)).0.unwrap_err();
+            if target.path().join("ledger").exists() {
+                let locked = LockedDirectory::open(target.path(), ledger.get_root());
+                for error in [locked.err(), ledger.try_open(target.path()).err()] {
+                    assert!(matches!(error, Some(StorageError::UnfinishedRestore { .. })));
+                }
+            }
+            assert_eq!(restore(&target).unwrap().first_height, first_height);
+            assert!(matches!(restore(&target), Err(StorageError::AlreadyInitialized { .. })));
+            let (storage, recovered) = ledger.open(target.path());
+            assert_eq!(ledger.check_recovered(&storage, &recovered), 60);
+            assert_eq!(storage.list_stored(), [first_height..Height(61)]);
+            assert_eq!((storage.list_gaps(), storage.list_missing_proofs()), (vec![], vec![]));
+        }
+    }
+}

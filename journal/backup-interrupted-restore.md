@@ -1,0 +1,11 @@
+# An interrupted restore could not be repeated
+
+**Found by** reading the code.
+
+**Symptom.** After a kill or a full disk, `backup restore` answered that `data_dir` already holds a state. A validator or a restart accepted the partial copy.
+
+**Cause.** Nothing distinguished a partial copy from a complete one.
+
+**Fix.** `restore.pending` exists from the first write to the last. A repeat continues like the update of a backup, and everything that writes to a data directory refuses this one meanwhile.
+
+**Test.** `restore_that_fails_at_any_step_is_unusable_until_a_repeat_finishes_it`.
