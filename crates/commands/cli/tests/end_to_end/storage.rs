@@ -1,10 +1,14 @@
 //! State sync, archives and backups.
 
 mod disasters;
+pub mod pruning;
+mod repeated_restarts;
 
 use rustix::process::Signal;
 use serde_json::json;
 
+pub use self::disasters::save_transfers;
+pub use self::repeated_restarts::install_restart_with_options;
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";

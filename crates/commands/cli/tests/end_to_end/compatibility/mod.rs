@@ -7,6 +7,7 @@ mod keys;
 mod outputs;
 mod payments;
 mod resemblance;
+mod restarts;
 mod retention;
 mod unknown_versions;
 mod upgrade;
@@ -23,7 +24,7 @@ use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
 use walkdir::WalkDir;
 
 use crate::gateway::{COMMAND, RESTART, start_gateway};
-use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 use crate::settlement::read_positions;
 
 /// Keeps an empty directory in Git, and is not copied.
@@ -47,7 +48,7 @@ impl Fixtures {
     }
 
     fn copy_each_version() -> impl Iterator<Item = Self> {
-        [1, 2, 3].into_iter().map(Self::copy_version)
+        list_versions(1).map(Self::copy_version)
     }
 
     fn copy_version(version: impl Display) -> Self {
@@ -70,12 +71,26 @@ impl Fixtures {
         devnet
     }
 
+    /// The stored addresses may belong to another test, and the steps of a restart query them.
+    fn assign_free_ports(&self) {
+        let port = find_free_ports(8).unwrap();
+        let output = self.workspace.run_command(&format!(
+            "devnet --dir net --accounts 8 --generate-only --base-port {port}"
+        ));
+        assert_eq!(output.code, 0, "{}", output.stderr);
+    }
+
     /// Runs each command of a section of `expected.json`. A result may have gained keys.
     fn repeat_commands(&self, section: &str) {
         for (command, expected) in self.expected[section].as_object().unwrap() {
             assert_contains(&self.workspace.expect_json(0, command), expected);
         }
     }
+}
+
+/// The format versions from `first` on that have fixtures.
+fn list_versions(first: u16) -> impl Iterator<Item = u16> {
+    (first..).take_while(|&version| version <= 3 || get_fixture_directory(version).exists())
 }
 
 fn get_fixture_directory(version: impl Display) -> PathBuf {
@@ -136,7 +151,9 @@ fn assert_contains(actual: &Value, expected: &Value) {
 
 #[test]
 fn genesis_receipt_balance_proof_bundle_and_archive_verify_offline() {
-    for (fixtures, command_count) in Fixtures::copy_each_version().zip([5, 6, 7]) {
+    for (fixtures, command_count) in
+        Fixtures::copy_each_version().zip([5, 6].into_iter().chain(std::iter::repeat(7)))
+    {
         assert_eq!(fixtures.expected["offline"].as_object().unwrap().len(), command_count);
         fixtures.repeat_commands("offline");
     }
@@ -158,8 +175,7 @@ fn evidence_of_each_kind_verifies_offline_and_names_its_offender() {
 #[test]
 fn voting_log_snapshot_aggregate_and_batch_proofs_are_read_intact() {
     check_data_directory(Fixtures::copy_version(1), 3);
-    check_data_directory(Fixtures::copy_version(2), 1);
-    check_data_directory(Fixtures::copy_version(3), 1);
+    list_versions(2).for_each(|version| check_data_directory(Fixtures::copy_version(version), 1));
 }
 
 fn check_data_directory(Fixtures { workspace, expected, .. }: Fixtures, proof_count: usize) {

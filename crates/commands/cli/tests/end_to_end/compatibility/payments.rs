@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use super::{Fixtures, SUBMIT, assert_contains, check_continuation};
+use super::{Fixtures, SUBMIT, assert_contains, check_continuation, list_versions};
+use crate::gateway::runs::post_run;
 use crate::gateway::{RESTART, start_gateway};
 use crate::harness::{Workspace, lock_machine};
 
@@ -21,14 +22,16 @@ pub const NAMED_RUNS: [&str; 4] = [
     "submit --cluster net --transfers repeated.csv --key twice --repeat",
     "submit --cluster net --transfers half-paid.csv --key half-paid",
 ];
+/// From version 4 on. Its linked rows have ids with letters outside ASCII, and cancel each other.
+pub const LINKED_RUN: &str = "submit --cluster net --transfers linked.csv --key linked";
 pub const LIST_RUNS: &str = "runs --cluster net --member 0 --timeout 300";
 /// Once everything in either version is paid.
 const FINAL_BALANCES: &str = "0,8999999999999978128\n1,21352\n2,613\n3,0\n4,7\n";
 
 #[test]
 fn ledger_of_version_3_resumes_and_repeats_no_payment_with_or_without_its_caches() {
-    for has_caches in [true, false] {
-        let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
+    for (version, has_caches) in itertools::iproduct!(list_versions(3), [true, false]) {
+        let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(version));
         let workspace = &fixtures.workspace;
         if !has_caches {
             for name in ["net/key-cache", "net/payment-index", "data/key-cache"] {
@@ -41,6 +44,9 @@ fn ledger_of_version_3_resumes_and_repeats_no_payment_with_or_without_its_caches
         for (command, (code, paid_count)) in NAMED_RUNS.iter().zip([(1, 0), (0, 0), (0, 0), (0, 6)])
         {
             assert_eq!(workspace.expect_json(code, command)["paid_now"], paid_count, "{command}");
+        }
+        if version >= 4 {
+            repeat_runs_of_version_4(workspace);
         }
         let apply = "change apply change.json --cluster net --approvals approvals --timeout 300";
         assert_eq!(workspace.expect_json(0, apply)["epoch"], 4);
@@ -80,6 +86,25 @@ fn repeat_keyed_calls(Fixtures { workspace, expected, .. }: &Fixtures) {
     assert_contains(&post_desk_transfer(workspace, RESTART), &expected["payments"]["call"]);
     let (_gateway, caller) = start_gateway(workspace, RESTART);
     assert_contains(&caller.post_json("/v1/accounts", "open", ""), &expected["opened"]);
+}
+
+/// No balance would show a second payment of these rows, so it counts the statement's entries.
+fn repeat_runs_of_version_4(workspace: &Workspace) {
+    assert_eq!(workspace.expect_json(0, LINKED_RUN)["paid_now"], 0);
+    post_gateway_run(workspace);
+    let rejected = "submit --cluster net --transfers rejected.csv --allow-partial";
+    assert_eq!(workspace.expect_json(1, rejected)["paid_now"], 0);
+    workspace
+        .expect_json(0, "statement --cluster net --account 3 --timeout 300 --output statement.csv");
+    assert_eq!(workspace.read_file("statement.csv").lines().skip(1).count(), 4);
+}
+
+/// Starts a gateway, and posts a run whose rows cancel each other.
+pub fn post_gateway_run(workspace: &Workspace) {
+    let (_gateway, caller) = start_gateway(workspace, &format!("{RESTART} --tokens tokens.toml"));
+    caller.wait_until_ready();
+    let file = "from,to,amount,reference\n0,3,55,OUT\n3,0,55,BACK\n";
+    assert_eq!(post_run(&caller, "gateway-run", "", file).paid_amount, 110);
 }
 
 /// Starts a gateway, and sends a keyed transfer with the named token `desk`.

@@ -1,7 +1,8 @@
-//! Under load, backups and archives are taken and killed, and more than a third of the disks are
-//! destroyed at a random moment. The members then follow the operator's guide.
+//! Under load, backups and archives are taken, killed and made to fail, and more than a third of the
+//! disks are destroyed at a random moment. The members then follow the operator's guide.
 
 use std::cmp::Reverse;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use super::restart::{
     delete_data_directories, format_approval, format_config_path, propose_restart, wait_for_height,
 };
 use super::{CLUSTER, audit_ledger, submit_transfer};
-use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::harness::{BINARY, Devnet, Workspace, lock_machine};
+use crate::storage::pruning::{age_history, prune_history, start_devnet_with_snapshots};
 
 /// A transfer of 1 credit to account 7, whose receipt a command has verified.
 struct SavedTransfer {
@@ -33,24 +35,85 @@ impl Drop for StopGuard<'_> {
     }
 }
 
-/// `DISASTER_SEEDS` sets the number of seeds. They lose 2, 3 and 4 disks in turn.
+/// `DISASTER_SEEDS` sets the number of seeds. They lose 2, 3 and 4 disks in turn. In every second group
+/// of three, the ledger is pruned before the first backup, and at most one backup is restored.
 #[test]
 fn restart_after_a_random_disaster_keeps_every_transfer_that_a_disk_or_backup_holds() {
-    let seed_count = std::env::var("DISASTER_SEEDS").map_or(3, |text| text.parse().unwrap());
-    (0..seed_count).for_each(check_disaster);
+    let seed_count = std::env::var("DISASTER_SEEDS").map_or(6, |text| text.parse().unwrap());
+    // A seed holds no cores while its history ages, so the seeds overlap also on a small machine.
+    std::thread::scope(|scope| {
+        for seed in 0..seed_count {
+            let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+            thread.spawn_scoped(scope, move || check_seed(seed)).unwrap();
+        }
+    });
 }
 
-fn check_disaster(seed: u64) {
-    println!("seed {seed}");
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (mut rng, mut devnet) =
-        (StdRng::seed_from_u64(seed), workspace.start_devnet("--accounts 8"));
+fn check_seed(seed: u64) {
+    let (workspace, is_pruned) = (&Workspace::new(), seed / 3 % 2 == 1);
+    let old_height = is_pruned.then(|| age_history(workspace, 2));
+    let (saved, restart_height) = check_disaster(workspace, seed, old_height);
+
+    let old_height = age_history(workspace, 1);
+    let _machine = lock_machine();
+    let mut devnet = start_devnet_with_snapshots(workspace);
+    prune_history(workspace, &devnet, old_height);
+    for index in 0..4 {
+        check_statement(workspace, &format!("--archive archives-{index}"), &saved, restart_height);
+    }
+    devnet.kill_validators(&[0]);
+    let config = format_config_path(0);
+    workspace.expect_json(0, &format!("history import --config {config} --archive archives-0"));
+    devnet.restart_validator(workspace, 0);
+    check_statement(workspace, "--validator 0 --from-height 1", &saved, restart_height);
+    if is_pruned {
+        audit_ledger(workspace, &devnet, 0);
+    }
+}
+
+/// Checks that `source` has each of `saved` once up to `restart_height`, and none above it.
+fn check_statement(
+    workspace: &Workspace,
+    source: &str,
+    saved: &[SavedTransfer],
+    restart_height: u64,
+) {
+    workspace.expect_json(
+        0,
+        &format!("statement {CLUSTER} --account 7 {source} --output statement.csv"),
+    );
+    let statement = workspace.read_file("statement.csv");
+    for SavedTransfer { reference, height } in saved {
+        let expected = usize::from(*height <= restart_height);
+        assert_eq!(statement.matches(reference).count(), expected, "{reference} at {height}");
+    }
+}
+
+/// First prunes the heights below `old_height`. Returns the saved transfers and the restart's height.
+fn check_disaster(
+    workspace: &Workspace,
+    seed: u64,
+    old_height: Option<u64>,
+) -> (Vec<SavedTransfer>, u64) {
+    let (_machine, mut rng) = (lock_machine(), StdRng::seed_from_u64(seed));
+    let mut devnet = match old_height {
+        Some(_) => start_devnet_with_snapshots(workspace),
+        None => workspace.start_devnet("--accounts 8"),
+    };
+    if let Some(old_height) = old_height {
+        prune_history(workspace, &devnet, old_height);
+    }
     let mut indices = [0, 1, 2, 3];
     indices.shuffle(&mut rng);
     let (intact, lost) = indices.split_at(2 - seed as usize % 3);
-    let (saved, held_height) = run_until_disaster(&workspace, &devnet, &mut rng, intact);
+    let (saved, held_height) = run_until_disaster(
+        workspace,
+        &devnet,
+        [&mut rng, &mut StdRng::seed_from_u64(!seed)],
+        intact,
+    );
     delete_data_directories(&devnet, lost);
-    for &index in lost {
+    for &index in lost.iter().filter(|&&index| old_height.is_none() || index == 3) {
         let config = format_config_path(index);
         workspace
             .expect_json(0, &format!("backup restore --config {config} --backup backup-{index}"));
@@ -60,9 +123,9 @@ fn check_disaster(seed: u64) {
     let saved_height = saved.iter().map(|transfer| transfer.height).max().unwrap();
     let consent = if lost.len() < 3 { "" } else { " --discard-through 1000000" };
     let mut proposers =
-        (0..4).sorted_by_cached_key(|&index| Reverse(propose_restart(&workspace, index)));
+        (0..4).sorted_by_cached_key(|&index| Reverse(propose_restart(workspace, index)));
     let approved_height = proposers.find_map(|proposer| {
-        let height = propose_restart(&workspace, proposer);
+        let height = propose_restart(workspace, proposer);
         let mut approvers = indices.into_iter().sorted_by_key(|&index| index == proposer);
         let is_approved = approvers.all(|index| {
             let output = workspace
@@ -73,7 +136,7 @@ fn check_disaster(seed: u64) {
         is_approved.then_some(height)
     });
     let restart_height = approved_height.expect("every proposal was refused");
-    println!("held {held_height}, saved {saved_height}, restart {restart_height}");
+    println!("seed {seed}: held {held_height}, saved {saved_height}, restart {restart_height}");
     assert!(restart_height >= held_height && (lost.len() >= 3 || restart_height >= saved_height));
     for index in 0..4 {
         let (config, approvals) = (format_config_path(index), "0.json 1.json 2.json 3.json");
@@ -81,25 +144,16 @@ fn check_disaster(seed: u64) {
             0,
             &format!("change apply restart.json --config {config} --approvals {approvals}"),
         );
-        devnet.restart_validator(&workspace, index);
+        devnet.restart_validator(workspace, index);
     }
     (0..4)
-        .for_each(|index| super::wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
+        .for_each(|index| super::wait_until_voting(workspace, devnet.get_field(index, "api_url")));
 
-    let height = submit_transfer(&workspace, 0, "");
+    let height = submit_transfer(workspace, 0, "");
     assert!(height > restart_height);
     for index in 0..4 {
-        wait_for_height(&workspace, index, height);
-        let output = format!("statement-{index}.csv");
-        workspace.expect_json(
-            0,
-            &format!("statement {CLUSTER} --account 7 --validator {index} --output {output}"),
-        );
-        let statement = workspace.read_file(&output);
-        for SavedTransfer { reference, height } in &saved {
-            let expected = usize::from(*height <= restart_height);
-            assert_eq!(statement.matches(reference).count(), expected, "{reference} at {height}");
-        }
+        wait_for_height(workspace, index, height);
+        check_statement(workspace, &format!("--validator {index}"), &saved, restart_height);
         let (config, archive) = (format_config_path(index), format!("archives-{index}"));
         workspace.expect_json(0, &format!("history export --config {config} --output {archive}"));
         workspace
@@ -111,13 +165,22 @@ fn check_disaster(seed: u64) {
         );
         assert!(verified["last_height"].as_u64() >= Some(height), "{verified}");
     }
-    audit_ledger(&workspace, &devnet, 0);
+    if old_height.is_none() {
+        audit_ledger(workspace, &devnet, 0);
+    } else {
+        let (root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
+        workspace.expect_json(
+            0,
+            &format!("audit --genesis-root {root} --url {url} --min-height {height} --timeout 300"),
+        );
+    }
     let config = format_config_path(0);
     workspace.expect_json(
         0,
         &format!("history prune --config {config} --archive archives-0 --min-age-days 0"),
     );
-    wait_for_height(&workspace, 0, submit_transfer(&workspace, 0, ""));
+    wait_for_height(workspace, 0, submit_transfer(workspace, 0, ""));
+    (saved, restart_height)
 }
 
 /// Ends by killing all validators. Returns the saved transfers, and a height that a backup or one of
@@ -125,7 +188,7 @@ fn check_disaster(seed: u64) {
 fn run_until_disaster(
     workspace: &Workspace,
     devnet: &Devnet,
-    rng: &mut StdRng,
+    [rng, limit_rng]: [&mut StdRng; 2],
     intact: &[usize],
 ) -> (Vec<SavedTransfer>, u64) {
     let is_stopped = &AtomicBool::new(false);
@@ -148,10 +211,19 @@ fn run_until_disaster(
         let mut held_height = 0;
         for index in 0..4 {
             held_height = read_height(index);
-            std::fs::create_dir(workspace.get_path(&format!("archives-{index}"))).unwrap();
+            std::fs::create_dir_all(workspace.get_path(&format!("archives-{index}"))).unwrap();
             list_copy_commands(index)
                 .iter()
                 .for_each(|command| drop(workspace.expect_json(0, command)));
+        }
+        for index in 0..4 {
+            for command in list_copy_commands(index) {
+                run_until_write_fails(workspace, &command, || read_height(index), limit_rng);
+            }
+            let config = format_config_path(index);
+            let verify = format!("backup verify --config {config} --backup backup-{index}");
+            held_height =
+                held_height.max(workspace.expect_json(0, &verify)["height"].as_u64().unwrap());
         }
         for command in (0..4).flat_map(list_copy_commands) {
             let mut process = workspace.start_command(&command);
@@ -164,6 +236,35 @@ fn run_until_disaster(
         drop(guard);
         (payers.into_iter().flat_map(|payer| payer.join().unwrap()).collect(), held_height)
     })
+}
+
+/// Runs `command` after `add_height`, under a random and then ever lower limit on the size of a file,
+/// until a write exceeds it.
+fn run_until_write_fails(
+    workspace: &Workspace,
+    command: &str,
+    add_height: impl Fn() -> u64,
+    rng: &mut StdRng,
+) {
+    let mut block_count = 1u32 << rng.random_range(1..11);
+    loop {
+        add_height();
+        block_count = rng.random_range(block_count / 8..=block_count / 2);
+        let script = format!("trap '' XFSZ; ulimit -f {block_count}; exec \"$0\" {command}");
+        let mut shell = Command::new("sh");
+        let output = shell
+            .args(["-c", &script, &BINARY])
+            .current_dir(workspace.get_path(""))
+            .output()
+            .unwrap();
+        if !output.status.success() || block_count == 0 {
+            let log = String::from_utf8_lossy(&output.stderr);
+            return assert!(
+                output.status.code() == Some(1) && log.contains("File too large"),
+                "{command}: {log}"
+            );
+        }
+    }
 }
 
 fn pay_until_stopped(

@@ -24,7 +24,7 @@ fn read_balance(workspace: &Workspace, index: usize, min_height: u64) -> Value {
 }
 
 /// Returns the height of the last transfer, once every validator has it.
-fn save_transfers(workspace: &Workspace, count: usize) -> u64 {
+pub fn save_transfers(workspace: &Workspace, count: usize) -> u64 {
     let height = (0..count).map(|_| submit_transfer(workspace, 0, "")).max().unwrap();
     (0..4).for_each(|index| drop(read_balance(workspace, index, height)));
     height

@@ -1,6 +1,7 @@
 //! Writes the fixtures of a release. `fixtures/README.md` has the command.
 
 mod changes;
+mod restarts;
 
 use std::fs;
 use std::path::Path;
@@ -19,7 +20,8 @@ use silverbrook_types::{
 use walkdir::WalkDir;
 
 use super::payments::{
-    KEYED_TRANSFER, LIST_RUNS, NAMED_RUNS, PENDING_TRANSFER, post_desk_transfer,
+    KEYED_TRANSFER, LINKED_RUN, LIST_RUNS, NAMED_RUNS, PENDING_TRANSFER, post_desk_transfer,
+    post_gateway_run,
 };
 use super::{
     PLACEHOLDER_NAME, URL_PREFIX, copy_tree, follow_ledger, get_fixture_directory, open_storage,
@@ -42,7 +44,7 @@ const PAYMENTS: &str = "from,to,amount,reference,linked
 ";
 const SETTINGS: &str = "--accounts-file accounts.csv --account-quota 10 --seed public-test-keys";
 pub const WARNING: &str = "# TEST ONLY: the keys of this ledger are public.\n";
-const FILE_NAMES: [&str; 29] = [
+const FILE_NAMES: [&str; 32] = [
     "absence.statement",
     "accounts.csv",
     "approvals",
@@ -60,6 +62,8 @@ const FILE_NAMES: [&str; 29] = [
     "half-paid.csv",
     "history.archive",
     "history.path",
+    "linked.csv",
+    "member-0/validator.recovered",
     "member.json",
     "net",
     "payments.csv",
@@ -67,6 +71,7 @@ const FILE_NAMES: [&str; 29] = [
     "reader.key",
     "reader.token",
     "receipts.csv",
+    "rejected.csv",
     "repeated.csv",
     "token",
     "tokens.toml",
@@ -81,6 +86,7 @@ fn create_fixtures() {
     let target = get_fixture_directory(&version);
     assert!(!target.exists(), "{} exists, and a released fixture never changes", target.display());
     changes::create_changes_fixture(&get_fixture_directory(format!("{version}-changes")));
+    restarts::create_halted_fixture(&version);
     let workspace = Workspace::new();
     write_member_files(&workspace);
     let payments = start_payments(&workspace);
@@ -89,10 +95,12 @@ fn create_fixtures() {
     let genesis_root = expected["genesis_root"].as_str().unwrap().to_owned();
     write_snapshot_and_index(&workspace);
     write_evidence(&workspace);
-    remove_unneeded_files(&workspace);
-    // Without proofs the fixture stays small. The backup holds everything else.
+    remove_machine_details(&workspace);
+    remove_unneeded_proofs(&workspace);
+    // The aggregate covers every height, so the backup is complete without batch proofs.
     let backup = "backup create --config net/validator-3/node.toml --output backup";
-    workspace.expect_error(1, backup, "neither its aggregate nor its batch proofs cover heights 1");
+    assert_eq!(workspace.expect_json(0, backup)["height"], expected["height"]);
+    fs::remove_file(workspace.get_path("net/validator-3/data/aggregate")).unwrap();
 
     let root = format!("--genesis-root {genesis_root}");
     expected["offline"] = record_commands(
@@ -136,7 +144,13 @@ fn start_payments(workspace: &Workspace) -> Value {
     let devnet = workspace.start_devnet(&format!("{SETTINGS} --prover-threads 1"));
     let transfer = "transfer --cluster net --from 0 --to 1 --amount 250 --link 0:2:3";
     workspace.expect_json(0, &format!("{transfer} --reference 7001 --receipt trade.receipt"));
-    workspace.expect_json(1, &format!("{} --allow-partial --receipts receipts.csv", NAMED_RUNS[0]));
+    workspace.expect_json(
+        1,
+        &format!(
+            "{} --allow-partial --receipts receipts.csv --rejected rejected.csv",
+            NAMED_RUNS[0]
+        ),
+    );
     rotate_key(workspace, 1, "transfer");
     rotate_key(workspace, 2, "validator");
     apply_change(workspace, "--set-quota 1=5");
@@ -148,14 +162,19 @@ fn start_payments(workspace: &Workspace) -> Value {
     let tokens = workspace.read_file("tokens.toml");
     workspace.write_file("tokens.toml", tokens.replace("expires = \"20", "expires = \"30"));
     let call = post_desk_transfer(workspace, CREATE);
+    post_gateway_run(workspace);
 
+    workspace.write_file(
+        "linked.csv",
+        "from,to,amount,id,linked\n0,3,77,Zähler 1,true\n3,0,77,Zähler 2,false\n",
+    );
     workspace.write_file("repeated.csv", "from,to,amount\n0,1,10000\n");
     let write_rows = |row_count| {
         let rows: String = (0..row_count).map(|row| format!("0,1,1,R{row},row-{row}\n")).collect();
         workspace.write_file("half-paid.csv", format!("from,to,amount,reference,id\n{rows}"));
     };
     write_rows(1024);
-    for command in NAMED_RUNS[1..].iter().chain([&PENDING_TRANSFER]) {
+    for command in NAMED_RUNS[1..].iter().chain([&LINKED_RUN, &PENDING_TRANSFER]) {
         workspace.expect_json(0, command);
     }
     write_rows(1030);
@@ -175,10 +194,7 @@ fn start_payments(workspace: &Workspace) -> Value {
 /// Writes an approved change that is not applied, and the file of a member that asks to join.
 fn write_pending_change(workspace: &Workspace, genesis_root: &str) {
     workspace.expect_json(0, "change propose --cluster net --set-quota 2=7 --output change.json");
-    let mut change: Value = workspace.read_file("change.json").parse().unwrap();
-    // No command proposes a change that lasts as long as a fixture.
-    change["proposal"]["expiry_ms"] = (1u64 << 44).into();
-    workspace.write_file("change.json", format!("{change:#}\n"));
+    extend_expiry(workspace, "change.json");
     fs::create_dir(workspace.get_path("approvals")).unwrap();
     for index in 0..3 {
         let key = format!("--admin-key net/validator-{index}/admin.key");
@@ -194,12 +210,20 @@ fn write_pending_change(workspace: &Workspace, genesis_root: &str) {
     workspace.write_file("member.json", workspace.read_file("newcomer/member.json"));
 }
 
+/// No command proposes a change that lasts as long as a fixture.
+fn extend_expiry(workspace: &Workspace, name: &str) {
+    let mut change: Value = workspace.read_file(name).parse().unwrap();
+    change["proposal"]["expiry_ms"] = (1u64 << 44).into();
+    workspace.write_file(name, format!("{change:#}\n"));
+}
+
 /// Finalizes one more batch and aggregates all, and returns the results to expect from them.
 fn run_ledger(workspace: &Workspace) -> Value {
     let devnet = workspace.start_devnet(SETTINGS);
     let (genesis_root, url) = (devnet.get_genesis_root(), devnet.get_field(0, "api_url"));
     let opened = {
-        let (_gateway, caller) = start_gateway(workspace, RESTART);
+        let (_gateway, caller) =
+            start_gateway(workspace, &format!("{RESTART} --tokens tokens.toml"));
         caller.post_json("/v1/accounts", "open", "")
     };
     // A second use truncates a key cache's journal, which is created with 64 MiB.
@@ -211,7 +235,9 @@ fn run_ledger(workspace: &Workspace) -> Value {
         let balance = format!("balance --cluster net --account 1 --validator {index}");
         workspace.expect_json(0, &format!("{balance} {read} --proof balance.proof"));
     }
-    workspace.expect_json(0, &format!("export-proof --url {url} {read} --output audit.bundle"));
+    for url in [devnet.get_field(3, "api_url"), url] {
+        workspace.expect_json(0, &format!("export-proof --url {url} {read} --output audit.bundle"));
+    }
     follow_ledger(workspace, genesis_root, url);
     let verify =
         format!("verify --genesis-root {genesis_root} trade.receipt --bundle audit.bundle");
@@ -295,21 +321,27 @@ fn write_evidence(workspace: &Workspace) {
     }
 }
 
-/// Removes what names this machine or its core count, and the batch proofs of the first start.
-fn remove_unneeded_files(workspace: &Workspace) {
-    fs::remove_file(workspace.get_path("net/cluster.json")).unwrap();
+/// Keeps the batch proofs of validator 0's last start, and the aggregates of validators 0 and 3.
+fn remove_unneeded_proofs(workspace: &Workspace) {
     let segments = workspace.get_path("net/validator-0/data/proofs").read_dir().unwrap();
     fs::remove_file(segments.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
+    for index in 1..4 {
+        let directory = workspace.get_path(&format!("net/validator-{index}/data"));
+        fs::remove_dir_all(directory.join("proofs")).unwrap();
+        if index < 3 {
+            fs::remove_file(directory.join("aggregate")).ok();
+        }
+    }
+}
+
+/// Removes what names this machine or its core count.
+fn remove_machine_details(workspace: &Workspace) {
+    fs::remove_file(workspace.get_path("net/cluster.json")).unwrap();
     for index in 0..4 {
         let name = format!("net/validator-{index}/node.toml");
         let text = workspace.read_file(&name);
         workspace.write_file(&name, format!("{WARNING}{}", text.split("\n[").next().unwrap()));
-        let directory = workspace.get_path(&format!("net/validator-{index}"));
-        fs::remove_file(directory.join("node.log")).unwrap();
-        if index > 0 {
-            fs::remove_dir_all(directory.join("data/proofs")).unwrap();
-            fs::remove_file(directory.join("data/aggregate")).ok();
-        }
+        fs::remove_file(workspace.get_path(&format!("net/validator-{index}/node.log"))).unwrap();
     }
 }
 

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::stored_state::{Stage, StoredStates};
-use super::{assert_contains, copy_tree, get_fixture_directory};
+use super::{assert_contains, copy_tree, get_fixture_directory, list_versions};
 use crate::harness::{Process, Workspace, find_free_ports, lock_machine, wait_until};
 
 const VALIDATOR_COUNT: usize = 4;
@@ -27,7 +27,7 @@ fn ledger_of_release_2_killed_under_load_keeps_its_unfinalized_heights() {
 
 #[test]
 fn ledger_of_version_3_killed_under_load_keeps_its_unfinalized_heights() {
-    resume_unfinalized_ledger(3);
+    list_versions(3).for_each(resume_unfinalized_ledger);
 }
 
 /// The first quorum includes the validator that is furthest behind, and is killed once more.
