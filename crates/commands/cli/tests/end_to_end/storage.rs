@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 pub use self::disasters::save_transfers;
-pub use self::repeated_restarts::install_restart_with_options;
+pub use self::repeated_restarts::{install_restart_with_options, wait_until_ready};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::epochs::{CLUSTER, submit_transfer};
-use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
 
@@ -44,12 +44,20 @@ pub fn install_restart_with_options(workspace: &Workspace, options: &str) {
     }
 }
 
+pub fn wait_until_ready(workspace: &Workspace) {
+    for index in 0..4 {
+        let status = format!("status --cluster net --validator {index} --timeout 1");
+        wait_until("the validator is ready", || workspace.run_command(&status).code == 0);
+    }
+}
+
 /// Restarts the stopped ledger from `backup` alone, saves heights up to 5, and stops it again.
 fn run_branch(workspace: &Workspace, devnet: &Devnet, backup: &str, file_name: &str) {
     (0..4).for_each(|index| fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
     workspace.expect_json(0, &format!("backup restore {CONFIG} --backup {backup}"));
     install_restart_with_options(workspace, " --discard-through 100");
     let _validators = [0, 1, 2, 3].map(|index| devnet.start_validator(workspace, index, &[]));
+    wait_until_ready(workspace);
     save_and_export(workspace, 5, file_name);
 }
 

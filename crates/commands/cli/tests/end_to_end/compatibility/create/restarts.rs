@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 use super::{record_commands, remove_machine_details, save_fixtures};
 use crate::compatibility::get_fixture_directory;
 use crate::epochs::{CLUSTER, submit_transfer};
-use crate::harness::{Devnet, Workspace, wait_until};
+use crate::harness::{Devnet, Workspace};
 use crate::storage::pruning::{age_history, prune_history, start_devnet_with_snapshots};
-use crate::storage::{install_restart_with_options, save_transfers};
+use crate::storage::{install_restart_with_options, save_transfers, wait_until_ready};
 
 const SETTINGS: &str = "--accounts 8 --seed public-test-keys";
 const BACKUP: &str = "backup create --config net/validator-0/node.toml --output backup";
@@ -72,10 +72,7 @@ fn create_restarted_fixture() {
 
 /// Saves more heights than the restart has discarded, and copies them. Returns what to expect of them.
 fn record_history(workspace: &Workspace, devnet: &Devnet) -> Value {
-    for index in 0..4 {
-        let status = format!("status --cluster net --validator {index}");
-        wait_until("the validator is ready", || workspace.run_command(&status).code == 0);
-    }
+    wait_until_ready(workspace);
     // Release 2 cannot continue the payment index of member 0, which has read discarded heights.
     let height = [1; 3].map(|from| submit_transfer(workspace, from, ""))[2];
     let url = devnet.get_field(0, "api_url");
