@@ -84,7 +84,10 @@ fn archive_directory_gives_the_history_of_the_last_restart_or_an_error() {
         ["backup-1", "backup-3", "backup-3", "backup-3", "backup-3"].iter().enumerate()
     {
         if index > 0 {
+            // The profile forgets the restart that is about to be discarded.
             fs::rename(&cache, &stale_cache).unwrap();
+            fs::remove_file(workspace.get_path(&format!("net/verified-height-{root:.16}")))
+                .unwrap();
         }
         let file_name = format!("branch-{index}");
         run_branch(&workspace, &devnet, backup, &file_name);
