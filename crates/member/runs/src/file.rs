@@ -14,7 +14,8 @@ use crate::reference::strip_zero_fraction;
 
 const SCHEMA: Schema = Schema {
     required: &["from", "to", "amount"],
-    optional: &["reference", "linked", "id", "offset_ms", "source_line", "reason", "source_run"],
+    optional: &["reference", "linked", "id"],
+    generated: &["offset_ms", "source_line", "reason", "source_run"],
 };
 
 /// Has at least one row, and no two payments with one id.

@@ -1,5 +1,7 @@
 //! Finds the header line, which determines the delimiter and the column order.
 
+use std::collections::BTreeMap;
+
 use crate::body::create_reader;
 use crate::error::quote_text;
 use crate::number::resembles_number;
@@ -18,6 +20,8 @@ pub(crate) struct Header {
     pub delimiter: u8,
     /// Normalized column names, without the empty ones at the end.
     pub names: Vec<String>,
+    /// The first index of each name.
+    indexes: BTreeMap<String, usize>,
     /// Includes the empty fields at the end.
     pub field_count: usize,
     pub line_number: usize,
@@ -38,7 +42,8 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
             if missing.is_empty() {
                 let field_count = names.len();
                 while names.pop_if(|name| name.is_empty()).is_some() {}
-                let header = Header { schema, delimiter, names, field_count, line_number };
+                let indexes = names.iter().cloned().zip(0..names.len()).rev().collect();
+                let header = Header { schema, delimiter, names, indexes, field_count, line_number };
                 header
                     .check_names()
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
@@ -74,7 +79,7 @@ fn resembles_row(line: &str, delimiter: u8, schema: Schema) -> bool {
 
 impl Header {
     pub fn find_column(&self, column: &str) -> Option<usize> {
-        self.names.iter().position(|name| name == column)
+        self.indexes.get(column).copied()
     }
 
     /// Whether `line`, with its quotes ignored, may be a row. One of its required values may have a

@@ -26,7 +26,10 @@ const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 #[derive(Clone, Copy)]
 pub struct Schema {
     pub required: &'static [&'static str],
+    /// If one is absent, a column that resembles it is refused.
     pub optional: &'static [&'static str],
+    /// Optional columns that only programs write, so that none is misspelled.
+    pub generated: &'static [&'static str],
 }
 
 /// Converts each data row of `bytes`, which are UTF-8, or UTF-16 with a byte-order mark.
@@ -54,6 +57,10 @@ pub fn parse_table<T>(
 
 impl Schema {
     fn has_column(self, name: &str) -> bool {
-        self.required.contains(&name) || self.optional.contains(&name)
+        self.iterate_columns().any(|column| column == name)
+    }
+
+    fn iterate_columns(self) -> impl Iterator<Item = &'static str> {
+        [self.required, self.optional, self.generated].into_iter().flatten().copied()
     }
 }

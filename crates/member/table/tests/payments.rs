@@ -3,8 +3,11 @@
 use proptest::prelude::*;
 use silverbrook_table::{Schema, parse_table};
 
-const SCHEMA: Schema =
-    Schema { required: &["from", "to", "amount"], optional: &["reference", "linked"] };
+const SCHEMA: Schema = Schema {
+    required: &["from", "to", "amount"],
+    optional: &["reference", "linked"],
+    generated: &["source_line", "reason"],
+};
 const HEADER: &str = "from,to,amount,reference,linked\n";
 
 type Payment = (u32, u32, u64, String, bool);
@@ -184,6 +187,20 @@ fn damaged_row_is_refused_naming_its_line() {
         b"from,to,amount,reference\n0,1,5,M\xfcller\n",
         "save the file as \"CSV UTF-8\"",
     );
+}
+
+#[test]
+fn column_that_resembles_a_generated_one_is_ignored() {
+    let rows = parse_table(b"from,to,amount,Source,Reason Code\n0,1,5,a,b\n", SCHEMA, |_| Ok(()));
+    assert_eq!(rows.unwrap().len(), 1);
+}
+
+#[test]
+fn time_does_not_grow_with_the_product_of_columns_and_lines() {
+    let text = format!("{}from,to,amount\n\"{}x\"\n", ",".repeat(500_000), "\n".repeat(500_000));
+    let start = std::time::Instant::now();
+    assert!(parse_table(text.as_bytes(), SCHEMA, |_| Ok(())).is_err());
+    assert!(start.elapsed().as_secs() < 60, "{:?}", start.elapsed());
 }
 
 #[test]

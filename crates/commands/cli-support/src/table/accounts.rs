@@ -11,8 +11,10 @@ use silverbrook_types::{Account, Amount, MemberIndex};
 use super::reader::{Schema, read_table};
 use crate::error::{InputContext, InputError, ensure_input};
 
-const ACCOUNTS: Schema = Schema { required: &["account", "member", "balance"], optional: &[] };
-const BALANCES: Schema = Schema { required: &["account", "balance"], optional: &[] };
+const ACCOUNTS: Schema =
+    Schema { required: &["account", "member", "balance"], optional: &[], generated: &[] };
+const BALANCES: Schema =
+    Schema { required: &["account", "balance"], optional: &[], generated: &[] };
 
 /// Returns the accounts in id order. The rows may be in any order.
 pub fn read_accounts(path: &Path, member_count: usize) -> Result<Vec<Account>, InputError> {

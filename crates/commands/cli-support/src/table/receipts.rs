@@ -11,8 +11,11 @@ use silverbrook_types::{Height, Outcome};
 use super::reader::{Schema, read_table};
 use crate::error::InputError;
 
-const RECEIPTS: Schema =
-    Schema { required: &["row", "status", "height", "index", "latency_ms"], optional: &[] };
+const RECEIPTS: Schema = Schema {
+    required: &["row", "status", "height", "index", "latency_ms"],
+    optional: &[],
+    generated: &[],
+};
 const TRANSFER_OUTCOMES: [Outcome; 6] = [
     Outcome::Applied,
     Outcome::Invalid,

@@ -9,7 +9,8 @@ use silverbrook_types::{AccountId, Amount};
 use super::reader::{Schema, read_table};
 use crate::error::InputError;
 
-const SCHEDULE: Schema = Schema { required: &["offset_ms", "from", "to", "amount"], optional: &[] };
+const SCHEDULE: Schema =
+    Schema { required: &["offset_ms", "from", "to", "amount"], optional: &[], generated: &[] };
 
 /// A transfer and its send time, relative to the start of the run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
