@@ -19,13 +19,14 @@ use serde::Deserialize;
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{ErrorCode, Problem, convert_wait};
 use silverbrook_runs::{
-    LedgerTime, PaymentFile, RowReport, RunError, WOULD_APPLY, create_file_guard, format_time,
-    predict_file,
+    LedgerTime, PayeeCache, PaymentFile, RowReport, RunError, WOULD_APPLY, create_file_guard,
+    format_time, predict_file,
 };
 use silverbrook_submitter::{CallGuard, CallRecord, Resolution};
 use silverbrook_table::LineErrors;
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{Amount, Call, Height, Outcome, Reference};
+use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
@@ -90,6 +91,7 @@ struct Run {
     query: RunQuery,
     file: Arc<PaymentFile>,
     call: Call,
+    payees: Mutex<PayeeCache>,
     _reservation: Arc<Reservation>,
 }
 
@@ -126,6 +128,7 @@ pub async fn submit_run(
         query,
         file,
         call: list.into(),
+        payees: Mutex::default(),
         _reservation: reservation,
     });
     let outcomes = run.resolve_call().await;
@@ -291,7 +294,9 @@ impl Run {
                 Problem::new(ErrorCode::Overloaded, detail).with_retry_after(RETRY_AFTER_MS)
             })?;
         let height = gateway.submitter.get_status().height;
-        let prediction = predict_file(&gateway.client, gateway.member, file, height, TABLE_TIMEOUT);
+        let payees = &mut *self.payees.lock().await;
+        let prediction =
+            predict_file(&gateway.client, gateway.member, file, payees, height, TABLE_TIMEOUT);
         prediction.await.map_err(|error| match error {
             RunError::Client(error) => describe_client_error(error),
             error => Problem::new(ErrorCode::Internal, error),

@@ -7,11 +7,14 @@ use silverbrook_types::{Height, Reference};
 use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
 use crate::payment::Payment;
 use crate::record::SavedTransfer;
-use crate::reference::{Match, compare_references, list_reference_fingerprints};
-use crate::row_id::{IdKind, RowId};
+use crate::reference::{
+    Match, compare_references, is_rewritten_reference, list_reference_fingerprints,
+};
+use crate::row_id::{IdKind, RowId, is_integer};
 use crate::spelling::{
     Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters,
 };
+use crate::spreadsheet::is_stable_text;
 use crate::{PaymentFile, PaymentRow};
 
 /// A search, which all rows with the same parameters share.
@@ -135,13 +138,49 @@ pub(crate) fn compare_row(
             let is_damaged = row.id.as_deref().is_some_and(may_have_lost_letters);
             (is_damaged && row.transfer.to == saved.transfer.to).then_some(Match::Loose)?
         }
-        FingerprintKind::Reference => {
-            let is_amount_equal = row.transfer.amount == saved.transfer.amount;
-            compare_references(&row.reference, &saved.get_reference(), is_amount_equal)?
+        FingerprintKind::Id => compare_equal_spellings(row, payment.get_row_id(row_index), saved)?,
+        FingerprintKind::Amount if !has_two_references(row, saved) => Match::Close,
+        FingerprintKind::Reference | FingerprintKind::Amount => {
+            let (other, is_amount_equal) =
+                (saved.get_reference(), row.transfer.amount == saved.transfer.amount);
+            match compare_references(&row.reference, &other, is_amount_equal) {
+                Some(Match::Close) => Match::Close,
+                None if kind == FingerprintKind::Reference => return None,
+                _ if is_rewritten_reference(&row.reference, &other) => Match::Rewritten,
+                _ => Match::Loose,
+            }
         }
-        FingerprintKind::Id | FingerprintKind::Amount => Match::Close,
     };
     Some(if has_other_id { Match::Loose } else { contents })
+}
+
+/// For a row that has found `saved` by an id. Ids that differ in letter case or punctuation, as `FCR+15`
+/// and `FCR-15` do, may be one or two. So they only refuse the row, unless its reference is clearly another.
+fn compare_equal_spellings(
+    row: &PaymentRow,
+    id: Option<&RowId>,
+    saved: &SavedTransfer,
+) -> Option<Match> {
+    let Some(id) = id.filter(|_| !row.id.as_deref().is_some_and(is_integer)) else {
+        return Some(Match::Close);
+    };
+    let has_other_reference =
+        has_two_references(row, saved) && !has_related_reference(&row.reference, saved);
+    let are_references_stable = || {
+        [&row.reference, &saved.get_reference()].iter().all(|it| is_stable_text(&it.to_string()))
+    };
+    match saved.key.and_then(|key| id.compare_text(key)) {
+        Some(true) => Some(Match::Close),
+        Some(false) if has_other_reference && are_references_stable() && id.is_spelled_by_key() => {
+            None
+        }
+        None if !has_other_reference => Some(Match::Close),
+        Some(false) | None => Some(Match::Loose),
+    }
+}
+
+fn has_two_references(row: &PaymentRow, saved: &SavedTransfer) -> bool {
+    ![&row.reference, &saved.get_reference()].contains(&&Reference::default())
 }
 
 /// Whether both have ids, and those differ. A linked row without one has those of its group.

@@ -9,10 +9,9 @@ use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, KeyedRequest, encode
 
 use crate::PaymentFile;
 use crate::call::{convert_to_file, has_reference};
-use crate::fingerprint::get_prefix;
 use crate::payment::iterate_reference_keys;
 use crate::reference::list_reference_fingerprints;
-use crate::row_id::RecordedId;
+use crate::row_id::{RecordedId, SHORT_KEY_BYTES};
 
 /// Also the most requests of a run in flight. Every writer of a lane must use the same value.
 const RUN_GUARD_COUNT: usize = 64;
@@ -30,7 +29,7 @@ pub(crate) struct KeyedCheck {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyedId {
-    key_prefix: [u8; 8],
+    key_prefix: [u8; SHORT_KEY_BYTES],
     pub recorded: RecordedId,
 }
 
@@ -45,7 +44,7 @@ impl KeyedCheck {
 }
 
 impl KeyedId {
-    /// Has the fingerprint of the key that a row of a run would have.
+    /// Starts like the key that a row of a run would have.
     pub fn get_key(&self) -> KeyDigest {
         KeyDigest(std::array::from_fn(|index| self.key_prefix[index % self.key_prefix.len()]))
     }
@@ -86,7 +85,10 @@ fn create_guard(file: &PaymentFile, height: Option<Height>) -> CallGuard {
     let ids = file.payments.iter().flat_map(|payment| {
         payment.rows.clone().map(|row_index| {
             let id = payment.get_row_id(row_index)?;
-            Some(KeyedId { key_prefix: get_prefix(id.key), recorded: id.recorded })
+            Some(KeyedId {
+                key_prefix: std::array::from_fn(|index| id.key.0[index]),
+                recorded: id.recorded,
+            })
         })
     });
     let ids = Some(ids.collect_vec()).filter(|ids| ids.iter().any(Option::is_some));

@@ -130,12 +130,18 @@ impl Pairing<'_> {
         let is_paired = |saved: &SavedTransfer| self.paired.contains_key(&saved.get_position());
         while transfers.pop_if(|saved| is_paired(saved)).is_some() {}
         let unpaired = transfers.iter().enumerate().rev().filter(|(_, saved)| !is_paired(saved));
-        let (index, _) = unpaired.take(MAX_PAIRING_ATTEMPTS).find(|(_, saved)| {
-            compare_row(self.file, payment, row_index, kind, saved) == Some(Match::Close)
-                && (kind != FingerprintKind::Amount
-                    || evidence == Evidence::Amount
-                    || has_related_reference(&row.reference, saved))
-        })?;
+        let (index, _) =
+            unpaired.take(MAX_PAIRING_ATTEMPTS).find(|(_, saved)| {
+                match compare_row(self.file, payment, row_index, kind, saved) {
+                    Some(Match::Close) => {
+                        kind != FingerprintKind::Amount
+                            || evidence == Evidence::Amount
+                            || has_related_reference(&row.reference, saved)
+                    }
+                    Some(Match::Rewritten) => evidence >= Evidence::AmountAndRelatedReference,
+                    Some(Match::Loose) | None => false,
+                }
+            })?;
         Some((key, index))
     }
 

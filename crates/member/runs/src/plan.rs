@@ -35,6 +35,7 @@ pub struct Intent {
     pub earliest_payment_ms: u64,
 }
 
+#[derive(Default)]
 pub(crate) struct Plan {
     /// For each row, its payment, or else its last rejection.
     pub records: Vec<Option<RowRecord>>,
@@ -152,13 +153,18 @@ impl Plan {
         self.keys = file.payments.iter().map(select_key).collect();
     }
 
+    /// Identical rows get their latest rejections, in order. If those are too few, the last rows are unsent.
     fn match_rejections(&mut self, file: &PaymentFile, rejected: Vec<SavedGroup>) {
-        let mut by_contents =
+        let rejections =
             rejected.into_iter().into_group_map_by(|group| compute_group_contents(group));
-        for payment in self.list_unpaid(file, &Findings::default()).into_iter().rev() {
-            if let Some(group) = by_contents.get_mut(&payment.contents).and_then(Vec::pop) {
-                self.set_records(file, payment, group);
-            }
+        let unpaid = self.list_unpaid(file, &Findings::default()).into_iter();
+        let unpaid = unpaid.filter(|payment| rejections.contains_key(&payment.contents));
+        for (contents, payments) in unpaid.into_group_map_by(|payment| payment.contents) {
+            let groups = rejections[&contents].iter().tail(payments.len());
+            payments
+                .iter()
+                .zip(groups)
+                .for_each(|(payment, group)| self.set_records(file, payment, group));
         }
     }
 

@@ -27,18 +27,41 @@ pub(crate) struct Prediction {
 
 type Accounts = Vec<(AccountId, Option<Account>)>;
 
+/// The accounts that an earlier prediction has read, which may have taken the table of all accounts. No
+/// outcome depends on the balance of an account that is only credited, so only payers are read again.
+#[derive(Default)]
+pub struct PayeeCache(HashMap<AccountId, Account>);
+
+impl PayeeCache {
+    /// The accounts of `transfers` that must be read.
+    fn list_missing_ids(&self, transfers: &[Transfer]) -> Vec<AccountId> {
+        let payees = transfers.iter().map(|it| it.to).filter(|id| !self.0.contains_key(id));
+        payees.chain(transfers.iter().map(|it| it.from)).sorted_unstable().dedup().collect()
+    }
+
+    /// Adds `accounts`, which were read for `ids`, and returns those with the ones that were cached.
+    fn merge_accounts(&mut self, ids: &[AccountId], accounts: Vec<Option<Account>>) -> Accounts {
+        let mut merged: Accounts = ids.iter().copied().zip(accounts).collect();
+        self.0.extend(merged.iter().filter_map(|&(id, account)| Some((id, account?))));
+        let cached = self.0.iter().filter(|(id, _)| ids.binary_search(id).is_err());
+        merged.extend(cached.map(|(&id, &account)| (id, Some(account))));
+        merged
+    }
+}
+
 /// The outcome of each row if `member` sent all of `file`, from balances at `min_height` or later.
 pub async fn predict_file(
     client: &Client,
     member: MemberIndex,
     file: &PaymentFile,
+    payees: &mut PayeeCache,
     min_height: Height,
     timeout: Duration,
 ) -> Result<Vec<Outcome>> {
     let transfers = file.rows.iter().map(|row| row.transfer).collect_vec();
-    let ids = list_account_ids(&transfers);
+    let ids = payees.list_missing_ids(&transfers);
     let accounts = read_accounts(client, &ids, min_height, timeout).await?;
-    execute_transfers(ids.into_iter().zip(accounts).collect(), member, &transfers)
+    execute_transfers(payees.merge_accounts(&ids, accounts), member, &transfers)
         .map_err(|error| RunError::Prediction(error.to_string()))
 }
 
@@ -46,22 +69,18 @@ pub(crate) async fn predict_outcomes(
     ledger: &impl Ledger,
     file: &PaymentFile,
     unpaid: &[&Payment],
+    payees: &mut PayeeCache,
 ) -> Result<Prediction> {
     let row_indices = unpaid.iter().flat_map(|payment| payment.rows.clone());
     let transfers = row_indices.clone().map(|index| file.rows[index].transfer).collect_vec();
-    let ids = list_account_ids(&transfers);
-    let accounts = ids.iter().copied().zip(ledger.read_accounts(&ids).await?).collect();
+    let ids = payees.list_missing_ids(&transfers);
+    let accounts = payees.merge_accounts(&ids, ledger.read_accounts(&ids).await?);
     let is_order_independent = are_debits_covered(&accounts, &transfers);
     let predicted = execute_transfers(accounts, ledger.member(), &transfers)
         .map_err(|error| RunError::Prediction(error.to_string()))?;
     let mut outcomes = vec![Outcome::Applied; file.rows.len()];
     row_indices.zip(predicted).for_each(|(index, outcome)| outcomes[index] = outcome);
     Ok(Prediction { outcomes, is_order_independent })
-}
-
-fn list_account_ids(transfers: &[Transfer]) -> Vec<AccountId> {
-    let ids = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
-    ids.sorted_unstable().dedup().collect()
 }
 
 /// Executes on a state of only these accounts, renumbered so that the unknown ones come last.

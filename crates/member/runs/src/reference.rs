@@ -5,13 +5,15 @@ use silverbrook_types::{Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
-use crate::spreadsheet::list_cell_values;
+use crate::spreadsheet::{is_rounded_integer, list_cell_values};
 
 /// How closely a row resembles a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Match {
     /// It only refuses the row.
     Loose,
+    /// Like the next, unless another row matches more closely. A spreadsheet has rewritten the reference.
+    Rewritten,
     /// `--skip-paid` may count the row as that payment.
     Close,
 }
@@ -92,6 +94,17 @@ pub(crate) fn compare_references(
             || is_amount_equal && (left.has_common_value(&right) || is_misread()))
         .then_some(Match::Loose)
     }
+}
+
+/// Whether a spreadsheet may have made one reference of the other. Two that each have several values, as
+/// `1/2/27` and `2/1/27` do, are in one notation, and so differ.
+pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> bool {
+    ReferenceForms::new(left).zip(ReferenceForms::new(right)).is_some_and(|(left, right)| {
+        left.has_common_value(&right)
+            && [&left, &right].iter().any(|it| it.list_values().len() <= 1)
+            || is_rounded_integer(&left.text, &right.text)
+            || is_rounded_integer(&right.text, &left.text)
+    })
 }
 
 /// Two references that [`compare_references`] relates share one of these, unless one is misread in a
@@ -199,8 +212,16 @@ mod tests {
 
     #[test]
     fn reference_that_was_read_in_another_code_page_matches() {
-        let [left, right] =
-            ["Dvořák 17", "Dvoøák 17"].map(|text| Reference::Text(text.parse().unwrap()));
-        assert!(compare_references(&left, &right, true).is_some(), "the misread reference is new");
+        for texts in [
+            ["Dvořák 17", "Dvoøák 17"],
+            ["Zähler 7", "Zõhler 7"],
+            ["Straße 7", "Straáe 7"],
+            ["Şubat 7", "Þubat 7"],
+            ["Sąskaita 7", "Sàskaita 7"],
+            ["Аренда март", "РђСЂРµРЅРґР° РјР°СЂС‚"],
+        ] {
+            let [left, right] = texts.map(|text| Reference::Text(text.parse().unwrap()));
+            assert!(compare_references(&left, &right, true).is_some(), "{texts:?}");
+        }
     }
 }

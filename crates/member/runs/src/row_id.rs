@@ -15,6 +15,8 @@ use crate::spreadsheet::is_stable_text;
 /// Flags in the two bits that the fingerprint of an id leaves zero.
 const PRESENT_BIT: i64 = 1;
 const STABLE_BIT: i64 = 2;
+/// A keyed call records this many bytes of an id's key: 8 of its spelling, and the others of its exact text.
+pub(crate) const SHORT_KEY_BYTES: usize = 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RowId {
@@ -61,6 +63,12 @@ impl RowId {
     /// Whether `key` starts with the id's fingerprint.
     pub fn is_spelled_by_key(&self) -> bool {
         self.recorded.fingerprint == Fingerprint::from_id(self.key)
+    }
+
+    /// Whether `key` is that of the same text. `None` if it spells another id, as that of a linked group may.
+    pub fn compare_text(&self, key: KeyDigest) -> Option<bool> {
+        (get_prefix(key) == get_prefix(self.key))
+            .then(|| key.0.starts_with(&self.key.0[..SHORT_KEY_BYTES]))
     }
 
     /// That of the ASCII characters, unless the other searches have it. Format version 3 recorded no

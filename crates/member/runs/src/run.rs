@@ -21,7 +21,8 @@ use crate::key_monitor::KeyMonitor;
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call, iterate_reference_keys};
 use crate::plan::plan_run;
-use crate::prediction::predict_outcomes;
+use crate::plan_cache::{PlanCache, PlanContext};
+use crate::prediction::{PayeeCache, predict_outcomes};
 use crate::record::{Header, SavedTransfer};
 use crate::sender::{RequestEnd, Sender};
 use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, SavedCall};
@@ -121,6 +122,10 @@ struct RunPayment<'a, L> {
     result: RunResult,
     /// Of this command's saved requests.
     latencies: HashMap<RequestId, Duration>,
+    cache: PlanCache,
+    payees: PayeeCache,
+    /// The reference keys of each payment.
+    payment_keys: Vec<Vec<KeyDigest>>,
     /// Of the due payments of the last plan.
     reference_keys: HashSet<KeyDigest>,
     /// The ledger's time at the first plan.
@@ -149,6 +154,13 @@ pub async fn pay_run(
         options,
         result,
         latencies,
+        cache: PlanCache::default(),
+        payees: PayeeCache::default(),
+        payment_keys: file
+            .payments
+            .iter()
+            .map(|it| iterate_reference_keys(file.get_rows(it)).collect())
+            .collect(),
         reference_keys: HashSet::new(),
         start_ms: None,
         deadline,
@@ -193,17 +205,29 @@ impl<L: Ledger> RunPayment<'_, L> {
         let start_ms = *self.start_ms.get_or_insert(checked.timestamp_ms);
         let call_count =
             file.payments.iter().map(Payment::compute_max_call_count).fold(0, Ord::max);
-        let (plan, checkpoint, name) = index.read_snapshot(|| {
+        let (checkpoint, name) = index.read_snapshot(|| {
             let name = index.resolve_name(&self.result.name)?;
-            Ok((
-                plan_run(index, file, &name, &options.intent, start_ms)?,
-                index.create_checkpoint(checked.height, ledger.get_time_ms(), call_count)?,
-                name,
-            ))
+            let context =
+                PlanContext { epoch: ledger.get_epoch(), gap: index.find_gap()?, run: name.id };
+            let is_own = |id: &RequestId| self.latencies.contains_key(id);
+            if self.cache.advance_to_height(index, file, checked.height, context, is_own)? {
+                self.cache.plan = plan_run(index, file, &name, &options.intent, start_ms)?;
+            }
+            Ok((index.create_checkpoint(checked.height, ledger.get_time_ms(), call_count)?, name))
         })?;
         self.result.name = name.clone();
-        let unpaid = file.payments.iter().filter(|payment| !plan.is_paid(payment)).collect_vec();
-        let prediction = predict_outcomes(ledger, file, &unpaid).await?;
+        let plan = &self.cache.plan;
+        // Once a request is saved, a rejection stands, so that the outcomes are those of file order.
+        let is_final = |payment: &Payment| {
+            plan.records[payment.rows.start].is_some_and(|record| {
+                record.outcome.is_payment()
+                    || self.latencies.contains_key(&record.request_id)
+                    || !self.latencies.is_empty()
+                        && matches!(self.result.rows[payment.rows.start], RowState::Saved { .. })
+            })
+        };
+        let unpaid = file.payments.iter().filter(|payment| !is_final(payment)).collect_vec();
+        let prediction = predict_outcomes(ledger, file, &unpaid, &mut self.payees).await?;
 
         let (mut due, mut rows) = (Vec::new(), Vec::with_capacity(file.rows.len()));
         self.reference_keys.clear();
@@ -211,11 +235,13 @@ impl<L: Ledger> RunPayment<'_, L> {
             let records = plan.records[payment.rows.clone()].iter().flatten();
             let predicted = prediction.outcomes[payment.rows.clone()].iter().copied();
             // A row that would only be rejected again keeps its first rejection.
-            if records.clone().map(|record| record.outcome).eq(predicted.clone()) {
+            if is_final(payment)
+                || records.clone().map(|record| record.outcome).eq(predicted.clone())
+            {
                 rows.extend(records.map(|record| self.convert_record(record)));
             } else {
                 rows.extend(predicted.map(RowState::Unsent));
-                let keys = iterate_reference_keys(file.get_rows(payment));
+                let keys = self.payment_keys[payment_index].iter().copied();
                 let reference_keys =
                     keys.filter(|&key| self.reference_keys.insert(key)).collect_vec();
                 let call_count = payment.count_calls() + reference_keys.len();
@@ -223,7 +249,7 @@ impl<L: Ledger> RunPayment<'_, L> {
             }
         }
         (self.result.rows, self.result.keys, self.result.height) =
-            (rows, plan.keys, checked.height);
+            (rows, plan.keys.clone(), checked.height);
         if options.is_dry_run || due.is_empty() {
             return Ok(Some(RunEnd::Finished));
         }
@@ -353,12 +379,13 @@ impl<L: Ledger> RunPayment<'_, L> {
         self.result.height = calls[0].time.height;
         let calls = calls.into_iter().filter(|call| !call.outcomes.is_empty());
         for (&DuePayment { payment_index, .. }, call) in payments.iter().zip(calls) {
-            let states = &mut self.result.rows[self.file.payments[payment_index].rows.clone()];
-            for ((state, outcome), index) in
-                states.iter_mut().zip(call.outcomes).zip(call.first_index..)
-            {
-                let payer = Payer::ThisCommand { latency };
-                *state = RowState::Saved { outcome, time: call.time, index, payer };
+            let (rows, run) =
+                (self.file.payments[payment_index].rows.clone(), Some(self.result.name.id));
+            let SavedCall { time, first_index, request_id, outcomes } = call;
+            for ((row_index, outcome), index) in rows.zip(outcomes).zip(first_index..) {
+                let record = RowRecord { outcome, time, index, request_id, run };
+                self.result.rows[row_index] = self.convert_record(&record);
+                self.cache.plan.records[row_index] = Some(record);
             }
         }
     }

@@ -330,7 +330,9 @@ mod tests {
         let [same, other] = ["Müller-1", "Möller-1"].map(RowId::new);
         // Format version 3 wrote only the key.
         assert_eq!(count_findings(same, IdKind::Stable), (0, 1));
-        assert_eq!(count_findings(same, IdKind::Recorded(same.recorded)), (1, 0));
+        assert_eq!(count_findings(same, IdKind::Recorded(same.recorded)), (0, 1));
+        let exact = RowId::new("MÜLLER-1");
+        assert_eq!(count_findings(exact, IdKind::Recorded(exact.recorded)), (1, 0));
         assert_eq!(count_findings(other, IdKind::Recorded(other.recorded)), (0, 0));
     }
 }

@@ -1,17 +1,22 @@
 //! The words and numbers of a reference or an id, which remain when it is typed or saved again.
 
 use borsh::BorshSerialize;
-use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
+use encoding_rs::{
+    Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253, WINDOWS_1254,
+    WINDOWS_1257,
+};
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use itertools::Itertools;
+use oem_cp::code_table::{DECODING_TABLE_CP850, ENCODING_TABLE_CP850};
+use oem_cp::{decode_string_complete_table, encode_string_checked};
 use silverbrook_types::KeyDigest;
 
 /// The Latin letters with diacritics that European languages use are below this code point.
 const LATIN_END: char = '\u{250}';
-static CODE_PAGES: [&Encoding; 5] =
-    [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, WINDOWS_1253, MACINTOSH];
+static CODE_PAGES: [&Encoding; 7] =
+    [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, WINDOWS_1253, WINDOWS_1254, WINDOWS_1257, MACINTOSH];
 
 /// Equal for texts that differ in letter case, Unicode normalization, leading zeros or the kind of
 /// punctuation. The ledger holds digests of this encoding.
@@ -130,25 +135,46 @@ pub(crate) fn may_have_lost_letters(text: &str) -> bool {
     text.chars().chain([' ']).tuple_windows().any(is_substitute)
 }
 
-/// The other spellings of `text` if it is written in one code page and read in another, as `Dvoøák` is of
+/// The other spellings of `text` if it is written in one encoding and read in another, as `Dvoøák` is of
 /// `Dvořák`, before or after a change of case. Omits those that have only its ASCII characters left.
 pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
     if text.is_ascii() {
         return Vec::new();
     }
     let variants = list_case_variants(&ComposingNormalizerBorrowed::new_nfc().normalize(text));
-    let encoded = (variants.iter().cartesian_product(CODE_PAGES))
-        .map(|(variant, page)| page.encode(variant))
-        .filter_map(|(bytes, _, has_errors)| (!has_errors).then_some(bytes));
-    let readings = encoded.unique().flat_map(|bytes| {
-        CODE_PAGES.map(|page| page.decode_without_bom_handling(&bytes).0.to_lowercase())
-    });
+    let readings = variants.iter().flat_map(|it| list_readings(it)).map(|it| it.to_lowercase());
     let own = [Spelling::new(text), Spelling::from_ascii_characters(text)];
     readings
         .unique()
-        .map(|reading| Spelling::new(&reading))
+        // A damaged id is recorded by the second spelling, which without ASCII characters is its whole text.
+        .flat_map(|reading| [Spelling::new(&reading), Spelling::from_ascii_characters(&reading)])
         .filter(|spelling| !own.contains(spelling))
         .collect()
+}
+
+fn list_readings(text: &str) -> Vec<String> {
+    let encode_text = |page: &'static Encoding| {
+        Some(page.encode(text)).filter(|(.., has_errors)| !has_errors).map(|(bytes, ..)| bytes)
+    };
+    let decode_bytes = |page: &'static Encoding, bytes: &[u8]| {
+        page.decode_without_bom_handling(bytes).0.into_owned()
+    };
+    // ASCII characters relate any other text to its misread UTF-8.
+    let has_ascii = text.contains(|character: char| character.is_ascii_alphanumeric());
+    let utf8 = (!has_ascii).then_some(text.as_bytes().into());
+    let mut readings = Vec::new();
+    for bytes in CODE_PAGES.into_iter().filter_map(encode_text).chain(utf8).unique() {
+        readings.extend(CODE_PAGES.map(|page| decode_bytes(page, &bytes)));
+        readings.extend(str::from_utf8(&bytes).map(String::from));
+    }
+    // Between the code page of DOS and that of Macintosh, `Ü` would become `ö`.
+    let dos_bytes = encode_string_checked(text, &ENCODING_TABLE_CP850);
+    readings.extend(dos_bytes.map(|bytes| decode_bytes(WINDOWS_1252, &bytes)));
+    readings.extend(
+        encode_text(WINDOWS_1252)
+            .map(|bytes| decode_string_complete_table(&bytes, &DECODING_TABLE_CP850)),
+    );
+    readings
 }
 
 /// `text`, and `text` with either case for its first letter outside ASCII and for the further ones. A

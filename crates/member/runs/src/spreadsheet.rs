@@ -44,10 +44,26 @@ pub(crate) fn is_stable_text(text: &str) -> bool {
         !(word.is_empty()
             || is_suffix
             || word.parse::<bool>().is_ok()
-            || find_month(word).is_some())
+            || find_month(word).is_some() && has_date_numbers(&lowercase))
     };
     !text.starts_with(['=', '+', '-', '#'])
         && lowercase.split(|character: char| !character.is_alphabetic()).any(is_plain_word)
+}
+
+/// Whether the numbers beside a month's name may belong to a date, unlike in `SET-100001` or `GEN-2027-01`.
+fn has_date_numbers(text: &str) -> bool {
+    let numbers = text.split(|character: char| !character.is_ascii_digit());
+    let lengths = numbers.map(str::len).filter(|&length| length > 0).collect_vec();
+    text.contains(':')
+        || lengths.iter().all(|length| matches!(length, 1 | 2 | 4))
+            && !(text.starts_with(char::is_alphabetic) && matches!(lengths[..], [4, _, ..]))
+}
+
+/// Whether a spreadsheet may have rounded or truncated the long integer `exact` to `rounded`.
+pub(crate) fn is_rounded_integer(rounded: &str, exact: &str) -> bool {
+    let unit = 10u128.pow(exact.chars().count().saturating_sub(SPREADSHEET_DIGITS) as u32);
+    matches!((rounded.parse::<u128>(), exact.parse()),
+        (Ok(rounded), Ok(exact)) if rounded % unit == 0 && rounded.abs_diff(exact) < unit)
 }
 
 /// The numbers as which a spreadsheet may store `text`, if that is not stable. That of a date is its
@@ -113,6 +129,8 @@ mod tests {
             "+4912345",
             "2027-01",
             "Jan-27",
+            "Feb 1, 2027",
+            "2027-Feb-01",
             "März 2027",
             "Okt 27",
             "févr.-27",
@@ -127,7 +145,16 @@ mod tests {
         ] {
             assert!(!is_stable_text(text), "{text}");
         }
-        for text in ["4711", "1000", "INV-9", "Grid fee", "rent March", "1234567890123456789"] {
+        for text in [
+            "4711",
+            "1000",
+            "INV-9",
+            "Grid fee",
+            "rent March",
+            "SET-100001",
+            "GEN-2027-01",
+            "1234567890123456789",
+        ] {
             assert!(is_stable_text(text), "{text}");
         }
     }

@@ -172,6 +172,20 @@ impl Index {
         self.visit_values(query, parameters, visit)
     }
 
+    /// Whether `accepts` holds for a stored transfer above the height `after`.
+    pub(crate) fn has_transfer_above(
+        &self,
+        after: Height,
+        accepts: impl Fn(&SavedTransfer) -> bool,
+    ) -> Result<bool> {
+        let (query, mut is_found) = ("SELECT value FROM transfers WHERE position >= ?", false);
+        self.visit_values(query, [compute_position(after.next(), 0)], |saved| {
+            is_found = accepts(&saved);
+            Ok(if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(is_found)
+    }
+
     /// Gives all reads of `read` one state of the index.
     pub(crate) fn read_snapshot<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T> {
         self.run_transaction(TransactionBehavior::Deferred, read)

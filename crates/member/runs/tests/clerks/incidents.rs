@@ -115,6 +115,21 @@ impl Office {
         self.run_submits(&[submit]).await.map(drop)
     }
 
+    /// A gateway has paid one invoice of a job, and an earlier instalment of another. Other steps need
+    /// several coincidences for that.
+    pub async fn finish_mixed_job(&mut self) -> Check<()> {
+        let (job_index, paid) = self.add_invoice().await?;
+        let (credit, reference) = ((paid.credit.0, 1 << 41), format!("Instalment {job_index}"));
+        let instalment = Row { credit, reference, ..Row::default() };
+        self.pay_through_gateway(None, &paid);
+        self.pay_through_gateway(None, &instalment);
+        self.jobs[job_index].rows = vec![
+            Row { credit: (credit.0, credit.1 + self.serial), ..instalment },
+            Row { is_paid_outside: true, ..paid },
+        ];
+        self.finish_job(job_index).await
+    }
+
     /// `transfer` expires, a file pays its invoice, and the command is repeated.
     pub async fn repeat_expired_transfer(&mut self) -> Check<()> {
         let (job_index, row) = self.add_invoice().await?;

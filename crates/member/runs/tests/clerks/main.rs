@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use self::office::Office;
 
 const SEED_COUNT: u64 = 150;
-const STEP_COUNT: usize = 118;
+const STEP_COUNT: usize = 120;
 
 /// The error describes a violation.
 type Check<T> = Result<T, String>;

@@ -62,7 +62,7 @@ impl Office {
             let recent_count = if self.rng.random_bool(0.8) { 2 } else { self.file_jobs.len() };
             let recent = &self.file_jobs[self.file_jobs.len().saturating_sub(recent_count)..];
             let job_index = *recent.choose(&mut self.rng).unwrap();
-            match self.rng.random_range(0..118) {
+            match self.rng.random_range(0..120) {
                 0..18 => self.start_job().await?,
                 18..40 => self.retry_job(job_index).await?,
                 40..62 => self.finish_job(job_index).await?,
@@ -75,6 +75,7 @@ impl Office {
                 110..112 => self.pay_invoice_series().await?,
                 112..114 => self.pay_key_during_run().await?,
                 114..116 => self.pay_equal_rows().await?,
+                118..120 => self.finish_mixed_job().await?,
                 _ => self.repeat_expired_transfer().await?,
             }
         }
@@ -165,7 +166,7 @@ impl Office {
     }
 
     /// Corrects the job, and follows the advice of each refusal until the exit code is 0.
-    async fn finish_job(&mut self, job_index: usize) -> Check<()> {
+    pub async fn finish_job(&mut self, job_index: usize) -> Check<()> {
         self.drain_mempool().await?;
         self.correct_job(job_index);
         let name = self.jobs[job_index].run.as_ref().filter(|_| self.rng.random());

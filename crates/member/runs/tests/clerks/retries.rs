@@ -115,6 +115,16 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
         ("0,3,5,Α-17", "b --skip-paid", "0,3,5,Β-17", Ok(1)),
         ("0,3,5,INV-2027-0153", "b", "0,3,5,INV20270153", resembles),
         ("0,3,5,INV-2027-0153", "b --skip-paid", "0,3,5,INV20270153", Ok(0)),
+        ("0,3,5,0004711", "b --skip-paid", "0,3,5,0004712", resembles),
+        ("0,3,5,January 2027", "b --skip-paid", "0,3,5,February 2027", resembles),
+        ("0,3,5,1/2/27", "b --skip-paid", "0,3,5,2/1/27", resembles),
+        ("0,3,5,2027-02", "b --skip-paid", "0,3,5,INV-2", resembles),
+        ("0,3,5,543058439932118923", "b --skip-paid", "0,3,5,543058439932119000", Ok(0)),
+        ("0,3,5,543058439932118923", "b --skip-paid", "0,3,5,543058439932120000", resembles),
+        ("0,3,5,Fee,SET-100001", "b", "0,3,5,Fee,SET-100002", Ok(1)),
+        ("0,3,5,INV-1,FCR+15", "b", "0,3,5,INV-2,FCR-15", Ok(1)),
+        ("0,3,5,INV-1,0015", "b", "0,3,5,INV-2,15", resembles),
+        ("0,3,5,,XyZaA", "b --skip-paid", "0,3,5,,XyZaa", resembles),
         ("0,3,5,INV-1-12", "b --skip-paid", "0,3,5,INV-11-2", resembles),
     ] {
         let host = Host::new();
@@ -129,6 +139,9 @@ async fn id_whose_letters_were_replaced_only_refuses_a_row() {
         ["Zähler 7", "Z_hler 7"],
         ["Zähler 7", "Z HLER 7"],
         ["Café 7", "Caf- 7"],
+        ["Аренда март", "РђСЂРµРЅРґР° РјР°СЂС‚"],
+        ["Zähler 7", "Zõhler 7"],
+        ["TĚŽBA 17", "TE\u{30c}Z\u{30c}BA 17"],
         ["наем-май-2027", "____-___-2027"],
         ["Zähler 7", "zšhler 7"],
         ["ZÄHLER 7", "ZŠhler 7"],
@@ -262,6 +275,26 @@ async fn run_stops_before_a_row_that_a_key_has_paid_since_it_began() {
     assert!(matches!(result.end, RunEnd::Failed(RunError::Doubt(_))), "{:?}", result.end);
     host.submit_file("a --skip-paid", &text).await.unwrap();
     assert_eq!([3, 4].map(|account| host.ledger.get_balance(account)), [5, 2000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn preempted_run_has_the_outcomes_of_file_order() {
+    // The second of these rows makes the run plan again, and the first does not.
+    for other_row in ["0,8,7,Other", "0,4,1,R-1"] {
+        let host = Host::new();
+        let rows = (0..3000).map(|index| format!("0,4,1,R-{index}\n")).join("");
+        let text = format_file(&format!("2,5,100,First\n0,2,100,Funds\n{rows}2,6,100,Last"));
+        let other_run = async {
+            while host.ledger.get_balance(4) == 0 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            let other = Host { ledger: host.ledger.clone(), index: create_index() };
+            other.expect_rows("b --repeat", other_row, Ok(1)).await;
+            assert!(host.ledger.get_balance(4) < 3000, "the run was not preempted");
+        };
+        tokio::join!(host.send_file("a --allow-partial", &text), other_run).0.unwrap();
+        assert_eq!([5, 6].map(|account| host.ledger.get_balance(account)), [0, 100]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
