@@ -12,13 +12,13 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use silverbrook_api::{ErrorCode, Problem};
-use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 use tower_service::Service;
 
-use crate::CallClass;
+use crate::permits::CallPermit;
 use crate::server::Context;
 use crate::usage::{Charge, ConnectionUsage, OpenCall};
+use crate::{CallClass, Peer};
 
 const RETRY_AFTER_MS: u64 = 250;
 /// The future and header map of a request or response.
@@ -42,6 +42,7 @@ impl Context {
     pub(crate) fn start_call(
         self: Arc<Self>,
         usage: &Arc<ConnectionUsage>,
+        peer: Peer,
         admission: Result<CallClass, Problem>,
         head: Parts,
         body: Incoming,
@@ -58,7 +59,7 @@ impl Context {
                 if is_read {
                     self.check_unsent_bytes(&call.0)?;
                 }
-                let permit = self.acquire_permit(class, head_bytes)?;
+                let permit = self.acquire_permit(class, peer, head_bytes)?;
                 let mut request = Request::from_parts(head, Body::from(body));
                 DefaultBodyLimit::disable().apply(&mut request);
                 // A router is always ready, so it needs no `poll_ready`.
@@ -120,21 +121,16 @@ impl Context {
     fn acquire_permit(
         &self,
         class: CallClass,
+        peer: Peer,
         head_bytes: usize,
-    ) -> Result<Option<SemaphorePermit<'_>>, Problem> {
-        let limits = &self.registry.limits;
-        let (permits, limit, description) = match class {
+    ) -> Result<Option<CallPermit<'_>>, Problem> {
+        let permits = match class {
             CallClass::Monitoring => return Ok(None),
-            CallClass::Anonymous => {
-                (&self.anonymous_permits, limits.max_anonymous_calls, "calls without a credential")
-            }
-            CallClass::Authenticated => (&self.authenticated_permits, limits.max_calls, "calls"),
+            CallClass::Anonymous => &self.anonymous_permits,
+            CallClass::Reserved => &self.reserved_permits,
+            CallClass::Authenticated => &self.authenticated_permits,
         };
-        let permit_count = 1 + (head_bytes / HEADER_BYTES_PER_PERMIT) as u32;
-        permits.try_acquire_many(permit_count).map(Some).map_err(|_| {
-            let detail = format!("the limit of {limit} concurrent {description} is reached");
-            create_overload_problem(detail)
-        })
+        permits.try_acquire(peer.address, 1 + head_bytes / HEADER_BYTES_PER_PERMIT).map(Some)
     }
 
     fn check_unsent_bytes(&self, usage: &ConnectionUsage) -> Result<(), Problem> {

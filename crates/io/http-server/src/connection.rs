@@ -105,7 +105,7 @@ impl Connection {
             let (mut head, body) = request.into_parts();
             let admission = self.check_limits(self.context.application.admit_call(&mut head, peer));
             let is_last = !self.is_admitted.load(Relaxed) && head.version != Version::HTTP_2;
-            let call = self.context.clone().start_call(&self.usage, admission, head, body);
+            let call = self.context.clone().start_call(&self.usage, peer, admission, head, body);
             call.map(move |mut response| {
                 // hyper may write the response before the graceful shutdown starts.
                 if is_last {

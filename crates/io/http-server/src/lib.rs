@@ -10,6 +10,7 @@
 mod call;
 mod connection;
 mod limits;
+mod permits;
 mod read_quota;
 mod registry;
 mod server;
@@ -42,6 +43,9 @@ pub enum CallClass {
     Monitoring,
     /// Counts against `max_anonymous_calls`.
     Anonymous,
+    /// An anonymous call that the other anonymous calls must not exclude. This class has
+    /// `max_anonymous_calls` permits of its own.
+    Reserved,
     /// Counts against `max_calls`, and gives its connection priority over anonymous ones.
     Authenticated,
 }

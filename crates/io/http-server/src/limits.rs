@@ -13,7 +13,7 @@ pub struct ServerLimits {
     /// Authenticated calls whose handlers are running. Each further 2 KiB of a call's headers count
     /// as another call.
     pub max_calls: usize,
-    /// The same for anonymous calls.
+    /// The same for each class of anonymous calls. One address may have half of them.
     pub max_anonymous_calls: usize,
     pub max_body_bytes: usize,
     /// Incomplete requests, unsent responses and stream tables of all connections. Past it, the

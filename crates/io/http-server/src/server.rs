@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use axum::Router;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
+use crate::permits::CallPermits;
 use crate::registry::Registry;
 use crate::{Application, Encryption, ServerLimits};
 
@@ -37,8 +38,9 @@ pub(crate) struct Context {
     pub encryption: Encryption,
     pub application: Arc<dyn Application>,
     pub router: Router,
-    pub authenticated_permits: Semaphore,
-    pub anonymous_permits: Semaphore,
+    pub authenticated_permits: CallPermits,
+    pub anonymous_permits: CallPermits,
+    pub reserved_permits: CallPermits,
     pub is_stopping: watch::Sender<bool>,
 }
 
@@ -64,13 +66,18 @@ impl Server {
         shutdown: impl Future<Output = ()>,
     ) {
         let limits = self.registry.limits;
+        let create_anonymous_permits = |description| {
+            let limit = limits.max_anonymous_calls;
+            CallPermits::new(description, limit, limit.div_ceil(2))
+        };
         let context = Arc::new(Context {
             registry: self.registry.clone(),
             encryption,
             application,
             router,
-            authenticated_permits: Semaphore::new(limits.max_calls),
-            anonymous_permits: Semaphore::new(limits.max_anonymous_calls),
+            authenticated_permits: CallPermits::new("calls", limits.max_calls, limits.max_calls),
+            anonymous_permits: create_anonymous_permits("calls without a credential"),
+            reserved_permits: create_anonymous_permits("calls of this kind"),
             is_stopping: watch::Sender::new(false),
         });
         // A displaced connection keeps its descriptor until its task has run.

@@ -42,12 +42,12 @@ fn classify_public_path(path: &str) -> Option<CallClass> {
         paths::HEALTH | paths::READY | paths::METRICS | paths::STATUS => {
             Some(CallClass::Monitoring)
         }
+        // `revoke-key` needs these, and a member whose key is stolen may have no token.
+        paths::EPOCHS | paths::CHANGES => Some(CallClass::Reserved),
         paths::ACTIVITY
         | paths::AUDIT_BUNDLE
         | paths::HEADERS
         | paths::EVIDENCE_PATH
-        | paths::EPOCHS
-        | paths::CHANGES
         | paths::MEMBERS
         | paths::GENESIS
         | paths::TLS_CERTIFICATE

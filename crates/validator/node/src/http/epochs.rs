@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, WaitQuery, paths};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{ApprovedChange, Epoch, EpochPage};
+use silverbrook_types::{Action, ApprovedChange, Authority, Epoch, EpochPage};
 use tokio::time::timeout_at;
 
 use super::ApiState;
@@ -86,18 +86,25 @@ pub(super) async fn submit_change(
     let (now_ms, descriptor) = (get_timestamp_ms(&api.handles.identity.epochs), &latest.descriptor);
     let refuse = |error| ApiError::new(ErrorCode::InvalidRequest, error);
     descriptor.apply_proposal(&change.proposal, now_ms + 2 * MAX_CLOCK_DRIFT_MS).map_err(refuse)?;
-    // Each approval has a signature, and each action may have a new key's proof of possession.
-    let check_count = change.approvals.len() + change.proposal.actions.len();
-    api.limits
-        .change_rate
-        .acquire(caller, VERIFICATION_COST * check_count as u64)
-        .map_err(ApiError)?;
+    // Callers can share an address, so a forgery is refused before it counts against `change_rate`.
+    let ApprovedChange { proposal, approvals } = &change;
+    let digest = proposal.get_signing_digest(latest.committee.genesis_root());
+    if let Some(approval) = approvals.first() {
+        let _guard = api.limits.approval_lock.lock().await;
+        descriptor.verify_approval(approval, proposal, digest).map_err(refuse)?;
+        let is_own_revocation = proposal.authority != Authority::Quorum
+            && matches!(proposal.actions[..], [Action::RevokeTransferKey { .. }]);
+        if !is_own_revocation {
+            // Each approval has a signature, and each action may have a new key's proof of possession.
+            let cost = VERIFICATION_COST * (approvals.len() + proposal.actions.len()) as u64;
+            api.limits.change_rate.acquire(caller, cost).map_err(ApiError)?;
+        }
+    }
     latest
         .members
         .check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
         .map_err(refuse)?;
     api.handles.identity.epochs.check_new_keys(&change.proposal).map_err(refuse)?;
-    let _permit = api.limits.waiting_reads.try_acquire()?;
     api.handles.driver.send(Input::Change(latest.epoch(), Arc::new(change)));
     let mut epochs = api.handles.membership.subscribe_epoch();
     timeout_at(compute_deadline(query.wait_ms), epochs.wait_for(|&epoch| epoch > latest.epoch()))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use silverbrook_api::{ErrorCode, ReadQuery, convert_wait};
 use silverbrook_types::Height;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
 use super::rate_limit::AddressRateLimit;
@@ -24,7 +24,9 @@ pub(super) struct Limits {
     pub rate: AddressRateLimit,
     /// Signature checks of tokens that are not cached.
     pub token_rate: AddressRateLimit,
-    /// Signature checks of changes.
+    /// Held during the check of a change's first approval, so that forgeries occupy one thread at most.
+    pub approval_lock: Mutex<()>,
+    /// The further signature checks of changes.
     pub change_rate: AddressRateLimit,
     pub unverified_requests: Capacity,
     pub waiters: Capacity,
@@ -49,6 +51,7 @@ impl Limits {
         Self {
             rate: create_rate_limit(),
             token_rate: create_rate_limit(),
+            approval_lock: Mutex::default(),
             change_rate: create_rate_limit(),
             unverified_requests: Capacity::new(
                 "max_unverified_requests",
