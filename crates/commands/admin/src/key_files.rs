@@ -46,6 +46,12 @@ impl MemberKeyFiles {
         }
     }
 
+    /// A file with the path of the `--key-file` that `key` replaces. The change file cannot hold that path,
+    /// because other members may alter it.
+    pub fn get_link_path(&self, key: Ed25519PublicKey) -> PathBuf {
+        self.validator.with_file_name(format!("key-file-{:.16}", key.to_string()))
+    }
+
     /// Returns the approval with a label for messages.
     pub fn approve_change(
         &self,

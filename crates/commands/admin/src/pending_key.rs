@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use silverbrook_cli_support::error::{InputError, ensure_input};
-use silverbrook_cli_support::files::{lock_file, sync_parent};
+use silverbrook_cli_support::files::{lock_file, read_json, sync_parent};
 use silverbrook_cli_support::keys::{
     Seed, get_pending_key_path, list_pending_key_paths, load_or_generate_key, read_key_file,
 };
@@ -60,8 +60,20 @@ impl<'a> PendingKey<'a> {
                 _ => return None,
             };
             let files = MemberKeyFiles::locate(session, member);
-            let path = files.get_path(role);
-            find_pending_path(path, role, |pending| pending == key.public_key)?;
+            let linked_path = read_json::<PathBuf>(&files.get_link_path(key.public_key)).ok();
+            let mut paths = std::iter::once(files.get_path(role)).chain(linked_path.as_deref());
+            let is_expected = |pending| pending == key.public_key;
+            let Some(path) =
+                paths.find(|path| find_pending_path(path, role, is_expected).is_some())
+            else {
+                if let Some(path) = linked_path.filter(|path| !has_key(path, role, is_expected)) {
+                    tracing::warn!(
+                        "cannot read the new key beside {}; repeat this command once it is there",
+                        path.display()
+                    );
+                }
+                return None;
+            };
             Some(Self::open(&session.client, member, role, path))
         });
         keys.collect()
@@ -157,7 +169,9 @@ fn find_pending_path(
     role: KeyRole,
     is_expected: impl Fn(Ed25519PublicKey) -> bool,
 ) -> Option<PathBuf> {
-    list_pending_key_paths(path).into_iter().find(|path| {
-        role.get_kind().read_file(path).is_ok_and(|seed| is_expected(role.derive_public_key(&seed)))
-    })
+    list_pending_key_paths(path).into_iter().find(|path| has_key(path, role, &is_expected))
+}
+
+fn has_key(path: &Path, role: KeyRole, is_expected: impl Fn(Ed25519PublicKey) -> bool) -> bool {
+    role.get_kind().read_file(path).is_ok_and(|seed| is_expected(role.derive_public_key(&seed)))
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use silverbrook_cli_support::error::ensure_input;
-use silverbrook_cli_support::files::print_json;
+use silverbrook_cli_support::files::{print_json, write_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
 
@@ -56,8 +56,8 @@ struct OwnChangeArguments {
 
 impl RotateArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (session, member, files) = self.own.open_session()?;
-        let path = self.key_file.as_deref().unwrap_or(files.get_path(self.key));
+        let (session, member, mut files) = self.own.open_session()?;
+        let path = &self.key_file.as_deref().unwrap_or(files.get_path(self.key)).to_owned();
         ensure_input!(
             self.key != KeyRole::Validator
                 || path.exists()
@@ -73,13 +73,28 @@ impl RotateArguments {
         }
         let authority = if self.by_quorum { Authority::Quorum } else { Authority::Member(member) };
         let seed = pending_key.prepare_seed(authority)?;
+        let record = latest.descriptor.get_member(member)?;
+        if self.key == KeyRole::Admin && record.admin_key_notice.is_some() {
+            // The pending key approves its own installation.
+            files.admin.clone_from(path);
+        }
+        if self.key_file.is_some() && self.own.output.is_some() {
+            let link_path = files.get_link_path(self.key.derive_public_key(&seed));
+            write_json(&link_path, &std::path::absolute(path)?)?;
+        }
         let purpose = KeyPurpose {
             genesis_root: latest.committee.genesis_root(),
-            member_name: &latest.descriptor.get_member(member)?.name,
+            member_name: &record.name,
             authority,
         };
-        let action = self.key.create_action(&seed, member, purpose);
-        let Some(applied) = self.own.request_change(&session, &files, authority, action).await?
+        let mut actions = vec![self.key.create_action(&seed, member, purpose)];
+        // `revoke-key` does not advance the quorum's sequence, and the new key may be stolen with the old
+        // one. A key can be revoked only once, so this action makes the change fail after a revocation.
+        let is_revocable = record.admin_key.is_some() && record.transfer_key.is_some();
+        if self.by_quorum && self.key == KeyRole::Transfer && is_revocable {
+            actions.insert(0, Action::RevokeTransferKey { member });
+        }
+        let Some(applied) = self.own.request_change(&session, &files, authority, actions).await?
         else {
             return Ok(());
         };
@@ -91,9 +106,9 @@ impl RotateArguments {
 impl RevokeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (session, member, files) = self.own.open_session()?;
-        let action = Action::RevokeTransferKey { member };
+        let actions = vec![Action::RevokeTransferKey { member }];
         let applied =
-            self.own.request_change(&session, &files, Authority::Member(member), action).await?;
+            self.own.request_change(&session, &files, Authority::Member(member), actions).await?;
         applied.iter().try_for_each(print_json)
     }
 }
@@ -113,11 +128,11 @@ impl OwnChangeArguments {
         session: &Session,
         files: &MemberKeyFiles,
         authority: Authority,
-        action: Action,
+        actions: Vec<Action>,
     ) -> anyhow::Result<Option<AppliedChange>> {
         let (latest, member) =
-            (session.fetch_latest_epoch(), action.get_member().unwrap_or_default());
-        let change = ChangeFile::new(&latest, authority, vec![action], self.validity)?;
+            (session.fetch_latest_epoch(), actions[0].get_member().unwrap_or_default());
+        let change = ChangeFile::new(&latest, authority, actions, self.validity)?;
         if let Some(output) = &self.output {
             return publish_proposal(&change, &latest.descriptor, output).map(|()| None);
         }

@@ -60,6 +60,20 @@ fn repeated_rotation_generates_another_key_and_the_earlier_change_still_applies(
 }
 
 #[test]
+fn offline_rotation_installs_the_key_in_its_key_file() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    copy_file(&workspace, "net/validator-0/admin.key", "offline.key");
+    let rotate = "rotate-key --cluster net --member 0 --key admin --key-file offline.key";
+    workspace.expect_json(0, &format!("{rotate} --output change.json"));
+    let expected = workspace.read_file("offline.key.new");
+    for _ in 0..2 {
+        workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
+        assert_eq!(workspace.read_file("offline.key"), expected);
+    }
+}
+
+#[test]
 fn validator_refuses_a_change_that_installs_a_revoked_key() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");

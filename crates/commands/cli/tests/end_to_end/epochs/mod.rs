@@ -10,6 +10,7 @@ pub mod members;
 mod removal;
 pub mod restart;
 mod restart_evidence;
+mod revocation;
 mod stale_cache;
 mod system_faults;
 mod voting_records;

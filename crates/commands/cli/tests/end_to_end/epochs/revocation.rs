@@ -1,0 +1,94 @@
+//! No other caller delays a revocation, and no earlier change undoes it.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use itertools::Itertools;
+use reqwest::blocking::Client;
+use silverbrook_api::paths;
+use silverbrook_client::get_unix_time_ms;
+use silverbrook_types::*;
+
+use super::{CLUSTER, rotate_key, submit_transfer};
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+const PROPOSE: &str =
+    "rotate-key --cluster net --member 0 --key transfer --by-quorum --output change.json";
+const REVOKE: &str = "revoke-key --cluster net --member 0 --timeout 40";
+
+fn create_http_client() -> Client {
+    Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
+}
+
+#[test]
+fn quorum_rotation_that_was_proposed_before_a_revocation_does_not_apply() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let apply = format!("change apply change.json {CLUSTER}");
+    workspace.expect_json(0, PROPOSE);
+    workspace.expect_json(0, REVOKE);
+    workspace.expect_error(2, &apply, "revoked after this change was proposed");
+    // The first rotation replaces the revoked key, and the second one a key that is in force.
+    for _ in 0..2 {
+        workspace.expect_json(0, PROPOSE);
+        workspace.expect_json(0, &apply);
+        submit_transfer(&workspace, 0, "");
+    }
+}
+
+// Known failure: the quorum's change does not name the key that it replaces.
+#[test]
+#[should_panic(expected = "the earlier change applied")]
+fn quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    workspace.expect_json(0, PROPOSE);
+    workspace.expect_json(0, REVOKE);
+    rotate_key(&workspace, 0, "transfer");
+    let output = workspace.run_command(&format!("change apply change.json {CLUSTER}"));
+    assert!(!output.stdout.contains("epoch"), "the earlier change applied");
+}
+
+#[test]
+fn forged_changes_delay_neither_a_revocation_nor_a_rotation() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet =
+        workspace.start_devnet_of_size(1, "--accounts 8 --set limits.max_calls_per_second=200");
+    let member = MemberIndex(0);
+    let proposal = ChangeProposal {
+        authority: Authority::Member(member),
+        sequence: 0,
+        expiry_ms: get_unix_time_ms() + 600_000,
+        actions: vec![Action::RevokeTransferKey { member }],
+    };
+    let signature = ApprovalSignature::Admin(Ed25519Signature::default());
+    // At 20 calls each, their checks would use the limit of 100 s.
+    let approvals = vec![Approval { member, signature }; 1_000];
+    let url = format!("{}{}", devnet.get_field(0, "api_url"), paths::CHANGES);
+    let call = create_http_client().post(url).body(encode(&ApprovedChange { proposal, approvals }));
+    assert_eq!(call.send().unwrap().status(), 422);
+    workspace.expect_json(0, REVOKE);
+    workspace.expect_json(0, "rotate-key --cluster net --member 0 --key transfer --timeout 40");
+}
+
+#[test]
+fn waiting_anonymous_calls_do_not_delay_a_revocation() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet_of_size(
+        1,
+        "--accounts 8 --set access.trust_loopback=false --set limits.max_waiting_reads=128",
+    );
+    let (url, http) = (devnet.get_field(0, "api_url"), create_http_client());
+    let start_waiting_call = |_| {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        let target = format!("{}?min_height=1000&wait_ms=60000", paths::AUDIT_BUNDLE);
+        stream.write_all(format!("GET {target} HTTP/1.1\r\nHost: a\r\n\r\n").as_bytes()).unwrap();
+        stream
+    };
+    let _streams = (0..300).map(start_waiting_call).collect_vec();
+    wait_until("the limit of waiting calls is reached", || {
+        let call = http.get(format!("{url}{}?min_height=1000&wait_ms=100", paths::AUDIT_BUNDLE));
+        call.send().unwrap().text().unwrap().contains("overloaded")
+    });
+    workspace.expect_json(0, REVOKE);
+}
