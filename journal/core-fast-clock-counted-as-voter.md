@@ -6,6 +6,6 @@
 
 **Cause.** The health report took a fast clock for harmless, but rule O3 makes such a validator refuse every batch as too old.
 
-**Fix.** A clock that is over 2 s off in either direction makes `can_vote` false. This errs on the safe side: up to 2 s + `T` ahead the validator still votes, so `/ready` can fail while transfers are saved.
+**Fix.** A clock that is over 2 s off in either direction makes `can_vote` false. That was too strict for a fast clock, and [was corrected](keys2-fast-clock-false-no-quorum.md).
 
 **Test.** `wrong_clock_is_attributed_to_its_validator_by_itself_and_by_its_peers`.

@@ -143,9 +143,3 @@ pub struct Activity {
     /// Each pipeline stage that ran in the last 10 s.
     pub stages: BTreeMap<String, LatencySummary>,
 }
-
-impl ValidatorFault {
-    pub fn prevents_voting(self) -> bool {
-        !matches!(self, Self::HistoryGap | Self::LowDisk)
-    }
-}

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use silverbrook_api::{
     ClockStatus, ImpairedValidator, NodeStatus, ValidatorFault, ValidatorHealth,
 };
+use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{AdminKeyNotice, Height, LedgerClock, Time, ValidatorIndex};
 
 use crate::clock::{compute_median_offset_ms, describe_offset, exceeds_drift_limit};
@@ -29,6 +30,7 @@ pub struct Observations {
     /// The names of the members that run a validator.
     pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,
+    pub leader_timeout_ms: u64,
     pub state: ReportedState,
     /// Includes the muted peers, whose reports are not read.
     pub banned: Vec<ValidatorIndex>,
@@ -175,11 +177,20 @@ impl Assessment<'_> {
             );
             faults.push_if(!is_connected, ValidatorFault::Missing, "missing");
         }
-        let FaultList { faults, descriptions } = faults;
+        let FaultList { faults, descriptions, clock_offset_ms } = faults;
+        let prevents_voting = |fault: &ValidatorFault| match fault {
+            ValidatorFault::HistoryGap | ValidatorFault::LowDisk => false,
+            // Rule O3: beyond this lead, a new batch is too old for a vote.
+            ValidatorFault::ClockAhead => {
+                clock_offset_ms.unsigned_abs()
+                    >= MAX_CLOCK_DRIFT_MS + self.observations.leader_timeout_ms
+            }
+            _ => true,
+        };
         (!faults.is_empty()).then(|| ImpairedValidator {
             validator,
             name: names[&validator].clone(),
-            can_vote: !faults.iter().any(|fault| fault.prevents_voting()),
+            can_vote: !faults.iter().any(prevents_voting),
             faults,
             description: descriptions.join(", "),
         })
@@ -190,6 +201,7 @@ impl Assessment<'_> {
 struct FaultList {
     faults: Vec<ValidatorFault>,
     descriptions: Vec<String>,
+    clock_offset_ms: i64,
 }
 
 impl FaultList {
@@ -217,6 +229,7 @@ impl FaultList {
             Behind,
             format_args!("{height_lag} heights behind"),
         );
+        self.clock_offset_ms = offset_ms;
         if exceeds_drift_limit(offset_ms) {
             let description = format!("clock {} the median", describe_offset(offset_ms));
             self.push_if(offset_ms < 0, ClockBehind, &description);

@@ -106,6 +106,7 @@ impl Cluster {
             is_at_restart: false,
             names: (0..).map(ValidatorIndex).zip(NAMES.map(String::from)).collect(),
             quorum: 5,
+            leader_timeout_ms: 1000,
             state: *state,
             banned: list_suspects(suspicion.is_banned),
             duplicated: list_suspects(suspicion.has_duplicate_key),
@@ -224,6 +225,17 @@ fn wrong_clock_is_attributed_to_its_validator_by_itself_and_by_its_peers() {
         let peer = cluster.expect_diagnoses(0, &[], &[PeerWrongClock]);
         assert_mentions(&peer, &format!("Cedar (validator 2): clock {expected}"));
         assert_eq!((own.can_vote, peer.validators.quorum_margin), (false, 1), "{expected}");
+    }
+}
+
+#[test]
+fn validator_with_a_fast_clock_counts_for_as_long_as_it_votes() {
+    for (offset_ms, expected) in [(2400, (true, 2)), (3400, (false, 1))] {
+        let mut cluster = Cluster::new();
+        cluster.validators[2].clock_offset_ms = offset_ms;
+        let own = cluster.expect_diagnoses(2, &[WrongClock], &[]);
+        let peer = cluster.expect_diagnoses(0, &[], &[PeerWrongClock]);
+        assert_eq!((own.can_vote, peer.validators.quorum_margin), expected, "{offset_ms}");
     }
 }
 

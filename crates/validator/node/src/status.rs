@@ -161,6 +161,7 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
             .and_then(|record| record.admin_key_notice),
         names: latest.committee.validators().map(get_name).collect(),
         quorum,
+        leader_timeout_ms: view.status.leader_timeout_ms,
         state,
         banned: muted.into_iter().chain(view.status.banned_validators).sorted().dedup().collect(),
         duplicated: handles.network.list_duplicated_validators(),

@@ -16,6 +16,8 @@ pub struct Status {
     pub is_ready: bool,
     pub term: Term,
     pub leader: ValidatorIndex,
+    /// The validators' common value, without its growth after failed terms.
+    pub leader_timeout_ms: u64,
     pub round: Round,
     pub ordered_height: Height,
     pub committed_height: Height,
@@ -82,6 +84,7 @@ impl Replica {
             is_ready: self.is_ready(),
             term: self.shared.consensus.get_term(),
             leader: self.shared.consensus.get_leader(0),
+            leader_timeout_ms: self.shared.settings.leader_timeout_ms,
             round: self.shared.consensus.get_round(),
             ordered_height: self.shared.batches.get_tip().height,
             committed_height: self.shared.batches.get_committed().height,
