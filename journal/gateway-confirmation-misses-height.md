@@ -10,4 +10,5 @@
 
 **Cost.** One look-up of that height for each output, which was not timed.
 
-**Test.** None shows the race, which needs a height to be ordered, saved and answered within those 10 ms.
+**Test.** `status_shows_a_height_before_its_receipt_leaves`. The race needs a height to be ordered, saved and answered within one interval, so the crate's
+unit tests lengthen that to 3 s.

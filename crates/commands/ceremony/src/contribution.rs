@@ -173,7 +173,10 @@ impl Declaration {
 
 #[cfg(test)]
 mod tests {
+    use silverbrook_types::{Account, Amount, Committee};
+
     use super::*;
+    use crate::assembly::assemble_descriptor;
 
     fn create_contribution(
         index: u16,
@@ -205,6 +208,25 @@ mod tests {
         let contributions = [1, 0].map(|i| create_contribution(i, i as u8, i as u8, |_| {}));
         let checked = check_contributions(contributions.to_vec()).unwrap();
         assert_eq!(checked[0].declaration.member.name, "m00");
+    }
+
+    // Known failure: the leader order follows from the genesis root, and no member commits to its nonce.
+    #[test]
+    #[should_panic(expected = "the accomplices lead first")]
+    fn last_contributor_cannot_choose_the_first_leaders() {
+        const FIRST_ACCOMPLICE: usize = 7;
+        let mut declarations = Vec::from_iter(
+            (0..10).map(|i| create_contribution(i.into(), i, i, |_| {}).declaration),
+        );
+        let accounts = [Account { owner: MemberIndex(0), balance: Amount(1) }];
+        // One order in 120 starts with the last three members.
+        let is_found = (0..3_000_u32).any(|attempt| {
+            declarations[9].launch_nonce = Some(Digest::compute("attempt", &attempt));
+            let genesis = assemble_descriptor(&declarations, &accounts).unwrap();
+            let leaders = Committee::new(&genesis).unwrap().compute_leader_order();
+            leaders[..3].iter().all(|leader| leader.as_usize() >= FIRST_ACCOMPLICE)
+        });
+        assert!(!is_found, "the accomplices lead first");
     }
 
     #[test]

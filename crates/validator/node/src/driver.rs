@@ -2,6 +2,8 @@
 
 mod epochs;
 mod poll_limiter;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,8 +44,8 @@ const MAX_BURST_EVENTS: usize = 256;
 /// While shards arrive, the thread sleeps until there can be enough of them. Another large message
 /// from a peer other than the leader then waits at most this long.
 const SHARD_TIMEOUT: Duration = Duration::from_millis(5);
-/// The published status is at most this old.
-const STATUS_INTERVAL: Duration = Duration::from_millis(10);
+/// The published status is at most this old. In this crate's tests it outlasts a batch's finalization.
+const STATUS_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 3_000 } else { 10 });
 
 pub(crate) struct Handles {
     pub factory: ReplicaFactory,

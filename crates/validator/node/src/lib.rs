@@ -7,6 +7,10 @@
 //! state whose root matched its certificate; a failed write, a root mismatch or a panic in any
 //! thread stops the node with an error.
 
+// The unit tests share the cluster of the integration tests, which names this crate.
+#[cfg(test)]
+extern crate self as silverbrook_node;
+
 mod admission;
 #[cfg(feature = "adversary")]
 pub mod adversary;
