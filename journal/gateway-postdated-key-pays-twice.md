@@ -9,13 +9,15 @@
 **Fix.** A new key is refused if it is dated 60 days to 10 years ahead. A cache that has missed history refuses a key dated less than 60 days after
 that history, unless it is under a day old. With the default of 65 days of history, no payment escapes both rules.
 
-Recording such keys again in later requests was rejected: it fails for a member that is idle, and has no bound for a caller with a wrong clock. With
-under 61 days of history the rules leave a hole, which the known failure `key_that_was_paid_before_its_date_is_refused_after_a_shorter_history` shows.
+That left a hole with a shorter history. A rebuilt cache cannot tell a key that is repeated on its date from a new one, so only the first call can be refused.
+The limit is now the key retention if that is shorter, because validators must keep more history than that. A key that an earlier build paid still needs 61 days.
+Recording such keys again in later requests was rejected: it fails for a member that is idle.
 
-A hash of 32 digits that reads as an old UUIDv7 still gets 410. It equals such a UUID digit for digit, so paying it would pay old keys again.
-`hash_that_reads_as_an_old_uuid_is_paid` is marked as a known failure.
+**Open.** A hash of 32 digits that reads as an old or postdated UUIDv7 gets 410. It equals such a UUID digit for digit, so paying it would pay those keys again.
+Treating only the form without hyphens as a hash would make a rebuilt cache refuse every UUIDv7 in that form. A narrower range of refused dates would trade
+a true refusal for a double payment. `hash_that_reads_as_an_old_uuid_is_paid` is marked as a known failure.
 
-**Cost.** A cache that was rebuilt after pruning refuses unknown UUIDv7s that were over 5 days old at the rebuild, instead of 30. By calculation, one
+**Cost.** By default, a key that is dated 30 days ahead is refused. A cache that was rebuilt after pruning refuses unknown UUIDv7s that were over 5 days old at the rebuild, instead of 30. By calculation, one
 MD5 hash in 45,000 without a prefix gets 410, instead of one in 200,000.
 
-**Test.** `key_that_was_paid_before_its_date_is_refused_after_the_default_pruning`.
+**Test.** `key_that_was_paid_before_its_date_is_refused_after_the_default_pruning`, `key_that_was_paid_before_its_date_is_refused_after_a_shorter_history`.

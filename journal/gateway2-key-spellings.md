@@ -7,7 +7,9 @@
 
 **Fix.** The prefix is removed before any format of a UUID.
 
-**Open.** `"a\\b"` is `a\b` from a library that escapes, and `a\\b` from one that does not. Dropping either reading would pay a retry twice.
+`"a\\b"` is `a\b` from a library that escapes, and `a\\b` from one that does not, so dropping either reading would pay a retry twice. The alias of such a
+spelling now has a domain of its own, and the bare `a\\b` carries it too. Both readings still match a bare key, and two valid quoted strings are two keys, as in RFC 8941.
 
-**Test:** `only_an_uncommon_spelling_has_the_digest_of_its_canonical_form_as_an_alias`, and the known failure
-`quoted_keys_that_differ_by_a_doubled_backslash_are_distinct`.
+**Cost.** If a build up to feae561 paid the bare `a\\b`, a retry that adds quotes without escaping is a new key, as it was in every release.
+
+**Test:** `only_an_uncommon_spelling_has_the_digest_of_its_canonical_form_as_an_alias`, `quoted_keys_that_differ_by_a_doubled_backslash_are_two_payments`.

@@ -6,6 +6,10 @@
 //!
 //! A spelling keeps the digest that earlier releases gave it. If that is not the digest of its
 //! canonical form, its request carries that one too, as an alias, and so conflicts with both.
+//!
+//! `"a\\b"` is `a\b` by RFC 8941, and `a\\b` from a library that does not escape. It shares its digest
+//! with the first and an alias with the second. That alias is no key's own digest, so it does not
+//! conflict with `"a\\\\b"`, which RFC 8941 defines as another key.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -17,6 +21,7 @@ use uuid::{Uuid, Variant, Version};
 use crate::Owner;
 
 const MAX_KEY_LENGTH: usize = 255;
+const KEY_DOMAIN: &str = "idempotency key";
 const BRACKETS: [char; 8] = ['(', ')', '{', '}', '[', ']', '<', '>'];
 const TIME_BYTES: usize = 6;
 /// Set in the first byte of a digest that does not start with a time.
@@ -29,9 +34,16 @@ const KEY_TIMES_MS: Range<u64> = 1_704_067_200_000..1 << 47;
 #[derive(Clone, Debug)]
 pub struct IdempotencyKey {
     text: String,
-    /// The canonical form, if its digest differs from that of `text`.
-    alias: Option<String>,
+    alias: Option<Alias>,
     namespace: Option<Owner>,
+}
+
+#[derive(Clone, Debug)]
+enum Alias {
+    /// The canonical form, which differs from the key's text.
+    Canonical(String),
+    /// The spelling without any quotes, if it has escape sequences and all of them are valid.
+    Escaped(String),
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -56,7 +68,11 @@ impl FromStr for IdempotencyKey {
             return Err(KeyError);
         }
         let canonical = canonicalize_spelling(spelling);
-        let alias = (canonical != text).then(|| canonical.into_owned());
+        let alias = if is_escaped_spelling(spelling, &canonical) {
+            Some(Alias::Escaped(canonical.into_owned()))
+        } else {
+            (canonical != text).then(|| Alias::Canonical(canonical.into_owned()))
+        };
         Ok(Self { text, alias, namespace: None })
     }
 }
@@ -69,7 +85,10 @@ impl IdempotencyKey {
 
     /// The text that all spellings of the key share, apart from the case and format of a UUID.
     pub fn get_canonical_text(&self) -> &str {
-        self.alias.as_deref().unwrap_or(&self.text)
+        match &self.alias {
+            Some(Alias::Canonical(text) | Alias::Escaped(text)) => text,
+            None => &self.text,
+        }
     }
 
     /// Two callers never choose the same UUID by chance.
@@ -84,18 +103,21 @@ impl IdempotencyKey {
     }
 
     pub fn compute_digest(&self) -> KeyDigest {
-        self.compute_text_digest(&self.text)
+        self.compute_text_digest(KEY_DOMAIN, &self.text)
     }
 
     pub(crate) fn compute_alias_digest(&self) -> Option<KeyDigest> {
-        self.alias.as_deref().map(|alias| self.compute_text_digest(alias))
+        self.alias.as_ref().map(|alias| match alias {
+            Alias::Canonical(text) => self.compute_text_digest(KEY_DOMAIN, text),
+            Alias::Escaped(text) => self.compute_text_digest("escaped idempotency key", text),
+        })
     }
 
-    fn compute_text_digest(&self, text: &str) -> KeyDigest {
+    fn compute_text_digest(&self, domain: &str, text: &str) -> KeyDigest {
         let uuid = Uuid::try_parse(text).ok();
         let KeyDigest(mut bytes) = match uuid {
             Some(uuid) => KeyDigest::compute("idempotency uuid", uuid.as_bytes()),
-            None => KeyDigest::compute("idempotency key", &text),
+            None => KeyDigest::compute(domain, &text),
         };
         match uuid.filter(is_timestamped) {
             Some(uuid) => bytes[..TIME_BYTES].copy_from_slice(&uuid.as_bytes()[..TIME_BYTES]),
@@ -140,6 +162,16 @@ fn canonicalize_spelling(spelling: &str) -> Cow<'_, str> {
     let unquoted = item.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
     let text = unquoted.map_or(item, remove_repetitions);
     parse_uncommon_uuid(text).map_or(text.into(), |uuid| uuid.to_string().into())
+}
+
+/// Whether `spelling` is `canonical`, with or without quotes, and quotes change the value of that text.
+fn is_escaped_spelling(spelling: &str, canonical: &str) -> bool {
+    if !canonical.contains('\\') {
+        return false;
+    }
+    let quoted = format!("\"{canonical}\"");
+    [canonical, &quoted].contains(&spelling)
+        && matches!(parse_quoted_string(&quoted), Some((_, "")))
 }
 
 fn remove_repetitions(text: &str) -> &str {
@@ -212,7 +244,6 @@ mod tests {
         for (spelling, canonical) in [
             (r#""CORP\desk-1""#, r"CORP\desk-1"),
             (r#""\\files\orders\""#, r"\\files\orders\"),
-            (r#""a\\b""#, r"a\\b"),
             ("k2,k2", "k2"),
             ("a,b,a,b,a,b", "a,b"),
             (&format!("({uuid})"), uuid),
@@ -232,17 +263,26 @@ mod tests {
         }
     }
 
-    // Known failure: the first key is also read as unescaped text in quotes, which is the second's value.
     #[test]
-    #[should_panic(expected = "the two keys share a digest")]
     fn quoted_keys_that_differ_by_a_doubled_backslash_are_distinct() {
-        let [first, second] = [r#""a\\b""#, r#""a\\\\b""#].map(parse_key);
-        assert_ne!(first.compute_digest(), second.compute_digest());
-        assert_ne!(
-            first.compute_alias_digest(),
-            Some(second.compute_digest()),
-            "the two keys share a digest"
-        );
+        let list_digests = |text| {
+            let key = parse_key(text);
+            Vec::from_iter(key.compute_alias_digest().into_iter().chain([key.compute_digest()]))
+        };
+        for (left, right, is_one_key) in [
+            (r#""a\\b""#, r#""a\\\\b""#, false),
+            (r"a\b", r"a\\b", false),
+            (r"a\\b", r"a\\\\b", false),
+            (r#""a\\b""#, r"a\b", true),
+            (r#""a\\b""#, r"a\\b", true),
+            (r#""a\\b""#, r#""a\b""#, true),
+            (r#""a\\\\b""#, r"a\\b", true),
+            (r#""a\"b""#, r#"a\"b"#, true),
+            (r"a\\b,a\\b", r"a\\b", true),
+        ] {
+            let is_shared = list_digests(left).iter().any(|key| list_digests(right).contains(key));
+            assert_eq!(is_shared, is_one_key, "{left} and {right}");
+        }
     }
 
     #[test]

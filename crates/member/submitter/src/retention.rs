@@ -16,12 +16,12 @@ use crate::{Budget, CallRecord, Result, State, Submission, release1};
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 /// A key whose time is further ahead shows no creation time.
 const MAX_KEY_LEAD_MS: u64 = 3_600_000;
-/// A new key is refused if its time is ahead by a duration in this range. So a key whose time has come
-/// was not paid before that time less the start of the range, which is below the 65 days of history
-/// that validators keep by default. Some generators follow a draft of UUIDv7 whose times read as
-/// centuries ahead, and so never come.
+/// A new key is refused if its time is ahead by a duration in this range, which starts at the key
+/// retention if that is shorter. Validators keep more history than the retention, so when a key's time
+/// comes, they still have any earlier use of it. Some generators follow a draft of UUIDv7 whose times
+/// read as centuries ahead, and so never come.
 const REFUSED_KEY_LEADS_MS: Range<u64> = 60 * DAY_MS..10 * 365 * DAY_MS;
-/// With less history than that, a younger key is taken at its time, or no key could be paid.
+/// A younger key has no use in pruned history, if that ended a day before the key retention began.
 const MAX_TRUSTED_KEY_AGE_MS: u64 = DAY_MS;
 
 impl State {
@@ -47,8 +47,10 @@ impl State {
         let horizon_ms = self.cache.get_horizon_ms().max(self.get_cutoff_ms());
         let now_ms = get_unix_time_ms();
         let lead_ms = key_time_ms.unwrap_or(0).saturating_sub(now_ms);
+        let Range { start, end } = REFUSED_KEY_LEADS_MS;
+        let refused_leads_ms = start.min(self.config.key_retention.as_millis() as u64)..end;
         Ok(match key_time_ms.filter(|_| lead_ms < MAX_KEY_LEAD_MS) {
-            None if REFUSED_KEY_LEADS_MS.contains(&lead_ms) => true,
+            None if refused_leads_ms.contains(&lead_ms) => true,
             Some(time_ms) => {
                 time_ms < horizon_ms.max(self.compute_postdating_horizon_ms(now_ms))
                     || end_ms.is_some_and(|end_ms| time_ms < end_ms + MAX_CLOCK_DRIFT_MS)
@@ -116,12 +118,17 @@ mod tests {
     use crate::{KeyCache, Submitter, SubmitterConfig};
 
     /// For a cache whose gap ended `history_days` ago, or that has none.
-    async fn is_key_refused(history_days: Option<u64>, lead_days: i64) -> bool {
+    async fn is_key_refused(
+        retention_days: u64,
+        history_days: Option<u64>,
+        lead_days: i64,
+    ) -> bool {
         let (_ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
         let (directory, now_ms) = (tempfile::tempdir().unwrap(), get_unix_time_ms());
         let cache = KeyCache::open(directory.path()).unwrap();
-        let submitter =
-            Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+        let key_retention = Duration::from_millis(retention_days * DAY_MS);
+        let config = SubmitterConfig { key_retention, ..SubmitterConfig::default() };
+        let submitter = Submitter::start(client, signer, cache, config).unwrap();
         let gap = history_days.map(|days| Gap { after: Height(0), end_ms: now_ms - days * DAY_MS });
         submitter.state.view.send_modify(|view| view.cursor.gap = gap);
         let key_time_ms = now_ms.checked_add_signed(lead_days * DAY_MS as i64);
@@ -131,18 +138,22 @@ mod tests {
     #[tokio::test]
     async fn key_that_was_paid_before_its_date_is_refused_after_the_default_pruning() {
         for lead_days in [0, 36, 50, 59] {
-            assert!(!is_key_refused(None, lead_days).await);
-            assert!(is_key_refused(Some(65), lead_days - 65).await, "{lead_days}");
+            assert!(!is_key_refused(64, None, lead_days).await);
+            assert!(is_key_refused(30, Some(65), lead_days - 65).await, "{lead_days}");
         }
-        assert!(is_key_refused(None, 61).await);
-        assert!(!is_key_refused(Some(65), -4).await);
-        assert!(!is_key_refused(Some(1), 0).await);
+        assert!(is_key_refused(64, None, 61).await);
+        assert!(!is_key_refused(30, Some(65), -4).await);
+        assert!(!is_key_refused(30, Some(1), 0).await);
     }
 
-    /// Known failure: a rebuilt cache cannot tell this key from a new one.
+    /// A rebuilt cache cannot tell a key that is repeated on its date from a new one.
     #[tokio::test]
-    #[should_panic(expected = "paid twice")]
     async fn key_that_was_paid_before_its_date_is_refused_after_a_shorter_history() {
-        assert!(is_key_refused(None, 40).await || is_key_refused(Some(35), 0).await, "paid twice");
+        for (retention_days, history_days, lead_days) in [(30, 35, 40), (30, 31, 31), (7, 8, 9)] {
+            let is_retry_refused = is_key_refused(retention_days, Some(history_days), 0).await;
+            let is_first_refused = is_key_refused(retention_days, None, lead_days).await;
+            assert!(is_first_refused || is_retry_refused, "paid twice with {history_days} days");
+            assert!(!is_key_refused(retention_days, None, retention_days as i64 - 1).await);
+        }
     }
 }
