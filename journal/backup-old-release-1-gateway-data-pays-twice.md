@@ -7,7 +7,7 @@
 **Cause.** Any database of release 1 was taken as complete, and switched off the index of payments without a recorded key.
 
 **Fix.** The index is always built, and omits only the requests that the database has. It is built again if the database's request count changes. That
-also covers a second gateway's requests, and those that a damaged journal dropped. Pruned heights count as covered up to the height that the database,
+also covers a second gateway's requests, but not [a damaged journal](gateway-release-1-journal-loses-keys.md). Pruned heights count as covered up to the height that the database,
 or a cache of an earlier release, had reached.
 
 **Cost.** Beside an intact database too, a new key other than a UUIDv7 gets 410 if its transfers equal ones that a command of release 1 paid.

@@ -11,13 +11,15 @@ lost them. A request that is already signed can still execute, so a gateway keep
 and answers 504 for a call that only they allowed. A fence on the ledger would be quicker, but a request needs an operation, which would appear in
 statements.
 
-A gateway with a new data directory knows no earlier permissions. Nor does any know a request under another day's budget that a faulty validator kept
-through a repair of the ledger's time. Waiting for the validators' key window to pass would exclude both, but an idle ledger never passes it.
-`held_request_of_an_unknown_writer_does_not_execute_after_a_refusal` is marked as a known failure.
+Two cases remained. A gateway with a new data directory knew no earlier permissions, so the `token` commands now record each name's limits in a comment of the
+tokens file. And a faulty validator could keep a request under another day's budget through a repair of the ledger's time. A refusal now waits until the first
+height after the repair has left the validators' key window, and has an idle ledger finalize empty batches for that. The same wait at every start would cover both
+cases, but would delay the refusals of each new gateway.
 
-**Cost.** For 130 s after limits are narrowed, such a call waits for its `wait_ms` and gets 504 instead of 403.
+**Cost.** For 130 s after limits are narrowed, such a call waits for its `wait_ms` and gets 504 instead of 403. After a repair, the first refusal takes about 20 s.
 
-**Test.** `call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early`,
+**Test.** `new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limits`, `request_from_before_a_time_repair_does_not_execute_after_a_refusal`,
+`call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early`,
 `signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_result`.
 
 **Speed.** 9e58f39 and a build with this and the other fixes of the gateway, alternately, on an idle 32-core AMD EPYC, at 15,100 single-transfer calls a

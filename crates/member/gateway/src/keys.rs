@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::reads::{MIN_READ_TIMEOUT, READ_TIMEOUT, describe_client_error};
 use crate::release1::{Location, Release1Store};
 use crate::state::GatewayState;
+use crate::time_repair::find_repaired_height;
 use crate::tokens::Token;
 use crate::{GatewayError, RETRY_AFTER_MS};
 
@@ -61,8 +62,9 @@ impl<'a> KeyAccess<'a> {
 
     /// A refusal is final: no gateway has a request for `call` that can still execute.
     pub async fn submit_call(&self, call: Call) -> Result<KeyStatus, Problem> {
+        let GatewayState { client, history, repair_barrier, tokens, .. } = self.gateway;
         loop {
-            let start = Timestamp::now();
+            let (start, passed_height) = (Timestamp::now(), repair_barrier.get_passed_height());
             let result = self.attempt_call(&call).await;
             let spent = match result {
                 Ok(KeyStatus::Resolved(Resolution::LimitExceeded { spent, .. })) => spent,
@@ -71,18 +73,28 @@ impl<'a> KeyAccess<'a> {
                 }
                 _ => return result,
             };
-            let (history, name) = (&self.gateway.tokens.history, &self.token.name);
-            if !history.read().may_execute_after(start, name, &call.operations, spent) {
-                return result;
-            } else if self.get_timeout() < REFUSAL_RETRY_DELAY {
+            let (name, repaired_height) = (&self.token.name, find_repaired_height(client));
+            let report_pending = |cause| {
                 let detail = format!(
                     "the limits of token {name} now exclude this call, so nothing is sent, but an \
-                     attempt under its earlier limits may execute for about 2 minutes after their \
-                     change; repeat it with the same key"
+                     attempt {cause}; repeat it with the same key"
                 );
-                return Err(
-                    Problem::new(ErrorCode::ResultPending, detail).with_retry_after(RETRY_AFTER_MS)
-                );
+                Problem::new(ErrorCode::ResultPending, detail).with_retry_after(RETRY_AFTER_MS)
+            };
+            if passed_height < repaired_height {
+                let wait = repair_barrier.wait_until_passed(client, history, repaired_height);
+                let deadline = self.deadline.max(Instant::now() + MIN_READ_TIMEOUT);
+                timeout_at(deadline, Box::pin(wait)).await.map_err(|_| {
+                    report_pending("from before the repair of the ledger's time may still execute")
+                })?;
+                continue;
+            } else if !tokens.history.read().may_execute_after(start, name, &call.operations, spent)
+            {
+                return result;
+            } else if self.get_timeout() < REFUSAL_RETRY_DELAY {
+                return Err(report_pending(
+                    "under its earlier limits may execute for about 2 minutes after their change",
+                ));
             }
             sleep(REFUSAL_RETRY_DELAY).await;
         }

@@ -10,7 +10,7 @@ use silverbrook_submitter::sum_amounts;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Amount, Operation};
 
-use crate::token_file::{NamedPermissions, Permissions};
+use crate::token_file::{NamedPermissions, Permissions, TokenFile};
 
 /// A request's longest lifetime, plus the time to reload the tokens and a batch's lag behind the clock.
 const RETENTION: SignedDuration = SignedDuration::from_millis(MAX_EXPIRY_MS as i64 + 10_000);
@@ -30,10 +30,23 @@ struct SupersededPermissions {
     expires: Timestamp,
 }
 
-/// Keeps the history across a restart. Without it, a gateway only knows no earlier permissions.
+/// Keeps the history across a restart. Without it, a gateway knows only those in the tokens file.
 pub struct HistoryFile(pub PathBuf);
 
 impl PermissionHistory {
+    /// At a start, adds the earlier limits that `file` has recorded for each name whose present limits
+    /// are new to this gateway. Another one may have used them until `changed_at`.
+    pub fn record_missed_limits(&mut self, file: &TokenFile, changed_at: Timestamp) {
+        for (name, permissions) in file.recorded_limits.clone() {
+            let [known, present] = [&self.current, &file.tokens]
+                .map(|tokens| tokens.get(&name).map(Permissions::extract_limits));
+            if known != present && present.as_ref() != Some(&permissions) {
+                let expires = changed_at + RETENTION;
+                self.superseded.push(SupersededPermissions { name, permissions, expires });
+            }
+        }
+    }
+
     /// `current` came into force at `changed_at` at the latest.
     pub fn record_permissions(&mut self, current: &NamedPermissions, changed_at: Timestamp) {
         for (name, permissions) in std::mem::replace(&mut self.current, current.clone()) {

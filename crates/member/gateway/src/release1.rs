@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
+use silverbrook_atomic_file::replace_file;
 use silverbrook_client::{Client, ClientError};
 use silverbrook_submitter::{
     CallRecord, IdempotencyKey, MAX_CACHED_FILES, Release1Database, Resolution, convert_to_release1,
@@ -23,11 +24,17 @@ use tokio::sync::SetOnce;
 use uuid::Uuid;
 
 use crate::GatewayError;
+use crate::release1_journals::SealedJournals;
 
 const DATABASE_DIRECTORY: &str = "database";
 /// Holds the number of requests that were stored. fjall drops a damaged journal's tail silently.
 const WATERMARK_FILE: &str = "requests.watermark";
+/// Exists once an older journal was found damaged.
+const DAMAGE_FILE: &str = "database.damaged";
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Covers the difference between this host's clock and a batch's timestamp.
+const EXPIRY_MARGIN_MS: u64 = 10_000;
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 type Result<T> = std::result::Result<T, GatewayError>;
 
@@ -44,6 +51,8 @@ pub struct Release1Store {
     /// The ids of requests without a resolution.
     pending: Keyspace,
     metadata: Keyspace,
+    /// If so, a stored request may have lost its keys.
+    is_damaged: bool,
     request_count: u64,
     verified_height: Height,
     /// Each is set once its request's resolution is stored, or is known to be pruned.
@@ -71,6 +80,9 @@ impl Release1Store {
         if !path.exists() {
             return check_watermark(directory, 0).map(|()| None);
         }
+        let describe_error =
+            |error| GatewayError::Io(format!("cannot use {}", directory.display()), error);
+        let journals = SealedJournals::open(&path).map_err(describe_error)?;
         let database = Database::builder(path)
             .max_cached_files(Some(MAX_CACHED_FILES))
             .open()
@@ -78,6 +90,13 @@ impl Release1Store {
                 fjall::Error::Locked => GatewayError::LockedStore(directory.to_owned()),
                 error => error.into(),
             })?;
+        let damage_path = directory.join(DAMAGE_FILE);
+        if journals.is_truncated() {
+            tracing::warn!(
+                "release 1's database has lost keys, so a call that it may have paid gets 410"
+            );
+            replace_file(&damage_path, &[]).map_err(describe_error)?;
+        }
         let open = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let (metadata, pending) = (open("metadata")?, open("pending")?);
         let request_count = read_value(&metadata, b"request count")?.unwrap_or(0);
@@ -90,6 +109,7 @@ impl Release1Store {
             timestamped_locations: open("timestamped_locations")?,
             requests: open("requests")?,
             resolutions: open("resolutions")?,
+            is_damaged: damage_path.exists(),
             request_count,
             verified_height: read_value(&metadata, b"verified height")?.unwrap_or_default(),
             pending,
@@ -163,7 +183,7 @@ impl Release1Store {
         }))
     }
 
-    /// Sends the requests that were in flight again, and stores their results.
+    /// Stores the results of the requests that were in flight, once they have expired.
     pub async fn resolve_requests(&self, client: &Client) -> Result<()> {
         let resolve = async |(&id, completion): (&RequestId, &SetOnce<()>)| {
             if let Some(resolution) = resolve_request(client, self.read_request(id)?).await {
@@ -182,15 +202,15 @@ impl Release1Store {
 impl Release1Database for Release1Store {
     /// A request was stored atomically with its keys.
     fn has_request(&self, id: RequestId) -> bool {
-        self.requests.contains_key(id.0).unwrap_or(false)
+        !self.is_damaged && self.requests.contains_key(id.0).unwrap_or(false)
     }
 
     fn get_request_count(&self) -> u64 {
-        self.request_count
+        if self.is_damaged { 0 } else { self.request_count }
     }
 
     fn get_verified_height(&self) -> Height {
-        self.verified_height
+        if self.is_damaged { Height(0) } else { self.verified_height }
     }
 }
 
@@ -206,6 +226,11 @@ impl Location {
 
 /// `None` if the validators have pruned the heights that may hold the request.
 async fn resolve_request(client: &Client, request: SignedRequest) -> Option<StoredResolution> {
+    // The look-up sends the request. It has no key, so before its expiry it would execute even if
+    // another gateway has since paid a retry of one of its calls.
+    while client.get_timestamp_ms() <= request.request.expiry_ms.saturating_add(EXPIRY_MARGIN_MS) {
+        tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+    }
     let request = Arc::new(request);
     loop {
         match client.resolve_request(request.clone(), RESOLUTION_TIMEOUT).await {
@@ -246,4 +271,55 @@ fn read_value<T: BorshDeserialize>(keyspace: &Keyspace, key: &[u8]) -> Result<Op
 
 fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     borsh::from_slice(bytes).map_err(|e| GatewayError::Io("cannot decode gateway data".into(), e))
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_mock_ledger::{Behaviour, create_transfer, start_ledger};
+
+    use super::*;
+
+    /// Stores a request in a table, its key only in the older of two journals, and its count in the newer.
+    fn create_database(directory: &Path, id: RequestId) {
+        let database = Database::builder(directory.join(DATABASE_DIRECTORY)).open().unwrap();
+        let open = |name| database.keyspace(name, KeyspaceCreateOptions::default).unwrap();
+        let requests = open("requests");
+        requests.insert(id.0, []).unwrap();
+        open("opaque_locations").insert("trade", encode(&([0_u8; 16], id, 0_u32..1))).unwrap();
+        (0..16_000_u32).for_each(|index| requests.insert(index.to_be_bytes(), [1; 4_000]).unwrap());
+        requests.rotate_memtable_and_wait().unwrap();
+        open("metadata").insert("request count", encode(&1_u64)).unwrap();
+        std::fs::write(directory.join(WATERMARK_FILE), encode(&1_u64)).unwrap();
+        assert_eq!(database.journal_count(), 2);
+    }
+
+    #[test]
+    fn database_does_not_vouch_for_a_request_whose_key_was_in_a_damaged_journal() {
+        for is_damaged in [false, true] {
+            let (directory, id) = (tempfile::tempdir().unwrap(), RequestId([7; 16]));
+            create_database(directory.path(), id);
+            if is_damaged {
+                let path = directory.path().join("database/0.jnl");
+                let mut journal = std::fs::File::options().write(true).open(path).unwrap();
+                std::io::Write::write_all(&mut journal, &[0; 64]).unwrap();
+            }
+            for _ in 0..2 {
+                let store = Release1Store::open(directory.path()).unwrap().unwrap();
+                let location = store.find_location(&"trade".parse().unwrap()).unwrap();
+                assert_eq!(location.is_none(), is_damaged);
+                assert_eq!(store.has_request(id), !is_damaged);
+                // Another count makes the key cache index the ledger's keyless transfers again.
+                assert_eq!(store.get_request_count() != 1, is_damaged);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn unsent_request_does_not_execute_after_the_upgrade() {
+        let (ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
+        let request = signer.sign_request(vec![create_transfer(5, false)], Duration::from_secs(3));
+        let resolution = resolve_request(&client, request.unwrap()).await;
+        assert!(matches!(resolution, Some(StoredResolution::Expired)));
+        assert!(ledger.records.lock().executed.is_empty());
+    }
 }

@@ -21,6 +21,7 @@ use crate::paid_rows::PaidRowFinder;
 use crate::permission_history::HistoryFile;
 use crate::reads::{AccountListCache, READ_TIMEOUT};
 use crate::release1::Release1Store;
+use crate::time_repair::RepairBarrier;
 use crate::tls::CertificateLoader;
 use crate::tokens::TokenTable;
 use crate::writes::parse_path_key;
@@ -46,6 +47,7 @@ pub struct GatewayState {
     pub member: MemberIndex,
     pub submitter: Submitter,
     pub tokens: Arc<TokenTable>,
+    pub repair_barrier: RepairBarrier,
     pub memory_budget: Arc<MemoryBudget>,
     pub late_results: LateResults,
     pub call_log: Option<CallLog>,
@@ -77,6 +79,7 @@ impl GatewayState {
         let gateway = Arc::new(Self {
             call_log,
             submitter,
+            repair_barrier: RepairBarrier::default(),
             memory_budget: Arc::default(),
             late_results: LateResults::default(),
             metrics: Metrics::new(),

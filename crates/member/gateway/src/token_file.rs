@@ -16,6 +16,11 @@ use crate::GatewayError;
 
 const START_LINE: &str = "# Gateway tokens. This file is incomplete without its closing comment.";
 const END_LINE: &str = "# End of the gateway tokens.";
+/// Starts the comment with `recorded_limits`. They are hexadecimal JSON, so that replacing an amount
+/// throughout the file leaves them unchanged.
+const RECORD_LABEL: &str = "# Limits so far, for gateways that start after a change: ";
+/// The record keeps this many limits that are no longer in force.
+const MAX_SUPERSEDED_LIMITS: usize = 64;
 
 pub(crate) type NamedPermissions = BTreeMap<String, Permissions>;
 
@@ -29,6 +34,9 @@ pub struct TokenFile {
     /// False for a file that an earlier release wrote.
     #[serde(skip)]
     has_end_line: bool,
+    /// The limits that each name has had, oldest first and through the time of reading.
+    #[serde(skip)]
+    pub(crate) recorded_limits: Vec<(String, Permissions)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +92,21 @@ impl TokenFile {
     }
 
     pub fn format_text(&self) -> Result<String, toml::ser::Error> {
-        Ok(format!("{START_LINE}\n{}\n{END_LINE}\n", toml::to_string(self)?))
+        let limits = self.extend_limits(self.recorded_limits.clone());
+        let record = hex::encode(serde_json::to_vec(&limits).expect("the limits hold no map"));
+        let tokens = toml::to_string(self)?;
+        Ok(format!("{START_LINE}\n{tokens}\n{RECORD_LABEL}{record}\n{END_LINE}\n"))
+    }
+
+    /// Appends the limits of `tokens` to `limits`.
+    fn extend_limits(&self, mut limits: Vec<(String, Permissions)>) -> Vec<(String, Permissions)> {
+        let current =
+            self.tokens.iter().map(|(name, token)| (name.clone(), token.extract_limits()));
+        let current = Vec::from_iter(current);
+        limits.retain(|entry| !current.contains(entry));
+        limits.drain(..limits.len().saturating_sub(MAX_SUPERSEDED_LIMITS));
+        limits.extend(current);
+        limits
     }
 
     /// A file of an earlier release does not show whether it is complete, so it may not remove a limit
@@ -111,13 +133,24 @@ impl TokenFile {
         if text.is_empty() || (text.contains(START_LINE) && !has_end_line) {
             return Err(format!("it is cut short before the line `{END_LINE}`; copy it again"));
         }
-        Ok(Self { has_end_line, ..silverbrook_key_file::parse_toml(bytes)? })
+        let file: Self = silverbrook_key_file::parse_toml(bytes)?;
+        let record = text.lines().find_map(|line| {
+            serde_json::from_slice(&hex::decode(line.strip_prefix(RECORD_LABEL)?.trim()).ok()?).ok()
+        });
+        let recorded_limits = file.extend_limits(record.unwrap_or_default());
+        Ok(Self { has_end_line, recorded_limits, ..file })
     }
 }
 
 impl Permissions {
     pub fn iterate_replaced_tokens(&self) -> impl Iterator<Item = ReplacedToken> {
         self.replaced_earlier.iter().copied().chain(self.replaced)
+    }
+
+    /// Without the digests and expiries, which a renewal changes.
+    pub(crate) fn extract_limits(&self) -> Self {
+        let Self { read_only, accounts, max_call_amount, max_daily_amount, .. } = self.clone();
+        Self { read_only, accounts, max_call_amount, max_daily_amount, ..Self::default() }
     }
 
     pub(crate) fn has_account(&self, account: AccountId) -> bool {

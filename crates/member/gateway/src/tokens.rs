@@ -101,9 +101,11 @@ impl TokenTable {
             Token::new(UNRESTRICTED_NAME, Permissions { digest, ..Permissions::default() })
         });
         let mut history = history_file.read_history();
-        let permissions = read_permissions(path.as_deref(), &history)?;
-        history.record_permissions(&permissions, read_change_time(path.as_deref()));
-        let named = create_named_tokens(permissions);
+        let file = read_token_file(path.as_deref(), &history)?;
+        let changed_at = read_change_time(path.as_deref());
+        history.record_missed_limits(&file, changed_at);
+        history.record_permissions(&file.tokens, changed_at);
+        let named = create_named_tokens(file.tokens);
         for token in named.values().filter(|token| token.permissions.expires.is_none()) {
             tracing::warn!("token {} never expires; run `silverbrook token renew`", token.name);
         }
@@ -166,7 +168,7 @@ impl TokenTable {
     /// A file that cannot be read admits no named token, since the edit may have been a revocation.
     pub fn reload_file(&self) {
         let previous = self.history.read().clone();
-        let permissions = read_permissions(self.path.as_deref(), &previous);
+        let permissions = read_token_file(self.path.as_deref(), &previous).map(|file| file.tokens);
         if let Ok(permissions) = &permissions {
             // First, so that no call is refused under them without the superseded ones.
             self.history.write().record_permissions(permissions, Timestamp::now());
@@ -212,15 +214,15 @@ impl CallPolicy for TokenTable {
     }
 }
 
-fn read_permissions(
+fn read_token_file(
     path: Option<&Path>,
     history: &PermissionHistory,
-) -> Result<NamedPermissions, GatewayError> {
-    let Some(path) = path else { return Ok(NamedPermissions::new()) };
+) -> Result<TokenFile, GatewayError> {
+    let Some(path) = path else { return Ok(TokenFile::default()) };
     let file = TokenFile::read(path)?;
     file.check_limits_kept(&history.current)
         .map_err(|detail| GatewayError::TokenFile(path.to_owned(), detail))?;
-    Ok(file.tokens)
+    Ok(file)
 }
 
 /// Unlike the modification time, a copy cannot preserve it.

@@ -14,7 +14,7 @@ use silverbrook_types::{Call, Operation};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::bodies::{SavedSubmission, TransferList};
-use crate::call_log::CallEvent;
+use crate::call_log::{CallEvent, CallLog};
 use crate::keys::{KeyAccess, KeyStatus};
 use crate::late_results::log_result_later;
 use crate::state::Gateway;
@@ -138,25 +138,33 @@ impl Caller {
     ) {
         gateway.metrics.record_submission(result.err(), start.elapsed());
         self.log_result(gateway, result);
-        if result.is_err_and(|problem| problem.code == ErrorCode::ResultPending) {
+        if self.get_call_log(gateway).is_some()
+            && result.is_err_and(|problem| problem.code == ErrorCode::ResultPending)
+        {
             log_result_later(gateway, &self.token.name, self.key.clone());
         }
     }
 
     pub fn log_result(&self, gateway: &Gateway, result: Result<&SavedSubmission, &Problem>) {
-        if let Some(log) = &gateway.call_log {
+        if let Some(log) = self.get_call_log(gateway) {
             let event = result.map_or_else(CallEvent::Error, CallEvent::Saved);
             log.append_event(&self.token.name, self.key.as_str(), event);
         }
     }
 
     pub fn log_call(&self, gateway: &Gateway, event: CallEvent<'_>) -> Result<(), Problem> {
-        let Some(log) = &gateway.call_log else { return Ok(()) };
+        let Some(log) = self.get_call_log(gateway) else { return Ok(()) };
         let result =
             log.append_call(&self.token.name, self.key.as_str(), event).map_err(Problem::from);
         result
             .map(|()| gateway.late_results.cancel_task(self.token.owner, &self.key))
             .inspect_err(|problem| gateway.metrics.record_submission(Some(problem), Duration::ZERO))
+    }
+
+    /// `None` for a read-only token. Its calls are never sent, and a log that it had filled would stop
+    /// every other token's payments.
+    fn get_call_log<'a>(&self, gateway: &'a Gateway) -> Option<&'a CallLog> {
+        gateway.call_log.as_ref().filter(|_| !self.token.is_read_only())
     }
 }
 
@@ -203,8 +211,9 @@ pub fn convert_status(gateway: &Gateway, status: KeyStatus) -> Result<Arc<CallRe
         KeyStatus::Resolved(Resolution::Pruned) => {
             let detail = "this key cannot be checked, so nothing is sent: it may have been paid \
                 before the key retention, in history that the validators have pruned, or by \
-                release 1, or it is a UUIDv7 dated 60 days or more ahead. Check the feed or an \
-                archive before you pay under a new UUIDv7 key";
+                release 1, or it is a UUIDv7 that is dated too far ahead. Check the feed or an \
+                archive before you pay under a new UUIDv7 key. Any 32 hexadecimal digits are read \
+                as a UUID, so a hash needs a prefix";
             Problem::new(ErrorCode::HistoryPruned, detail)
         }
         KeyStatus::Resolved(Resolution::LimitExceeded { spent, limit }) => {

@@ -1,8 +1,10 @@
 //! A refusal is true of every attempt of its call, whatever became of the token's limits.
 
 use serde_json::Value;
+use silverbrook_types::Height;
 use uuid::{NoContext, Timestamp, Uuid};
 
+use super::held_request::HeldRequest;
 use super::runs::{expect_refusal, post_run};
 use super::tokens::add_token;
 use super::{CREATE, Caller, create_body, send_once, start_gateway_in};
@@ -84,6 +86,35 @@ fn call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early() {
 }
 
 #[test]
+fn new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limits() {
+    for is_edited in [false, true] {
+        let (_machine, workspace) = (lock_machine(), Workspace::new());
+        workspace.write_file("accounts.csv", ACCOUNTS);
+        let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+        let mut token = add_token(&workspace, "desk --max-call-amount 1000");
+        let held = HeldRequest::sign(&workspace, &devnet, "held", Height(0), 110_000);
+        if is_edited {
+            let text = workspace.read_file("tokens.toml").replace("\"1000\"", "\"1\"");
+            workspace.write_file("tokens.toml", text);
+        } else {
+            workspace.expect_json(0, "token revoke --tokens tokens.toml --name desk");
+            token = add_token(&workspace, "desk --max-daily-amount 1");
+        }
+        let (_process, desk) = start_with_token(&workspace, "new", &token);
+        desk.wait_until_ready();
+        assert_eq!(desk.post_transfers("never", create_body(0, 1, 1001))["code"], "limit_exceeded");
+        wait_until("the call is held back", || {
+            let response = post_without_waiting(&desk, "held", HeldRequest::AMOUNT);
+            assert_ne!(response["status"], 403, "{response}");
+            response.to_string().contains("earlier limits")
+        });
+        assert!(held.try_execute());
+        let result = desk.post_transfers("held", create_body(0, 1, HeldRequest::AMOUNT));
+        assert_eq!(result["results"][0]["status"], "applied");
+    }
+}
+
+#[test]
 fn uuid_of_another_token_with_another_body_is_a_conflict_on_every_route() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
@@ -95,4 +126,37 @@ fn uuid_of_another_token_with_another_body_is_a_conflict_on_every_route() {
     expect_refusal(&other, &key, "", FILE, ["request_conflict", "another body"]);
     assert_eq!(other.post_transfers(&key, create_body(0, 1, 7))["code"], "request_conflict");
     assert_eq!(desk.get_balance(1), 5);
+}
+
+#[test]
+fn read_only_token_writes_nothing_to_the_call_log() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let token = add_token(&workspace, "reader --read-only");
+    let (_process, reader) = start_with_token(&workspace, "data", &token);
+    reader.wait_until_ready();
+    assert_eq!(reader.post_transfers("key", create_body(0, 1, 1))["code"], "forbidden");
+    assert_eq!(reader.post_json("/v1/accounts", "key", "")["code"], "forbidden");
+    expect_refusal(&reader, "key", "", FILE, ["forbidden", "read-only"]);
+    assert_eq!(workspace.read_file("tokens.toml.log"), "");
+}
+
+#[test]
+fn quoted_keys_that_differ_by_a_doubled_backslash_are_two_payments() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("accounts.csv", ACCOUNTS);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let token = add_token(&workspace, "desk");
+    for (directory, keys) in [
+        ("first", [r#""a\\b""#, r#""a\\\\b""#, r#""c\\d""#]),
+        ("second", [r"a\b", r"a\\b", r"c\\d"]),
+    ] {
+        let (_process, desk) = start_with_token(&workspace, directory, &token);
+        desk.wait_until_ready();
+        for key in keys {
+            let result = desk.post_transfers(key, create_body(0, 1, 5));
+            assert_eq!(result["results"][0]["status"], "applied", "{key}");
+        }
+        assert_eq!(desk.get_balance(1), 15);
+    }
 }

@@ -3,7 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use silverbrook_types::Height;
 
+use super::held_request::HeldRequest;
 use super::refusals::start_with_token;
 use super::tokens::add_token;
 use super::{COMMAND, CREATE, RESTART, connect_caller, create_body, send_once, start_gateway};
@@ -183,6 +185,38 @@ fn running_gateway_reads_and_pays_before_any_batch_follows_a_time_repair() {
         caller.post_transfers("key", create_body(0, 1, 2))["results"][0]["status"],
         "applied"
     );
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn request_from_before_a_time_repair_does_not_execute_after_a_refusal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let token = add_token(&workspace, "desk --max-daily-amount 3");
+    let (process, desk) = start_with_token(&workspace, "data", &token);
+    let body = create_body(0, 1, HeldRequest::AMOUNT);
+    assert_eq!(desk.post_transfers("first", &body)["results"][0]["status"], "applied");
+    drop(process);
+    let wrapper = wrap_clock(86_400);
+    let validators = start_wrapped_validators(&workspace, &devnet, |_| wrapper.clone());
+    let transfer = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
+    let command = format!("{wrapper} {} {transfer}", BINARY.as_str());
+    let height = workspace.start_process(command.split(' ')).expect_json(0)["height"].as_u64();
+    // Under the wrong clocks it fits in the next day's limit.
+    let held = HeldRequest::sign(&workspace, &devnet, "held", Height(height.unwrap()), 86_500_000);
+    drop(validators);
+
+    approve_highest_restart(&workspace);
+    let _validators = [0, 1, 2, 3].map(|index| {
+        install_restart(&workspace, index);
+        devnet.start_validator(&workspace, index, &[])
+    });
+    let (_process, desk) = start_with_token(&workspace, "data", &token);
+    desk.wait_until_ready();
+    let response = desk.post_transfers("held", &body);
+    // If midnight has passed since the first call, the second one is paid.
+    assert!(response["code"] == "limit_exceeded" || response["height"].is_u64(), "{response}");
+    assert!(!held.try_execute(), "the refused call executed");
 }
 
 #[test]
