@@ -14,7 +14,7 @@ use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{AbsenceStatement, Height, Request, RequestError, SignedRequest};
 use tokio::sync::watch;
 
-pub(crate) use self::saved_ids::StoredRequestIds;
+pub(crate) use self::saved_ids::{StoredRequestIds, refill_request_filter};
 use crate::clock::get_timestamp_ms;
 use crate::driver_handle::{DriverHandle, Input};
 use crate::finalized::FinalizedHead;

@@ -1,13 +1,14 @@
 //! Shows without a look-up in storage that a request id was not finalized recently.
 //!
 //! A look-up searches hundreds of index parts, and nearly every submitted id is new
-//! (journal/overload.md). A false positive, or a period that the filter did not see, costs only
+//! (journal/overload.md). A false positive, or a period that the filter has yet to get, costs only
 //! that look-up.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use fastbloom::BloomFilter;
-use silverbrook_types::RequestKey;
+use silverbrook_types::{Height, RequestKey};
 
 use crate::finalized::FinalizedHead;
 
@@ -24,8 +25,12 @@ pub(crate) struct RequestFilter {
     current: Generation,
     /// Oldest first, each with the timestamp of its newest batch.
     previous: VecDeque<(Generation, u64)>,
-    /// The filter holds every batch up to `head` whose timestamp is above this.
-    covered_after_ms: u64,
+    /// The newest timestamp in a dropped generation.
+    dropped_ms: u64,
+    /// The heights up to `head` that were not inserted, oldest first, each range with an upper bound
+    /// of its timestamps.
+    gaps: Vec<(Range<Height>, u64)>,
+    is_head_outdated: bool,
     head: FinalizedHead,
     retention_ms: u64,
 }
@@ -45,6 +50,10 @@ impl Generation {
             start_ms,
         }
     }
+
+    fn is_full(&self) -> bool {
+        self.key_count * BITS_PER_KEY >= self.filter.num_bits()
+    }
 }
 
 impl RequestFilter {
@@ -53,7 +62,12 @@ impl RequestFilter {
         Self {
             current: Generation::new(0, head.timestamp_ms),
             previous: VecDeque::new(),
-            covered_after_ms: head.timestamp_ms,
+            dropped_ms: 0,
+            gaps: Vec::from_iter(
+                (head.height > Height(0))
+                    .then(|| (Height(1)..head.height.next(), head.timestamp_ms)),
+            ),
+            is_head_outdated: false,
             head,
             retention_ms,
         }
@@ -64,30 +78,59 @@ impl RequestFilter {
         if head.height <= self.head.height {
             return;
         }
-        if head.height != self.head.height.next() || self.covered_after_ms == u64::MAX {
-            self.covered_after_ms = head.timestamp_ms;
+        if head.height != self.head.height.next() {
+            self.gaps.push((self.head.height.next()..head.height, head.timestamp_ms));
         }
-        let Generation { ref filter, key_count, start_ms } = self.current;
-        if key_count * BITS_PER_KEY >= filter.num_bits()
-            || head.timestamp_ms.saturating_sub(start_ms) > self.retention_ms / GENERATION_COUNT
-        {
+        self.is_head_outdated = false;
+        let age_ms = head.timestamp_ms.saturating_sub(self.current.start_ms);
+        if self.current.is_full() || age_ms > self.retention_ms / GENERATION_COUNT {
             self.start_generation(head.timestamp_ms);
         }
+        self.insert_keys(keys);
+        self.head = head;
+    }
+
+    /// The newest skipped height that may have the timestamp `since_ms` or a later one.
+    pub fn find_skipped_height(&self, since_ms: u64) -> Option<Height> {
+        let (heights, _) = self.gaps.last().filter(|(_, end_ms)| *end_ms >= since_ms)?;
+        Some(heights.end.previous())
+    }
+
+    /// Adds the `keys` of the batch at `skipped`, if that is still the newest skipped height.
+    pub fn insert_skipped_batch(
+        &mut self,
+        skipped: FinalizedHead,
+        keys: impl Iterator<Item = RequestKey>,
+    ) {
+        let gap = self.gaps.pop_if(|(heights, _)| heights.end == skipped.height.next());
+        let Some((heights, _)) = gap else { return };
+        if heights.start < skipped.height {
+            self.gaps.push((heights.start..skipped.height, skipped.timestamp_ms));
+        }
+        if self.current.is_full() {
+            self.start_generation(self.head.timestamp_ms);
+        }
+        self.insert_keys(keys);
+    }
+
+    fn insert_keys(&mut self, keys: impl Iterator<Item = RequestKey>) {
         for key in keys {
             self.current.filter.insert(&key);
             self.current.key_count += 1;
         }
-        self.head = head;
     }
 
-    /// Heights after the last inserted one are finalized, and will not be inserted.
+    /// Heights after the last inserted one may be finalized, and will be skipped.
     pub fn record_gap(&mut self) {
-        self.covered_after_ms = u64::MAX;
+        self.is_head_outdated = true;
     }
 
     /// Whether it is certain that no batch from the time `since_ms` up to the last inserted one holds `key`.
     pub fn is_absent(&self, key: RequestKey, since_ms: u64) -> bool {
-        since_ms > self.covered_after_ms && !self.may_contain(key)
+        since_ms > self.dropped_ms
+            && !self.is_head_outdated
+            && self.find_skipped_height(since_ms).is_none()
+            && !self.may_contain(key)
     }
 
     /// True for every retained key, and rarely for another.
@@ -107,14 +150,15 @@ impl RequestFilter {
         let min_end_ms = now_ms.saturating_sub(self.retention_ms);
         while let Some((_, end_ms)) = self.previous.pop_front_if(|(_, end_ms)| *end_ms < min_end_ms)
         {
-            self.covered_after_ms = self.covered_after_ms.max(end_ms);
+            self.dropped_ms = self.dropped_ms.max(end_ms);
         }
+        self.gaps.retain(|(_, end_ms)| *end_ms > self.dropped_ms);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use silverbrook_types::{Height, MemberIndex, RequestId};
+    use silverbrook_types::{MemberIndex, RequestId};
 
     use super::*;
 
@@ -173,5 +217,20 @@ mod tests {
         assert!(!filter.is_absent(create_key(6), 5001), "never inserted");
         insert_height(&mut filter, 7);
         assert!(filter.is_absent(create_key(6), 7001));
+    }
+
+    #[test]
+    fn skipped_heights_need_no_look_up_once_they_are_inserted() {
+        let mut filter = RequestFilter::new(create_head(5), RETENTION_MS);
+        insert_height(&mut filter, 6);
+        insert_height(&mut filter, 9);
+        for height in [8, 7, 5, 4, 3] {
+            assert!(!filter.is_absent(create_key(0), 4000));
+            assert_eq!(filter.find_skipped_height(4000), Some(Height(height.into())));
+            filter.insert_skipped_batch(create_head(height), std::iter::once(create_key(height)));
+        }
+        assert!(filter.is_absent(create_key(0), 4000));
+        assert!((4..=9).all(|height| !filter.is_absent(create_key(height), 4000)));
+        assert!(!filter.is_absent(create_key(2), 2000));
     }
 }

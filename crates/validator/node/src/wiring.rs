@@ -238,6 +238,11 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         request_filter: request_filter.clone(),
         finalized_head: finalized_head.subscribe(),
     });
+    let handles = admission.clone();
+    supervisor.spawn_thread("request_filter", Priority::Background, move || {
+        admission::refill_request_filter(&handles);
+        Ok(())
+    })?;
     let handles = Arc::new(http::Handles {
         config,
         identity,

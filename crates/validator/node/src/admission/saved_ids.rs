@@ -2,15 +2,19 @@
 //! behind, or may lack the batch that holds the id.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use silverbrook_storage::{RequestLookup, Storage};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{EpochHistory, Request, RequestKey};
 
-use crate::admission::CONFLICT_WINDOW_MS;
+use crate::admission::{CONFLICT_WINDOW_MS, Handles};
 use crate::clock::get_timestamp_ms;
+use crate::finalized::FinalizedHead;
 use crate::request_filter::RequestFilter;
+
+const REFILL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct StoredRequestIds {
     pub epochs: EpochHistory,
@@ -28,15 +32,35 @@ impl StoredRequestIds {
         )
     }
 
-    /// A leader cannot afford a look-up for every request, so it relies on its filter alone.
     pub fn is_reused(&self, request: &Request) -> bool {
-        let is_candidate = self.request_filter.read().may_contain(request.key);
-        is_candidate && self.is_saved(request.key, get_timestamp_ms(&self.epochs))
+        let now_ms = get_timestamp_ms(&self.epochs);
+        let since_ms = now_ms.saturating_sub(CONFLICT_WINDOW_MS);
+        let is_absent = self.request_filter.read().is_absent(request.key, since_ms);
+        !is_absent && self.is_saved(request.key, now_ms)
     }
 
     pub fn may_be_reused(&self, request: &Request) -> bool {
         let earliest_check_ms =
             request.expiry_ms.saturating_sub(MAX_EXPIRY_MS + MAX_CLOCK_DRIFT_MS);
         self.is_saved(request.key, earliest_check_ms)
+    }
+}
+
+/// Inserts the stored batches that the request filter lacks after a start or a state sync. Until then
+/// every request costs a look-up, which a leader cannot afford for long.
+pub(crate) fn refill_request_filter(handles: &Handles) {
+    let Handles { identity, supervisor, storage, request_filter, .. } = handles;
+    while !supervisor.is_stopping() {
+        let since_ms = get_timestamp_ms(&identity.epochs).saturating_sub(CONFLICT_WINDOW_MS);
+        let height = request_filter.read().find_skipped_height(since_ms);
+        // A batch that is missing or damaged may arrive from a peer.
+        let Some(Ok(finalized)) = height.map(|height| storage.read_batch(height)) else {
+            supervisor.get_stop_receiver().recv_timeout(REFILL_INTERVAL).ok();
+            continue;
+        };
+        let header = finalized.header();
+        let skipped = FinalizedHead { height: header.height, timestamp_ms: header.timestamp_ms };
+        let keys = finalized.batch.requests.iter().map(|signed| signed.request.key);
+        request_filter.write().insert_skipped_batch(skipped, keys);
     }
 }

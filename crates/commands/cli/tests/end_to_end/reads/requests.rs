@@ -99,7 +99,6 @@ fn reused_id_does_not_execute_through_a_validator_that_missed_its_first_use() {
 }
 
 #[test]
-#[ignore = "known failure: a restarted leader's filter lacks the ids from before its restart"]
 fn reused_id_does_not_execute_after_a_restart_of_the_leader() {
     check_reused_id(|workspace, devnet, paused| {
         let others = Vec::from_iter((0..4).filter(|&index| index != paused));
