@@ -174,7 +174,14 @@ impl Api {
         }
         if access.verified_tokens.get(&token).is_none() {
             let caller = Caller { address: peer.address, class: CallClass::Anonymous };
-            self.limits.token_rate.acquire(caller, VERIFICATION_COST)?;
+            let member_count = self.handles.identity.epochs.get_latest().members.member_count();
+            let key_count = member_count + access.readers.read().len();
+            self.limits.token_rate.acquire_for_key(
+                caller,
+                VERIFICATION_COST,
+                token.key,
+                key_count,
+            )?;
             let audience = access.directory.get_audience(self.handles.identity.index);
             let audience = audience.ok_or_else(|| create_refusal("this validator was removed"))?;
             token.verify_signature(audience).map_err(create_refusal)?;

@@ -12,6 +12,7 @@ use quick_cache::sync::Cache;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_http_server::{CallClass, get_address_prefix};
 use silverbrook_peers::TokenBucket;
+use silverbrook_types::Ed25519PublicKey;
 
 /// Beyond this, a rarely seen address starts again with a full bucket.
 const MAX_ADDRESSES: usize = 16_384;
@@ -24,9 +25,15 @@ pub(super) struct Caller {
     pub class: CallClass,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum BucketId {
+    Address(IpAddr, Discriminant<CallClass>),
+    AccessKey(Ed25519PublicKey),
+}
+
 pub(super) struct AddressRateLimit {
     calls_per_second: u64,
-    buckets: Cache<(IpAddr, Discriminant<CallClass>), Arc<Mutex<TokenBucket>>>,
+    buckets: Cache<BucketId, Arc<Mutex<TokenBucket>>>,
     started_at: Instant,
 }
 
@@ -36,10 +43,29 @@ impl AddressRateLimit {
     }
 
     pub fn acquire(&self, caller: Caller, call_count: u64) -> Result<(), Problem> {
+        let id = BucketId::Address(get_address_prefix(caller.address), discriminant(&caller.class));
+        self.charge_bucket(id, caller, call_count)
+    }
+
+    /// Beyond the limit of its address, `caller` gets the share of `key` in one more such limit, which
+    /// `key_count` keys divide equally. So calls that name other keys cannot use up all of it.
+    pub fn acquire_for_key(
+        &self,
+        caller: Caller,
+        call_count: u64,
+        key: Ed25519PublicKey,
+        key_count: usize,
+    ) -> Result<(), Problem> {
+        self.acquire(caller, call_count).or_else(|problem| {
+            let cost = call_count * key_count as u64;
+            self.charge_bucket(BucketId::AccessKey(key), caller, cost).or(Err(problem))
+        })
+    }
+
+    fn charge_bucket(&self, id: BucketId, caller: Caller, call_count: u64) -> Result<(), Problem> {
         let (prefix, limit) = (get_address_prefix(caller.address), self.calls_per_second);
         let create_bucket = || Ok::<_, Infallible>(Arc::new(TokenBucket::new(limit, limit).into()));
-        let key = (prefix, discriminant(&caller.class));
-        let Ok(bucket) = self.buckets.get_or_insert_with(&key, create_bucket);
+        let Ok(bucket) = self.buckets.get_or_insert_with(&id, create_bucket);
         let (mut bucket, now_ms) = (bucket.lock(), self.started_at.elapsed().as_millis() as u64);
         if !bucket.has_tokens(now_ms) {
             let detail = format!("{prefix} exceeded max_calls_per_second, which is {limit}");

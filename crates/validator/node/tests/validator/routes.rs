@@ -62,9 +62,7 @@ fn token_of_an_unknown_key_does_not_delay_a_member() {
     check_new_token_after_forgery(TransferKey::from_seed(&[77; 32]));
 }
 
-// Known failure: only a signature check tells such a token from a valid one.
 #[test]
-#[should_panic(expected = "a valid token gets 429")]
 fn forged_token_with_the_key_of_one_member_does_not_delay_another() {
     check_new_token_after_forgery(create_transfer_key(1));
 }
