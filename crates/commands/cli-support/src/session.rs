@@ -141,6 +141,11 @@ impl Session {
             state_directory,
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
         };
+        let own_validators = match session.keys {
+            KeySource::Cluster(_) => Vec::from_iter(session.client.committee().validators()),
+            KeySource::Profile(_) => Vec::from_iter(session.find_own_validator()),
+        };
+        own_validators.into_iter().for_each(|own| session.client.trust_validator(own));
         if let Some((path, KeyKind::Transfer)) = &session.access_key_file
             && let Ok(source) = open_key_source(path)
             && RequestSigner::from_source(&session.client, source).is_ok()
@@ -223,9 +228,13 @@ impl Session {
         Ok(TransferKey::from_seed(&read_key_file(path, *kind)?))
     }
 
-    /// The client that calls only `validator`, or else the one that fails over.
+    /// The client that calls only `validator` and trusts it, or else the one that fails over.
     pub fn select_client(&self, validator: Option<ValidatorIndex>) -> Result<Client, InputError> {
         let Some(validator) = validator else { return Ok(self.client.clone()) };
+        self.pin_validator(validator).inspect(|client| client.trust_validator(validator))
+    }
+
+    fn pin_validator(&self, validator: ValidatorIndex) -> Result<Client, InputError> {
         let client = self.client.pin_validator(validator).with_input_context("--validator")?;
         let endpoint = &client.endpoints()[validator.as_usize()];
         ensure_input!(endpoint.has_url(), "validator_urls has no URL for validator {validator}");
@@ -256,8 +265,9 @@ impl Session {
         let has_url = |index: &ValidatorIndex| self.client.endpoints()[index.as_usize()].has_url();
         let first_validator =
             self.client.committee().validators().find(has_url).unwrap_or_default();
+        self.select_client(validator)?;
         let validator = validator.or(self.preferred_validator).unwrap_or(first_validator);
-        self.select_client(Some(validator))?;
+        self.pin_validator(validator)?;
         Ok((validator, self.client.endpoints()[validator.as_usize()].clone()))
     }
 

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::certificates::{CertificateCache, SharedCertificate};
+use crate::confirmation::Confirmations;
 use crate::epochs::Refresh;
 use crate::failover::MAX_HEDGING_CALLS;
 use crate::keyring::Keyring;
@@ -40,9 +41,11 @@ pub(crate) struct Shared {
     pub(crate) addresses: Mutex<AddressBook>,
     /// Whether no URL was left empty, so that a new validator is called too.
     pub(crate) calls_all_validators: bool,
-    /// The last refresh of `epochs` from a sample, and from all. Held during one.
+    /// The last refresh of `epochs` from a sample, from a quorum, and from all. Held during one.
     pub(crate) last_epoch_refresh: tokio::sync::Mutex<Option<Refresh>>,
     pub(crate) last_epoch_confirmation: tokio::sync::Mutex<Option<Refresh>>,
+    pub(crate) last_full_refresh: tokio::sync::Mutex<Option<Refresh>>,
+    pub(crate) confirmations: Confirmations,
     pub(crate) background_refresh_due_at: Mutex<Instant>,
     /// One for each index that a validator can ever have.
     endpoints: Vec<Endpoint>,
@@ -97,6 +100,8 @@ impl Client {
             calls_all_validators: urls.iter().all(|url| !url.is_empty()),
             last_epoch_refresh: tokio::sync::Mutex::default(),
             last_epoch_confirmation: tokio::sync::Mutex::default(),
+            last_full_refresh: tokio::sync::Mutex::default(),
+            confirmations: Confirmations::default(),
             background_refresh_due_at: Mutex::new(Instant::now()),
             state_store: OnceLock::new(),
             epochs,
@@ -193,6 +198,7 @@ impl Client {
         if self.epochs().get_epoch(epoch).is_err() {
             self.wait_for_epoch(epoch).await?;
         }
+        self.require_recent_epochs().await?;
         let verified = self.shared.certificates.verify_certificate(certificate, self.epochs());
         Ok(verified
             .await

@@ -17,6 +17,7 @@ use silverbrook_types::{
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::confirmation::CONFIRMATION_LIFETIME;
 use crate::{CallError, Client, ClientError, Endpoint, ProofError};
 
 /// The validators that one refresh asks.
@@ -84,6 +85,13 @@ impl Client {
         (answer_count >= required_count).then_some(()).ok_or(error)
     }
 
+    /// Gives every validator 2 s to show a later seal, unless each has had that recently.
+    pub(crate) async fn refresh_epochs_from_all(&self) {
+        let last_refresh = &self.shared.last_full_refresh;
+        let is_recent = |refresh: &Refresh| refresh.started_at.elapsed() < CONFIRMATION_LIFETIME;
+        self.run_refresh_unless(is_recent, last_refresh, MAX_MEMBERS, |count| count).await;
+    }
+
     /// One refresh serves all callers that were waiting when it started.
     async fn run_refresh(
         &self,
@@ -92,9 +100,20 @@ impl Client {
         count_required: fn(usize) -> usize,
     ) -> Refresh {
         let called_at = Instant::now();
+        let is_later = |refresh: &Refresh| refresh.started_at > called_at;
+        self.run_refresh_unless(is_later, last_refresh, sample_size, count_required).await
+    }
+
+    async fn run_refresh_unless(
+        &self,
+        is_sufficient: impl Fn(&Refresh) -> bool,
+        last_refresh: &Mutex<Option<Refresh>>,
+        sample_size: usize,
+        count_required: fn(usize) -> usize,
+    ) -> Refresh {
         let mut last_refresh = last_refresh.lock().await;
         match *last_refresh {
-            Some(last) if last.started_at > called_at => return last,
+            Some(last) if is_sufficient(&last) => return last,
             Some(last) => tokio::time::sleep_until(last.started_at + MIN_REFRESH_INTERVAL).await,
             None => {}
         }
@@ -167,7 +186,16 @@ impl Client {
     pub(crate) async fn fetch_epochs(&self, validator: ValidatorIndex) -> Result<(), CallError> {
         let endpoint = Endpoint::new(&self.get_endpoint(validator).url());
         let endpoint = endpoint.map_err(|error| CallError::Transport(error.to_string()))?;
+        self.fetch_epochs_from(validator, &endpoint).await
+    }
+
+    pub(crate) async fn fetch_epochs_from(
+        &self,
+        validator: ValidatorIndex,
+        endpoint: &Endpoint,
+    ) -> Result<(), CallError> {
         self.merge_addresses(endpoint.fetch_epochs(self.epochs()).await?);
+        self.record_confirmation(validator);
         self.reload_retired_keys();
         Ok(())
     }

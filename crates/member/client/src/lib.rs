@@ -43,6 +43,7 @@ mod backlog;
 mod batcher;
 mod certificates;
 mod client;
+mod confirmation;
 mod epochs;
 mod error;
 mod failover;

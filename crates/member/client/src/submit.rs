@@ -181,8 +181,28 @@ impl Client {
         }
     }
 
-    /// Asks all validators until one has the receipt or a quorum has signed its absence (`None`).
+    /// `None` if a quorum has signed the absence, and no validator shows a seal that retires its keys.
+    /// The signers may be removed validators, whose confirmation of the epoch is worth nothing.
     async fn resolve_expired(
+        &self,
+        submission: &Submission,
+        last_error: &LastError,
+        failures: &mut Failures,
+    ) -> Result<Option<VerifiedReceipt>, ClientError> {
+        loop {
+            let epoch = self.epochs().get_latest().epoch();
+            if let Some(receipt) = self.collect_responses(submission, last_error, failures).await? {
+                return Ok(Some(receipt));
+            }
+            self.refresh_epochs_from_all().await;
+            if self.epochs().get_latest().epoch() == epoch {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Asks all validators until one has the receipt or a quorum has signed its absence (`None`).
+    async fn collect_responses(
         &self,
         submission: &Submission,
         last_error: &LastError,

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, StatementQuery, paths};
 use silverbrook_client::{Client, ClientError, HistoryReader};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
-use silverbrook_types::{AccountId, Height, MemberIndex, Reference, ValidatorIndex};
+use silverbrook_types::{AccountId, Epoch, Height, MemberIndex, Reference, ValidatorIndex};
 use tokio::net::TcpListener;
 
 use self::Mock::*;
@@ -71,6 +71,8 @@ async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryRe
     let (ledger, honest, _) = start_ledger([Behaviour::Honest; 4]).await;
     let proof_path = paths::format_account_proof(AccountId(1));
     let proof = honest.endpoints()[0].get_bytes(&proof_path, 1 << 20).await.unwrap();
+    let epochs_path = paths::format_epochs(Epoch(0));
+    let epochs = honest.endpoints()[0].get_bytes(&epochs_path, 1 << 20).await.unwrap();
     let mut urls = Vec::new();
     for mock in mocks {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -78,6 +80,7 @@ async fn start_reader(mocks: [Mock; 4], timeout: Duration) -> (Client, HistoryRe
         let router = Router::new()
             .route(paths::FEED, get(move |Query(query)| serve_feed(mock, query)))
             .route(&proof_path, get(proof.clone()))
+            .route(paths::EPOCHS, get(epochs.clone()))
             .route(paths::STATEMENT, get(move || serve_statement(mock)))
             .route(paths::CERTIFICATE, get("junk"));
         tokio::spawn(axum::serve(listener, router).into_future());

@@ -144,10 +144,20 @@ async fn retired_keys_do_not_prove_that_an_executed_request_expired() {
     assert!(is_expired(TIMEOUT).await);
 }
 
-// Known failure: nothing shows a new client a seal that all validators that answer hide.
+#[tokio::test]
+async fn one_validator_with_the_seal_prevents_a_false_expiry_by_a_quorum_of_retired_keys() {
+    check_expiry_by_retired_quorum(true, Duration::from_secs(15)).await;
+}
+
+// The limit in docs/epochs.md: this client gets the same answers as on a ledger without the seal.
 #[tokio::test]
 #[should_panic(expected = "an executed request is reported as expired")]
 async fn quorum_that_hides_its_seal_does_not_prove_that_an_executed_request_expired() {
+    check_expiry_by_retired_quorum(false, TIMEOUT).await;
+}
+
+/// Only validator 3 shows the seal.
+async fn check_expiry_by_retired_quorum(has_all_urls: bool, timeout: Duration) {
     let (ledger, client, signer) = start_ledger([Honest; 4]).await;
     let request =
         signer.sign_request(vec![Operation::OpenAccount], Duration::from_secs(5)).unwrap();
@@ -156,9 +166,11 @@ async fn quorum_that_hides_its_seal_does_not_prove_that_an_executed_request_expi
     ledger.records.lock().seals.push(seal);
     ledger.records.lock().behaviours = [ClaimsAbsence, ClaimsAbsence, ClaimsAbsence, NotReady];
     let mut urls = Vec::from_iter(client.endpoints().iter().map(Endpoint::url));
-    urls[3].clear();
+    if !has_all_urls {
+        urls[3].clear();
+    }
     let new_client = Client::new(ledger.genesis.clone(), &urls).unwrap();
-    let completion = new_client.submit_request(request, TIMEOUT).await;
+    let completion = new_client.submit_request(request, timeout).await;
     assert!(
         !matches!(completion, Completion::Expired),
         "an executed request is reported as expired"
