@@ -258,6 +258,11 @@ impl Arguments {
                     entries.iter().map(|entry| entry.describe_entry(members)),
                 ))
             })?;
+        ensure_input!(
+            self.from_height.is_none_or(|first| first <= header.height.next()),
+            "--from-height is above height {}, at which --to-date ends",
+            header.height
+        );
         // Only a later batch shows that none is missing before the start. An end time has one.
         if self.has_start()
             && period.after != period.last

@@ -8,6 +8,7 @@ use crate::harness::{Workspace, lock_machine};
 fn start_beyond_the_archives_and_balance_at_the_end_of_time_are_refused() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 8");
+    submit_transfer(&workspace, 0, "");
     export_archive(&workspace, submit_transfer(&workspace, 0, ""), "archive");
     let statement = format!("statement {CLUSTER} --archive archive --account 0 --time-zone UTC");
     let complete = workspace.expect_json(0, &format!("{statement} --from-date 2020-01-01"));
@@ -23,6 +24,8 @@ fn start_beyond_the_archives_and_balance_at_the_end_of_time_are_refused() {
     }
     let reversed = format!("{statement} --from-date 2999-01-01 --to-height 1");
     workspace.expect_error(2, &reversed, "is after height 1");
+    let reversed = format!("{statement} --from-height 2 --to-date 2020-01-01");
+    workspace.expect_error(2, &reversed, "--from-height is above height 0");
     for day in ["9999-12-30", "9999-12-31"] {
         let balance = format!("balance {CLUSTER} --account 0 --at-date {day} --time-zone UTC");
         workspace.expect_error(2, &balance, "are not final");
