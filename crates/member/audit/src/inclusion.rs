@@ -4,8 +4,11 @@
 //! Only the holder of the false certificate detects this, because it has no path. So a missing path
 //! is a failure.
 
+use silverbrook_circuit2::compute_leaf;
 use silverbrook_circuit2::history::{InclusionProof, PathError, is_entry_of};
-use silverbrook_types::{BinaryFormat, FinalityHeader, FormatError, Height, StateRoot};
+use silverbrook_types::{
+    BinaryFormat, FinalityHeader, FinalizedBatch, FormatError, Height, StateRoot,
+};
 
 use crate::AuditReport;
 
@@ -39,6 +42,11 @@ pub enum InclusionError {
          or that history's source has lied"
     )]
     OtherHeader(Height),
+    #[error(
+        "history batch: the proof of height {0} has other operations or outcomes than the archived \
+         batch, so the quorum has lied"
+    )]
+    OtherOperations(Height),
     #[error("history path: {0}")]
     Format(FormatError),
     #[error("history path: {0}")]
@@ -52,6 +60,19 @@ pub fn encode_path(proof: &InclusionProof) -> Vec<u8> {
 /// Checks only the encoding.
 pub fn decode_path(bytes: &[u8]) -> Result<InclusionProof, InclusionError> {
     FORMAT.decode_file(bytes).map_err(InclusionError::Format)
+}
+
+/// Checks that the history entry of `finalized` is that of its operations and outcomes. If its header is
+/// on an audited history and has their receipt root, the proof then covers the transfers of its receipts.
+pub fn verify_operations(finalized: &FinalizedBatch) -> Result<(), InclusionError> {
+    let Some(leaf) = finalized.history.as_ref().map(|entry| entry.leaf) else { return Ok(()) };
+    let input = finalized.batch.collect_input();
+    let previous_member_count =
+        usize::from(leaf.member_count).saturating_sub(input.new_member_count);
+    let statement =
+        input.create_statement(previous_member_count, leaf.transition, &finalized.outcomes);
+    let is_proved = compute_leaf(&statement).is_ok_and(|(_, computed)| computed == leaf);
+    is_proved.then_some(()).ok_or(InclusionError::OtherOperations(finalized.header().height))
 }
 
 impl AuditReport {

@@ -29,7 +29,9 @@ pub use self::error::AuditError;
 pub use self::evidence::HeightEvidence;
 pub use self::follower::{AuditedHeader, FollowError, Follower, HistoryViolation};
 pub use self::history::{HistoryError, HistoryVerifier, RuleViolation};
-pub use self::inclusion::{InclusionError, MAX_PATH_BYTES, decode_path, encode_path};
+pub use self::inclusion::{
+    InclusionError, MAX_PATH_BYTES, decode_path, encode_path, verify_operations,
+};
 
 pub const MAX_BUNDLE_BYTES: usize = 1_000_000 + MAX_SEAL_CHAIN_BYTES;
 const FORMAT: BinaryFormat =

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use silverbrook_api::{ErrorCode, paths};
 use silverbrook_audit::{
     AuditReport, Bundle, HeightEvidence, InclusionError, InclusionProof, MAX_BUNDLE_BYTES,
-    MAX_PATH_BYTES, decode_path, encode_path,
+    MAX_PATH_BYTES, decode_path, encode_path, verify_operations,
 };
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_client::{CallError, Endpoint, parse_api_url};
@@ -77,7 +77,8 @@ impl InclusionArguments {
         let epochs = bundle.start_history(genesis_root)?;
         let report = bundle.verify_with(&epochs)?;
         let mut path = None;
-        if report.has_path(height) {
+        // The bundle itself holds the header of its height.
+        if report.has_path(height) && (height < report.height || output.is_some()) {
             path = self
                 .read_path(endpoint.as_ref(), &epochs, height, report.height, certified)
                 .context(InclusionError::MissingPath(height))?;
@@ -85,7 +86,8 @@ impl InclusionArguments {
         verify_path(&report, path.as_deref())?;
         // A path does not cover the header's receipt root or timestamp.
         if let Some(CertifiedHeight { header, .. }) = certified
-            && (Height(1)..report.height).contains(&height)
+            && height > Height(0)
+            && let endpoint = endpoint.filter(|_| height < report.height)
             && let Some(stored) = self.read_header(endpoint.as_ref(), &epochs, height)?
         {
             ensure!(stored == *header, InclusionError::OtherHeader(height));
@@ -96,7 +98,7 @@ impl InclusionArguments {
         Ok(Some(report.height))
     }
 
-    /// The header of `height` in the archives, or else at the validator.
+    /// The header of `height` in the archives, whose batch must be the proved one, or else at the validator.
     fn read_header(
         &self,
         endpoint: Option<&Endpoint>,
@@ -104,9 +106,10 @@ impl InclusionArguments {
         height: Height,
     ) -> anyhow::Result<Option<FinalityHeader>> {
         if let Some(archives) = &self.archive
-            && let Some((_, header)) =
+            && let Some((finalized, header)) =
                 search_archives(archives, epochs, Some(height), |batch| Some(*batch.header()))?
         {
+            verify_operations(&finalized)?;
             return Ok(Some(header));
         }
         let Some(endpoint) = endpoint else { return Ok(None) };

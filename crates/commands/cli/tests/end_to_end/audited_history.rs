@@ -84,8 +84,16 @@ fn forge_balance_proof(workspace: &Workspace, name: &str, edit_file: impl Fn(&mu
     let bytes = fs::read(workspace.get_path("balance.proof")).unwrap();
     let mut file: BalanceFile = format.decode_file(&bytes).unwrap();
     edit_file(&mut file);
-    let (genesis, certificate, ..) = &mut file;
+    sign_with_all_keys(workspace, &file.0, &mut file.1);
+    workspace.write_file(name, format.encode_file(&file));
+}
 
+/// Signs the header of `certificate` with the key files in `net`, as the committee of genesis.
+pub fn sign_with_all_keys(
+    workspace: &Workspace,
+    genesis: &GenesisDescriptor,
+    certificate: &mut FinalityCertificate,
+) {
     let committee = EpochHistory::new(genesis.clone()).unwrap().get_latest().committee.clone();
     let digest = certificate.statement.get_signing_digest(committee.domain());
     let votes = Vec::from_iter(committee.validators().map(|index| {
@@ -95,7 +103,6 @@ fn forge_balance_proof(workspace: &Workspace, name: &str, edit_file: impl Fn(&mu
     }));
     certificate.signers = committee.validators().collect();
     certificate.signature = committee.scheme().aggregate_votes(&votes).unwrap();
-    workspace.write_file(name, format.encode_file(&file));
 }
 
 /// The later heights have the right supply, as after a burn, so the audit alone passes.

@@ -65,9 +65,7 @@ fn history_paths_do_not_reveal_that_two_transfers_are_equal() {
     );
 }
 
-// Known failure: the state of genesis is public, so a validator takes it as no evidence of a height.
 #[test]
-#[should_panic(expected = "the true proof is refused without a key")]
 fn balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
@@ -79,6 +77,13 @@ fn balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key() {
     let verify = format!("verify balance.proof --genesis-root {root} --url {url} --timeout 300");
     workspace.expect_json(0, &format!("{verify} --cluster net"));
     assert_eq!(workspace.run_command(&verify).code, 0, "the true proof is refused without a key");
+
+    // Anyone can assemble this file, so it must not obtain the path that a later bundle needs.
+    let height = submit_transfer(&workspace, 0, "");
+    let export = format!("export-proof --url {url} --output bundle --timeout 300 --min-height");
+    workspace.expect_json(0, &format!("{export} {height}"));
+    workspace.expect_error(1, &verify, "--profile");
+    workspace.expect_json(0, &format!("{verify} --cluster net"));
 }
 
 #[test]

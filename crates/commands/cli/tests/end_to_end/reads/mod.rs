@@ -2,6 +2,7 @@
 
 mod archives;
 mod audits;
+mod forgeries;
 mod quotas;
 mod requests;
 mod system_faults;
