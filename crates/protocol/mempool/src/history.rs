@@ -13,6 +13,10 @@ use silverbrook_types::{
 use crate::ordered::iterate_expiries;
 use crate::{KeyError, KeyWindow, OrderedRequests};
 
+/// How long after a request's expiry a leader still finds its id here. It looks for an older one in
+/// storage, which gets a finalized batch only after a delay.
+pub(crate) const ID_RETENTION_MS: u64 = 10_000;
+
 pub struct RequestHistory {
     ordered: OrderedRequests,
     keys: KeyWindow,
@@ -80,6 +84,15 @@ impl RequestHistory {
         self.ordered.contains(key, self.finalized_timestamp_ms)
     }
 
+    /// Like [`Self::is_ordered`], until [`ID_RETENTION_MS`] after the expiry.
+    pub(crate) fn is_recently_ordered(&self, key: RequestKey) -> bool {
+        self.ordered.contains(key, self.finalized_timestamp_ms.saturating_sub(ID_RETENTION_MS))
+    }
+
+    pub(crate) fn is_recently_finalized(&self, key: RequestKey) -> bool {
+        self.is_recently_ordered(key) && !self.ordered.is_unfinalized(key)
+    }
+
     pub(crate) fn is_finalized(&self, key: RequestKey) -> bool {
         self.is_ordered(key) && !self.ordered.is_unfinalized(key)
     }
@@ -127,6 +140,6 @@ impl RequestHistory {
             self.ordered.insert_finalized(key, expiry_ms);
         }
         self.finalized_timestamp_ms = header.timestamp_ms;
-        self.ordered.evict(header.timestamp_ms);
+        self.ordered.evict(header.timestamp_ms.saturating_sub(ID_RETENTION_MS));
     }
 }

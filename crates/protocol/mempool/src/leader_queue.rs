@@ -5,10 +5,11 @@ use std::collections::{HashMap, HashSet};
 use silverbrook_peers::TokenBucket;
 use silverbrook_types::limits::{MAX_BATCH_EXTENSION_BYTES, MAX_BATCH_OPERATIONS};
 use silverbrook_types::{
-    Committee, MemberIndex, RequestKey, SignedRequest, Time, ValidatorIndex, Verified,
+    ChainEvent, Committee, MemberIndex, RequestKey, SignedRequest, Time, ValidatorIndex, Verified,
 };
 
 use crate::fair_queue::{FairQueue, Position};
+use crate::history::ID_RETENTION_MS;
 use crate::send_window::{MAX_WINDOW_COST, get_guest_rate};
 use crate::{ReportId, RequestHistory, compute_cost};
 
@@ -28,6 +29,8 @@ pub struct LeaderQueue {
     /// The keys in the flows of members. A report is served as it is, whatever else has its keys.
     pending_keys: HashMap<RequestKey, Position>,
     operation_count: usize,
+    /// The finalized timestamp at which `pending` was last searched for finalized ids.
+    searched_at_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +95,7 @@ impl LeaderQueue {
             pending: FairQueue::default(),
             pending_keys: HashMap::new(),
             operation_count: 0,
+            searched_at_ms: 0,
         }
     }
 
@@ -209,6 +213,19 @@ impl LeaderQueue {
         }
     }
 
+    /// Drops the requests with a finalized id, before `history` gets `event` and forgets that id.
+    pub fn prepare_chain_event(&mut self, now: Time, event: &ChainEvent, history: &RequestHistory) {
+        let ChainEvent::Finalized(finalized) = event else { return };
+        if finalized.header().timestamp_ms <= self.searched_at_ms + ID_RETENTION_MS / 2 {
+            return;
+        }
+        self.searched_at_ms = finalized.header().timestamp_ms;
+        let reused = (self.pending.iter())
+            .filter(|(_, delivery)| history.is_recently_finalized(delivery.request.request.key));
+        let positions: Vec<_> = reused.map(|(position, _)| position).collect();
+        positions.into_iter().for_each(|position| self.remove_pending(now, position, false));
+    }
+
     /// Selects requests for the next batch, at `timestamp_ms`. Any prefix of the result is a fair
     /// batch too. They stay queued until [`Self::remove_selected`]. Those that the chain excludes are
     /// dropped.
@@ -224,10 +241,11 @@ impl LeaderQueue {
         let (mut try_add, mut keys) = (history.start_selection(timestamp_ms), HashSet::new());
         for (position, Delivery { request: signed, .. }) in self.pending.iter() {
             let request = &signed.request;
-            let is_expired = request.check_expiry(timestamp_ms).is_err();
-            if is_expired || !keys.insert(request.key) || !try_add(request) {
+            let is_obsolete = request.check_expiry(timestamp_ms).is_err()
+                || history.is_recently_ordered(request.key);
+            if is_obsolete || !keys.insert(request.key) || !try_add(request) {
                 // A selected request that conflicts with it may be cut off, and expire.
-                if is_expired || !history.start_selection(timestamp_ms)(request) {
+                if is_obsolete || !history.start_selection(timestamp_ms)(request) {
                     excluded.push(position);
                 }
                 continue;

@@ -160,3 +160,35 @@ fn r2_short_lived_request_with_the_same_id_does_not_displace_a_lasting_one() {
     assert_eq!(queue.select_requests(NOW, &history, 1, 1000).len(), 1);
     assert_eq!(cut_batch(&mut queue, &history, 1000), [0]);
 }
+
+#[test]
+fn r2_queued_request_is_dropped_although_the_ordered_one_with_its_id_has_expired() {
+    let first = Request { expiry_ms: 5, ..create_request(0, 0, 10).request };
+    let first =
+        create_batch(1, 1, &[mocks::sign_request(first, create_committee(4).genesis_root())]);
+    let events = [
+        ChainEvent::Validated(first.clone()),
+        create_finalized_event(&first),
+        create_finalized_event(&create_batch(2, 100, &[])),
+        create_finalized_event(&create_batch(3, 30_000, &[])),
+    ];
+    for event_count in 1..=events.len() {
+        // After the last event, the check finds the id in storage.
+        for checked_index in 0..=event_count.min(events.len() - 1) {
+            let (mut queue, mut history) = (create_queue(), create_history());
+            for index in 0..=event_count {
+                if index == checked_index {
+                    forward_requests(&mut queue, 0, 0..2, 10);
+                    check_requests(&mut queue);
+                }
+                if let Some(event) = events[..event_count].get(index) {
+                    queue.prepare_chain_event(NOW, event, &history);
+                    history.handle_chain_event(event);
+                }
+            }
+            let selected = queue.select_requests(NOW, &history, 30_001, 1000);
+            let ids = list_ids(selected.iter().map(|selected| &selected.signed));
+            assert_eq!(ids, [1], "checked after {checked_index} of {event_count} events");
+        }
+    }
+}
