@@ -11,8 +11,14 @@ request; their window is longer, so no timing makes them blame an honest leader.
 id is unreadable. Two options were rejected. Keeping 10 minutes of ids in the replica takes about 470 MB at 30,000 requests a second, by calculation.
 Refusing all requests after any gap would stop a ledger on which every validator has that gap.
 
-**Cost and limits.** One filter look-up for each request at the leader, which was not timed. An id is still missed if the admitting validator lacks
-its batch and the leader has restarted since.
+That still missed an id after the leader's restart, which empties its filter. The leader now searches its history whenever the filter lacks
+heights of the window, and a background thread inserts those heights, newest first. Searching alone was rejected: at 0.3 ms a request it
+would slow a restarted leader for 10 minutes.
 
-**Test.** `reused_id_does_not_execute_through_a_validator_that_missed_its_first_use`.
-The known failure is `reused_id_does_not_execute_after_a_restart_of_the_leader`.
+**Cost and limits.** One filter look-up for each request at the leader. After a start or state sync, a validator reads up to 10 minutes of batches in the
+background, and as a leader searches for each request until then. Neither was timed. If the admitting validator lacks the first batch, and the leader lacks
+it too or is faulty, only the ledger's rule holds, until the first expiry. Voters cannot enforce more, because validity must depend only on history
+that each of them is sure to have.
+
+**Test.** `reused_id_does_not_execute_through_a_validator_that_missed_its_first_use`, `reused_id_does_not_execute_after_a_restart_of_the_leader`
+and `skipped_heights_need_no_look_up_once_they_are_inserted`.

@@ -10,8 +10,19 @@ credits verified.
 **Fix.** `verify` compares the header with that of the archives, or else of the validator. Linking it to the audited header was rejected: that takes a
 header for each height, and a quorum whose validator serves them can sign a whole false chain.
 
-**Cost and limits.** With `--path`, or a colluding validator, the forgery still passes. Ending that needs a receipt with a path into the proved
-operations digest, which is a new format and would reveal guessable hashes of other transfers. No audit can detect a minted certificate that it never
-sees.
+A colluder's archive then still vouched for the forgery. So `verify --archive` also recomputes the proved leaf from the archived batch, whose
+receipt root the archive reader has checked. One height from any source suffices, with no replay.
 
-**Test.** `forged_receipt_root_differs_from_the_header_of_an_honest_validator`. `forged_receipt_root_is_refused_by_the_path_alone` is a known failure.
+**Open.** With `--path`, or only a colluding validator, the forgery passes. Three designs were rejected:
+
+- A path from the transfer to the proved operations digest. Its leaves are not hashed, so the first sibling is another member's transfer in clear.
+- The header's digest in the saved path. It would pass the test, but a forger writes that file too.
+- The headers up to the audited one in the saved path. That is hundreds of megabytes for each day of a busy ledger.
+
+It takes a circuit with salted leaves, or with the receipt root as a public value. The forgery needs a dishonest quorum, which could also execute the transfer.
+
+**A minted state.** No audit can fail because of one. A quorum signs it offline, and every byte that an auditor gets is the same as without it.
+Whoever is shown that certificate refutes it with `verify --url`, and `history verify` refutes an archive that holds it.
+
+**Test.** `forged_receipt_root_differs_from_the_header_of_an_honest_validator` and `forged_receipt_is_refused_with_an_archive_of_its_forgers`.
+`forged_receipt_root_is_refused_by_the_path_alone` is a known failure.

@@ -1,0 +1,21 @@
+# A client accepted the signatures of retired keys
+
+Found by a model-made review of the promises at 783607c.
+
+**Symptom.** While the other validators were unreachable, one with a quorum of retired keys made `balance` print a false balance, after a warning. Three that
+hid their seal could sign a false `expired`, although a fourth had the seal.
+
+**Cause.** A client took its cached epoch for the latest if nobody said otherwise, and stopped asking after the first answers.
+
+**Fix.** `Client::verify_certificate`, through which every receipt and verified read passes, needs the seals of the own validator or of f + 1 others from the last minute.
+An expiry waits up to 2 s for the seals of all. Refusing when a command starts was rejected: it would miss gateways and the library, and stop the commands that repair a halted
+ledger. Requiring a quorum was rejected, because reads must continue without one.
+
+**Cost.** One call a minute to the own validator, or else to all. A client that reaches at most f validators, none its own, gets no read unless it trusts one. An expiry takes 2 s longer, once a
+minute, while a validator is silent.
+
+**Limit.** If all who answer hide the seal, the client gets the same bytes as on a ledger without it, where it must accept them. Only erasing retired keys prevents that,
+and it takes more than f faulty validators of the client's epoch, or a correct one that has itself missed the seal.
+
+**Test.** `one_validator_with_retired_keys_does_not_forge_a_balance_while_the_others_are_down`, `own_or_named_validator_or_two_others_confirm_the_epoch` and
+`one_validator_with_the_seal_prevents_a_false_expiry_by_a_quorum_of_retired_keys`. `quorum_that_hides_its_seal_does_not_prove_that_an_executed_request_expired` shows the limit.
