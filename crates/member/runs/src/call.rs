@@ -123,6 +123,9 @@ pub fn finish_call(index: &Index, call: &Call, end: &CallEnd) -> Result<()> {
         CallEnd::Expired => None,
         CallEnd::Unknown(_) => return Ok(()),
     };
+    if let CallEnd::Saved(saved) = end {
+        index.mark_checkpoint_saved(saved.time.timestamp_ms)?;
+    }
     index.mark_call_reported(compute_call_key(call), saved)
 }
 

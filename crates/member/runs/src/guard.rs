@@ -7,11 +7,13 @@ use silverbrook_submitter::CallGuard;
 use silverbrook_types::limits::MAX_HEIGHT;
 use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, KeyedRequest, encode};
 
-use crate::PaymentFile;
 use crate::call::{convert_to_file, has_reference};
+use crate::error::Result;
 use crate::payment::iterate_reference_keys;
+use crate::record::Checkpoint;
 use crate::reference::list_reference_fingerprints;
 use crate::row_id::{RecordedId, SHORT_KEY_BYTES};
+use crate::{Index, PaymentFile};
 
 /// Also the most requests of a run in flight. Every writer of a lane must use the same value.
 const RUN_GUARD_COUNT: usize = 64;
@@ -25,6 +27,7 @@ pub(crate) struct KeyedCheck {
     pub height: Option<Height>,
     /// For each row, or empty if none has an id.
     pub ids: Vec<Option<KeyedId>>,
+    pub checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -61,14 +64,22 @@ pub fn create_file_guard(file: &PaymentFile, checked_height: Option<Height>) -> 
         .map(|fingerprint| (fingerprint.0 >> 48) as u16 % CallGuard::CLASS_COUNT);
     CallGuard {
         classes: classes.sorted_unstable().dedup().collect(),
-        ..create_guard(file, checked_height)
+        ..create_guard(file, checked_height, None)
     }
 }
 
-/// Like [`create_file_guard`], for `transfer`. It has no classes, because two keys are two payments.
-pub fn create_call_guard(call: &Call, checked_height: Option<Height>) -> CallGuard {
-    let file = convert_to_file(call).filter(has_reference).filter(|_| checked_height.is_some());
-    file.map(|file| create_guard(&file, checked_height)).unwrap_or_default()
+/// Like [`create_file_guard`], for a command's call at `now_ms`. It has no classes, because two keys are
+/// two payments.
+pub fn create_call_guard(
+    index: &Index,
+    call: &Call,
+    checked_height: Option<Height>,
+    now_ms: u64,
+) -> Result<CallGuard> {
+    let checkpoint = index.read_snapshot(|| index.create_keyed_checkpoint(now_ms))?;
+    let file = convert_to_file(call)
+        .filter(|file| checkpoint.is_some() || has_reference(file) && checked_height.is_some());
+    Ok(file.map(|file| create_guard(&file, checked_height, checkpoint)).unwrap_or_default())
 }
 
 /// The first request after a run's plan carries all of them, and each further one carries one.
@@ -81,7 +92,11 @@ pub(crate) fn compute_call_guard(index: u8) -> KeyDigest {
     KeyDigest::compute("keyless call guard", &index)
 }
 
-fn create_guard(file: &PaymentFile, height: Option<Height>) -> CallGuard {
+fn create_guard(
+    file: &PaymentFile,
+    height: Option<Height>,
+    checkpoint: Option<Checkpoint>,
+) -> CallGuard {
     let ids = file.payments.iter().flat_map(|payment| {
         payment.rows.clone().map(|row_index| {
             let id = payment.get_row_id(row_index)?;
@@ -96,7 +111,7 @@ fn create_guard(file: &PaymentFile, height: Option<Height>) -> CallGuard {
         classes: Vec::new(),
         checked_height: height.unwrap_or(Height(MAX_HEIGHT - 1)),
         row_keys: height.map(|_| list_row_keys(file)).unwrap_or_default(),
-        attachment: encode(&KeyedCheck { height, ids: ids.unwrap_or_default() }),
+        attachment: encode(&KeyedCheck { height, ids: ids.unwrap_or_default(), checkpoint }),
     }
 }
 

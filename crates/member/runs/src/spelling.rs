@@ -141,15 +141,24 @@ pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
     if text.is_ascii() {
         return Vec::new();
     }
-    let variants = list_case_variants(&ComposingNormalizerBorrowed::new_nfc().normalize(text));
+    let text = &*ComposingNormalizerBorrowed::new_nfc().normalize(text);
+    let variants = list_case_variants(text);
     let readings = variants.iter().flat_map(|it| list_readings(it)).map(|it| it.to_lowercase());
     let own = [Spelling::new(text), Spelling::from_ascii_characters(text)];
     readings
         .unique()
-        // A damaged id is recorded by the second spelling, which without ASCII characters is its whole text.
-        .flat_map(|reading| [Spelling::new(&reading), Spelling::from_ascii_characters(&reading)])
+        .flat_map(|reading| {
+            // A damaged id without ASCII characters is recorded by its whole text.
+            let whole = (!has_ascii_characters(&reading))
+                .then(|| Spelling::from_ascii_characters(&reading));
+            whole.into_iter().chain([Spelling::new(&reading)])
+        })
         .filter(|spelling| !own.contains(spelling))
         .collect()
+}
+
+fn has_ascii_characters(text: &str) -> bool {
+    text.contains(|character: char| character.is_ascii_alphanumeric())
 }
 
 fn list_readings(text: &str) -> Vec<String> {
@@ -160,8 +169,7 @@ fn list_readings(text: &str) -> Vec<String> {
         page.decode_without_bom_handling(bytes).0.into_owned()
     };
     // ASCII characters relate any other text to its misread UTF-8.
-    let has_ascii = text.contains(|character: char| character.is_ascii_alphanumeric());
-    let utf8 = (!has_ascii).then_some(text.as_bytes().into());
+    let utf8 = (!has_ascii_characters(text)).then_some(text.as_bytes().into());
     let mut readings = Vec::new();
     for bytes in CODE_PAGES.into_iter().filter_map(encode_text).chain(utf8).unique() {
         readings.extend(CODE_PAGES.map(|page| decode_bytes(page, &bytes)));

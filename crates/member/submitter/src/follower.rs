@@ -7,12 +7,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use silverbrook_api::{Cursor, Problem};
 use silverbrook_client::{ClientError, EpochId, LaneReader, VerifiedPage, get_unix_time_ms};
 use silverbrook_types::limits::MAX_EXPIRY_MS;
-use silverbrook_types::{
-    Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome, ROW_GUARD_ANNOTATION,
-};
+use silverbrook_types::{Height, KeyDigest, KeyPage, Lane, LaneStart, LedgerClock, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::{Gap, LaneCursor};
+use crate::guard::is_cached_call;
 use crate::preview::find_namespace_height;
 use crate::release1::KeylessIndexer;
 use crate::{
@@ -245,10 +244,7 @@ fn convert_page(page: KeyPage, clock: &LedgerClock) -> Records {
     for link in page.links {
         let ordered_ms = clock.to_unix_ms(link.timestamp_ms);
         for request in link.entries {
-            for call in request.calls {
-                if call.outcomes.is_empty() && call.annotation == ROW_GUARD_ANNOTATION {
-                    continue;
-                }
+            for call in request.calls.into_iter().filter(is_cached_call) {
                 let annotation = match (Annotation::decode(&call.annotation), records.last()) {
                     (Some(Annotation::Alias), Some((_, record)))
                         if record.request_id == request.id =>

@@ -6,12 +6,16 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::{ClientError, LaneReader, VerifiedPage};
 use silverbrook_types::limits::MAX_ANNOTATION_BYTES;
-use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, Lane, LaneStart};
+use silverbrook_types::{
+    Call, Height, KeyDigest, KeyedCall, Lane, LaneStart, ROW_GUARD_ANNOTATION,
+};
 
 use crate::{State, Submitter};
 
 /// The first byte of an annotation that holds a part of an attachment. No `Annotation` starts with it.
-const ATTACHMENT_TAG: u8 = u8::MAX;
+const ATTACHMENT_TAG: u8 = u8::MAX - 1;
+/// The same, in the call of a class.
+const CLASS_ATTACHMENT_TAG: u8 = u8::MAX;
 /// How long a validator holds a poll of the lane `rows` for a height that it does not have yet.
 const POLL_WAIT: Duration = Duration::from_secs(1);
 
@@ -37,7 +41,10 @@ impl CallGuard {
     /// The attachment of the call that precedes `following` in its request.
     pub fn read_attachment(following: &[KeyedCall]) -> Vec<u8> {
         let calls = following.iter().take_while(|call| call.outcomes.is_empty());
-        let parts = calls.filter_map(|call| call.annotation.strip_prefix(&[ATTACHMENT_TAG]));
+        let parts = calls.filter_map(|call| match &call.annotation[..] {
+            [ATTACHMENT_TAG | CLASS_ATTACHMENT_TAG, part @ ..] => Some(part),
+            _ => None,
+        });
         parts.flatten().copied().collect()
     }
 
@@ -50,13 +57,20 @@ impl CallGuard {
     pub fn create_calls(&self, key: KeyDigest) -> Vec<Call> {
         let mut parts = self.attachment.chunks(MAX_ANNOTATION_BYTES - 1);
         let further_keys = (self.classes.len() as u32..parts.len() as u32)
-            .map(|index| compute_guard_key("call attachment", &(key, index)));
-        let calls = self.iterate_keys().chain(further_keys).map(|key| {
-            let annotation = parts.next().map(|part| [&[ATTACHMENT_TAG], part].concat());
+            .map(|index| (compute_guard_key("call attachment", &(key, index)), ATTACHMENT_TAG));
+        let class_keys = self.iterate_keys().map(|key| (key, CLASS_ATTACHMENT_TAG));
+        let calls = class_keys.chain(further_keys).map(|(key, tag)| {
+            let annotation = parts.next().map(|part| [&[tag], part].concat());
             Call { key: Some(key), annotation: annotation.unwrap_or_default(), ..Call::default() }
         });
         calls.chain(self.row_keys.iter().copied().map(Call::create_row_guard)).collect()
     }
+}
+
+/// False for the calls of a guard whose keys nothing looks up.
+pub(crate) fn is_cached_call(call: &KeyedCall) -> bool {
+    !(call.outcomes.is_empty()
+        && matches!(&call.annotation[..], ROW_GUARD_ANNOTATION | [ATTACHMENT_TAG, ..]))
 }
 
 /// It does not start with a time, so a cache keeps its last use.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::limits::{MAX_ANNOTATION_BYTES, MAX_REQUEST_CALLS};
-use silverbrook_types::{Height, encode};
+use silverbrook_types::{Height, KeyDigest, encode};
 
 use super::Index;
 use super::integrity::encode_value;
@@ -17,6 +17,8 @@ use crate::{LedgerTime, RunName, RunSummary};
 const CHECKPOINT_INTERVAL_MS: u64 = 3_600_000;
 /// Holds about 150 runs, in three quarters of a request's calls.
 const MAX_CHECKPOINT_BYTES: usize = 24 << 10;
+/// Fits in a request beside a keyed call and its row guards.
+const MAX_KEYED_CHECKPOINT_BYTES: usize = 20 << 10;
 /// These hold the rest of a header, with the longest name of a run.
 const MAX_HEADER_OVERHEAD_CALLS: usize = 20;
 
@@ -96,7 +98,46 @@ impl Index {
         Ok(checkpoint)
     }
 
-    pub(super) fn apply_checkpoint(&self, checkpoint: Checkpoint, timestamp_ms: u64) -> Result<()> {
+    /// Takes all runs, or as many as fit, from one that changes with the hour. `None` without runs, or if a
+    /// command of this host has paid in this hour.
+    pub(crate) fn create_keyed_checkpoint(&self, now_ms: u64) -> Result<Option<Checkpoint>> {
+        let interval_id = compute_interval_id(now_ms);
+        if self.is_reported(&interval_id.0)? {
+            return Ok(None);
+        }
+        let mut runs =
+            self.list_summaries("SELECT value FROM runs WHERE recorded_height NOT NULL")?;
+        let Some(start) = u128::from_le_bytes(interval_id.0).checked_rem(runs.len() as u128) else {
+            return Ok(None);
+        };
+        runs.rotate_left(start as usize);
+        let mut byte_count = 0;
+        runs.retain(|run| {
+            byte_count += encode(run).len();
+            byte_count <= MAX_KEYED_CHECKPOINT_BYTES
+        });
+        let is_complete =
+            byte_count <= MAX_KEYED_CHECKPOINT_BYTES && self.find_uncovered_gap()?.is_none();
+        let height = self.read_progress()?.lane_height;
+        Ok(Some(Checkpoint {
+            height,
+            covered_height: if is_complete { height } else { Height(0) },
+            runs,
+        }))
+    }
+
+    /// Records that a call of this host was saved at `timestamp_ms`, with a checkpoint if one was due.
+    pub(crate) fn mark_checkpoint_saved(&self, timestamp_ms: u64) -> Result<()> {
+        self.mark_reported(&compute_interval_id(timestamp_ms).0)
+    }
+
+    /// `timestamp_ms` is `None` for the checkpoint of a keyed call. Those of the lane `rows` must not rely on
+    /// it, because not every writer of that lane reads it.
+    pub(super) fn apply_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        timestamp_ms: Option<u64>,
+    ) -> Result<()> {
         for mut summary in checkpoint.runs {
             let mut run = self.read_run(summary.name.id)?;
             for saved in self.list_rows(summary.name.id, checkpoint.height)? {
@@ -105,7 +146,9 @@ impl Index {
             // A writer with a gap of its own may know fewer rows.
             if summary.row_count >= run.summary.row_count {
                 run.is_pruned |= summary.row_count > run.summary.row_count;
-                run.recorded = Some(LedgerTime { height: checkpoint.height, timestamp_ms });
+                let time = timestamp_ms
+                    .map(|timestamp_ms| LedgerTime { height: checkpoint.height, timestamp_ms });
+                run.recorded = Some(time.or(run.recorded).unwrap_or_default());
                 self.write_run(&StoredRun { summary, ..run })?;
             }
         }
@@ -133,4 +176,9 @@ impl Index {
         let runs = self.list_values::<StoredRun>(query, [])?;
         Ok(runs.into_iter().map(|run| run.summary).collect())
     }
+}
+
+/// The index has this id as reported once a call of this host has carried a checkpoint in that interval.
+fn compute_interval_id(timestamp_ms: u64) -> KeyDigest {
+    KeyDigest::compute("checkpoint interval", &(timestamp_ms / CHECKPOINT_INTERVAL_MS))
 }

@@ -17,7 +17,7 @@ use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::guard::{KeyedCheck, KeyedId};
 use crate::name::RunId;
-use crate::record::{Header, Namespace, SavedTransfer, Source, compute_position};
+use crate::record::{Checkpoint, Header, Namespace, SavedTransfer, Source, compute_position};
 use crate::row_id::{IdKind, decode_ids};
 use crate::{Ledger, LedgerTime, RunError, SavedCall};
 
@@ -38,6 +38,8 @@ struct KeyedRequests {
     requests: BTreeSet<(Height, RequestId)>,
     /// By the position of the row.
     ids: HashMap<i64, KeyedId>,
+    /// By the position of the call.
+    checkpoints: HashMap<i64, Checkpoint>,
     end: Height,
 }
 
@@ -87,7 +89,7 @@ impl Index {
     /// Reads the member's other payments through `end`, which [`Self::synchronize_runs`] returned.
     pub(crate) async fn synchronize_feed(&self, ledger: &impl Ledger, end: Height) -> Result<()> {
         let (mut after, mut transfers) = (self.read_progress()?.feed_height, Vec::new());
-        let (mut gap, mut keyed) = (None, KeyedRequests::default());
+        let (mut gap, mut keyed, mut checkpoints) = (None, KeyedRequests::default(), Vec::new());
         while after < end {
             let page = ledger.read_feed(after, None).await?;
             (gap, after) = (page.gap.or(gap), page.end.height.min(end));
@@ -102,6 +104,7 @@ impl Index {
                         Source::KeylessProgram
                     };
                     let saved = convert_entry(time, entry, source);
+                    checkpoints.extend(keyed.checkpoints.remove(&saved.get_position()));
                     let id = keyed.ids.get(&saved.get_position());
                     let (key, id_kind) =
                         id.map(|id| (id.get_key(), IdKind::Recorded(id.recorded))).unzip();
@@ -109,7 +112,10 @@ impl Index {
                 }
             }
             if after == end || transfers.len() >= MAX_BUFFERED_TRANSFERS {
-                self.apply_update(|update| update.append_feed(&mut transfers, gap, after))?;
+                self.apply_update(|update| {
+                    checkpoints.drain(..).try_for_each(|it| update.apply_checkpoint(it, None))?;
+                    update.append_feed(&mut transfers, gap, after)
+                })?;
                 transfers.clear();
             }
         }
@@ -209,11 +215,18 @@ impl<'a> Update<'a> {
             }
         }
         if let Header::Opening { checkpoint, .. } | Header::Call(checkpoint) = header {
-            self.progress.covered_height =
-                self.progress.covered_height.max(checkpoint.covered_height);
-            self.index.apply_checkpoint(checkpoint, time.timestamp_ms)?;
+            self.apply_checkpoint(checkpoint, Some(time.timestamp_ms))?;
         }
         Ok(())
+    }
+
+    fn apply_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        timestamp_ms: Option<u64>,
+    ) -> Result<()> {
+        self.progress.covered_height = self.progress.covered_height.max(checkpoint.covered_height);
+        self.index.apply_checkpoint(checkpoint, timestamp_ms)
     }
 
     /// Skips the requests that the index has, which include those of runs.
@@ -282,8 +295,9 @@ impl KeyedRequests {
     fn add_request(&mut self, height: Height, request: &KeyedRequest) {
         self.requests.insert((height, request.id));
         for (call, check) in KeyedCheck::decode_all(request) {
-            let positions =
-                (compute_position(height, call.first_index)..).take(call.outcomes.len());
+            let start = compute_position(height, call.first_index);
+            self.checkpoints.extend(check.checkpoint.map(|checkpoint| (start, checkpoint)));
+            let positions = (start..).take(call.outcomes.len());
             self.ids.extend(
                 positions.zip(check.ids).filter_map(|(position, id)| Some((position, id?))),
             );

@@ -14,6 +14,7 @@ use silverbrook_executor::compute_outcomes;
 use silverbrook_mempool::KeyWindow;
 use silverbrook_runs::{Ledger, LedgerTime, Page, SavedCall};
 use silverbrook_state::State;
+use silverbrook_submitter::CallGuard;
 use silverbrook_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -117,8 +118,23 @@ impl MockLedger {
         saved
     }
 
+    /// Executes `call` and the calls of its guard at once, as `transfer --key` would.
+    pub fn execute_guarded_call(&self, call: Call, guard: &CallGuard) -> SavedCall {
+        let key = KeyDigest(rand::random());
+        let saved = self.execute_request(
+            [vec![Call { key: Some(key), ..call }], guard.create_calls(key)].concat(),
+        );
+        let LedgerState { lane, keys, .. } = &mut *self.state.borrow_mut();
+        keys.extend(lane.pop());
+        saved
+    }
+
     pub fn execute_keyless_call(&self, call: Call) -> SavedCall {
-        let request = self.sign_calls(None, vec![call], Height(0), u64::MAX).unwrap().request;
+        self.execute_request(vec![call])
+    }
+
+    fn execute_request(&self, calls: Vec<Call>) -> SavedCall {
+        let request = self.sign_calls(None, calls, Height(0), u64::MAX).unwrap().request;
         let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
         state.append_batch(vec![(self.command_index, request)]);
         let LaneLink { height, timestamp_ms, ref entries } = *state.feed.last().unwrap();

@@ -109,6 +109,7 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
         ("0,3,5,,2027-02", "b --skip-paid", "0,3,5,,2027-03", resembles),
         ("0,3,5,,наем-май-2027", "b", "0,3,5,,наем-юни-2027", Ok(1)),
         ("0,3,5,,наем-май-2027", "b", "0,4,6,,НАЕМ МАЙ 2027", resembles),
+        ("0,3,5,,Möller-1", "b", "0,3,5,,Mu\u{308}ller-1", Ok(1)),
         ("0,3,5,,T-17Б", "b", "0,3,5,,T-17", Ok(1)),
         ("0,3,5,,Zähler-1", "b", "0,3,5,,Z?hler-1", resembles),
         ("0,3,5,,ZÃ¤hler-1", "b", "0,3,5,,Zähler-1", resembles),
@@ -374,16 +375,33 @@ fn index_opens_with_any_timeout() {
     assert!(Index::open(Path::new(":memory:"), Duration::MAX).is_ok());
 }
 
-// A known failure: only a request of the lane `rows` records the earlier runs again.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a new host lists no run")]
-async fn new_host_lists_a_pruned_run_after_only_keyed_payments() {
-    let host = Host::new();
-    host.expect_rows("a", "0,3,5,INV-1", Ok(1)).await;
-    tokio::time::sleep(2 * DAY).await;
-    host.pay_with_key(4, 1, "");
-    host.ledger.prune_history(DAY);
-    let index = create_index();
-    index.synchronize_payments(&host.ledger).await.unwrap();
-    assert!(!index.list_runs().unwrap().is_empty(), "a new host lists no run");
+async fn new_host_lists_pruned_runs_after_only_keyed_transfers() {
+    let call = create_call(&Row { credit: (4, 1), ..Row::default() });
+    for (run_count, fits_in_one_call) in [(2, true), (300, false)] {
+        let Host { ledger, index } = &{
+            let host = Host::new();
+            for number in 0..run_count {
+                host.expect_rows(&format!("a-{number}"), &format!("0,3,5,INV-{number}"), Ok(1))
+                    .await;
+            }
+            host
+        };
+        for _ in 0..30 {
+            tokio::time::sleep(DAY).await;
+            let create_guard =
+                || create_call_guard(index, &call, None, ledger.get_time_ms()).unwrap();
+            let saved = ledger.execute_guarded_call(call.clone(), &create_guard());
+            finish_call(index, &call, &CallEnd::Saved(saved)).unwrap();
+            assert!(create_guard().attachment.is_empty());
+        }
+        ledger.prune_history(20 * DAY);
+        let new_index = create_index();
+        for index in [index, &new_index] {
+            index.synchronize_payments(ledger).await.unwrap();
+            let amounts = index.list_runs().unwrap().iter().map(|run| run.amount).collect_vec();
+            assert_eq!(amounts, vec![5; run_count]);
+        }
+        assert_eq!(new_index.find_uncovered_gap().unwrap().is_none(), fits_in_one_call);
+    }
 }

@@ -182,7 +182,7 @@ impl SubmissionArguments {
         &self,
         session: &Session,
         signer: &RequestSigner,
-        context: &PaymentContext,
+        PaymentContext { ledger, index, .. }: &PaymentContext,
         key: &IdempotencyKey,
         call: &Call,
         result: &mut Value,
@@ -196,10 +196,13 @@ impl SubmissionArguments {
         let deadline = Instant::now() + self.get_expiry();
         loop {
             let height = submitter.get_status().height;
-            context.ledger.client().raise_verified_height(height);
-            let guard = create_call_guard(call, (!self.repeat).then_some(height));
+            ledger.client().raise_verified_height(height);
+            let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
+            let checked_height = (!self.repeat).then_some(height);
+            let guard = create_call_guard(index, call, checked_height, ledger.get_time_ms())
+                .map_err(convert_error)?;
             let end =
-                self.attempt_keyed_call(submitter, context, key, call, &guard, result).await?;
+                self.attempt_keyed_call(submitter, key, call, &guard, similar, result).await?;
             if !matches!(end, CallEnd::Expired)
                 || Instant::now() >= deadline
                 || !submitter.has_row_conflict(&guard).await.unwrap_or(false)
@@ -210,17 +213,16 @@ impl SubmissionArguments {
         }
     }
 
-    /// Compares `call` with the payments through at least the height of `guard`, and then sends it.
+    /// `similar` is the result of a check through at least the height of `guard`.
     async fn attempt_keyed_call(
         &self,
         submitter: &Submitter,
-        PaymentContext { ledger, index, .. }: &PaymentContext,
         key: &IdempotencyKey,
         call: &Call,
         guard: &CallGuard,
+        similar: Result<Option<SavedCall>, RunError>,
         result: &mut Value,
     ) -> anyhow::Result<CallEnd> {
-        let similar = check_keyed_call(ledger, index, call, &self.create_intent()).await;
         if let Some(similar) = similar.transpose() {
             // Only the ledger's record of the key decides before a resemblance.
             let resolution = match submitter.find_attempt(key, Some(call), self.timeout).await {
