@@ -10,7 +10,7 @@ use crate::record::SavedTransfer;
 use crate::reference::{
     Match, compare_references, is_rewritten_reference, list_reference_fingerprints,
 };
-use crate::row_id::{IdKind, RowId, is_integer};
+use crate::row_id::{IdKind, RowId, differs_by_design, is_integer};
 use crate::spelling::{
     Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters,
 };
@@ -154,8 +154,8 @@ pub(crate) fn compare_row(
     Some(if has_other_id { Match::Loose } else { contents })
 }
 
-/// For a row that has found `saved` by an id. Ids that differ in letter case or punctuation, as `FCR+15`
-/// and `FCR-15` do, may be one or two. So they only refuse the row, unless its reference is clearly another.
+/// For a row that has found `saved` by an id. Ids that differ in letter case or punctuation may be one or
+/// two. So they only refuse the row, unless both the ids and the references clearly differ.
 fn compare_equal_spellings(
     row: &PaymentRow,
     id: Option<&RowId>,
@@ -169,11 +169,11 @@ fn compare_equal_spellings(
     let are_references_stable = || {
         [&row.reference, &saved.get_reference()].iter().all(|it| is_stable_text(&it.to_string()))
     };
+    let is_distinct =
+        row.id.as_deref().zip(saved.key).is_some_and(|(text, key)| differs_by_design(text, key));
     match saved.key.and_then(|key| id.compare_text(key)) {
         Some(true) => Some(Match::Close),
-        Some(false) if has_other_reference && are_references_stable() && id.is_spelled_by_key() => {
-            None
-        }
+        Some(false) if has_other_reference && are_references_stable() && is_distinct => None,
         None if !has_other_reference => Some(Match::Close),
         Some(false) | None => Some(Match::Loose),
     }
