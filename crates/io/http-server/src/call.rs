@@ -18,7 +18,7 @@ use tower_service::Service;
 use crate::permits::CallPermit;
 use crate::server::Context;
 use crate::usage::{Charge, ConnectionUsage, OpenCall};
-use crate::{CallClass, Peer};
+use crate::{CallClass, CallerId, Peer, get_address_prefix};
 
 const RETRY_AFTER_MS: u64 = 250;
 /// The future and header map of a request or response.
@@ -59,7 +59,7 @@ impl Context {
                 if is_read {
                     self.check_unsent_bytes(&call.0)?;
                 }
-                let permit = self.acquire_permit(class, peer, head_bytes)?;
+                let permit = self.acquire_permit(class, peer, &head, head_bytes)?;
                 let mut request = Request::from_parts(head, Body::from(body));
                 DefaultBodyLimit::disable().apply(&mut request);
                 // A router is always ready, so it needs no `poll_ready`.
@@ -122,15 +122,19 @@ impl Context {
         &self,
         class: CallClass,
         peer: Peer,
+        head: &Parts,
         head_bytes: usize,
-    ) -> Result<Option<CallPermit<'_>>, Problem> {
-        let permits = match class {
+    ) -> Result<Option<CallPermit>, Problem> {
+        let address = Some(CallerId::Address(get_address_prefix(peer.address)));
+        let (permits, caller) = match class {
             CallClass::Monitoring => return Ok(None),
-            CallClass::Anonymous => &self.anonymous_permits,
-            CallClass::Reserved => &self.reserved_permits,
-            CallClass::Authenticated => &self.authenticated_permits,
+            CallClass::Anonymous => (&self.anonymous_permits, address),
+            CallClass::Reserved => (&self.reserved_permits, address),
+            CallClass::Authenticated => {
+                (&self.authenticated_permits, head.extensions.get().copied())
+            }
         };
-        permits.try_acquire(peer.address, 1 + head_bytes / HEADER_BYTES_PER_PERMIT).map(Some)
+        permits.try_acquire(caller, 1 + head_bytes / HEADER_BYTES_PER_PERMIT).map(Some)
     }
 
     fn check_unsent_bytes(&self, usage: &ConnectionUsage) -> Result<(), Problem> {

@@ -162,7 +162,7 @@ impl Connection {
             if let Err(problem) = self.context.registry.promote_connection(&self.usage) {
                 self.overflow_call.notify_one();
                 return Some(admission?)
-                    .filter(|&class| class == CallClass::Monitoring)
+                    .filter(|class| matches!(class, CallClass::Monitoring | CallClass::Reserved))
                     .ok_or(problem);
             }
             self.is_admitted.store(true, Relaxed);

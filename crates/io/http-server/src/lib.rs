@@ -23,6 +23,7 @@ use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 pub use limits::{ServerLimits, fit_connection_limit};
+pub use permits::{CallPermit, CallPermits, CallerId};
 pub use server::{Server, ServerUsage};
 use silverbrook_api::Problem;
 pub use tls::{Encryption, TlsIdentity};
@@ -44,7 +45,7 @@ pub enum CallClass {
     /// Counts against `max_anonymous_calls`.
     Anonymous,
     /// An anonymous call that the other anonymous calls must not exclude. This class has
-    /// `max_anonymous_calls` permits of its own.
+    /// `max_anonymous_calls` permits of its own, and is served past the limits on connections.
     Reserved,
     /// Counts against `max_calls`, and gives its connection priority over anonymous ones.
     Authenticated,

@@ -72,7 +72,7 @@ impl Registry {
     }
 
     /// Admits an overflow connection if the limits now allow it. An authenticated connection
-    /// displaces an anonymous one.
+    /// displaces an anonymous one, or else one of an address that has more.
     pub fn promote_connection(&self, usage: &ConnectionUsage) -> Result<(), Problem> {
         let Table { admitted, overflow, .. } = &mut *self.table.lock();
         let Some(&Entry { prefix, .. }) = overflow.entries.get(&usage.id) else { return Ok(()) };
@@ -84,6 +84,11 @@ impl Registry {
                     && now - entry.opened_at >= self.limits.authentication_timeout
                     && !entry.usage.is_authenticated()
             });
+            let is_outnumbered =
+                admitted.counts.values().any(|&count| count > admitted.count(prefix) + 1);
+            if is_outnumbered && self.check_limits(admitted, prefix).is_err() {
+                admitted.evict_one(|_| true);
+            }
         }
         self.check_limits(admitted, prefix)?;
         if let Some(entry) = overflow.remove(usage.id) {
@@ -189,6 +194,19 @@ mod tests {
         let registry = Arc::new(Registry::new(limits));
         let addresses = ["2001:db8::1", "2001:db8::2", "2001:db8:0:1::1"];
         assert_eq!(addresses.map(|address| open(&registry, address).1), [true, false, true]);
+    }
+
+    #[test]
+    fn authenticated_connections_of_one_address_leave_room_for_another() {
+        let limits = ServerLimits { max_connections: 4, ..Default::default() };
+        let registry = Arc::new(Registry::new(limits));
+        let connect = |host| {
+            let (usage, _) = open(&registry, &format!("192.0.2.{host}"));
+            usage.mark_authenticated();
+            registry.promote_connection(&usage).is_ok()
+        };
+        assert_eq!([1, 1, 1, 1, 1].map(connect), [true, true, true, true, false]);
+        assert_eq!([2, 2, 2].map(connect), [true, true, false]);
     }
 
     #[test]

@@ -66,18 +66,17 @@ impl Server {
         shutdown: impl Future<Output = ()>,
     ) {
         let limits = self.registry.limits;
-        let create_anonymous_permits = |description| {
-            let limit = limits.max_anonymous_calls;
-            CallPermits::new(description, limit, limit.div_ceil(2))
+        let create_anonymous_permits = || {
+            CallPermits::new("the limit of calls without a credential", limits.max_anonymous_calls)
         };
         let context = Arc::new(Context {
             registry: self.registry.clone(),
             encryption,
             application,
             router,
-            authenticated_permits: CallPermits::new("calls", limits.max_calls, limits.max_calls),
-            anonymous_permits: create_anonymous_permits("calls without a credential"),
-            reserved_permits: create_anonymous_permits("calls of this kind"),
+            authenticated_permits: CallPermits::new("the limit of calls", limits.max_calls),
+            anonymous_permits: create_anonymous_permits(),
+            reserved_permits: create_anonymous_permits(),
             is_stopping: watch::Sender::new(false),
         });
         // A displaced connection keeps its descriptor until its task has run.

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use silverbrook_http_server::CallPermit;
 use silverbrook_replica::SubmitError;
 use silverbrook_storage::StorageError;
 use silverbrook_types::{
     AbsenceStatement, Digest, FinalizedBatch, RequestError, RequestKey, SignedRequest, Verified,
 };
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 /// A request on its way to the replica.
 pub(crate) struct Submission {
@@ -21,7 +22,7 @@ pub(crate) struct Reply {
     pub summary: RequestSummary,
     pub sender: oneshot::Sender<Admission>,
     /// Bounds the submissions in flight, including those whose clients have gone.
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: CallPermit,
 }
 
 /// What identifies a request once its operations are dropped.

@@ -15,7 +15,9 @@ use quick_cache::sync::Cache;
 use silverbrook_access::{AccessToken, ApiCertificate, KeyDirectory};
 use silverbrook_api::server::{ProblemResponse, Query};
 use silverbrook_api::{EmptyQuery, ErrorCode, Problem, paths};
-use silverbrook_http_server::{Application, CallClass, Peer, TlsIdentity, get_bearer_token};
+use silverbrook_http_server::{
+    Application, CallClass, CallerId, Peer, TlsIdentity, get_bearer_token,
+};
 use silverbrook_types::Ed25519PublicKey;
 
 use super::operator::ASSETS;
@@ -135,6 +137,16 @@ impl Application for Api {
         self.limits.rate.acquire(caller, 1)?;
         if head.uri.path() == paths::CHANGES {
             head.extensions.insert(caller);
+        }
+        let caller_id = match class {
+            // A trusted caller on loopback may have no token, and is then not held to a share.
+            CallClass::Authenticated => get_bearer_token(head)
+                .and_then(|token| token.parse::<AccessToken>().ok())
+                .map(|token| CallerId::Key(token.key.0)),
+            _ => Some(CallerId::Anonymous),
+        };
+        if let Some(caller_id) = caller_id {
+            head.extensions.insert(caller_id);
         }
         result
     }

@@ -11,14 +11,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
+use silverbrook_http_server::CallPermit;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
 /// Each frame is a copy, so that a connection's write queue does not keep the content allocated.
 const FRAME_BYTES: usize = 64 << 10;
 
-type Content = (Vec<u8>, OwnedSemaphorePermit);
+type Content = (Vec<u8>, CallPermit);
 
 pub(super) struct ExportBody {
     /// `None` after the deadline.
@@ -27,12 +27,12 @@ pub(super) struct ExportBody {
 }
 
 impl ExportBody {
-    pub fn new(bytes: Vec<u8>, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(bytes: Vec<u8>, permit: CallPermit) -> Self {
         let transfer_time = Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
         Self::with_timeout(bytes, permit, BASE_TIMEOUT + transfer_time)
     }
 
-    fn with_timeout(bytes: Vec<u8>, permit: OwnedSemaphorePermit, timeout: Duration) -> Self {
+    fn with_timeout(bytes: Vec<u8>, permit: CallPermit, timeout: Duration) -> Self {
         let remaining_bytes = bytes.len();
         let content = Arc::new(Mutex::new(Some((bytes, permit))));
         let weak_content = Arc::downgrade(&content);
@@ -74,29 +74,33 @@ impl Body for ExportBody {
 #[cfg(test)]
 mod tests {
     use http_body_util::BodyExt;
-    use tokio::sync::Semaphore;
+    use silverbrook_http_server::CallPermits;
 
     use super::*;
 
     #[tokio::test]
     async fn body_read_before_the_deadline_is_complete_and_returns_its_permit() {
-        let permits = Arc::new(Semaphore::new(1));
+        let permits = CallPermits::new("exports", 1);
         let expected: Vec<_> = (0..2 * FRAME_BYTES + 7).map(|index| (index % 251) as u8).collect();
-        let permit = permits.clone().try_acquire_owned().unwrap();
+        let permit = permits.try_acquire(None, 1).unwrap();
         let body = ExportBody::with_timeout(expected.clone(), permit, Duration::from_secs(3600));
-        assert_eq!(permits.available_permits(), 0);
+        assert_eq!(permits.count_in_use(), 1);
         assert_eq!(body.collect().await.unwrap().to_bytes(), expected);
-        assert_eq!(permits.available_permits(), 1);
+        assert_eq!(permits.count_in_use(), 0);
     }
 
     #[tokio::test]
     async fn unread_body_returns_its_permit_at_the_deadline_and_then_fails() {
-        let permits = Arc::new(Semaphore::new(1));
-        let permit = permits.clone().try_acquire_owned().unwrap();
+        let permits = CallPermits::new("exports", 1);
+        let permit = permits.try_acquire(None, 1).unwrap();
         let mut body = ExportBody::with_timeout(vec![0; 2 * FRAME_BYTES], permit, Duration::ZERO);
         let _queued_frame = body.take_frame().unwrap();
-        let acquired = tokio::time::timeout(Duration::from_secs(90), permits.acquire()).await;
-        assert!(acquired.is_ok());
+        let release = async {
+            while permits.count_in_use() > 0 {
+                tokio::task::yield_now().await;
+            }
+        };
+        assert!(tokio::time::timeout(Duration::from_secs(90), release).await.is_ok());
         assert_eq!(body.collect().await.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }

@@ -4,9 +4,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
 use silverbrook_api::{ErrorCode, ReadQuery, convert_wait};
+use silverbrook_http_server::{CallPermit, CallPermits, CallerId};
 use silverbrook_types::Height;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::Instant;
 
 use super::rate_limit::AddressRateLimit;
@@ -37,12 +41,16 @@ pub(super) struct Limits {
     pub lane_reads: Arc<Semaphore>,
 }
 
-/// A limit on how many of something exist at once.
-pub(super) struct Capacity {
-    /// The limit's name in the configuration.
-    setting: &'static str,
-    limit: usize,
-    permits: Arc<Semaphore>,
+/// A limit on how many of something exist at once, of which each caller gets a share.
+pub(super) struct Capacity(CallPermits);
+
+tokio::task_local! {
+    static CALLER_ID: Option<CallerId>;
+}
+
+/// Middleware that names the caller for each [`Capacity`] that its handler uses.
+pub(super) async fn run_as_caller(request: Request, next: Next) -> Response {
+    CALLER_ID.scope(request.extensions().get().copied(), next.run(request)).await
 }
 
 impl Limits {
@@ -68,19 +76,15 @@ impl Limits {
 
 impl Capacity {
     fn new(setting: &'static str, limit: u32) -> Self {
-        let limit = limit as usize;
-        Self { setting, limit, permits: Arc::new(Semaphore::new(limit)) }
+        Self(CallPermits::new(setting, limit as usize))
     }
 
-    pub fn try_acquire(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        self.permits.clone().try_acquire_owned().map_err(|_| {
-            let detail = format!("{} is {}, and all are in use", self.setting, self.limit);
-            ApiError::new_retryable(ErrorCode::Overloaded, detail)
-        })
+    pub fn try_acquire(&self) -> Result<CallPermit, ApiError> {
+        self.0.try_acquire(CALLER_ID.try_with(|&id| id).unwrap_or_default(), 1).map_err(ApiError)
     }
 
     pub fn count_in_use(&self) -> usize {
-        self.limit - self.permits.available_permits()
+        self.0.count_in_use()
     }
 }
 

@@ -129,6 +129,7 @@ pub(crate) fn start_server(
     let encryption = Encryption::Optional(access.create_tls_identity()?);
     let api = Arc::new(Api { server, access, handles: handles.clone(), limits, admission_queue });
     let router = Router::from(build_routes()).merge(operator::build_asset_routes());
+    let router = router.route_layer(axum::middleware::from_fn(limits::run_as_caller));
     let router = add_fallbacks(router).with_state(api.clone());
     #[cfg(feature = "adversary")]
     let router = crate::adversary::add_response_forgery(router, handles.identity.index);

@@ -2,8 +2,9 @@
 
 use std::net::TcpStream;
 
+use silverbrook_access::{AccessToken, Audience};
 use silverbrook_api::{ErrorCode, paths};
-use silverbrook_types::encode;
+use silverbrook_types::{GenesisDescriptor, encode};
 
 use crate::cluster::*;
 
@@ -69,4 +70,37 @@ fn waiter_past_the_limit_is_refused_and_its_request_is_not_taken() {
     let height = cluster.save(0, &first).height;
     assert_eq!(cluster.get_balance(0, 0, height), Some(GENESIS_BALANCE - 5));
     cluster.save(0, &second);
+}
+
+#[test]
+fn waiting_calls_of_one_member_leave_permits_for_another() {
+    let mut cluster = Cluster::start_with(4, |config| {
+        config.limits.max_waiters = 4.try_into().unwrap();
+        config.limits.max_waiting_reads = 4.try_into().unwrap();
+        config.access.trust_loopback = false;
+    });
+    (2..4).for_each(|index| cluster.stop_node(index));
+    let genesis: GenesisDescriptor = parse_json(cluster.get(0, paths::GENESIS));
+    let (genesis_root, identity_key) = (genesis.compute_root(), genesis.members[0].identity_key);
+    let prepare_calls = |member, wait_ms| {
+        let (key, expiry_ms) = (create_transfer_key(member), get_unix_ms() + 3_600_000);
+        let token = AccessToken::sign(&key, Audience { genesis_root, identity_key }, expiry_ms);
+        let request = cluster.sign_request(member, 1, vec![create_transfer(member.into(), 2, 5)]);
+        let path = format!("{}?wait_ms={wait_ms}", paths::format_receipt(request.request.key));
+        [
+            cluster.prepare_post(0, encode(&request), wait_ms),
+            cluster.http.get(cluster.get_url(0, &path)),
+        ]
+        .map(|call| call.bearer_auth(token))
+    };
+    for (call, other_call) in prepare_calls(1, 60_000).into_iter().zip(prepare_calls(0, 0)) {
+        let (sender, responses) = std::sync::mpsc::channel();
+        for _ in 0..5 {
+            let (call, sender) = (call.try_clone().unwrap(), sender.clone());
+            std::thread::spawn(move || sender.send(call.send()).ok());
+        }
+        expect_problem(responses.recv().unwrap().unwrap(), ErrorCode::Overloaded);
+        let status = other_call.send().unwrap().status();
+        assert!([200, 404].contains(&status.as_u16()), "another member gets {status}");
+    }
 }
