@@ -94,10 +94,15 @@ impl RotateArguments {
         if self.by_quorum && self.key == KeyRole::Transfer && is_revocable {
             actions.insert(0, Action::RevokeTransferKey { member });
         }
-        let Some(applied) = self.own.request_change(&session, &files, authority, actions).await?
-        else {
-            return Ok(());
-        };
+        let result = self.own.request_change(&session, &files, authority, actions).await;
+        let is_unused =
+            session.client.epochs().find_key_holder(self.key.derive_public_key(&seed)).is_none();
+        if result.is_err() && is_unused && pending_key.install_key(self.own.submission).await? {
+            tracing::info!("an earlier rotation took effect first; starting the new one again");
+            drop(pending_key);
+            return Box::pin(self.run()).await;
+        }
+        let Some(applied) = result? else { return Ok(()) };
         pending_key.install_key(self.own.submission).await?;
         print_json(&applied)
     }

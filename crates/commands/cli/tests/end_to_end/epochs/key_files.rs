@@ -1,5 +1,6 @@
 //! A rotation destroys no key that is needed, and installs none that may be stolen.
 
+use rustix::process::Signal;
 use silverbrook_api::paths;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file, write_key_file};
 use silverbrook_client::{Endpoint, get_unix_time_ms};
@@ -57,6 +58,25 @@ fn repeated_rotation_generates_another_key_and_the_earlier_change_still_applies(
     }
     devnet.kill_validators(&[3]);
     submit_transfer(&workspace, 0, "");
+}
+
+#[test]
+fn rotation_that_an_earlier_attempt_overtakes_leaves_the_key_in_force_in_its_file() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8 --set replica.leader_timeout_ms=60000");
+    submit_transfer(&workspace, 0, "");
+    let leader = workspace.get_status()["leader"].take();
+    let paused = Vec::from_iter((0..4).filter(|&index| leader != index).take(2));
+    paused.iter().for_each(|&index| devnet.send_signal(index, Signal::STOP));
+    let rotate = "rotate-key --cluster net --member 0 --key admin --timeout";
+    workspace.expect_error(1, &format!("{rotate} 3"), "run the same command again");
+    let path = workspace.get_path("net/validator-0/admin.key.new");
+    let first_key = std::fs::read(&path).unwrap();
+    let mut repeat = workspace.start_command(&format!("{rotate} 300"));
+    wait_until("the repeat has its key", || std::fs::read(&path).is_ok_and(|key| key != first_key));
+    paused.iter().for_each(|&index| devnet.send_signal(index, Signal::CONT));
+    repeat.expect_json(0);
+    workspace.expect_json(0, &format!("revoke-key {CLUSTER} --member 0"));
 }
 
 #[test]
