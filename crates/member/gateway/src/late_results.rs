@@ -25,14 +25,11 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub struct LateResults(Mutex<HashMap<(Owner, KeyDigest), AbortHandle>>);
 
 impl LateResults {
-    /// For a repeated key, whose new call logs the result.
-    pub fn cancel_task(&self, owner: Owner, key: &IdempotencyKey) {
+    /// For a repeated key, whose new call logs the result. Returns whether a task was waiting.
+    pub fn cancel_task(&self, owner: Owner, key: &IdempotencyKey) -> bool {
         let mut tasks = self.0.lock();
-        if !tasks.is_empty()
-            && let Some(task) = tasks.remove(&(owner, key.compute_digest()))
-        {
-            task.abort();
-        }
+        !tasks.is_empty()
+            && tasks.remove(&(owner, key.compute_digest())).inspect(AbortHandle::abort).is_some()
     }
 }
 

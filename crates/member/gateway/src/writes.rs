@@ -1,6 +1,7 @@
 //! Routes that submit operations and return their results.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::extract::rejection::JsonRejection;
@@ -38,6 +39,8 @@ pub struct BinaryFile(#[expect(dead_code, reason = "it only describes the schema
 pub struct Caller {
     pub token: Arc<Token>,
     pub key: IdempotencyKey,
+    /// Whether this call has taken over the logging of an earlier call's result.
+    has_earlier_call: AtomicBool,
 }
 
 type Saved = Result<Json<SavedSubmission>, Problem>;
@@ -114,7 +117,7 @@ impl<S: Sync> FromRequestParts<S> for Caller {
         let lines: Vec<_> = lines.map(|value| value.to_str().unwrap_or_default()).collect();
         let key = parse_key(&lines.join(", "))?;
         let token = parts.extensions.remove().expect("`admit_call` has inserted the token");
-        Ok(Self { token, key })
+        Ok(Self { token, key, has_earlier_call: AtomicBool::new(false) })
     }
 }
 
@@ -138,9 +141,13 @@ impl Caller {
     ) {
         gateway.metrics.record_submission(result.err(), start.elapsed());
         self.log_result(gateway, result);
-        if self.get_call_log(gateway).is_some()
-            && result.is_err_and(|problem| problem.code == ErrorCode::ResultPending)
-        {
+        // A refusal of this call says nothing about an earlier one with its key.
+        let is_unresolved = |problem: &Problem| match problem.code {
+            ErrorCode::ResultPending => true,
+            ErrorCode::RequestExpired => false,
+            _ => self.has_earlier_call.load(Ordering::Relaxed),
+        };
+        if self.get_call_log(gateway).is_some() && result.is_err_and(is_unresolved) {
             log_result_later(gateway, &self.token.name, self.key.clone());
         }
     }
@@ -158,6 +165,7 @@ impl Caller {
             log.append_call(&self.token.name, self.key.as_str(), event).map_err(Problem::from);
         result
             .map(|()| gateway.late_results.cancel_task(self.token.owner, &self.key))
+            .map(|was_waiting| self.has_earlier_call.store(was_waiting, Ordering::Relaxed))
             .inspect_err(|problem| gateway.metrics.record_submission(Some(problem), Duration::ZERO))
     }
 

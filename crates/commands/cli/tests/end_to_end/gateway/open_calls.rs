@@ -66,6 +66,25 @@ fn result_is_logged_after_a_disconnection_a_timeout_or_a_restart() {
 }
 
 #[test]
+fn result_is_logged_after_a_refused_retry_of_a_pending_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let (_process, desk) = start_with_token(&workspace, "data", &add_token(&workspace, "desk"));
+    let mut body = create_body(0, 1, 1);
+    for expected in ["result_pending", "invalid_request"] {
+        let call = desk.create_post("/v1/transfers?wait_ms=0", "key", &body);
+        assert_eq!(send_once(call)["code"], expected);
+        body["transfers"][0]["linked"] = true.into();
+    }
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    wait_until("the log has the result", || {
+        let log = workspace.read_file("tokens.toml.log");
+        log.contains(r#""event":"saved""#) || log.contains("request_expired")
+    });
+}
+
+#[test]
 fn list_of_accounts_at_a_future_height_delays_no_other_list() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet("--accounts 8");
