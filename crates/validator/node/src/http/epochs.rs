@@ -14,7 +14,7 @@ use tokio::time::timeout_at;
 use super::ApiState;
 use super::limits::compute_deadline;
 use super::rate_limit::{Caller, VERIFICATION_COST};
-use super::response::{ApiError, Binary, Borsh};
+use super::response::{ApiError, Binary, Borsh, decode_body};
 use crate::clock::get_timestamp_ms;
 use crate::driver_handle::Input;
 
@@ -78,9 +78,7 @@ pub(super) async fn submit_change(
     Extension(caller): Extension<Caller>,
     body: Bytes,
 ) -> Result<(), ApiError> {
-    let change: ApprovedChange = borsh::from_slice(&body).map_err(|error| {
-        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh ApprovedChange: {error}"))
-    })?;
+    let change: ApprovedChange = decode_body(body, "ApprovedChange")?;
     let latest = api.handles.identity.epochs.get_latest();
     // The leader answers for the change, so it must be valid by every tolerable clock.
     let (now_ms, descriptor) = (get_timestamp_ms(&api.handles.identity.epochs), &latest.descriptor);

@@ -11,7 +11,7 @@ use silverbrook_types::Height;
 
 use super::ApiState;
 use super::history::read_certificate;
-use super::response::{ApiError, Binary};
+use super::response::{ApiError, Binary, decode_body};
 
 /// Read the path of a height in an audited history
 ///
@@ -53,9 +53,7 @@ pub(super) async fn get_evidence_path(
     Query(query): Query<HistoryPathQuery>,
     body: Bytes,
 ) -> Result<Vec<u8>, ApiError> {
-    let evidence: HeightEvidence = borsh::from_slice(&body).map_err(|error| {
-        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh HeightEvidence: {error}"))
-    })?;
+    let evidence: HeightEvidence = decode_body(body, "HeightEvidence")?;
     api.get_ready_height()?;
     let check = api.run_blocking(move |handles| {
         let genesis_state_root = read_certificate(handles, Height(0))?.statement.state_root;

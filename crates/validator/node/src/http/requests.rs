@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::limits::compute_deadline;
-use super::response::{ApiError, Binary, Borsh};
+use super::response::{ApiError, Binary, Borsh, decode_body};
 use super::{Api, ApiState};
 use crate::admission::{look_up_new_request, look_up_request, look_up_retired_request};
 use crate::clock::get_unix_ms;
@@ -47,7 +47,7 @@ pub(super) async fn submit_request(
 ) -> Result<Borsh<RequestStatus>, ApiError> {
     let (arrived_at, deadline) = (std::time::Instant::now(), compute_deadline(query.wait_ms));
     let permit = api.limits.unverified_requests.try_acquire()?;
-    let request = decode_request(body)?;
+    let request: SignedRequest = decode_body(body, "SignedRequest")?;
     let members = &api.handles.identity.epochs.get_latest().members.clone();
     request.request.check_form(members)?;
     let summary = RequestSummary {
@@ -146,13 +146,6 @@ pub(super) async fn get_receipt(
 pub(super) fn create_unknown_request_error(key: RequestKey) -> ApiError {
     let detail = format!("no finalized batch holds request {} of member {}", key.id, key.member);
     ApiError::new(ErrorCode::UnknownRequest, detail)
-}
-
-/// Takes `body` by value, so that a waiting call does not retain it.
-fn decode_request(body: Bytes) -> Result<SignedRequest, ApiError> {
-    borsh::from_slice(&body).map_err(|error| {
-        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh SignedRequest: {error}"))
-    })
 }
 
 impl Api {

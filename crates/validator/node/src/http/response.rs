@@ -1,8 +1,9 @@
-//! Error and Borsh responses.
+//! Error responses, and Borsh bodies.
 
+use axum::body::Bytes;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_api::{BORSH_CONTENT_TYPE, ErrorCode, Problem};
 use silverbrook_storage::StorageError;
 use silverbrook_types::encode;
@@ -19,6 +20,16 @@ pub(super) struct Borsh<T>(pub T);
 #[expect(dead_code, reason = "only its derived description is used")]
 #[schema(value_type = String, format = Binary)]
 pub(super) struct Binary(Vec<u8>);
+
+/// Takes `body` by value, so that a waiting call does not retain it.
+pub(super) fn decode_body<T: BorshDeserialize>(
+    body: Bytes,
+    type_name: &str,
+) -> Result<T, ApiError> {
+    borsh::from_slice(&body).map_err(|error| {
+        ApiError::new(ErrorCode::Malformed, format!("expected a Borsh {type_name}: {error}"))
+    })
+}
 
 impl ApiError {
     pub fn new(code: ErrorCode, detail: impl ToString) -> Self {
