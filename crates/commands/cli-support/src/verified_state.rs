@@ -28,6 +28,8 @@ struct StateFiles {
     /// one, which may have been copied from another host, so it needs no fsync.
     height_epoch_path: PathBuf,
     written_height_epoch: Option<(Height, Epoch)>,
+    /// The latest epoch at the last store.
+    known_epoch: Epoch,
     epoch_cache: EpochCache,
 }
 
@@ -43,6 +45,7 @@ impl StateGuard {
             height,
             height_epoch_path,
             written_height_epoch: None,
+            known_epoch: client.epochs().get_latest().epoch(),
             epoch_cache,
         }));
         let guard = Self { client: Arc::new(client.clone()), files: files.clone() };
@@ -56,19 +59,7 @@ impl StateGuard {
 
     /// Reads would wait for a stored height that a quorum's restart has discarded.
     pub(crate) fn discard_height_above_restart(&self) {
-        let mut files = self.files.lock();
-        let Some((height, epoch)) = files.read_height_epoch() else { return };
-        let later_seals = self.client.epochs().list_all_seals().into_iter().skip(epoch.as_usize());
-        let restart_height = later_seals.filter_map(|link| Some(link.seal.find_restart()?.0)).min();
-        if let Some(restart_height) = restart_height.filter(|&restart| restart < height) {
-            tracing::warn!(
-                "the ledger was restarted after height {restart_height}, but this profile had \
-                 verified height {height}; the transfers in between are lost, so reconcile them"
-            );
-            self.client.discard_verified_height(height, restart_height);
-            files.height.lower_value(restart_height.0);
-            _ = std::fs::remove_file(&files.height_epoch_path);
-        }
+        self.files.lock().discard_height_above_restart(&self.client);
     }
 }
 
@@ -86,7 +77,29 @@ impl StateFiles {
         Some((height, Epoch(epoch)))
     }
 
+    fn discard_height_above_restart(&mut self, client: &Client) {
+        let Some((height, epoch)) = self.read_height_epoch() else { return };
+        let later_seals = client.epochs().list_all_seals().into_iter().skip(epoch.as_usize());
+        let restart_height = later_seals.filter_map(|link| Some(link.seal.find_restart()?.0)).min();
+        if let Some(restart_height) = restart_height.filter(|&restart| restart < height) {
+            tracing::warn!(
+                "the ledger was restarted after height {restart_height}, but this profile had \
+                 verified height {height}; the transfers in between are lost, so reconcile them"
+            );
+            client.discard_verified_height(height, restart_height);
+            self.height.lower_value(restart_height.0);
+            _ = std::fs::remove_file(&self.height_epoch_path);
+        }
+    }
+
     fn store_state(&mut self, client: &Client) {
+        // The validators may have shown the restart only after the session's start.
+        let epoch = client.epochs().get_latest().epoch();
+        if std::mem::replace(&mut self.known_epoch, epoch) != epoch
+            && client.get_highest_header().is_none()
+        {
+            self.discard_height_above_restart(client);
+        }
         let Height(height) = client.get_verified_height();
         if height > 0 {
             self.height.raise_value(height);

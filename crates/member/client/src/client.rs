@@ -180,6 +180,11 @@ impl Client {
         }
     }
 
+    /// `height` was the verified height when a read began. A restart may have discarded it since.
+    pub(crate) fn limit_to_verified_height(&self, height: Height) -> Height {
+        height.min(self.get_verified_height())
+    }
+
     /// Derives a client with the same preferences, whose failovers do not move this one.
     pub(crate) fn copy_route(&self) -> Self {
         let route = Arc::new(self.route.copy_order());

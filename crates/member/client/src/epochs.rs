@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::confirmation::CONFIRMATION_LIFETIME;
+use crate::restart::find_restart_height;
 use crate::{CallError, Client, ClientError, Endpoint, ProofError};
 
 /// The validators that one refresh asks.
@@ -173,7 +174,7 @@ impl Client {
         self.merge_addresses(Vec::new());
     }
 
-    /// An unreachable validator may have a new key or address.
+    /// An unreachable validator may have a new key or address, and one that is behind a restart.
     pub(crate) fn refresh_epochs_in_background(&self) {
         let mut due_at = self.shared.background_refresh_due_at.lock();
         if *due_at <= Instant::now() {
@@ -194,7 +195,12 @@ impl Client {
         validator: ValidatorIndex,
         endpoint: &Endpoint,
     ) -> Result<(), CallError> {
+        let known_epoch = self.epochs().get_latest().epoch();
         self.merge_addresses(endpoint.fetch_epochs(self.epochs()).await?);
+        if find_restart_height(self.epochs(), known_epoch).is_some() {
+            // The store may hold a height that the restart has discarded.
+            self.store_verified_state();
+        }
         self.record_confirmation(validator);
         self.reload_retired_keys();
         Ok(())

@@ -276,7 +276,9 @@ impl Client {
             };
             tracing::debug!(%validator, %error, "call failed");
             *last_error.lock() = Some((validator, error.clone()));
-            if let CallError::Transport(_) = error {
+            if let CallError::Transport(_)
+            | CallError::Refused(Problem { code: ErrorCode::HeightNotReached, .. }) = error
+            {
                 self.refresh_epochs_in_background();
             } else if let CallError::Refused(problem) = &error
                 && matches!(problem.code, ErrorCode::InvalidSignature | ErrorCode::Unauthorized)

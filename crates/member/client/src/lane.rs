@@ -93,9 +93,10 @@ impl LaneReader {
         let (min_height, wait_ms) = (self.client.get_verified_height(), wait.as_millis() as u64);
         let query = LaneQuery { after, since_ms, min_height, limit, wait_ms: Some(wait_ms) };
         let create_call = |query: LaneQuery| {
-            let (path, min_height) = (append_query(path, &query), query.min_height);
+            let path = path.to_owned();
             move |client: Client, validator| {
-                let path = path.clone();
+                let min_height = client.limit_to_verified_height(query.min_height);
+                let path = append_query(&path, &LaneQuery { min_height, ..query });
                 async move {
                     let endpoint = client.get_endpoint(validator);
                     let Certified { certificate, value: page } =

@@ -130,10 +130,11 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T, ProofError>> + Send,
     {
-        let create_call = move |minimum: Height| {
-            let path: Arc<str> = format!("{path}?min_height={minimum}").into();
+        let create_call = move || {
+            let (path, start_height) = (Arc::<str>::from(path), self.get_verified_height());
             move |client: Client, validator| {
-                let path = path.clone();
+                let minimum = min_height.max(client.limit_to_verified_height(start_height));
+                let path = format!("{path}?min_height={minimum}");
                 async move {
                     let read = client.fetch_certified(validator, &path, get_max_bytes);
                     let Certified { certificate, value } = read.await?;
@@ -147,14 +148,12 @@ impl Client {
             }
         };
         let last_error = LastError::default();
-        let read = move |minimum, last_error| {
-            self.call_with_failover(schedule, last_error, create_call(minimum))
-        };
-        let (header, value) = read(min_height.max(self.get_verified_height()), &last_error).await?;
+        let read = move |last_error| self.call_with_failover(schedule, last_error, create_call());
+        let (header, value) = read(&last_error).await?;
         if !self.find_newer_height(&header).await {
             return Ok(value);
         }
-        Ok(read(self.get_verified_height(), &last_error).await?.1)
+        Ok(read(&last_error).await?.1)
     }
 }
 

@@ -63,16 +63,26 @@ fn profile_is_told_of_a_restart_below_its_height_and_then_keeps_later_heights() 
     let audit = format!("audit --genesis-root {root} --url {url} --min-height {kept_height}");
     workspace.expect_json(0, &format!("{audit} --timeout 300"));
     workspace.expect_json(0, &format!("backup create {config} --output backup"));
-    assert!(pay_with_other_profile(&workspace, &devnet) > kept_height);
+    let lost_height = pay_with_other_profile(&workspace, &devnet);
+    assert!(lost_height > kept_height);
+    let early_read =
+        format!("balance {} --account 0", super::write_profile(&workspace, &devnet, 2));
+    workspace.expect_json(0, &format!("{early_read} --min-height {lost_height}"));
     devnet.kill_validators(&[0, 1, 2, 3]);
     (0..4).for_each(|index| std::fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
     workspace.expect_json(0, &format!("backup restore {config} --backup backup"));
     approve_highest_restart(&workspace);
+    let mut early_read = workspace.start_command(&format!("{early_read} --timeout 120"));
+    wait_until("the read finds no validator", || {
+        early_read.read_log().contains("too few validators")
+    });
     for index in 0..4 {
         install_restart(&workspace, index);
         devnet.restart_validator(&workspace, index);
     }
     workspace.expect_json(0, "balance --cluster net --account 0 --validator 0 --timeout 300");
+    assert_eq!(early_read.wait_for_exit(), Some(0), "{}", early_read.read_log());
+    assert!(early_read.read_log().contains("are lost"));
 
     let output = workspace.run_command(balance);
     assert!(output.code == 0 && output.stderr.contains("are lost"), "{}", output.stderr);
