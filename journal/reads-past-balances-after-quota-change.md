@@ -9,8 +9,10 @@ Found by a model-made test of reads at 9e58f39.
 **Fix.** Each earlier seal has one unknown, the first account opened after it. The validator searches for the values that give the certified state
 root. Storing a count with each seal would not have helped a validator that had already pruned, or that synchronized later.
 
-**Cost and limits.** Such a read hashes all accounts at the validator. The search ends after 100,000 candidates, which several members with many
-accounts from before different pruned grants can exceed.
+The search ends after 100,000 candidates, which several members with many accounts from before different pruned grants exceeded. So a validator also
+keeps the quotas that each seal replaces, when it applies it. That needs only the later seal, which is in the kept history.
 
-**Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned`.
-The known failure is `past_balances_are_read_after_many_openings_before_two_pruned_grants`.
+**Cost and limits.** One file of about 4 bytes a member, with an fsync, for each seal that sets a quota. A validator that did not apply the seal with this release, as after a restore,
+still searches, and hashes all accounts for that. The client fails over to one that did.
+
+**Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned` and `past_balances_are_read_after_many_openings_before_two_pruned_grants`.

@@ -191,7 +191,7 @@ impl CertifiedState {
     /// Applies the stored batches up to `height`.
     pub fn replay_history(self, storage: &Storage, height: Height) -> Result<Self, NodeError> {
         let heights = (self.height().0 + 1..=height.0).map(Height);
-        self.apply_batches(heights.map(|height| Ok(storage.read_batch(height)?)))
+        self.apply_batches(storage, heights.map(|height| Ok(storage.read_batch(height)?)))
     }
 
     fn new(snapshot: Snapshot, certificate: FinalityCertificate) -> Result<Self, NodeError> {
@@ -207,11 +207,25 @@ impl CertifiedState {
     /// Applies consecutive `batches`, and hashes the tree once.
     fn apply_batches(
         mut self,
+        storage: &Storage,
         batches: impl Iterator<Item = Result<Arc<FinalizedBatch>, NodeError>>,
     ) -> Result<Self, NodeError> {
         let mut state = LazyState::new(self.state);
         for finalized in batches {
             let finalized = finalized?;
+            if finalized
+                .batch
+                .seal
+                .as_ref()
+                .is_some_and(|seal| !seal.list_quota_changes().is_empty())
+                && let Err(error) = storage.write_replaced_quotas(
+                    finalized.header(),
+                    state.accounts(),
+                    state.quotas(),
+                )
+            {
+                tracing::warn!(%error, "cannot keep the replaced quotas for reads of past balances");
+            }
             apply_finalized_batch(&mut state, &finalized)?;
             self.certificate = finalized.certificate.clone();
             self.operations_since_snapshot += finalized.outcomes.len() as u64;
@@ -315,7 +329,9 @@ impl DeferredBatches {
             return Ok(());
         }
         let (batches, started_at) = (std::mem::take(self).batches, Instant::now());
-        handles.read_store.update(|current| current.apply_batches(batches.into_iter().map(Ok)))?;
+        handles.read_store.update(|current| {
+            current.apply_batches(&handles.storage, batches.into_iter().map(Ok))
+        })?;
         let duration = started_at.elapsed();
         handles.metrics.record_stage("apply", duration);
         self.pause_end = Some(Instant::now() + (PAUSE_FACTOR * duration).min(MAX_PAUSE));

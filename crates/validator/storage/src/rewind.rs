@@ -2,18 +2,30 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_state::State;
 use silverbrook_types::{
-    AccountId, Amount, CertifiedSeal, EpochHistory, FinalizedBatch, Height, MemberIndex, Outcome,
-    StateRoot,
+    Account, AccountId, Amount, CertifiedSeal, EpochHistory, FinalityHeader, FinalizedBatch,
+    Height, MemberIndex, Outcome, StateRoot,
 };
 
+use crate::error::tolerate_loss;
+use crate::frame::{read_value, write_value};
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
 use crate::{Result, Snapshot, Storage};
 
 /// Each costs one hash of all quotas.
 const MAX_QUOTA_CANDIDATES: usize = 100_000;
+
+const QUOTAS_NAME: &str = "quotas";
+
+/// The state before a seal that sets quotas. Once older history is pruned, no batch tells these values.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ReplacedQuotas {
+    account_count: u32,
+    quotas: Vec<u32>,
+}
 
 /// A quota as genesis or a seal set it.
 struct QuotaGrant {
@@ -90,6 +102,36 @@ impl Storage {
         Ok(())
     }
 
+    /// Keeps the `quotas` and the number of `accounts` that precede the seal with `header`.
+    pub fn write_replaced_quotas(
+        &self,
+        header: &FinalityHeader,
+        accounts: &[Account],
+        quotas: &[u32],
+    ) -> Result<()> {
+        let directory = self.store.root.get_child(QUOTAS_NAME);
+        directory.create()?;
+        let replaced =
+            ReplacedQuotas { account_count: accounts.len() as u32, quotas: quotas.into() };
+        // A restart may reuse the height, but not the digest.
+        write_value(&directory, &header.parent.to_string(), &replaced).map(drop)
+    }
+
+    /// Those of the first seal above `height` that sets a quota, if this validator has applied it.
+    pub fn read_replaced_quotas(
+        &self,
+        epochs: &EpochHistory,
+        height: Height,
+    ) -> Result<Option<ReplacedQuotas>> {
+        let Some(link) = epochs.list_all_seals().into_iter().find(|link| {
+            link.header().height > height && !link.seal.list_quota_changes().is_empty()
+        }) else {
+            return Ok(None);
+        };
+        let directory = self.store.root.get_child(QUOTAS_NAME);
+        tolerate_loss(read_value(&directory, &link.header().parent.to_string()))
+    }
+
     /// The number of accounts that were opened above `after`, through `last`.
     pub fn count_opened_accounts(&self, after: Height, last: Height) -> Result<usize> {
         if after == last {
@@ -120,6 +162,19 @@ impl Snapshot {
     }
 
     /// Like [`Self::undo_seals`], if the opened accounts cannot be counted because heights are pruned.
+    /// Returns false if `later_accounts` are from before `replaced`.
+    pub fn restore_quotas(&mut self, replaced: ReplacedQuotas, later_accounts: &[Account]) -> bool {
+        let ReplacedQuotas { account_count, mut quotas } = replaced;
+        let Some(opened) = later_accounts.get(self.accounts.len()..account_count as usize) else {
+            return false;
+        };
+        opened.iter().for_each(|account| quotas[account.owner.as_usize()] += 1);
+        quotas.truncate(self.quotas.len());
+        self.quotas = quotas;
+        true
+    }
+
+    /// Like [`Self::restore_quotas`], for a validator that has not kept the replaced quotas.
     /// It searches for the counts that give `state_root`, and returns whether it found them.
     pub fn undo_seals_to_root(
         &mut self,

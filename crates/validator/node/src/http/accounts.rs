@@ -159,10 +159,16 @@ impl Api {
             }
             let count_opened = |after| handles.storage.count_opened_accounts(after, height);
             let (epochs, state_root) = (&handles.identity.epochs, certificate.statement.state_root);
-            if let Err(error) = snapshot.undo_seals(epochs, start_height, count_opened)
-                && !snapshot.undo_seals_to_root(epochs, start_height, state_root)
-            {
-                return Err(error.into());
+            if let Err(error) = snapshot.undo_seals(epochs, start_height, count_opened) {
+                let is_restored = match handles.storage.read_replaced_quotas(epochs, height)? {
+                    Some(replaced) => {
+                        snapshot.restore_quotas(replaced, read_state(handles)?.state.accounts())
+                    }
+                    None => false,
+                };
+                if !is_restored && !snapshot.undo_seals_to_root(epochs, start_height, state_root) {
+                    return Err(error.into());
+                }
             }
             let Snapshot { accounts, quotas, .. } = snapshot;
             let bytes =

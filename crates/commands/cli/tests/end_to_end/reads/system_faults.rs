@@ -77,13 +77,27 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
     let balances =
         format!("balances {CLUSTER} --validator 0 --at-height {height} --output all.csv");
     assert_eq!(run_wrapped(&workspace, LATER, &balances)["accounts"], 14);
+    // As after a restore. The read waits until the validator has applied the last seal.
+    run_wrapped(&workspace, LATER, &format!("balance {CLUSTER} --validator 0 --account 0"));
+    std::fs::remove_dir_all(format!("{}/quotas", devnet.get_field(0, "data_dir"))).unwrap();
+    assert_eq!(run_wrapped(&workspace, LATER, &balances)["accounts"], 14);
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn past_balances_are_read_after_many_openings_before_two_pruned_grants() {
+    check_balances_after_many_openings(true);
 }
 
 // Known failure: the true counts are at about the 160,000th candidate, and the search ends at 100,000.
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
 #[should_panic(expected = "the balances of a kept height are reported as pruned")]
-fn past_balances_are_read_after_many_openings_before_two_pruned_grants() {
+fn past_balances_are_read_after_many_openings_without_the_replaced_quotas() {
+    check_balances_after_many_openings(false);
+}
+
+fn check_balances_after_many_openings(has_replaced_quotas: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_pruning_devnet(&workspace);
     apply_wrapped_change(&workspace, "env", "--set-quota 2=500 --set-quota 3=500");
@@ -100,8 +114,13 @@ fn past_balances_are_read_after_many_openings_before_two_pruned_grants() {
 
     let _validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
     let height = open_wrapped_account(&workspace, LATER, 2, "kept");
+    open_wrapped_account(&workspace, LATER, 3, "undone");
     apply_wrapped_change(&workspace, LATER, "--set-quota 2=100 --set-quota 3=100");
     wait_until_pruned(&devnet, 0, &pruned_height);
+    if !has_replaced_quotas {
+        run_wrapped(&workspace, LATER, &format!("balance {CLUSTER} --validator 0 --account 0"));
+        std::fs::remove_dir_all(format!("{}/quotas", devnet.get_field(0, "data_dir"))).unwrap();
+    }
     let balances = format!(
         "{LATER} {} balances {CLUSTER} --validator 0 --at-height {height} --output all.csv",
         *BINARY
