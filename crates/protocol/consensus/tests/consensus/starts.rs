@@ -105,6 +105,6 @@ fn ledger_resumes_from_a_timeout_certificate_of_format_2_with_too_many_groups() 
     (0..2).for_each(|_| cluster.propose_tip(1, TIPS[1], false));
     assert_eq!(
         cluster.map_nodes(Consensus::get_lock),
-        [Some(Lock { round: Round(3), tip: TIPS[1] }); 4]
+        [Some(Lock { round: Round(4), tip: TIPS[1] }); 4]
     );
 }

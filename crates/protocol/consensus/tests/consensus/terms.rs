@@ -12,7 +12,7 @@ fn s3_new_leader_learns_a_locked_block_from_the_timeouts() {
     cluster.send_complaints(&[2, 3]);
     let leader = &cluster.nodes[1].consensus;
     assert!(leader.is_established_leader());
-    assert_eq!((leader.get_round(), leader.get_certified().tip), (Round(4), TIPS[0]));
+    assert_eq!((leader.get_round(), leader.get_certified().tip), (Round(5), TIPS[0]));
     assert_eq!(cluster.nodes[2].consensus.get_lock().map(|lock| lock.tip), Some(TIPS[0]));
 }
 
@@ -27,6 +27,25 @@ fn s3_certificate_that_arrives_after_a_timeout_of_its_round_is_no_lock() {
     let follower = &mut cluster.nodes[2].consensus;
     follower.apply_certificates(from, &certificates).unwrap();
     assert_eq!((follower.get_certified().tip, follower.get_lock()), (TIPS[0], None));
+}
+
+/// The first leader shows its last certificate and proposal only to node 3. Its twin, which has
+/// neither, helps the next leader to time out the certified round, and then withholds its vote.
+#[test]
+fn l5_new_leader_proposes_in_a_round_without_earlier_votes() {
+    let mut cluster = Cluster::new();
+    let twin_record = cluster.nodes[0].stored.clone();
+    cluster.propose_tip(0, TIPS[0], false);
+    (cluster.nodes[1].is_connected, cluster.nodes[2].is_connected) = (false, false);
+    cluster.propose_tip(0, TIPS[1], false);
+    cluster.nodes.iter_mut().enumerate().for_each(|(index, node)| node.is_connected = index != 3);
+    cluster.restart_node(0, twin_record);
+    cluster.send_complaints(&[1, 2]);
+    assert!(cluster.nodes[1].consensus.is_established_leader());
+
+    (cluster.nodes[0].is_connected, cluster.nodes[3].is_connected) = (false, true);
+    cluster.propose_tip(1, TIPS[2], false);
+    assert_eq!(cluster.nodes[1].consensus.get_certified().tip, TIPS[2]);
 }
 
 #[test]
