@@ -9,6 +9,7 @@ use silverbrook_types::{
 };
 
 use super::Replica;
+use super::dispatch::Admission;
 use crate::{Config, Context, Message, RecoveryError};
 
 impl Replica {
@@ -138,7 +139,7 @@ impl Replica {
         }
         for (from, message) in take(&mut self.early_messages).into_messages() {
             if is_continuing(&from) {
-                next.handle_message(now, from, message);
+                next.receive_message(now, from, message, Admission::Buffered);
             }
         }
         Ok(next)

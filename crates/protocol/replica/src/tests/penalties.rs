@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use silverbrook_mempool::ReportId;
 use silverbrook_simulator::mocks::{MockProofSystem, MockSigner, create_members};
 use silverbrook_simulator::{Circuit, ProverModel};
 use silverbrook_types::{ChangeError, Epoch, MemberIndex};
@@ -10,11 +11,10 @@ use crate::{Context, Message, Output, Replica};
 
 const PEER: ValidatorIndex = ValidatorIndex(1);
 
-/// Whether a new replica mutes a peer after `send_inputs`.
-fn is_peer_muted(send_inputs: impl FnOnce(&mut Replica, Time)) -> bool {
+fn create_context() -> Context {
     let (committee, index, model) =
         (create_committee(4), ValidatorIndex(0), ProverModel::new(Circuit::V2));
-    let context = Context {
+    Context {
         members: create_members(&committee, Arc::default()),
         committee,
         index,
@@ -25,9 +25,14 @@ fn is_peer_muted(send_inputs: impl FnOnce(&mut Replica, Time)) -> bool {
             model,
         }),
         prover_thread_count: 8,
-    };
+    }
+}
+
+/// Whether a new replica mutes a peer after `send_inputs`.
+fn is_peer_muted(send_inputs: impl FnOnce(&mut Replica, Time)) -> bool {
     let mut replica =
-        Replica::new(context, Default::default(), Default::default(), 0, create_time(0)).unwrap();
+        Replica::new(create_context(), Default::default(), Default::default(), 0, create_time(0))
+            .unwrap();
     send_inputs(&mut replica, create_time(HOUR_MS));
     std::iter::from_fn(|| replica.poll_output()).any(|output| matches!(output, Output::Mute { .. }))
 }
@@ -42,6 +47,18 @@ fn b4_messages_of_a_later_epoch_are_free_only_if_that_epoch_is_verified() {
         });
         assert_eq!(is_muted, expected, "latest_epoch {latest_epoch}");
     }
+}
+
+#[test]
+fn b4_messages_that_waited_for_their_epoch_are_free() {
+    let is_muted = is_peer_muted(|replica, now| {
+        for _ in 0..10_000 {
+            let message = Message::Notice(vec![ReportId::new(PEER, &[]); 100]);
+            replica.admit_message(now, PEER, Epoch(1), message, Epoch(1));
+        }
+        *replica = replica.start_next_epoch(now, create_context(), Default::default()).unwrap();
+    });
+    assert!(!is_muted);
 }
 
 #[test]
