@@ -129,14 +129,27 @@ fn backlog_of_a_stopped_leader_has_a_median_under_600_ms_beyond_the_detection_ti
     });
 }
 
-#[test]
-fn leader_that_orders_only_overdue_requests_keeps_the_delay_bound_if_one_validator_has_a_backlog() {
+fn run_with_one_starved_validator() -> Report {
     let mut scenario = Scenario::new(0, 4).with_adversaries(Kind::Starve, 1000);
     scenario.workload.only_machine = Some((scenario.find_first_leader() + 1) % 4);
     scenario.workload.retries_accepted_requests = false;
     (scenario.workload.requests_per_second, scenario.workload.end_ms) = (40, 10_000);
-    let report = run_scenario(&scenario).unwrap();
+    run_scenario(&scenario).unwrap()
+}
+
+#[test]
+fn leader_that_orders_only_overdue_requests_keeps_the_delay_bound_if_one_validator_has_a_backlog() {
+    let report = run_with_one_starved_validator();
     assert!(report.honest_replacement_count == 0 && report.is_within_delay_bound(), "{report}");
+}
+
+// A known failure: it serves each report in time, and only one validator sees the delay.
+#[test]
+#[should_panic(expected = "the leader has kept its term")]
+fn leader_that_orders_only_overdue_requests_is_replaced_if_one_validator_has_a_backlog() {
+    let report = run_with_one_starved_validator();
+    assert!(report.get_percentile_ms(100) < 5000, "{report}");
+    assert_eq!(report.term, 1, "the leader has kept its term: {report}");
 }
 
 #[test]

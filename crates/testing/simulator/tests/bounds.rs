@@ -1,6 +1,8 @@
 //! Five of sixteen validators, the leader among them, follow each kind of adversary. The figures are
 //! compared with the fault-free run of the same seed.
 
+use std::ops::Range;
+
 use clap::ValueEnum;
 use rayon::prelude::*;
 use silverbrook_adversary::Kind;
@@ -13,6 +15,12 @@ const DIRECT_PROOF_BYTES: usize = 100_000;
 const SETTLED_MS: u64 = 13_000;
 const MAX_SETTLED_DELAY_MS: u64 = 3000;
 const MAX_P99_RATIO: f64 = 2.0;
+/// For the worst seed of a kind whose faults start within the settled period.
+const MAX_LATE_ONSET_RATIO: f64 = 2.25;
+const END_MS: u64 = 25_000;
+/// The rest is in flight at `END_MS`: at most the 1.5 s of a leader that keeps its term.
+const MIN_THROUGHPUT_PERCENT: usize = 87;
+const LATE_KINDS: [Kind; 2] = [Kind::JunkProofs, Kind::Sleeper];
 
 struct Run {
     seed: u64,
@@ -21,13 +29,30 @@ struct Run {
 }
 
 impl Run {
+    fn to_settled(&self) -> Self {
+        let [report, fault_free] = [&self.report, &self.fault_free].map(|report| {
+            let mut report = report.clone();
+            report.samples.retain(|sample| sample.created_ms >= SETTLED_MS);
+            report
+        });
+        Self { seed: self.seed, report, fault_free }
+    }
+
     fn compute_ratio(&self, measure: fn(&Report) -> u64) -> f64 {
         measure(&self.report) as f64 / measure(&self.fault_free) as f64
     }
 }
 
+fn run_all_kinds(seed_count: u64, direct_proof_bytes: usize) -> Vec<(Kind, Vec<Run>)> {
+    run_kinds(Kind::value_variants(), 0..scale_count(seed_count), direct_proof_bytes)
+}
+
 /// Erasure coding is much of the cost of a run, so only the kinds that attack it use it.
-fn run_kinds(seed_count: u64, direct_proof_bytes: usize) -> Vec<(Kind, Vec<Run>)> {
+fn run_kinds(
+    kinds: &[Kind],
+    seeds: Range<u64>,
+    direct_proof_bytes: usize,
+) -> Vec<(Kind, Vec<Run>)> {
     let run = |kind: Option<Kind>, seed, is_sharded: bool| {
         let scenario = Scenario::new(seed, 16).with_scaled_load().with_uneven_load();
         let mut scenario = scenario.with_attack(kind.unwrap_or(Kind::Mixed));
@@ -38,7 +63,7 @@ fn run_kinds(seed_count: u64, direct_proof_bytes: usize) -> Vec<(Kind, Vec<Run>)
         run_scenario(&scenario)
             .unwrap_or_else(|violation| panic!("{kind:?}, seed {seed}: {violation}"))
     };
-    let seeds = || (0..scale_count(seed_count)).into_par_iter();
+    let seeds = || seeds.clone().into_par_iter();
     let fault_free: Vec<_> =
         seeds().map(|seed| [false, true].map(|is_sharded| run(None, seed, is_sharded))).collect();
     let run_kind = |&kind: &Kind| {
@@ -56,7 +81,7 @@ fn run_kinds(seed_count: u64, direct_proof_bytes: usize) -> Vec<(Kind, Vec<Run>)
         });
         (kind, runs.collect())
     };
-    Kind::value_variants().par_iter().map(run_kind).collect()
+    kinds.par_iter().map(run_kind).collect()
 }
 
 /// The median and the maximum over the seeds.
@@ -70,14 +95,14 @@ fn summarize_ratios(runs: &[Run], measure: fn(&Report) -> u64) -> (f64, f64) {
 #[ignore = "known failure: 9 kinds exceed the delay bound, with up to 4.9 s; the p99 ratio reaches 4.5"]
 fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p99() {
     let mut failures = Vec::new();
-    for (kind, mut runs) in run_kinds(4, 64) {
-        for Run { seed, report, fault_free } in &mut runs {
+    for (kind, runs) in run_all_kinds(4, 64) {
+        for Run { seed, report, .. } in &runs {
             if !report.is_within_delay_bound() {
                 failures.push(format!("{kind}, seed {seed}: delay from the onset: {report}"));
             }
-            for samples in [&mut report.samples, &mut fault_free.samples] {
-                samples.retain(|sample| sample.created_ms >= SETTLED_MS);
-            }
+        }
+        let runs: Vec<_> = runs.iter().map(Run::to_settled).collect();
+        for Run { seed, report, .. } in &runs {
             if report.get_percentile_ms(100) > MAX_SETTLED_DELAY_MS {
                 failures.push(format!("{kind}, seed {seed}: settled delay: {report}"));
             }
@@ -96,11 +121,53 @@ fn five_faulty_of_sixteen_keep_the_delay_bound_and_at_most_double_the_settled_p9
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
+/// The limits of the settled figures that `kind` exceeds. They allow for a late change of leader.
+fn list_settled_failures(kind: Kind, runs: &[Run]) -> Vec<String> {
+    let runs: Vec<_> = runs.iter().map(Run::to_settled).collect();
+    let (median, max) = summarize_ratios(&runs, Report::get_worst_minute_p99_ms);
+    let (_, member_max) = summarize_ratios(&runs, Report::get_worst_member_p99_ms);
+    let max_ratio = if kind == Kind::Colluding { 2.0 * MAX_P99_RATIO } else { MAX_P99_RATIO };
+    let has_late_onset = matches!(kind, Kind::Sleeper | Kind::Mixed);
+    let max_seed_ratio = if has_late_onset { MAX_LATE_ONSET_RATIO } else { max_ratio };
+    let has_throughput = |Run { report, .. }: &Run| {
+        let samples = report.samples.iter();
+        let saved = samples.filter(|sample| sample.latency_ms <= END_MS - sample.created_ms);
+        100 * saved.count() >= MIN_THROUGHPUT_PERCENT * report.samples.len()
+    };
+    let is_timely = |run: &Run| run.report.get_percentile_ms(100) <= MAX_SETTLED_DELAY_MS;
+    let bounds = [
+        ("p99", median <= max_ratio && max <= max_seed_ratio && member_max <= 2.0 * max_ratio),
+        ("throughput", runs.iter().all(has_throughput)),
+        ("longest delay", runs.iter().all(is_timely)),
+    ];
+    let violated = bounds.into_iter().filter(|(_, holds)| !holds);
+    violated.map(|(name, _)| format!("{kind}: settled {name}")).collect()
+}
+
+// A known failure: these leaders are replaced over 10 s after the onset.
+#[test]
+#[should_panic(expected = "settled p99")]
+fn leaders_that_fail_late_keep_the_settled_limits() {
+    let results = run_kinds(&LATE_KINDS, 0..scale_count(4), 64);
+    let failures = results.iter().flat_map(|(kind, runs)| list_settled_failures(*kind, runs));
+    assert_eq!(failures.collect::<Vec<_>>(), [""; 0]);
+}
+
+// A known failure: each of the three stalls for its deadline of 1.6 s.
+#[test]
+#[should_panic(expected = "NoStall")]
+fn three_faulty_leaders_in_a_row_stall_the_ledger_for_at_most_five_seconds() {
+    run_kinds(&[Kind::BadPipelining], 10..11, 64);
+}
+
+// A known failure with `FUZZ_FACTOR=4`, on the seed of the previous test. The default seeds pass.
 #[test]
 fn five_faulty_of_sixteen_replace_no_honest_leader_and_leave_evidence_or_bans() {
     let mut failures = Vec::new();
-    for (kind, runs) in run_kinds(4, 64) {
+    for (kind, runs) in run_all_kinds(4, 64) {
+        if !LATE_KINDS.contains(&kind) {
+            failures.extend(list_settled_failures(kind, &runs));
+        }
         let is_provable = matches!(kind, Kind::JunkProofs | Kind::ForeignProofs);
         let is_bannable = matches!(
             kind,
@@ -122,7 +189,7 @@ fn five_faulty_of_sixteen_replace_no_honest_leader_and_leave_evidence_or_bans() 
 
 #[test]
 fn five_faulty_of_sixteen_at_most_double_the_memory_and_the_bandwidth() {
-    for (kind, runs) in run_kinds(1, DIRECT_PROOF_BYTES) {
+    for (kind, runs) in run_all_kinds(1, DIRECT_PROOF_BYTES) {
         let (_, memory) = summarize_ratios(&runs, |report| report.max_replica_bytes);
         let (_, bandwidth) = summarize_ratios(&runs, |report| report.median_kilobits_per_second);
         println!("{kind} ratios: memory {memory:.2}, bandwidth {bandwidth:.2}");
@@ -131,10 +198,10 @@ fn five_faulty_of_sixteen_at_most_double_the_memory_and_the_bandwidth() {
 }
 
 /// The strategy is the worst that the search has found at this size.
-// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn colluders_at_most_quadruple_the_p99_of_every_minute() {
-    (0..scale_count(2)).into_par_iter().for_each(|seed| {
+    // On seed 5 only one honest machine is large, so the small ones have to aggregate too.
+    (0..scale_count(2)).into_par_iter().chain([5]).for_each(|seed| {
         let mut scenario = Scenario::new(seed, 16).with_uneven_load().with_attack(Kind::Colluding);
         scenario.prover.proof_bytes = 64;
         let fault_free = run_scenario(&Scenario { adversaries: Vec::new(), ..scenario.clone() });

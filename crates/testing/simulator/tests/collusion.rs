@@ -58,6 +58,19 @@ fn no_kind_of_adversary_exceeds_the_bound_or_replaces_an_honest_leader() {
     });
 }
 
+/// On each seed, a faulty leader leaves honest validators behind or with a vote in its last round.
+#[test]
+fn honest_successor_of_a_faulty_leader_keeps_its_term() {
+    let runs = [26, 58, 119, 137, 149, 233, 299].map(|seed| (Kind::Colluding, seed));
+    for (kind, seed) in runs.into_iter().chain([(Kind::Flood, 26)]) {
+        let mut scenario = Scenario::new(seed, 16).with_uneven_load().with_attack(kind);
+        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 10_000);
+        scenario.workload.retries_accepted_requests = false;
+        let report = run_scenario(&scenario).unwrap();
+        assert_eq!(report.honest_replacement_count, 0, "{kind}, seed {seed}: {report}");
+    }
+}
+
 #[test]
 fn certified_height_is_proved_again_if_its_only_holder_withholds_the_proof() {
     let create_scenario = |seed| {
@@ -149,13 +162,15 @@ fn filler_requests_excuse_no_delay_of_a_request_within_its_fair_share() {
 fn batch_that_only_one_validator_receives_does_not_hide_censorship() {
     let strategy = "victim_percent=10,victim_delay_ms=60000,sends_decoy_batches=1";
     for requests_per_second in [1, 40] {
-        let create_scenario = |seed| {
-            let mut scenario = create_scenario(seed, 16, 1, strategy);
-            scenario.workload.requests_per_second = requests_per_second;
-            scenario.prover.proof_bytes = 64;
-            scenario
-        };
-        check_seeds(20, create_scenario, is_within_bound);
+        for (seed_count, proof_bytes) in [(6, None), (20, Some(64))] {
+            let create_scenario = |seed| {
+                let mut scenario = create_scenario(seed, 16, 1, strategy);
+                scenario.workload.requests_per_second = requests_per_second;
+                scenario.prover.proof_bytes = proof_bytes.unwrap_or(scenario.prover.proof_bytes);
+                scenario
+            };
+            check_seeds(seed_count, create_scenario, is_within_bound);
+        }
     }
 }
 
@@ -271,15 +286,18 @@ fn replacing_queued_requests_at_most_doubles_the_memory() {
 
 #[test]
 fn unsolicited_proofs_do_not_displace_those_that_the_leader_asked_for() {
-    let create_scenario = |seed| {
-        let mut scenario =
-            create_scenario(seed, 130, 0, "sends_mismatched_proofs=1").with_large_machines(130);
-        scenario.workload.end_ms = 6000;
-        scenario
-    };
-    check_seeds(2, create_scenario, |scenario, report| {
-        is_within_bound(scenario, report) && report.proof_count < 2 * report.batch_count
-    });
+    for (large_count, max_proofs_per_batch) in [(10, 3), (130, 2)] {
+        let create_scenario = |seed| {
+            let mut scenario = create_scenario(seed, 130, 0, "sends_mismatched_proofs=1")
+                .with_large_machines(large_count);
+            scenario.workload.end_ms = 6000;
+            scenario
+        };
+        check_seeds(2, create_scenario, |scenario, report| {
+            is_within_bound(scenario, report)
+                && report.proof_count < max_proofs_per_batch * report.batch_count
+        });
+    }
 }
 
 /// The checkers fail if an honest validator mutes another.
@@ -296,15 +314,18 @@ fn large_proofs_of_the_most_frequent_batches_mute_no_honest_prover() {
 
 #[test]
 fn leader_cannot_raise_the_batch_interval_by_outpacing_aggregation() {
-    let create_scenario = |seed| {
-        let mut scenario =
-            create_scenario(seed, 7, 1, "batch_interval_ms=5").with_large_machines(7);
-        (scenario.prover.base_ms, scenario.workload.requests_per_second) = (30, 100);
-        (scenario.aggregation.step_ms, scenario.aggregation.max_lag_ms) = (1000, 45_000);
-        (scenario.prover.proof_bytes, scenario.workload.end_ms) = (64, 150_000);
-        scenario
-    };
-    check_seeds(2, create_scenario, is_within_bound);
+    for (proof_bytes, end_ms) in [(None, 60_000), (Some(64), 150_000)] {
+        let create_scenario = |seed| {
+            let mut scenario =
+                create_scenario(seed, 7, 1, "batch_interval_ms=5").with_large_machines(7);
+            (scenario.prover.base_ms, scenario.workload.requests_per_second) = (30, 100);
+            (scenario.aggregation.step_ms, scenario.aggregation.max_lag_ms) = (1000, 45_000);
+            scenario.prover.proof_bytes = proof_bytes.unwrap_or(scenario.prover.proof_bytes);
+            scenario.workload.end_ms = end_ms;
+            scenario
+        };
+        check_seeds(2, create_scenario, is_within_bound);
+    }
 }
 
 #[test]

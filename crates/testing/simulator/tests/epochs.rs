@@ -126,7 +126,6 @@ fn new_leader_commits_a_seal_again_for_a_restarted_validator() {
 /// The faulty third orders a seal but withholds its finality votes, so the seal needs the vote of an
 /// honest validator that is down. That one returns after a change of leader has superseded the QC that
 /// commits the seal. It is the last to lead, so another leader has to commit the seal again.
-// A known failure with `FUZZ_FACTOR=4`. The default seeds pass.
 #[test]
 fn validator_that_missed_the_commit_of_a_seal_finalizes_it_without_leading() {
     (0..scale_count(8)).into_par_iter().for_each(|seed| {
@@ -135,7 +134,8 @@ fn validator_that_missed_the_commit_of_a_seal_finalizes_it_without_leading() {
         let create_adversary =
             |&machine| Adversary { machine, kind: Kind::SplitProofs, onset_ms: 0 };
         scenario.adversaries = leaders[6..9].iter().map(create_adversary).collect();
-        let restart_ms = 6000 + 130 * seed;
+        // Terms pass while no quorum votes, so after a longer outage its own term would be due.
+        let restart_ms = 6000 + 130 * (seed % 16);
         scenario.workload.idle_ms = 1000..3500;
         scenario.workload.end_ms = restart_ms + 2000;
         scenario.faults = vec![
