@@ -12,9 +12,6 @@ use crate::{HistoryResponse, VerifiedHistory};
 
 /// Heights that are requested at once.
 const REQUEST_WINDOW: u64 = 12;
-/// A validator without the next batch cannot vote. So it asks one more peer for each that has stayed
-/// silent, up to this many.
-const MAX_SPARE_SOURCE_COUNT: usize = 2;
 /// Beyond this lag a snapshot is faster than verifying every proof.
 const STATE_SYNC_LAG: u64 = 2000;
 /// The request repeats, because an attempt fails while the peers are unreachable. After this long
@@ -111,7 +108,6 @@ impl CatchUp {
             now.since(self.progress.get_or_insert((finalized_height, now.monotonic_ms)).1);
         let tolerated_lag = if is_next_in_chain { REQUEST_WINDOW } else { 1 };
         self.is_active |= stall_ms >= RETRY_INTERVAL_MS || lag > tolerated_lag;
-        let max_spare_count = if is_next_in_chain { 0 } else { MAX_SPARE_SOURCE_COUNT };
         let mut actions = Vec::new();
         for height in (1..=lag.min(REQUEST_WINDOW)).map(|offset| finalized_height + offset) {
             let request = self.requests.entry(height).or_default();
@@ -122,9 +118,8 @@ impl CatchUp {
                 && let source = self.sources.pop_front_if(|_| !request.is_repeated)
                 && let Some(from) = source.or_else(|| peers.sample(rng, 1).pop())
             {
-                let second = self.last_source.filter(|_| request.is_repeated);
-                let spares = peers.sample(rng, request.asked.len().min(max_spare_count));
-                for from in BTreeSet::from_iter(spares.into_iter().chain(second).chain([from])) {
+                let second = self.last_source.filter(|&last| request.is_repeated && last != from);
+                for from in second.into_iter().chain([from]) {
                     request.asked.insert(from);
                     actions.push(CatchUpAction::RequestHistory { from, height });
                 }

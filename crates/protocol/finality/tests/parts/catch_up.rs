@@ -128,15 +128,6 @@ fn f4_silent_third_of_the_peers_costs_only_a_few_timeouts() {
 }
 
 #[test]
-fn f4_silent_peers_widen_a_request_only_if_the_next_batch_is_missing() {
-    for (is_next_in_chain, expected_count) in [(false, 3), (true, 1)] {
-        let mut follower = Follower { is_next_in_chain, ..Follower::new(0, 1) };
-        let counts = (0..8).map(|index| follower.poll_requests(index * RETRY_INTERVAL_MS).len());
-        assert_eq!(counts.max(), Some(expected_count));
-    }
-}
-
-#[test]
 fn f4_one_refusal_starts_a_state_sync_only_after_a_stall() {
     for (finalized_height, expected_count) in [(0, 1), (1, 0)] {
         let mut follower = Follower::new(0, 20);
