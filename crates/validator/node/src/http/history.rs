@@ -71,18 +71,37 @@ pub(super) async fn get_statement(
 ) -> Result<Response, Problem> {
     let epochs = api.handles.identity.epochs.clone();
     let read_page = move |query| {
-        let read = read_statement_page(api.clone(), account, query);
-        async { read.await.map_err(|ApiError(problem)| problem) }
+        let api = api.clone();
+        async move {
+            let read = |pruned_end| read_statement_page(api.clone(), account, query, pruned_end);
+            read_kept_history(&api, read).await.map_err(|ApiError(problem)| problem)
+        }
     };
     respond_with_statement(version, query, None, epochs, read_page).await
+}
+
+/// Calls `read` with the first kept height, if any is pruned, and again if a prune has overtaken it.
+async fn read_kept_history<T, F: Future<Output = Result<T, ApiError>>>(
+    api: &Api,
+    read: impl Fn(Option<Height>) -> F,
+) -> Result<T, ApiError> {
+    loop {
+        let pruned_end = api.handles.storage.find_pruned_end();
+        match read(pruned_end).await {
+            Err(ApiError(Problem { code: ErrorCode::HistoryPruned, .. }))
+                if api.handles.storage.find_pruned_end() > pruned_end => {}
+            result => return result,
+        }
+    }
 }
 
 async fn read_statement_page(
     api: Arc<Api>,
     account: AccountId,
     query: StatementQuery,
+    pruned_end: Option<Height>,
 ) -> Result<StatementPage, ApiError> {
-    let kept = api.handles.storage.find_pruned_end().and_then(|end| query.skip_pruned(end));
+    let kept = pruned_end.and_then(|end| query.skip_pruned(end));
     let from_height = kept.unwrap_or(query).from_height.unwrap_or_default();
     let min_height = query.to_height.unwrap_or(from_height.previous());
     let record = match find_applied_account(&api, account, query.to_height).await? {
@@ -140,15 +159,24 @@ pub(super) async fn get_feed(
     Query(query): Query<FeedQuery>,
 ) -> Result<Json<FeedPage>, ApiError> {
     api.check_member(member)?;
-    let pruned_end = api.handles.storage.find_pruned_end();
+    let read = |pruned_end| read_kept_feed(&api, member, query.clone(), pruned_end);
+    read_kept_history(&api, read).await
+}
+
+async fn read_kept_feed(
+    api: &Api,
+    member: MemberIndex,
+    query: FeedQuery,
+    pruned_end: Option<Height>,
+) -> Result<Json<FeedPage>, ApiError> {
     let Some((first_height, query)) =
         pruned_end.and_then(|end| Some((end, query.skip_pruned(end)?)))
     else {
-        return read_feed_page(&api, member, query).await.map(Json);
+        return read_feed_page(api, member, query).await.map(Json);
     };
-    let mut page = read_feed_page(&api, member, query.clone()).await?;
+    let mut page = read_feed_page(api, member, query.clone()).await?;
     while let Some(next_query) = page.continue_search(&query) {
-        page = read_feed_page(&api, member, next_query).await?;
+        page = read_feed_page(api, member, next_query).await?;
     }
     page.mark_pruned(&query, first_height).map(Json).map_err(ApiError)
 }

@@ -134,3 +134,37 @@ fn check_balances_after_many_openings(has_replaced_quotas: bool) {
     );
     assert_eq!(process.expect_json(0)["accounts"], 812);
 }
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn reads_without_a_start_succeed_although_a_prune_overtakes_them() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = start_pruning_devnet(&workspace);
+    let heights =
+        ["pruned", "next", "last"].map(|key| open_wrapped_account(&workspace, "env", 0, key));
+    let to_height = heights[2].as_u64().unwrap() + 10;
+    let _validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
+    run_wrapped(&workspace, LATER, &format!("balance {CLUSTER} --validator 0 --account 0"));
+    let reads = ["accounts/0/statement", "members/0/feed"].map(|path| {
+        let url = devnet.get_field(0, "api_url");
+        let url = format!("{url}/v1/{path}?to_height={to_height}&wait_ms=60000");
+        std::thread::spawn(move || {
+            let http =
+                reqwest::blocking::Client::builder().no_proxy().timeout(None).build().unwrap();
+            let mut status = 503;
+            wait_until("the validator reaches to_height", || {
+                status = http.get(&url).send().unwrap().status().as_u16();
+                status != 503
+            });
+            status
+        })
+    });
+    let mut keys = (0..).map(|index| format!("later-{index}"));
+    let mut advance_height =
+        || open_wrapped_account(&workspace, LATER, 0, &keys.next().unwrap()).as_u64();
+    advance_height();
+    advance_height();
+    wait_until_pruned(&devnet, 0, &heights[0]);
+    while advance_height() < Some(to_height) {}
+    assert_eq!(reads.map(|read| read.join().unwrap()), [200, 200]);
+}
