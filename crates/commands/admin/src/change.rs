@@ -126,8 +126,7 @@ impl ApproveArguments {
         };
         // A recorded approval of a restart is final, so every input is checked before it.
         let output = JsonOutput::create(&self.output)?;
-        let profile = session.as_ref().map(|session| &session.client);
-        if let Some(step) = self.restart.select_step(&change, profile)? {
+        if let Some(step) = self.restart.select_step(&change, session.as_ref())? {
             let key_path = self.admin_key.as_ref().unwrap_or_else(|| &self.online_keys[0]);
             step.prepare_restart(&mut approval, key_path, self.first_approval).await?;
         }
@@ -145,9 +144,10 @@ impl ApplyArguments {
             }
             _ => self.read_approvals(),
         };
-        let profile = session.as_ref().map(|session| &session.client);
-        if let Some(step) = self.restart.select_step(&change, profile)? {
-            return print_json(&step.install_restart(&self.without_validator, read_approvals)?);
+        if let Some(step) = self.restart.select_step(&change, session.as_ref())? {
+            return print_json(
+                &step.install_restart(&self.without_validator, read_approvals).await?,
+            );
         }
         let collect_approvals = |descriptor| {
             read_approvals(descriptor).map(|files| select_approvals(&change, descriptor, &files))

@@ -61,7 +61,8 @@ impl ChangeFile {
             let sequence = descriptor.get_sequence(authority)?;
             let expiry_ms = now_ms + u64::from(validity.valid_hours) * HOUR_MS;
             let proposal = ChangeProposal { authority, sequence, expiry_ms, actions };
-            descriptor.apply_proposal(&proposal, now_ms).map(|_| proposal)
+            descriptor.apply_proposal(&proposal, now_ms)?;
+            descriptor.check_removals(&proposal).map(|()| proposal)
         };
         let proposal =
             create_proposal().with_input_context("the ledger would refuse this change")?;

@@ -116,6 +116,10 @@ fn describe_action(
             "Bind the validators' later signatures to this restart, proposed at {}.",
             convert_time(*proposed_at_ms)
         ),
+        Action::CertifyHeights { header_digests } => format!(
+            "Certify the last {} of those heights, which are ordered but have no certificate.",
+            header_digests.len()
+        ),
         Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
              transfer that was saved at a greater height is lost.{}",

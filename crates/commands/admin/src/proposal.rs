@@ -35,6 +35,9 @@ pub struct ProposeArguments {
     /// Leave out the heights that are ordered but have no certificate, although they may be saved
     #[arg(long, requires = "restart_from")]
     finalized_only: bool,
+    /// With the restart, install the key of this change from `rotate-key --key validator --by-quorum`
+    #[arg(long, value_name = "FILE", requires = "restart_from")]
+    replace_key: Vec<PathBuf>,
     #[command(flatten)]
     validity: ValidityArguments,
     /// The change file, to send to the members
@@ -96,7 +99,9 @@ struct MemberFile {
 impl ProposeArguments {
     pub fn run(self) -> anyhow::Result<()> {
         let (change, latest) = match &self.restart_from {
-            Some(config_path) => propose_restart(config_path, self.finalized_only, self.validity)?,
+            Some(config_path) => {
+                propose_restart(config_path, self.finalized_only, &self.replace_key, self.validity)?
+            }
             None => {
                 let actions = self.actions.list_actions()?;
                 let latest = self.ledger.open_session()?.fetch_latest_epoch();

@@ -62,7 +62,7 @@ impl SubmissionArguments {
              stolen too; run `rotate-key` again, on a host that you trust"
         );
         validity
-            .and_then(|_| client.epochs().check_new_keys(&change.proposal))
+            .and_then(|_| client.epochs().check_new_proposal(&change.proposal))
             .with_input_context("the ledger would refuse this change")?;
         let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;
         let next_validators = next.iterate_validators().map(|(validator, _)| validator);

@@ -8,10 +8,11 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use silverbrook_client::Client;
-use silverbrook_types::{Epoch, FinalityHeader, Height};
+use silverbrook_types::{Digest, Epoch, Height};
 
 use crate::counter_file::CounterFile;
 use crate::epoch_cache::EpochCache;
+use crate::session::Session;
 
 /// The clients of the open sessions of this process.
 static CLIENTS: Mutex<Vec<Weak<Client>>> = Mutex::new(Vec::new());
@@ -24,8 +25,8 @@ pub(crate) struct StateGuard {
 
 struct StateFiles {
     height: CounterFile,
-    /// Holds a height and the epoch of its certificate. It counts only while that height is the stored
-    /// one, which may have been copied from another host, so it needs no fsync.
+    /// Holds a height, and the epoch and digest of its header. It counts only while that height is the
+    /// stored one, which may have been copied from another host, so it needs no fsync.
     height_epoch_path: PathBuf,
     written_height_epoch: Option<(Height, Epoch)>,
     /// The latest epoch at the last store.
@@ -36,9 +37,7 @@ struct StateFiles {
 impl StateGuard {
     /// Raises the verified height of `client` to the one that is stored in `directory`.
     pub(crate) fn new(client: &Client, directory: &Path, epoch_cache: EpochCache) -> Self {
-        let genesis_root = client.epochs().genesis_root().to_string();
-        let [height_path, height_epoch_path] = ["verified-height", "verified-epoch"]
-            .map(|name| directory.join(format!("{name}-{genesis_root:.16}")));
+        let [height_path, height_epoch_path] = get_paths(client, directory);
         let height = CounterFile::load(height_path);
         client.raise_verified_height(Height(height.get_value().unwrap_or_default()));
         let files = Arc::new(Mutex::new(StateFiles {
@@ -70,18 +69,16 @@ impl Drop for StateGuard {
 }
 
 impl StateFiles {
-    fn read_height_epoch(&self) -> Option<(Height, Epoch)> {
-        let height = Height(self.height.get_value()?);
-        let text = std::fs::read_to_string(&self.height_epoch_path).ok()?;
-        let epoch = text.strip_prefix(&format!("{height} "))?.strip_suffix('\n')?.parse().ok()?;
-        Some((height, Epoch(epoch)))
-    }
-
     fn discard_height_above_restart(&mut self, client: &Client) {
-        let Some((height, epoch)) = self.read_height_epoch() else { return };
-        let later_seals = client.epochs().list_all_seals().into_iter().skip(epoch.as_usize());
-        let restart_height = later_seals.filter_map(|link| Some(link.seal.find_restart()?.0)).min();
-        if let Some(restart_height) = restart_height.filter(|&restart| restart < height) {
+        let Some(height) = self.height.get_value().map(Height) else { return };
+        let Some((epoch, digest)) = read_header_file(&self.height_epoch_path, height) else {
+            return;
+        };
+        let later_seals = client.epochs().list_seals(epoch, Epoch(u32::MAX));
+        let mut changes = later_seals.iter().flat_map(|link| &link.seal.changes);
+        if let Some(restart) = changes.find(|change| !change.proposal.keeps_header(height, digest))
+            && let Some(restart_height) = restart.proposal.find_unchanged_height()
+        {
             tracing::warn!(
                 "the ledger was restarted after height {restart_height}, but this profile had \
                  verified height {height}; the transfers in between are lost, so reconcile them"
@@ -104,17 +101,42 @@ impl StateFiles {
         if height > 0 {
             self.height.raise_value(height);
         }
-        if let Some(FinalityHeader { height, epoch, .. }) = client.get_highest_header()
+        if let Some(header) = client.get_highest_header()
+            && let (height, epoch) = (header.height, header.epoch)
             && Some(height.0) == self.height.get_value()
             && self.written_height_epoch.replace((height, epoch)) != Some((height, epoch))
         {
             // Without the file, a restart only does not lower the height.
             _ = self.height.run_if_stored(height.0, || {
-                std::fs::write(&self.height_epoch_path, format!("{height} {epoch}\n"))
+                std::fs::write(
+                    &self.height_epoch_path,
+                    format!("{height} {epoch} {}\n", header.compute_digest()),
+                )
             });
         }
         self.epoch_cache.store(client.get_addresses());
     }
+}
+
+impl Session {
+    /// The digest of the header at the client's verified height, if it is stored.
+    pub fn read_verified_digest(&self) -> Option<Digest> {
+        let [_, path] = get_paths(&self.client, &self.state_directory);
+        read_header_file(&path, self.client.get_verified_height())?.1
+    }
+}
+
+fn get_paths(client: &Client, directory: &Path) -> [PathBuf; 2] {
+    let genesis_root = client.epochs().genesis_root().to_string();
+    ["verified-height", "verified-epoch"]
+        .map(|name| directory.join(format!("{name}-{genesis_root:.16}")))
+}
+
+/// The epoch and the digest of the header at `height`.
+fn read_header_file(path: &Path, height: Height) -> Option<(Epoch, Option<Digest>)> {
+    let text = std::fs::read_to_string(path).ok()?;
+    let mut fields = text.strip_prefix(&format!("{height} "))?.strip_suffix('\n')?.split(' ');
+    Some((Epoch(fields.next()?.parse().ok()?), fields.next().and_then(|field| field.parse().ok())))
 }
 
 /// Blocks until the state of every open session is durable. Without a change it does no I/O.

@@ -242,6 +242,11 @@ impl<T: Signable> Signed<T> {
         Self { value, signer, signature }
     }
 
+    /// Names no validator, and fails [`Self::verify_signature`].
+    pub fn without_signer(value: T) -> Self {
+        Self { value, signer: ValidatorIndex(u16::MAX), signature: Default::default() }
+    }
+
     pub fn verify_signature(&self, committee: &Committee) -> Result<(), VerificationError> {
         let message = self.value.get_signing_digest(committee.domain());
         let is_valid = committee.scheme.verify_identity(self.signer, message, &self.signature);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use silverbrook_api::paths;
-use silverbrook_types::{Digest, Epoch, EpochHistory, EpochPage, Height};
+use silverbrook_types::{Digest, Epoch, EpochHistory, EpochPage, FinalityHeader, Height};
 use tokio::time::timeout;
 
 use crate::Endpoint;
@@ -32,6 +32,16 @@ impl EpochId {
         let start = (state.committee.start_header().compute_digest(), proposals);
         Some(Self { number, start_digest: Digest::compute("epoch id", &start) })
     }
+
+    /// That of the epoch of `header`, or of the epoch after the restart that has certified it.
+    pub fn from_header(epochs: &EpochHistory, header: &FinalityHeader) -> Option<Self> {
+        let restart = epochs.list_seals(header.epoch, Epoch(u32::MAX)).into_iter().find(|link| {
+            (link.seal.find_binding_restart()).is_some_and(|restart| {
+                restart.list_certified_headers().contains(&header.compute_digest())
+            })
+        });
+        Self::find(epochs, restart.map_or(header.epoch, |link| link.seal.epoch.next()))
+    }
 }
 
 /// The height above which data that was read through the epoch `stored` may not be on the history of
@@ -46,10 +56,10 @@ pub fn find_fork_height(epochs: &EpochHistory, stored: Option<EpochId>) -> Optio
     }
 }
 
-/// The height of the first restart that ends `epoch` or a later one.
+/// The last height that is sure to be unchanged by the first restart that ends `epoch` or a later one.
 pub fn find_restart_height(epochs: &EpochHistory, epoch: Epoch) -> Option<Height> {
     let seals = epochs.list_seals(epoch, Epoch(u32::MAX));
-    seals.iter().find_map(|link| link.seal.find_restart()).map(|(height, _)| height)
+    seals.iter().find_map(|link| link.seal.find_unchanged_height())
 }
 
 /// The height of a restart that more than half of `endpoints` show in place of a seal of `epochs`.

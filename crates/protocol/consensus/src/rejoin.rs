@@ -92,6 +92,12 @@ impl Consensus {
         }
     }
 
+    /// Whether a recovering validator lacks only one report. It then knows as much of the ledger as an
+    /// intact validator that has been down, which suffices for reads but not for votes.
+    pub fn has_reports_for_reads(&self) -> bool {
+        self.rejoin.intact_reporters.count_signers() + 1 >= self.committee.quorum()
+    }
+
     /// Call it before [`Self::handle_report`], with the highest height of a verified certificate.
     pub fn observe_finalized_height(&mut self, height: Height) {
         self.rejoin.has_finalized_height |= height > self.committee.start_header().height;

@@ -78,6 +78,16 @@ impl VerifiedProof {
         proof: Arc<SignedProof>,
     ) -> Result<Self, ProofError> {
         proof.verify_signature(committee)?;
+        Self::verify_claim(committee, system, batch, proof)
+    }
+
+    /// Ignores the signature, which only shows whom to blame. So an error is no evidence.
+    pub fn verify_claim(
+        committee: &Committee,
+        system: &dyn ProofSystem,
+        batch: &Batch,
+        proof: Arc<SignedProof>,
+    ) -> Result<Self, ProofError> {
         let claim = &proof.value;
         if claim.batch_digest != batch.compute_digest() {
             return Err(ProofError::Mismatch("batch"));
@@ -151,7 +161,12 @@ impl VerifiedHistory {
         {
             return Err(ProofError::Mismatch("state"));
         }
-        let proof = VerifiedProof::verify(committee, system, &finalized.batch, proof)?;
+        // A validator that proves a past height again may have no key of that epoch.
+        let proof = match proof.verify_signature(committee) {
+            Ok(()) => proof,
+            Err(_) => Arc::new(SignedProof::without_signer(claim.clone())),
+        };
+        let proof = VerifiedProof::verify_claim(committee, system, &finalized.batch, proof)?;
         if proof.receipt_root() != header.receipt_root {
             return Err(ProofError::Mismatch("list of outcomes"));
         }

@@ -430,12 +430,7 @@ fn send_message(handles: &Handles, epoch: Epoch, to: &[ValidatorIndex], message:
 /// A failed read does not stop the node, or a peer could keep it in a restart loop.
 fn serve_history(handles: &Handles, epoch: Epoch, to: ValidatorIndex, height: Height) {
     let storage = &handles.storage;
-    // A replacement for a lost proof may be signed with a key that its epoch did not have yet.
-    let state = handles.factory.identity.epochs.get_epoch_at(height);
-    let read_entry = || match storage
-        .read_proof(height)?
-        .filter(|proof| proof.verify_signature(&state.committee).is_ok())
-    {
+    let read_entry = || match storage.read_proof(height)? {
         Some(proof) => Ok(Some((storage.read_batch(height)?, proof))),
         None => Ok(None),
     };

@@ -124,8 +124,8 @@ impl Node {
             is_final: is_confirmed || keys.iter().all(|keys| is_retired(&epochs, keys)),
         })?);
         storage.write_epochs(&epochs)?;
-        let min_voting_epoch;
-        (min_voting_epoch, recovered.state.safety) =
+        let voting_ban;
+        (voting_ban, recovered.state.safety) =
             prepare_voting(&config, &storage, &identity.get_voting_identity(), &epochs)?;
         membership.publish_addresses(&identity, &config.advertise);
         let access = Arc::new(AccessControl::new(&config, &identity)?);
@@ -144,14 +144,15 @@ impl Node {
             config: config.clone(),
             identity: identity.clone(),
             proof_system: Arc::new(proof_system),
-            min_voting_epoch,
+            voting_ban,
         };
         let now = get_replica_time(started_at, &identity.epochs);
         let replica = factory.recover_replica(now, recovered.state)?;
 
         let peer_runtime = build_runtime("peer", Priority::Voting, threads.get_io_count())?;
         let (api_listener, api_address) = bind_listener(config.api_listen, &api_runtime)?;
-        let (network, inboxes) = start_network(&config, &identity, &membership, &peer_runtime)?;
+        let (network, inboxes) =
+            start_network(&config, &identity, &membership, storage.clone(), &peer_runtime)?;
         let (peer_handle, api_handle) =
             (peer_runtime.handle().clone(), api_runtime.handle().clone());
         let runtimes = vec![peer_runtime, api_runtime];
@@ -275,6 +276,7 @@ fn start_network(
     config: &NodeConfig,
     identity: &Identity,
     membership: &Arc<Membership>,
+    storage: Storage,
     runtime: &Runtime,
 ) -> Result<(Network, Inboxes), NodeError> {
     let (server, mut peers) = (membership.clone(), membership.list_peers(config));
@@ -285,7 +287,7 @@ fn start_network(
         index: identity.index,
         identity_secret: identity.keys.get_identity_secret(),
         peers,
-        public_handler: Arc::new(move |query| server.answer_query(query)),
+        public_handler: Arc::new(move |query| server.answer_query(&storage, query)),
         silence_timeout: DEFAULT_SILENCE_TIMEOUT,
     };
     let (listener, _) = bind_listener(config.peer_listen, runtime)?;

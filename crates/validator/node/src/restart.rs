@@ -4,16 +4,16 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use itertools::izip;
-use silverbrook_circuit2::history::append_leaf;
+use silverbrook_circuit2::history::{append_leaf, is_entry_of};
 use silverbrook_executor::execute_batch;
 use silverbrook_replica::VerifiedProof;
 use silverbrook_state::{LazyState, State};
-use silverbrook_storage::{ApprovalLog, Storage, StoredLedger, VotingIdentity};
+use silverbrook_storage::{ApprovalLog, Storage, StoredLedger, VotingBan, VotingIdentity};
 use silverbrook_types::{
-    AccountOwners, Batch, BatchProof, Certificate, CertifiedSeal, ChainBatch, Epoch, EpochHistory,
-    FinalityCertificate, FinalityHeader, FinalizedBatch, HeaderVersion, Height, LaneState,
-    OrderedBranch, QuorumCertificate, Record, SafetyRecord, Signed, SignedProof, ValidatorKeys,
+    Account, AccountOwners, Batch, BatchProof, Certificate, CertifiedSeal, ChainBatch,
+    Ed25519PublicKey, Epoch, EpochHistory, FinalityCertificate, FinalityHeader, FinalizedBatch,
+    HeaderVersion, Height, HistoryEntry, LaneState, LaneTable, OrderedBranch, QuorumCertificate,
+    Record, SafetyRecord, Signed, SignedProof, ValidatorKeys,
 };
 
 use crate::identity::{Identity, read_genesis_accounts, read_validator_keys};
@@ -26,10 +26,46 @@ use crate::{NodeConfig, NodeError};
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct UnfinalizedHeights {
     pub branch: OrderedBranch,
+    /// `None` if there is no batch.
+    base_state: Option<BaseState>,
     /// One for each batch.
     pub proofs: Vec<Arc<SignedProof>>,
     /// One for each batch.
     pub headers: Vec<FinalityHeader>,
+}
+
+/// All that the next header derives from, so that a member without a disk can check it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct BaseState {
+    accounts: Vec<Account>,
+    quotas: Vec<u32>,
+    lane_table: LaneTable,
+    history: Option<Arc<HistoryEntry>>,
+}
+
+impl BaseState {
+    /// `state` and `header` are those of the last finalized height of `stored`.
+    fn new(
+        stored: &StoredLedger,
+        state: &State,
+        header: FinalityHeader,
+    ) -> Result<Self, NodeError> {
+        let recent = Vec::from(stored.recovered.state.lane_batches.clone());
+        let lanes = LaneState::recover(header, &recent, &collect_owners(state.accounts()));
+        Ok(Self {
+            accounts: state.accounts().to_vec(),
+            quotas: state.quotas().to_vec(),
+            lane_table: lanes.map_err(describe_defect)?.table,
+            history: recent.last().and_then(|batch| batch.history.clone()),
+        })
+    }
+
+    fn is_state_of(&self, header: &FinalityHeader) -> bool {
+        self.lane_table.compute_root() == header.get_lane_root()
+            && is_entry_of(header, self.history.as_deref())
+            && State::new(self.accounts.clone(), self.quotas.clone())
+                .is_ok_and(|state| check_root(&state, header).is_ok())
+    }
 }
 
 impl UnfinalizedHeights {
@@ -45,23 +81,24 @@ impl UnfinalizedHeights {
         let Some(branch) = stored.voting.find_branch(latest.epoch(), base.get_batch_ref()) else {
             return Ok(None);
         };
-        Self::prove_branch(config, epochs, stored, state, branch).map(|proved| Some(proved.0))
+        Self::prove_branch(epochs, stored, state, branch).map(|proved| Some(proved.0))
     }
 
     /// `state` is that of the last finalized height of `stored`. Also returns the derived batches.
     fn prove_branch(
-        config: &NodeConfig,
         epochs: &EpochHistory,
         stored: &StoredLedger,
         mut state: State,
         branch: OrderedBranch,
     ) -> Result<(Self, Vec<FinalizedBatch>), NodeError> {
-        let (latest, base) = (epochs.get_latest(), stored.get_last_certificate(epochs).statement);
-        let mut heights = Self { branch, proofs: Vec::new(), headers: Vec::new() };
+        let base = stored.get_last_certificate(epochs).statement;
+        let mut heights =
+            Self { branch, base_state: None, proofs: Vec::new(), headers: Vec::new() };
         if heights.branch.batches.is_empty() {
             return Ok((heights, Vec::new()));
         }
-        let Identity { circuits, index, keys, .. } = load_identity(config, epochs)?;
+        heights.base_state = Some(BaseState::new(stored, &state, base)?);
+        let circuits = select_circuits(epochs)?;
         for entry in &heights.branch.batches {
             let &ChainBatch { id: batch_id, height, batch_digest, .. } = &**entry;
             let (witness, _) = execute_batch(
@@ -74,116 +111,72 @@ impl UnfinalizedHeights {
             let stark = circuits.get_latest_circuit().prove_batch(&witness);
             let (transition, outcomes) = (witness.transition, witness.outcomes.clone());
             let proof = BatchProof { batch_id, batch_digest, transition, outcomes, stark };
-            heights.proofs.push(Arc::new(Signed::new(
-                proof,
-                latest.committee.domain(),
-                index,
-                &*keys,
-            )));
+            heights.proofs.push(Arc::new(Signed::without_signer(proof)));
         }
-        let derived = heights.derive_batches(epochs, stored, &state, base)?;
+        let derived = heights.derive_batches(epochs, base)?;
         heights.headers = derived.iter().map(|batch| *batch.header()).collect();
         Ok((heights, derived))
     }
 
-    /// Checks all that needs no state: everything but the lane table and the history root.
-    pub fn verify_headers(
+    /// Returns the heights after `base`, with unsigned certificates.
+    pub fn verify_batches(
         &self,
         epochs: &EpochHistory,
-        base: &FinalityHeader,
-    ) -> Result<(), NodeError> {
+        base: FinalityHeader,
+    ) -> Result<Vec<FinalizedBatch>, NodeError> {
         let (latest, OrderedBranch { certificate, batches }) = (epochs.get_latest(), &self.branch);
         certificate.clone().verify(&latest.committee).map_err(describe_defect)?;
         if self.branch.find_round(base.get_batch_ref()).is_none() {
             return Err(describe_defect("the quorum certificate does not order these batches"));
         } else if [self.proofs.len(), self.headers.len()] != [batches.len(); 2] {
             return Err(describe_defect("expected one proof and one header for each batch"));
+        } else if batches.is_empty() {
+            return Ok(Vec::new());
         }
-        let mut parent = base;
-        for (batch, proof, header) in izip!(batches, self.verify_proofs(epochs)?, &self.headers) {
-            let expected = FinalityHeader {
-                height: batch.height,
-                parent: parent.compute_digest(),
-                batch_id: batch.id,
-                round: batch.round,
-                batch_digest: batch.batch_digest,
-                timestamp_ms: batch.timestamp_ms,
-                state_root: proof.transition().new_root,
-                receipt_root: proof.receipt_root(),
-                epoch: latest.epoch(),
-                is_seal: batch.batch.seal.is_some(),
-                ..*header
-            };
-            if *header != expected
-                || proof.signed().value.get_batch_ref() != batch.get_ref()
-                || proof.transition().previous_root != parent.state_root
-            {
-                return Err(describe_false_header(batch.height));
-            }
-            parent = header;
+        let derived = self.derive_batches(epochs, base)?;
+        match derived.iter().zip(&self.headers).find(|(batch, header)| batch.header() != *header) {
+            Some((batch, _)) => Err(describe_false_header(batch.header().height)),
+            None => Ok(derived),
         }
-        Ok(())
     }
 
-    /// The heights that directly follow the last finalized one of `stored`, with unsigned certificates.
-    /// Fails unless their headers are the ones that its state yields.
-    pub fn list_next_batches(
+    /// Checks the base state against `base`, and each proof.
+    fn derive_batches(
         &self,
-        config: &NodeConfig,
         epochs: &EpochHistory,
-        stored: &StoredLedger,
+        base: FinalityHeader,
     ) -> Result<Vec<FinalizedBatch>, NodeError> {
-        let parent = stored.get_last_certificate(epochs).statement.compute_digest();
-        if self.headers.iter().all(|header| header.parent != parent) {
-            return Ok(Vec::new());
-        }
-        let (state, last) = rebuild_state(config, epochs, stored)?;
-        let batches = self.derive_batches(epochs, stored, &state, last)?;
-        match batches.iter().find(|batch| !self.headers.contains(batch.header())) {
-            Some(batch) => Err(describe_false_header(batch.header().height)),
-            None => Ok(batches),
-        }
-    }
-
-    fn verify_proofs(&self, epochs: &EpochHistory) -> Result<Vec<VerifiedProof>, NodeError> {
-        if self.proofs.is_empty() {
-            return Ok(Vec::new());
-        }
+        let state = (self.base_state.as_ref().filter(|state| state.is_state_of(&base)))
+            .ok_or_else(|| {
+                describe_defect(format!("expected the state of height {}", base.height))
+            })?;
         let (metrics, latest) = (Arc::new(Metrics::new()), epochs.get_latest());
         let system = StarkProofSystem::new(
             select_circuits(epochs)?,
             metrics,
             epochs.genesis().account_count,
         );
-        let results = self.branch.batches.iter().zip(&self.proofs).map(|(entry, proof)| {
-            VerifiedProof::verify(&latest.committee, &system, &entry.batch, proof.clone())
-        });
-        results.collect::<Result<_, _>>().map_err(describe_defect)
-    }
-
-    /// Derives the heights after `last`, the last finalized header of `stored`. `state` is not older.
-    fn derive_batches(
-        &self,
-        epochs: &EpochHistory,
-        stored: &StoredLedger,
-        state: &State,
-        last: FinalityHeader,
-    ) -> Result<Vec<FinalizedBatch>, NodeError> {
-        let mut owners: AccountOwners =
-            state.accounts().iter().map(|account| account.owner).collect();
-        let recent = Vec::from(stored.recovered.state.lane_batches.clone());
-        let mut parent =
-            Arc::new(LaneState::recover(last, &recent, &owners).map_err(describe_defect)?);
-        let mut history = recent.last().and_then(|batch| batch.history.clone());
-        let proved = self.branch.batches.iter().zip(self.verify_proofs(epochs)?);
-        let derive_batch = |(entry, proof): (&Arc<ChainBatch>, VerifiedProof)| {
+        let (mut owners, mut history) = (collect_owners(&state.accounts), state.history.clone());
+        let mut parent = Arc::new(LaneState { header: base, table: state.lane_table.clone() });
+        let derive_batch = |(entry, proof): (&Arc<ChainBatch>, &Arc<SignedProof>)| {
+            if proof.value.get_batch_ref() != entry.get_ref()
+                || proof.value.transition.previous_root != parent.header.state_root
+            {
+                return Err(describe_false_header(entry.height));
+            }
+            let proof = VerifiedProof::verify_claim(
+                &latest.committee,
+                &system,
+                &entry.batch,
+                proof.clone(),
+            )
+            .map_err(describe_defect)?;
             let appended = proof.history_leaf().map(|leaf| append_leaf(history.as_deref(), leaf));
             let (history_entry, history_root) =
                 appended.transpose().map_err(describe_defect)?.unzip();
             history = history_entry.map(Arc::new);
             let outcomes = proof.signed().value.outcomes.clone();
-            let proved =
-                proof.create_proved_batch(epochs.get_latest().epoch(), entry, history_root);
+            let proved = proof.create_proved_batch(latest.epoch(), entry, history_root);
             let next = parent
                 .derive_next(HeaderVersion::V2, proved, &mut owners)
                 .map_err(describe_defect)?;
@@ -192,7 +185,7 @@ impl UnfinalizedHeights {
             parent = Arc::new(next);
             Ok(FinalizedBatch { history: history.clone(), ..batch })
         };
-        proved.filter(|(entry, _)| entry.height > last.height).map(derive_batch).collect()
+        self.branch.batches.iter().zip(&self.proofs).map(derive_batch).collect()
     }
 }
 
@@ -206,9 +199,7 @@ pub(crate) fn prove_next_seal(
     let sealed = identity.epochs.get_epoch_at(finalized_height.next());
     let link = identity.epochs.list_seals(sealed.epoch(), sealed.epoch().next()).pop();
     let Some(CertifiedSeal { certificate, seal }) = link.filter(|link| {
-        link.header().height == finalized_height.next()
-            && link.seal.find_restart().is_none()
-            && identity.has_key_in(&sealed)
+        link.header().height == finalized_height.next() && link.seal.find_restart().is_none()
     }) else {
         return Ok(None);
     };
@@ -228,7 +219,7 @@ pub(crate) fn prove_next_seal(
     };
     let (state, _) = rebuild_state(config, &epochs, &stored)?;
     let (mut heights, mut batches) =
-        UnfinalizedHeights::prove_branch(config, &epochs, &stored, state, branch)?;
+        UnfinalizedHeights::prove_branch(&epochs, &stored, state, branch)?;
     let proved = batches.pop().filter(|batch| *batch.header() == header).zip(heights.proofs.pop());
     Ok(proved.map(|(batch, proof)| Record::Finalized {
         batch: Arc::new(FinalizedBatch { certificate, ..batch }),
@@ -246,7 +237,15 @@ pub fn load_validator_keys(
     config: &NodeConfig,
     epochs: &EpochHistory,
 ) -> Result<(VotingIdentity, Arc<ValidatorKeys>), NodeError> {
-    load_identity(config, epochs).map(|identity| (identity.get_voting_identity(), identity.keys))
+    let (key_file, epoch) = (config.key_file.clone(), epochs.get_latest().epoch());
+    let identity = Identity::find(&select_circuits(epochs)?, &read_validator_keys(config)?)
+        .ok_or(NodeError::NotValidator { key_file, epoch, is_final: true })?;
+    Ok((identity.get_voting_identity(), identity.keys))
+}
+
+/// Those of the key in the `key_file` of `config`, and of its pending replacements.
+pub fn read_identity_keys(config: &NodeConfig) -> Result<Vec<Ed25519PublicKey>, NodeError> {
+    Ok(read_validator_keys(config)?.iter().map(|keys| keys.get_identity_key()).collect())
 }
 
 /// [`Storage::prepare_voting_record`], with the restarts that are listed beside the validator key.
@@ -255,7 +254,7 @@ pub fn prepare_voting(
     storage: &Storage,
     identity: &VotingIdentity,
     epochs: &EpochHistory,
-) -> Result<(Epoch, Option<SafetyRecord>), NodeError> {
+) -> Result<(VotingBan, Option<SafetyRecord>), NodeError> {
     let log = ApprovalLog::new(epochs.genesis_root(), identity.index, &[&config.key_file]);
     let listed_restarts = log.record_installed_restart(epochs).unwrap_or_else(|error| {
         tracing::warn!(%error, "only the approvals of restarts in data_dir apply");
@@ -264,10 +263,8 @@ pub fn prepare_voting(
     Ok(storage.prepare_voting_record(identity, epochs, &listed_restarts)?)
 }
 
-fn load_identity(config: &NodeConfig, epochs: &EpochHistory) -> Result<Identity, NodeError> {
-    let (key_file, epoch) = (config.key_file.clone(), epochs.get_latest().epoch());
-    Identity::find(&select_circuits(epochs)?, &read_validator_keys(config)?)
-        .ok_or(NodeError::NotValidator { key_file, epoch, is_final: true })
+fn collect_owners(accounts: &[Account]) -> AccountOwners {
+    accounts.iter().map(|account| account.owner).collect()
 }
 
 /// The accounts at the last finalized height of `stored`, and its header.

@@ -157,11 +157,13 @@ impl ArchiveFile {
             epochs.append_seals(&self.seals)?;
             return Ok(self.heights.clone());
         };
-        let last_height = known.header().height.min(own.unwrap_or(known).header().height);
+        let last_height =
+            get_unchanged_height(known).min(get_unchanged_height(own.unwrap_or(known)));
         if compute_restart_order(&self.seals) >= compute_restart_order(&known_seals) {
             return Err(StorageError::OtherRestart { path: self.path.clone(), last_height });
         }
-        epochs.append_seals(&self.seals[..self.seals.len().min(known.seal.epoch.as_usize())])?;
+        let kept_count = self.seals.partition_point(|link| link.header().height <= last_height);
+        epochs.append_seals(&self.seals[..kept_count.min(known.seal.epoch.as_usize())])?;
         Ok(self.heights.start..self.heights.end.min(last_height.next().0))
     }
 }
@@ -172,6 +174,10 @@ fn compute_restart_order(seals: &[CertifiedSeal]) -> Vec<(Option<u64>, u64)> {
     let proposals = seals.iter().filter(|link| is_restart(link)).flat_map(list_proposals);
     let times = proposals.map(|proposal| (proposal.find_restart_time_ms(), proposal.expiry_ms));
     times.sorted().rev().collect()
+}
+
+fn get_unchanged_height(link: &CertifiedSeal) -> Height {
+    link.seal.find_unchanged_height().unwrap_or(link.header().height)
 }
 
 fn is_restart(link: &CertifiedSeal) -> bool {

@@ -34,7 +34,7 @@ impl Storage {
     }
 
     pub fn read_addresses(&self) -> Result<AddressBook> {
-        Ok(tolerate_loss(read_value(&self.store.root, ADDRESSES_NAME))?.unwrap_or_default())
+        read_addresses(&self.store.root)
     }
 
     pub fn write_addresses(&self, addresses: &AddressBook) -> Result<()> {
@@ -106,4 +106,8 @@ impl History {
 
 pub(crate) fn read_seals(root: &Directory) -> Result<Vec<CertifiedSeal>> {
     Ok(tolerate_loss(read_value(root, EPOCHS_NAME))?.unwrap_or_default())
+}
+
+pub(crate) fn read_addresses(root: &Directory) -> Result<AddressBook> {
+    Ok(tolerate_loss(read_value(root, ADDRESSES_NAME))?.unwrap_or_default())
 }

@@ -20,8 +20,8 @@ pub enum StorageError {
     EpochChain(#[from] silverbrook_types::SealError),
     #[error(
         "data_dir holds data of height {height}, but a quorum has restarted the ledger after height \
-         {restart_height}; move data_dir aside, because it alone may hold the discarded transfers, and \
-         start again"
+         {restart_height}, and this data_dir may alone hold the later transfers. If the ledger has not \
+         resumed yet, propose a restart from this validator. Otherwise move data_dir aside, and start again"
     )]
     DiscardedHeight { height: Height, restart_height: Height },
     #[error("cannot {action} {path}: {cause}")]

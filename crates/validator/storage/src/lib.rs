@@ -62,7 +62,7 @@ pub use query::*;
 pub use recovery::Recovered;
 pub use restart::{
     ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger,
-    VotingIdentity,
+    VotingBan, VotingIdentity,
 };
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};

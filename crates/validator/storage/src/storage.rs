@@ -23,6 +23,7 @@ use crate::history::{HISTORY_NAME, History, encode_batch};
 use crate::index::{INDEX_NAME, Index};
 use crate::lanes::TableCache;
 use crate::recovery::recover_history;
+use crate::restart::remove_index_above_unbound_restart;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::voting_log::{self, VotingLog};
 use crate::workers::Workers;
@@ -138,6 +139,10 @@ impl Storage {
             write_value(&root, MARKER_NAME, &())?;
         }
         let voting_log = VotingLog::open(&root, options.voting_log_bytes)?;
+        // Every start of a later release than release 2 names the owner.
+        if voting_log.state.extension.owner.is_none() {
+            remove_index_above_unbound_restart(&root)?;
+        }
         let batches = HeightLog::open(root.get_child(HISTORY_NAME), options.history_segment_bytes)?;
         let store = Arc::new(Store {
             history: History::new(&root, batches)?,

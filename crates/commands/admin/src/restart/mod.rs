@@ -10,16 +10,18 @@ use std::sync::Arc;
 
 use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_client::{Client, get_unix_time_ms};
+use silverbrook_cli_support::files::read_json;
+use silverbrook_cli_support::session::Session;
+use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::{
-    NodeConfig, UnfinalizedHeights, fetch_peer_epochs, load_validator_keys, prepare_voting,
+    UnfinalizedHeights, load_validator_keys, prepare_voting, read_identity_keys,
 };
 use silverbrook_storage::{
     ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, Options, Storage, StoredLedger,
 };
 use silverbrook_types::{
-    Action, Authority, Epoch, EpochDescriptor, EpochHistory, EpochState, FinalityCertificate,
-    FinalizedBatch, Height, Record, ValidatorIndex, encode,
+    Action, Authority, Epoch, EpochDescriptor, EpochState, FinalityCertificate, FinalizedBatch,
+    Height, Record, ValidatorIndex, encode,
 };
 
 use self::proof::{RestartProof, VerifiedRestart};
@@ -28,6 +30,9 @@ use self::validator::{MemberEvidence, StoppedValidator, load_config};
 use crate::approval::{ApprovalFile, select_approvals, select_finality_votes};
 use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::submission::AppliedChange;
+
+/// The time of a proposal orders conflicting restarts, so it may exceed an approver's clock only by this.
+const MAX_PROPOSAL_LEAD_MS: u64 = 60_000;
 
 #[derive(clap::Args)]
 pub(crate) struct RestartArguments {
@@ -43,7 +48,7 @@ pub(crate) struct RestartArguments {
 pub(crate) struct RestartStep<'a> {
     change: &'a ChangeFile,
     config_path: &'a Path,
-    profile: Option<&'a Client>,
+    profile: Option<&'a Session>,
     discard_through: Option<Height>,
 }
 
@@ -52,7 +57,7 @@ impl RestartArguments {
     pub fn select_step<'a>(
         &'a self,
         change: &'a ChangeFile,
-        profile: Option<&'a Client>,
+        profile: Option<&'a Session>,
     ) -> Result<Option<RestartStep<'a>>, InputError> {
         let Self { config, discard_through } = self;
         ensure_input!(
@@ -72,6 +77,7 @@ impl RestartArguments {
 pub(crate) fn propose_restart(
     config_path: &Path,
     is_finalized_only: bool,
+    key_change_paths: &[PathBuf],
     validity: ValidityArguments,
 ) -> anyhow::Result<(ChangeFile, Arc<EpochState>)> {
     let (config, known_epochs) = load_config(config_path)?;
@@ -92,7 +98,13 @@ pub(crate) fn propose_restart(
         header_digest: header.compute_digest(),
         time_repair: plan_time_repair(&sealed, &header),
     };
-    let actions = vec![action, Action::BindSignatures { proposed_at_ms: get_unix_time_ms() }];
+    let mut actions = vec![action, Action::BindSignatures { proposed_at_ms: get_unix_time_ms() }];
+    let header_digests = restart.list_header_digests();
+    actions
+        .extend((!header_digests.is_empty()).then_some(Action::CertifyHeights { header_digests }));
+    for path in key_change_paths {
+        actions.push(read_key_replacement(path)?);
+    }
     let now_ms = compute_restart_timestamp_ms(&sealed, &header);
     let change =
         ChangeFile::with_start_time(&sealed, Authority::Quorum, actions, validity, now_ms)?;
@@ -112,23 +124,38 @@ impl RestartStep<'_> {
         let (config, epochs) = load_config(self.config_path)?;
         let restart = VerifiedRestart::from_change(change, &epochs)?;
         let (sealed, header) = (restart.kept_epochs.get_latest(), restart.get_header());
-        // A seal among the unfinalized heights may have replaced the key, and the old one may be erased.
-        let voter = load_validator_keys(&config, &restart.finalized_epochs);
-        let votes = voter.as_ref().map(|(_, keys)| restart.sign_votes(keys)).unwrap_or_default();
-        let (identity, _) = (voter.or_else(|_| load_validator_keys(&config, &restart.kept_epochs)))
-            .with_input_context("--config must be that of the validator itself, on its host")?;
-        let (index, signer) = (identity.index, approval.verify(change, &sealed.descriptor));
+        let signer = approval.verify(change, &sealed.descriptor);
         let member = signer.with_input_context(key_path.display())?.member;
+        // The key may be from a discarded rotation, or one that is about to replace a lost key.
+        let (index, keys) = (ValidatorIndex::from(member), read_identity_keys(&config));
+        let holders =
+            keys.iter().flatten().filter_map(|&key| restart.kept_epochs.find_key_holder(key));
+        let holder = holders.min_by_key(|&holder| holder != member).unwrap_or(member);
         ensure_input!(
-            index == member.into(),
-            "--config is that of validator {index}, but {} is the key of member {member}",
+            holder == member,
+            "--config is that of validator {holder}, but {} is the key of member {member}",
             key_path.display()
         );
+        let voter = load_validator_keys(&config, &restart.finalized_epochs);
+        let votes = voter.map(|(_, keys)| restart.sign_votes(&keys)).unwrap_or_default();
 
         let validator = StoppedValidator::open(config, epochs)?;
+        if validator.find_owner() != Some(index) {
+            keys.with_input_context(
+                "--config must be that of the validator itself, on its host. If its key is lost, first \
+                 generate one there with `rotate-key --key validator --by-quorum`",
+            )?;
+        }
         let StoppedValidator { config, epochs, directory, .. } = &validator;
-        let peer_epochs = query_peers(config, epochs, index).await?;
-        let chains = [epochs, &peer_epochs].into_iter().chain(profile.map(Client::epochs));
+        let peers = validator.query_peers(profile, index).await?;
+        ensure_input!(
+            peers.own_address.is_none(),
+            "validator {index} answers at {}, so it runs with another data_dir; stop it, and approve with its node.toml",
+            peers.own_address.unwrap_or_default()
+        );
+        let chains = [epochs, &peers.epochs]
+            .into_iter()
+            .chain(profile.map(|session| session.client.epochs()));
         ensure_input!(
             chains.clone().all(|epochs| AppliedChange::find(epochs, &change.proposal).is_none()),
             "the ledger has already restarted; start the validator, which recovers from its peers"
@@ -138,13 +165,18 @@ impl RestartStep<'_> {
         let evidence = MemberEvidence {
             index,
             profile,
-            peer_epochs: Some(&peer_epochs),
+            peers: Some(&peers),
             approved_restarts: &restarts,
             discard_through,
         };
         validator.check_restart(change, &restart, &evidence)?;
         check_time_repair(change, plan_time_repair(&sealed, &header))?;
-        validator.list_next_batches(&restart)?;
+
+        ensure_input!(
+            change.proposal.find_restart_time_ms()
+                <= Some(get_unix_time_ms() + MAX_PROPOSAL_LEAD_MS),
+            "the restart's proposed_at_ms is ahead of this host's clock; correct the wrong clock, and propose it again"
+        );
 
         let (digest, epoch) = (change.compute_digest(), sealed.epoch().next());
         let min_voting_epoch =
@@ -181,7 +213,7 @@ impl RestartStep<'_> {
     }
 
     /// A repeat completes an interrupted call, and can add `absent_validators`.
-    pub fn install_restart(
+    pub async fn install_restart(
         &self,
         absent_validators: &[ValidatorIndex],
         read_approvals: impl FnOnce(&EpochDescriptor) -> Result<Vec<(String, ApprovalFile)>, InputError>,
@@ -211,25 +243,25 @@ impl RestartStep<'_> {
             true => validator.epochs.clone(),
             false => restart.create_chain(approved, &certificates)?,
         };
-        let (identity, _) =
-            load_validator_keys(&validator.config, &epochs).with_input_context("--config")?;
-        let records =
-            create_records(&restart, validator.list_next_batches(&restart)?, certificates);
+        let identity =
+            load_validator_keys(&validator.config, &epochs).map(|(identity, _)| identity);
+        let index =
+            match (&identity, validator.directory.find_approver()?.or(validator.find_owner())) {
+                (Err(_), Some(index)) => index,
+                _ => identity.as_ref().with_input_context("--config")?.index,
+            };
+        let records = create_records(&validator, &restart, certificates);
         if !is_stored {
-            let log = ApprovalLog::new(
-                change.genesis_root,
-                identity.index,
-                &[&validator.config.key_file],
-            );
+            let log = ApprovalLog::new(change.genesis_root, index, &[&validator.config.key_file]);
             let approved_restarts =
-                &log.read_restarts(&validator.directory.list_approved_restarts(identity.index)?)?;
+                &log.read_restarts(&validator.directory.list_approved_restarts(index)?)?;
+            let peers = validator.query_peers(profile, index).await?;
+            // What a profile or a peer has verified after this restart is no loss.
+            let is_earlier = |epochs| AppliedChange::find(epochs, &change.proposal).is_none();
             let evidence = MemberEvidence {
-                index: identity.index,
-                // What a profile has verified after this restart is no loss.
-                profile: profile.filter(|client| {
-                    AppliedChange::find(client.epochs(), &change.proposal).is_none()
-                }),
-                peer_epochs: None,
+                index,
+                profile: profile.filter(|session| is_earlier(session.client.epochs())),
+                peers: Some(&peers).filter(|peers| is_earlier(&peers.epochs)),
                 approved_restarts,
                 discard_through,
             };
@@ -244,6 +276,13 @@ impl RestartStep<'_> {
         storage.append(&records)?;
         storage.write_epochs(&epochs)?;
         let applied = AppliedChange { epoch: sealed.epoch().next(), height };
+        let Ok(identity) = identity else {
+            tracing::warn!(
+                "key_file lacks the key of validator {index}; once the ledger runs, replace it with \
+                 `rotate-key --key validator`, and then start the validator"
+            );
+            return Ok(applied);
+        };
         let (_, record) = prepare_voting(&config, &storage, &identity, &epochs)?;
         storage.extend_restart_permit(absent_validators)?;
         let record = record.filter(|record| record.epoch >= applied.epoch);
@@ -266,40 +305,34 @@ impl RestartStep<'_> {
     }
 }
 
-/// Returns the chain that the running peers show. Fails if the member's own validator is among them.
-async fn query_peers(
-    config: &NodeConfig,
-    ledger: &EpochHistory,
-    own_index: ValidatorIndex,
-) -> Result<EpochHistory, InputError> {
-    let (epochs, index) = (ledger.copy_through(Epoch(0)), own_index.as_usize());
-    let own_address = config.advertise.peer_address.as_ref().or(config.peers.get(index)).cloned();
-    let (is_running, _) = tokio::join!(
-        fetch_peer_epochs(own_address.as_slice(), &epochs),
-        fetch_peer_epochs(&config.peers, &epochs)
-    );
-    ensure_input!(
-        !is_running,
-        "validator {own_index} answers at {}, so it runs with another data_dir; stop it, and approve with its node.toml",
-        own_address.unwrap_or_default()
-    );
-    Ok(epochs)
-}
-
-/// `batches` are the last of the restart's unfinalized heights, and `certificates` are of all.
+/// The unfinalized heights that directly follow the history of `validator`. `certificates` are of all.
 fn create_records(
+    validator: &StoppedValidator,
     restart: &VerifiedRestart,
-    batches: Vec<FinalizedBatch>,
     certificates: Vec<FinalityCertificate>,
 ) -> Vec<Record> {
-    let stored_count = certificates.len() - batches.len();
+    let parent =
+        validator.stored.get_last_certificate(&validator.epochs).statement.compute_digest();
     let proofs = restart.proof.unfinalized.iter().flat_map(|heights| heights.proofs.clone());
-    let parts = certificates.into_iter().zip(proofs).skip(stored_count).zip(batches);
-    let records = parts.map(|((certificate, proof), batch)| Record::Finalized {
+    let parts = itertools::izip!(certificates, proofs, restart.batches.clone());
+    let parts = parts.skip_while(|(certificate, ..)| certificate.statement.parent != parent);
+    let records = parts.map(|(certificate, proof, batch)| Record::Finalized {
         batch: Arc::new(FinalizedBatch { certificate, ..batch }),
         proof,
     });
     records.collect()
+}
+
+/// The action of a change file that `rotate-key --key validator --by-quorum` has written.
+fn read_key_replacement(path: &Path) -> Result<Action, InputError> {
+    let ChangeFile { proposal, .. } = read_json(path)?;
+    match (proposal.authority, &proposal.actions[..]) {
+        (Authority::Quorum, [action @ Action::SetValidatorKey { .. }]) => Ok(action.clone()),
+        _ => Err(InputError(format!(
+            "{}: expected the output of `rotate-key --key validator --by-quorum`",
+            path.display()
+        ))),
+    }
 }
 
 /// Rule D7.

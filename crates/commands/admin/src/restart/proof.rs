@@ -7,7 +7,8 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_node::{UnfinalizedHeights, create_unsigned_certificate};
 use silverbrook_types::{
     ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Digest, Epoch, EpochHistory,
-    FinalityCertificate, FinalityHeader, Height, Seal, Signable, ValidatorKeys, ValidatorSigner,
+    FinalityCertificate, FinalityHeader, FinalizedBatch, Height, Seal, Signable, ValidatorKeys,
+    ValidatorSigner,
 };
 
 use crate::approval::FinalityVotes;
@@ -24,6 +25,8 @@ pub(super) struct RestartProof {
 
 pub(super) struct VerifiedRestart {
     pub proof: RestartProof,
+    /// The unfinalized heights, with unsigned certificates.
+    pub batches: Vec<FinalizedBatch>,
     /// The chain of the proof's seals.
     pub finalized_epochs: EpochHistory,
     /// The same, and the seal among the unfinalized heights. The restart ends its latest epoch.
@@ -38,11 +41,10 @@ impl VerifiedRestart {
         let latest = epochs.get_latest();
         let certificate = proof.certificate.clone().verify(&latest.committee);
         let certificate = certificate.with_input_context("restart_proof")?.into_inner();
-        if let Some(unfinalized) = &proof.unfinalized {
-            (unfinalized.verify_headers(&epochs, &certificate.statement))
-                .with_input_context("restart_proof")?;
-        }
+        let batches = (proof.unfinalized.as_ref())
+            .map(|unfinalized| unfinalized.verify_batches(&epochs, certificate.statement));
         let restart = Self {
+            batches: batches.transpose().with_input_context("restart_proof")?.unwrap_or_default(),
             proof: RestartProof { certificate, ..proof },
             kept_epochs: epochs.copy_through(latest.epoch()),
             finalized_epochs: epochs,
@@ -64,7 +66,8 @@ impl VerifiedRestart {
         let restart = Self::new(proof, ledger)?;
         let header = restart.get_header();
         ensure_input!(
-            change.proposal.find_restart() == Some((header.height, header.compute_digest())),
+            change.proposal.find_restart() == Some((header.height, header.compute_digest()))
+                && change.proposal.list_certified_headers() == restart.list_header_digests(),
             "restart_proof is of another header than the change names"
         );
         Ok(restart)
@@ -77,6 +80,10 @@ impl VerifiedRestart {
 
     pub fn get_unfinalized_headers(&self) -> &[FinalityHeader] {
         self.proof.unfinalized.as_ref().map_or(&[], |unfinalized| &unfinalized.headers)
+    }
+
+    pub fn list_header_digests(&self) -> Vec<Digest> {
+        self.get_unfinalized_headers().iter().map(FinalityHeader::compute_digest).collect()
     }
 
     /// The greatest unfinalized height whose header differs from one of `signed_headers`.

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use itertools::Itertools;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_client::Client;
-use silverbrook_node::{NodeConfig, read_genesis};
+use silverbrook_cli_support::session::Session;
+use silverbrook_node::{NodeConfig, fetch_peer_epochs, read_genesis};
 use silverbrook_storage::{ApprovedRestart, LockedDirectory, StoredLedger};
-use silverbrook_types::{EpochHistory, FinalizedBatch, Height, ValidatorIndex};
+use silverbrook_types::{Epoch, EpochHistory, FinalityHeader, Height, ValidatorIndex};
 
 use super::proof::VerifiedRestart;
 use super::time_repair::compute_restart_timestamp_ms;
@@ -21,11 +21,20 @@ pub(super) struct StoppedValidator {
     pub directory: LockedDirectory,
 }
 
+/// What the running validators show.
+pub(super) struct RunningPeers {
+    pub epochs: EpochHistory,
+    /// Of their last finalized heights.
+    headers: Vec<FinalityHeader>,
+    /// Where the member's own validator has answered.
+    pub own_address: Option<String>,
+}
+
 /// What a member knows besides its `data_dir`, and what it accepts to lose.
 pub(super) struct MemberEvidence<'a> {
     pub index: ValidatorIndex,
-    pub profile: Option<&'a Client>,
-    pub peer_epochs: Option<&'a EpochHistory>,
+    pub profile: Option<&'a Session>,
+    pub peers: Option<&'a RunningPeers>,
     /// Oldest first.
     pub approved_restarts: &'a [ApprovedRestart],
     pub discard_through: Option<Height>,
@@ -45,21 +54,33 @@ impl StoppedValidator {
         Ok(Self { config, epochs, stored, directory })
     }
 
-    /// See [`UnfinalizedHeights::list_next_batches`](silverbrook_node::UnfinalizedHeights::list_next_batches).
-    pub fn list_next_batches(
+    pub async fn query_peers(
         &self,
-        restart: &VerifiedRestart,
-    ) -> Result<Vec<FinalizedBatch>, InputError> {
-        let Some(unfinalized) = &restart.proof.unfinalized else { return Ok(Vec::new()) };
-        (unfinalized.list_next_batches(&self.config, &restart.finalized_epochs, &self.stored))
-            .with_input_context("restart_proof")
+        profile: Option<&Session>,
+        own_index: ValidatorIndex,
+    ) -> anyhow::Result<RunningPeers> {
+        let epochs = self.epochs.copy_through(Epoch(0));
+        let cached = profile.map(|session| session.client.get_addresses());
+        let books = itertools::chain!([self.directory.read_addresses()?], cached);
+        let published = books.flat_map(|book| book.list_records()).collect();
+        let answers = fetch_peer_epochs(&self.config, own_index, published, &epochs).await;
+        Ok(RunningPeers {
+            epochs,
+            headers: answers.values().filter_map(|(_, header)| *header).collect(),
+            own_address: answers.get(&own_index).map(|(address, _)| address.clone()),
+        })
+    }
+
+    /// The validator that the voting log names.
+    pub fn find_owner(&self) -> Option<ValidatorIndex> {
+        self.epochs.find_key_holder(self.stored.owner?).map(Into::into)
     }
 
     /// Whether this validator would object if `restart` omitted a height that it has voted for.
     pub fn has_intact_record(&self, index: ValidatorIndex, restart: &VerifiedRestart) -> bool {
         let StoredLedger { voting, has_complete_record, owner, .. } = &self.stored;
         *has_complete_record
-            && owner.is_none_or(|key| self.epochs.find_key_holder(key) == Some(index.into()))
+            && (owner.is_none() || self.find_owner() == Some(index))
             && voting.has_ordered_batches(
                 restart.finalized_epochs.get_latest().epoch(),
                 &restart.proof.certificate.statement,
@@ -78,6 +99,7 @@ impl StoppedValidator {
         let (sealed, header) = (restart.kept_epochs.get_latest(), restart.get_header());
         let now_ms = compute_restart_timestamp_ms(&sealed, &header);
         (sealed.descriptor.apply_proposal(&change.proposal, now_ms))
+            .and_then(|_| restart.kept_epochs.check_new_proposal(&change.proposal))
             .with_input_context("the ledger would refuse this restart")?;
         let digest = change.compute_digest();
         if let Some((last, earlier)) = evidence.approved_restarts.split_last() {
@@ -89,7 +111,7 @@ impl StoppedValidator {
                 last.height
             );
         }
-        let mut losses = self.list_losses(restart, evidence);
+        let mut losses = self.list_losses(change, restart, evidence);
         let signed_headers =
             self.directory.list_signed_headers(evidence.index).with_input_context("data_dir")?;
         if let Some(height) = restart.find_replaced_height(&signed_headers) {
@@ -151,13 +173,13 @@ impl StoppedValidator {
     /// The greatest omitted height of each source, and the words that precede it in a message.
     fn list_losses(
         &self,
+        change: &ChangeFile,
         restart: &VerifiedRestart,
         evidence: &MemberEvidence,
     ) -> Vec<(Height, String)> {
         let (height, data_dir) = (restart.get_header().height, self.config.data_dir.display());
         let heights = [
             (Some(self.stored.highest_height), format!("{data_dir} holds data of")),
-            (evidence.profile.map(Client::get_verified_height), "this profile has verified".into()),
             (
                 evidence.approved_restarts.last().map(|last| last.height),
                 "the member has approved a restart after".into(),
@@ -165,10 +187,25 @@ impl StoppedValidator {
         ];
         let heights =
             heights.map(|(known, source)| (known.filter(|&known| known > height), source));
+        let find_lost_height =
+            |height, digest| (!change.proposal.keeps_header(height, digest)).then_some(height);
+        let verified = evidence.profile.and_then(|session| {
+            find_lost_height(session.client.get_verified_height(), session.read_verified_digest())
+        });
+        let shown = (evidence.peers.iter().flat_map(|peers| &peers.headers))
+            .filter_map(|header| find_lost_height(header.height, Some(header.compute_digest())));
+        let headers = [
+            (verified, "this profile has verified"),
+            (shown.max(), "a running peer has finalized"),
+        ];
+        let headers = headers.map(|(lost, source)| match lost <= Some(height) {
+            true => (lost, format!("{source} what may be another batch at")),
+            false => (lost, source.into()),
+        });
         let chains = [
             (Some(&self.epochs), data_dir.to_string()),
-            (evidence.profile.map(Client::epochs), "this profile".into()),
-            (evidence.peer_epochs, "a running peer".into()),
+            (evidence.profile.map(|session| session.client.epochs()), "this profile".into()),
+            (evidence.peers.map(|peers| &peers.epochs), "a running peer".into()),
         ];
         let seals = chains.map(|(epochs, source)| {
             let epochs = epochs
@@ -183,7 +220,7 @@ impl StoppedValidator {
             restart.proof.unfinalized.as_ref().map(|unfinalized| &unfinalized.branch),
         );
         let vote = (voted_height, "this validator has voted for a possibly saved batch at".into());
-        let losses = itertools::chain!([vote], heights, seals);
+        let losses = itertools::chain!([vote], heights, headers, seals);
         losses.filter_map(|(height, source)| Some((height?, source))).collect()
     }
 }

@@ -110,6 +110,12 @@ pub enum Action {
         /// Unix time.
         proposed_at_ms: u64,
     },
+    /// Follows a restart whose approvals certify its last heights (rule D2). If a quorum has lost its
+    /// disks, these may replace saved heights.
+    CertifyHeights {
+        /// Lowest first.
+        header_digests: Vec<Digest>,
+    },
 }
 
 /// Sets the number of accounts that `member` may still open.
@@ -238,6 +244,7 @@ impl Action {
             | Self::SetRulesVersion { .. }
             | Self::SwitchCircuit
             | Self::BindSignatures { .. }
+            | Self::CertifyHeights { .. }
             | Self::Restart { .. } => None,
         }
     }

@@ -292,7 +292,7 @@ impl EpochDescriptor {
             Action::Restart { time_repair, .. } => {
                 time_repair.into_iter().for_each(|repair| self.clock.add_repair(repair))
             }
-            Action::BindSignatures { .. } => {}
+            Action::BindSignatures { .. } | Action::CertifyHeights { .. } => {}
         }
         Ok(())
     }
@@ -345,6 +345,20 @@ impl EpochDescriptor {
         let quorum = compute_quorum(validator_count);
         let error = ChangeError::NoQuorum { continuing_count, quorum, validator_count };
         (continuing_count >= quorum).then_some(()).ok_or(error)
+    }
+
+    /// Links to a removed validator close at the seal. So among the remaining validators, an honest one
+    /// must have signed the seal, and thus hold its parent height.
+    pub fn check_removals(&self, proposal: &ChangeProposal) -> Result<(), ChangeError> {
+        let is_removal = |action: &&Action| matches!(action, Action::RemoveMember { .. });
+        let removed_count = proposal.actions.iter().filter(is_removal).count();
+        let validator_count = self.iterate_validators().count();
+        let non_signer_count = validator_count - compute_quorum(validator_count);
+        let max_count = (0..validator_count)
+            .rfind(|count| compute_quorum(validator_count - count) > non_signer_count)
+            .unwrap_or(0);
+        let error = ChangeError::TooManyRemovals { removed_count, max_count };
+        (removed_count <= max_count).then_some(()).ok_or(error)
     }
 
     fn get_member_mut(&mut self, member: MemberIndex) -> Result<&mut MemberRecord, ChangeError> {

@@ -70,6 +70,11 @@ pub enum ChangeError {
          to vote, but only {continuing_count} are validators now; add members in smaller steps"
     )]
     NoQuorum { continuing_count: usize, quorum: usize, validator_count: usize },
+    #[error(
+        "the change removes {removed_count} validators, which may alone hold the last heights; remove \
+         at most {max_count} in one change"
+    )]
+    TooManyRemovals { removed_count: usize, max_count: usize },
     #[error("quota {0} exceeds the limit of {MAX_ACCOUNTS}")]
     Quota(u32),
     #[error("this ledger runs circuit 1, which cannot change a quota")]
@@ -115,6 +120,7 @@ impl ChangeError {
             | AlreadyOnCircuit2
             | Setting { .. }
             | RulesVersion { .. }
+            | TooManyRemovals { .. }
             | Restart => false,
         }
     }

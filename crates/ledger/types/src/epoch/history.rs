@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use crate::keys::EpochKeys;
 use crate::limits::MAX_SEAL_PAGE_BYTES;
 use crate::{
-    CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate,
+    CertifiedSeal, Committee, Digest, Epoch, EpochDescriptor, FinalityCertificate, FinalityHeader,
     GenesisDescriptor, GenesisError, GenesisRoot, Height, LedgerClock, LedgerId, MemberRegistry,
     RequestError, SealChain, SealError, SignedRequest, VerificationError, Verified,
 };
@@ -101,7 +101,19 @@ impl EpochHistory {
         {
             return Err(VerificationError::OutsideEpoch(header.epoch));
         }
+        if self.is_replaced(header) {
+            return Err(VerificationError::OutsideEpoch(header.epoch));
+        }
         certificate.verify(&state.committee)
+    }
+
+    /// Whether a restart has certified another header of this height. The last of those may be a seal,
+    /// after which the restart ends the next epoch.
+    fn is_replaced(&self, header: &FinalityHeader) -> bool {
+        let epochs = self.0.epochs.read();
+        let later = epochs.iter().skip(header.epoch.as_usize() + 1).take(2);
+        (later.filter_map(|state| state.previous_seal.as_ref()?.seal.find_binding_restart()))
+            .any(|restart| !restart.keeps_header(header.height, Some(header.compute_digest())))
     }
 
     /// Accepts a stored request whose signature was valid in any epoch, so that it is intact.
@@ -134,11 +146,18 @@ impl EpochHistory {
         })
     }
 
-    /// The seals of the restarts to which signatures are bound, oldest first.
-    pub fn list_binding_restarts(&self) -> Vec<CertifiedSeal> {
+    /// Oldest first.
+    pub fn list_restarts(&self) -> Vec<CertifiedSeal> {
         let epochs = self.0.epochs.read();
         let links = epochs.iter().filter_map(|state| state.previous_seal.as_ref());
-        links.filter(|link| link.seal.find_binding_restart().is_some()).cloned().collect()
+        links.filter(|link| link.seal.find_restart().is_some()).cloned().collect()
+    }
+
+    /// The seals of the restarts to which signatures are bound, oldest first.
+    pub fn list_binding_restarts(&self) -> Vec<CertifiedSeal> {
+        let mut links = self.list_restarts();
+        links.retain(|link| link.seal.find_binding_restart().is_some());
+        links
     }
 
     /// The seals that a reader with only genesis needs for a certificate of `epoch`.

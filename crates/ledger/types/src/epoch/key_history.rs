@@ -20,8 +20,10 @@ impl EpochHistory {
             .last()
     }
 
-    /// Fails if `proposal` installs a key that has been in force before, and so may be stolen.
-    pub fn check_new_keys(&self, proposal: &ChangeProposal) -> Result<(), ChangeError> {
+    /// The checks that the seals of earlier releases may fail. `proposal` must not remove too many
+    /// validators, or install a key that has been in force before, and so may be stolen.
+    pub fn check_new_proposal(&self, proposal: &ChangeProposal) -> Result<(), ChangeError> {
+        self.get_latest().descriptor.check_removals(proposal)?;
         let mut keys = proposal.actions.iter().flat_map(list_new_keys);
         let holder = keys.find_map(|key| self.find_key_holder(key));
         holder.map_or(Ok(()), |holder| Err(ChangeError::RetiredKey(holder)))

@@ -82,6 +82,7 @@ impl Seal {
             | Action::SetRulesVersion { .. }
             | Action::SwitchCircuit
             | Action::BindSignatures { .. }
+            | Action::CertifyHeights { .. }
             | Action::Restart { .. } => false,
         })
     }
@@ -110,6 +111,11 @@ impl Seal {
     /// The height and digest of the header at which a restart ends the epoch.
     pub fn find_restart(&self) -> Option<(Height, Digest)> {
         self.changes.iter().find_map(|change| change.proposal.find_restart())
+    }
+
+    /// See [`ChangeProposal::find_unchanged_height`].
+    pub fn find_unchanged_height(&self) -> Option<Height> {
+        self.changes.iter().find_map(|change| change.proposal.find_unchanged_height())
     }
 
     /// The proposal of a restart to which later signatures are bound.
@@ -150,6 +156,27 @@ impl ChangeProposal {
         })
     }
 
+    /// The digests of the headers that the approvals of a restart certify, lowest first.
+    pub fn list_certified_headers(&self) -> &[Digest] {
+        let digests = self.actions.iter().find_map(|action| match action {
+            Action::CertifyHeights { header_digests } => Some(&header_digests[..]),
+            _ => None,
+        });
+        digests.unwrap_or_default()
+    }
+
+    /// The height above which a restart may have discarded or replaced saved heights.
+    pub fn find_unchanged_height(&self) -> Option<Height> {
+        let (Height(height), _) = self.find_restart()?;
+        Some(Height(height.saturating_sub(self.list_certified_headers().len() as u64)))
+    }
+
+    /// Whether a header that was saved at `height` before this change is known to remain.
+    pub fn keeps_header(&self, height: Height, header_digest: Option<Digest>) -> bool {
+        self.find_unchanged_height().is_none_or(|unchanged| height <= unchanged)
+            || header_digest.is_some_and(|digest| self.list_certified_headers().contains(&digest))
+    }
+
     /// When a restart was proposed.
     pub fn find_restart_time_ms(&self) -> Option<u64> {
         self.actions.iter().find_map(|action| match *action {
@@ -158,8 +185,16 @@ impl ChangeProposal {
         })
     }
 
+    /// Such a restart may also replace validator keys, without which no later seal could be finalized.
     pub fn is_binding_restart(&self) -> bool {
-        matches!(self.actions[..], [Action::Restart { .. }, Action::BindSignatures { .. }])
+        let [Action::Restart { .. }, Action::BindSignatures { .. }, others @ ..] =
+            &self.actions[..]
+        else {
+            return false;
+        };
+        others.iter().all(|action| {
+            matches!(action, Action::CertifyHeights { .. } | Action::SetValidatorKey { .. })
+        })
     }
 
     pub fn find_restart(&self) -> Option<(Height, Digest)> {

@@ -22,6 +22,8 @@ use crate::finalized::{FinalizedEvent, get_finalized_head};
 /// The replica gets this long to reach the last seal by itself, before state sync takes over.
 const SEAL_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const WAIT_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the approver of a restart asks its peers whether they have continued without it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// `None` if the validator cannot vote in the epoch that follows its finalized height.
 pub(crate) type NextReplica = Option<(Replica, Context)>;
@@ -84,8 +86,11 @@ fn wait_for_own_epoch(
     inbox: &mut Inbox,
 ) -> Result<NextReplica, NodeError> {
     handles.replica_view.write().ready_height = None;
-    handles.replica_view.write().is_awaiting_restart =
-        chain.latest_epoch() < handles.factory.min_voting_epoch;
+    let finalized_height = handles.finalized_head.borrow().height;
+    let is_awaiting_restart =
+        handles.factory.voting_ban.applies_to(chain.latest_epoch(), finalized_height);
+    handles.replica_view.write().is_awaiting_restart = is_awaiting_restart;
+    let mut probe_due_at = Instant::now();
     loop {
         let mut needs_rebuild = handles.factory.find_epoch(&read_last_header(handles)?).is_some();
         for input in channels.inputs.try_iter() {
@@ -97,6 +102,7 @@ fn wait_for_own_epoch(
             }
         }
         if needs_rebuild || handles.supervisor.is_stopping() {
+            handles.replica_view.write().is_awaiting_restart = false;
             return rebuild_replica(handles, workers);
         }
         // An unread frame would stop its link, and with it the answers to state sync.
@@ -104,9 +110,11 @@ fn wait_for_own_epoch(
             chain.admit_event(handles, &event);
         }
         let seal_height = chain.latest.committee.start_header().height;
-        if seal_height > handles.finalized_head.borrow().height
+        let is_probe_due = is_awaiting_restart && probe_due_at <= Instant::now();
+        if (is_probe_due || seal_height > handles.finalized_head.borrow().height)
             && !handles.network.list_connected_peers().is_empty()
         {
+            probe_due_at = Instant::now() + PROBE_INTERVAL;
             workers.state_sync.request_sync();
         }
         channels.wakeups.recv_timeout(WAIT_INTERVAL).ok();

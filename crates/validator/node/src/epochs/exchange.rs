@@ -1,17 +1,19 @@
 //! Asks peers for newer seals and addresses, outside the authenticated links.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::seq::{IndexedRandom, SliceRandom};
+use itertools::Itertools;
+use rand::seq::SliceRandom;
 use silverbrook_network::call_public_handler;
+use silverbrook_storage::Storage;
 use silverbrook_types::{
-    AddressRecord, Committee, Digest, Epoch, EpochHistory, EpochPage, Height, SealError, Signed,
-    ValidatorIndex, deserialize_or_default, encode,
+    AddressRecord, Committee, Digest, Epoch, EpochHistory, EpochPage, FinalityCertificate,
+    FinalityHeader, Height, SealError, Signed, ValidatorIndex, deserialize_or_default, encode,
 };
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Handles, Membership};
@@ -28,6 +30,8 @@ const STARTUP_QUERY_COUNT: usize = 4;
 const STARTUP_QUERY_INTERVAL: Duration = Duration::from_millis(25);
 /// Bounds how often one peer with another chain makes this validator ask all peers.
 const CONFLICT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Asks for the certificate of the last finalized height. It is shorter than any [`Query`].
+const CERTIFICATE_QUERY: &[u8] = b"C";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Query {
@@ -64,7 +68,10 @@ impl Membership {
         self.suggested_peer.send_replace(Some(peer));
     }
 
-    pub fn answer_query(&self, bytes: &[u8]) -> Vec<u8> {
+    pub fn answer_query(&self, storage: &Storage, bytes: &[u8]) -> Vec<u8> {
+        if bytes == CERTIFICATE_QUERY {
+            return self.read_last_certificate(storage).as_ref().map(encode).unwrap_or_default();
+        }
         let Ok(query) = borsh::from_slice::<Query>(bytes) else { return Vec::new() };
         query.own_record.into_iter().for_each(|record| self.merge_addresses([record]));
         let addresses = self.addresses.lock();
@@ -83,6 +90,15 @@ impl Membership {
             seals.extend(self.epochs.list_seals(epoch, epoch.next()));
         }
         encode(&page.with_earlier_seals(query.known_epoch, seals))
+    }
+
+    /// Reads each height at most once, whoever asks.
+    fn read_last_certificate(&self, storage: &Storage) -> Option<FinalityCertificate> {
+        let (height, mut last) = (storage.get_finalized_height(), self.last_certificate.lock());
+        if last.0 != height {
+            *last = (height, block_in_place(|| storage.read_certificate(height)).ok());
+        }
+        last.1.clone()
     }
 
     fn find_last_restart(&self) -> Option<(Epoch, Digest)> {
@@ -151,36 +167,43 @@ impl Membership {
         queries.join_all().await.into_iter().flatten().flatten().collect()
     }
 
-    /// The address of `preferred`, or else of a random validator other than `own_index`.
-    fn choose_address(
-        &self,
-        config: &NodeConfig,
-        own_index: Option<ValidatorIndex>,
-        preferred: Option<ValidatorIndex>,
-    ) -> Option<String> {
-        let peers = (0..).map(ValidatorIndex).zip(self.list_peers(config));
-        let peers = peers.filter(|(peer, _)| Some(*peer) != own_index);
-        let addresses: Vec<_> =
-            peers.filter_map(|(peer, config)| Some((peer, config?.address?))).collect();
-        let found = addresses.iter().find(|(peer, _)| Some(*peer) == preferred);
-        found.or(addresses.choose(&mut rand::rng())).map(|(_, address)| address.clone())
+    /// The published and the configured addresses, in random order. Either may be the outdated one.
+    fn shuffle_addresses(&self, config: &NodeConfig) -> Vec<(ValidatorIndex, String)> {
+        let published = (0..).map(ValidatorIndex).zip(self.list_peers(config));
+        let mut addresses: Vec<_> = (published
+            .filter_map(|(index, peer)| Some((index, peer?.address?))))
+        .chain((0..).map(ValidatorIndex).zip(config.peers.iter().cloned()))
+        .unique()
+        .collect();
+        addresses.shuffle(&mut rand::rng());
+        addresses
     }
 }
 
 pub(super) async fn poll_peers(handles: Arc<Handles>) -> Result<(), NodeError> {
     let Handles { config, identity, network, membership, .. } = &*handles;
     let (mut suggestions, mut queries) = (membership.suggested_peer.subscribe(), JoinSet::new());
-    let (own_index, mut suggested_peer) = (Some(identity.index), None);
+    let (mut has_quorum, mut suggested_peer) = (false, None);
     loop {
-        // A random peer is always asked too, so false suggestions cannot hide a seal.
-        for peer in [None].into_iter().chain(suggested_peer.map(Some)) {
-            if let Some(address) = membership.choose_address(config, own_index, peer) {
-                queries.spawn(membership.clone().query_peer(address, own_index));
-            }
+        let addresses = membership.shuffle_addresses(config).into_iter();
+        // A random peer is always asked too, so false suggestions cannot hide a seal. With a quorum of
+        // links, it is asked at the address of its link.
+        let linked = has_quorum.then(|| membership.list_peers(config));
+        let random = addresses.clone().find(|(peer, address)| {
+            *peer != identity.index
+                && linked.as_ref().is_none_or(|peers| {
+                    peers[peer.as_usize()].as_ref().and_then(|peer| peer.address.as_ref())
+                        == Some(address)
+                })
+        });
+        for (_, address) in
+            addresses.filter(|(peer, _)| Some(*peer) == suggested_peer).chain(random)
+        {
+            queries.spawn(membership.clone().query_peer(address, Some(identity.index)));
         }
         while queries.try_join_next().is_some() {}
         sleep(MIN_POLL_INTERVAL).await;
-        let has_quorum = network.list_connected_peers().len() + 1
+        has_quorum = network.list_connected_peers().len() + 1
             >= identity.epochs.get_latest().committee.quorum();
         let delay = if has_quorum { POLL_INTERVAL } else { Duration::ZERO };
         let is_suggested = timeout(delay, suggestions.changed()).await.is_ok();
@@ -229,13 +252,7 @@ pub(crate) async fn fetch_epochs_until(
         if answer_count >= count_required_peers(&latest.committee) {
             return true;
         }
-        // A stored address may be older than the configured one.
-        let published = (0..).zip(membership.list_peers(config));
-        let mut peers: Vec<_> = (published
-            .filter_map(|(index, peer)| Some((index, peer?.address?))))
-        .chain((0..).zip(config.peers.iter().cloned()))
-        .collect();
-        peers.shuffle(&mut rand::rng());
+        let peers = membership.shuffle_addresses(config);
         let unasked = peers.into_iter().filter(|peer| asked.insert(peer.clone()));
         for (index, address) in unasked.take(STARTUP_QUERY_COUNT) {
             let membership = membership.clone();
@@ -243,7 +260,7 @@ pub(crate) async fn fetch_epochs_until(
                 while membership.clone().query_peer(address.clone(), None).await.is_none() {
                     sleep(MIN_POLL_INTERVAL).await;
                 }
-                ValidatorIndex(index)
+                index
             });
         }
         sleep(STARTUP_QUERY_INTERVAL).await;
@@ -252,9 +269,42 @@ pub(crate) async fn fetch_epochs_until(
     false
 }
 
-/// For a stopped validator: appends the seals that the peers at `addresses` have beyond `epochs`.
-/// Returns whether any has answered.
-pub async fn fetch_peer_epochs(addresses: &[String], epochs: &EpochHistory) -> bool {
+/// For a stopped validator: appends the seals that the peers have beyond `epochs`. Asks at the configured
+/// addresses, the `published` ones and those in the answers. Returns where each validator has answered,
+/// and the header of its last height if that verifies.
+pub async fn fetch_peer_epochs(
+    config: &NodeConfig,
+    own_index: ValidatorIndex,
+    mut published: Vec<Signed<AddressRecord>>,
+    epochs: &EpochHistory,
+) -> BTreeMap<ValidatorIndex, (String, Option<FinalityHeader>)> {
     let membership = Arc::new(Membership::new(epochs.clone(), Default::default()));
-    !membership.query_peers(addresses.iter().cloned()).await.is_empty()
+    let mut configured: BTreeMap<_, _> =
+        (0..).map(ValidatorIndex).zip(config.peers.clone()).collect();
+    configured.extend(config.advertise.peer_address.clone().map(|address| (own_index, address)));
+    let (mut asked, mut answered) = (BTreeSet::new(), BTreeMap::new());
+    for _ in 0..2 {
+        let peers = (published.into_iter())
+            .filter_map(|record| Some((record.signer, record.value.peer_address?)))
+            .chain(configured.clone());
+        let queries = peers.filter(|peer| asked.insert(peer.clone())).map(|(index, address)| {
+            let membership = membership.clone();
+            async move {
+                timeout(QUERY_TIMEOUT, membership.clone().query_peer(address.clone(), None))
+                    .await
+                    .ok()??;
+                let header = fetch_last_header(&address, &membership.epochs).await;
+                Some((index, (address, header)))
+            }
+        });
+        answered.extend(JoinSet::from_iter(queries).join_all().await.into_iter().flatten());
+        published = membership.addresses.lock().list_records();
+    }
+    answered
+}
+
+async fn fetch_last_header(address: &str, epochs: &EpochHistory) -> Option<FinalityHeader> {
+    let response =
+        call_public_handler(address, CERTIFICATE_QUERY, EpochPage::MAX_BYTES).await.ok()?;
+    Some(epochs.verify_certificate(borsh::from_slice(&response).ok()?).ok()?.statement)
 }

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use silverbrook_network::{Network, PeerConfig};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
-    AddressBook, AddressRecord, CertifiedSeal, Epoch, EpochHistory, EpochPage, Height, SealError,
-    Signed, ValidatorIndex,
+    AddressBook, AddressRecord, CertifiedSeal, Epoch, EpochHistory, EpochPage, FinalityCertificate,
+    Height, SealError, Signed, ValidatorIndex,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -57,6 +57,8 @@ pub(crate) struct Membership {
     conflict_found: Notify,
     /// The last peer that claimed to be in an unknown epoch.
     suggested_peer: watch::Sender<Option<ValidatorIndex>>,
+    /// The finalized height at the last query for its certificate, and the answer.
+    last_certificate: Mutex<(Height, Option<FinalityCertificate>)>,
 }
 
 impl Membership {
@@ -74,6 +76,7 @@ impl Membership {
             changed: Notify::new(),
             conflict_found: Notify::new(),
             suggested_peer: watch::Sender::new(None),
+            last_certificate: Mutex::default(),
             epochs,
         }
     }
@@ -93,7 +96,7 @@ impl Membership {
 
     pub fn get_page(&self, known_epoch: Epoch) -> EpochPage {
         EpochPage::new(&self.epochs, known_epoch, self.addresses.lock().list_records())
-            .with_earlier_seals(known_epoch, self.epochs.list_binding_restarts())
+            .with_earlier_seals(known_epoch, self.epochs.list_restarts())
     }
 
     pub fn publish_addresses(&self, identity: &Identity, advertised: &AdvertiseConfig) {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use silverbrook_replica::{Context, ProofSystem, Replica, Time};
-use silverbrook_storage::StorageError;
-use silverbrook_types::{Epoch, EpochState, FinalityHeader, RecoveredState, ValidatorIndex};
+use silverbrook_storage::{StorageError, VotingBan};
+use silverbrook_types::{EpochState, FinalityHeader, RecoveredState, ValidatorIndex};
 
 use super::rules::configure_replica;
 use crate::identity::Identity;
@@ -14,8 +14,8 @@ pub(crate) struct ReplicaFactory {
     pub config: Arc<NodeConfig>,
     pub identity: Arc<Identity>,
     pub proof_system: Arc<dyn ProofSystem>,
-    /// The member has approved a restart that ends the earlier epochs.
-    pub min_voting_epoch: Epoch,
+    /// The member has approved a restart that may end the earlier epochs.
+    pub voting_ban: VotingBan,
 }
 
 impl ReplicaFactory {
@@ -26,7 +26,8 @@ impl ReplicaFactory {
         let min_epoch = if last.is_seal { last.epoch.next() } else { last.epoch };
         // A replica does not know where a restart has ended its epoch, and would finalize beyond it.
         let next = self.identity.epochs.get_epoch(state.epoch().next());
-        (state.epoch() >= min_epoch.max(self.min_voting_epoch)
+        (state.epoch() >= min_epoch
+            && !self.voting_ban.applies_to(state.epoch(), last.height)
             && self.identity.can_sign_in(&state)
             && !next.is_ok_and(|next| next.follows_restart()))
         .then_some(state)
@@ -47,9 +48,10 @@ impl ReplicaFactory {
             return Err(
                 StorageError::DiscardedHeight { height: last.height, restart_height }.into()
             );
-        } else if self.identity.epochs.get_latest().epoch() < self.min_voting_epoch {
+        } else if self.voting_ban.applies_to(self.identity.epochs.get_latest().epoch(), last.height)
+        {
             tracing::warn!(
-                "the member has approved a restart, so this validator votes only after it"
+                "the member has approved a restart, so this validator votes only after it, or once the others have saved a later height"
             );
         }
         let Some(state) = self.find_epoch(last) else { return Ok(None) };

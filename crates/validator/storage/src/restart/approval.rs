@@ -46,6 +46,25 @@ pub struct ApprovalEvidence {
     pub signed_headers: Vec<FinalityHeader>,
 }
 
+/// Rule D4: until when a validator must not vote, because a restart could end its epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct VotingBan {
+    /// The first epoch without the ban.
+    pub end_epoch: Epoch,
+    /// A finalized height above this one also ends it, because its signers approve no such restart.
+    pub last_height: Height,
+}
+
+impl VotingBan {
+    fn before_epoch(end_epoch: Epoch) -> Self {
+        Self { end_epoch, last_height: Height(u64::MAX) }
+    }
+
+    pub fn applies_to(&self, epoch: Epoch, finalized_height: Height) -> bool {
+        epoch < self.end_epoch && finalized_height <= self.last_height
+    }
+}
+
 /// The validator that is about to vote from a data directory.
 pub struct VotingIdentity {
     pub index: ValidatorIndex,
@@ -62,8 +81,12 @@ impl ApprovedRestart {
         Some(link.seal.find_binding_restart()?.get_signing_digest(epochs.genesis_root()))
     }
 
-    fn get_min_voting_epoch(&self) -> Epoch {
-        self.approval.map_or(self.epoch, |terms| terms.min_voting_epoch)
+    fn get_voting_ban(&self) -> VotingBan {
+        let discard_through = self.approval.and_then(|terms| terms.discard_through);
+        VotingBan {
+            end_epoch: self.approval.map_or(self.epoch, |terms| terms.min_voting_epoch),
+            last_height: self.height.max(discard_through.unwrap_or_default()),
+        }
     }
 }
 
@@ -97,6 +120,13 @@ impl LockedDirectory {
         validator: ValidatorIndex,
     ) -> Result<Vec<ApprovedRestart>> {
         read_restarts(&self.root, RESTART_NAME, validator)
+    }
+
+    /// The validator whose member has approved a restart with this directory.
+    pub fn find_approver(&self) -> Result<Option<ValidatorIndex>> {
+        let approval: Option<RestartApproval> =
+            tolerate_loss(read_value(&self.root, RESTART_NAME))?;
+        Ok(approval.and_then(|approval| Some(approval.details?.validator)))
     }
 
     /// The headers that the approvals of the member of `validator` have signed.
@@ -147,20 +177,19 @@ impl LockedDirectory {
 
 impl Storage {
     /// Call it before `identity` signs under the restarts of `epochs`, and after they are stored.
-    /// `listed_restarts` is its [`ApprovalLog`](super::ApprovalLog). Returns the first epoch in which it
-    /// may vote, and its safety record.
+    /// `listed_restarts` is its [`ApprovalLog`](super::ApprovalLog). Returns until when it
+    /// must not vote, and its safety record.
     pub fn prepare_voting_record(
         &self,
         identity: &VotingIdentity,
         epochs: &EpochHistory,
         listed_restarts: &[ApprovedRestart],
-    ) -> Result<(Epoch, Option<SafetyRecord>)> {
+    ) -> Result<(VotingBan, Option<SafetyRecord>)> {
         self.assign_voting_log(identity)?;
-        let mut min_voting_epoch =
-            match read_approval(&self.store.root, RESTART_NAME, identity.index)? {
-                Some(approval) => self.apply_approval(approval, epochs)?,
-                None => Epoch(0),
-            };
+        let mut ban = match read_approval(&self.store.root, RESTART_NAME, identity.index)? {
+            Some(approval) => self.apply_approval(approval, epochs)?,
+            None => VotingBan::default(),
+        };
         let recorded = read_restarts(&self.store.root, RESTART_NAME, identity.index)?;
         // The member has approved with another directory, as while this one was not mounted.
         if let Some(last) = listed_restarts.iter().rfind(|listed| listed.approval.is_some())
@@ -169,12 +198,13 @@ impl Storage {
             let record_epoch =
                 self.store.voting_log.lock().state.safety.as_ref().map(|record| record.epoch);
             if last.find_restart_in_force(epochs).is_none() {
-                min_voting_epoch = min_voting_epoch.max(last.get_min_voting_epoch());
+                let latest = last.get_voting_ban();
+                ban = VotingBan { end_epoch: ban.end_epoch.max(latest.end_epoch), ..latest };
             } else if record_epoch.is_some_and(|epoch| epoch < last.epoch) {
                 self.discard_safety_record("another data_dir has approved the restart")?;
             }
         }
-        Ok((min_voting_epoch, self.store.voting_log.lock().state.safety.clone()))
+        Ok((ban, self.store.voting_log.lock().state.safety.clone()))
     }
 
     /// Adds `validators` to those for which an unused permit does not wait.
@@ -209,16 +239,20 @@ impl Storage {
 
     /// The record is written before the approval is marked, and the validator votes only after both.
     /// So a repeat after an interruption overwrites no vote.
-    fn apply_approval(&self, approval: RestartApproval, epochs: &EpochHistory) -> Result<Epoch> {
+    fn apply_approval(
+        &self,
+        approval: RestartApproval,
+        epochs: &EpochHistory,
+    ) -> Result<VotingBan> {
         let details = approval.details.as_ref().filter(|_| !approval.is_installed);
         let Some((details, last)) =
             details.and_then(|details| Some((details, details.restarts.last()?)))
         else {
-            return Ok(approval.epoch);
+            return Ok(VotingBan::before_epoch(approval.epoch));
         };
         let has_restarted = epochs.get_latest().get_restart_digest() != details.restart_digest;
         match last.find_restart_in_force(epochs).filter(|_| has_restarted) {
-            None => return Ok(last.get_min_voting_epoch()),
+            None => return Ok(last.get_voting_ban()),
             Some(digest) if digest == last.digest => {
                 let is_recovering = !details.evidence.has_intact_record;
                 let record = SafetyRecord {
@@ -232,7 +266,8 @@ impl Storage {
             Some(_) => self.discard_safety_record("the member has approved another restart")?,
         }
         let installed = RestartApproval { is_installed: true, ..approval };
-        write_value(&self.store.root, RESTART_NAME, &installed).map(|_| installed.epoch)
+        write_value(&self.store.root, RESTART_NAME, &installed)
+            .map(|_| VotingBan::before_epoch(installed.epoch))
     }
 }
 

@@ -108,6 +108,21 @@ impl LockedDirectory {
     }
 }
 
+/// Release 2 kept the index of the heights that its restarts discarded. Removes each file that may
+/// be of those, so that it is rebuilt.
+pub(crate) fn remove_index_above_unbound_restart(root: &Directory) -> Result<()> {
+    let mut seals = read_seals(root)?;
+    seals.retain(|link| link.seal.find_binding_restart().is_none());
+    let Some((height, _)) = seals.iter().find_map(|link| link.seal.find_restart()) else {
+        return Ok(());
+    };
+    let directory = root.get_child(INDEX_NAME);
+    for name in directory.list()?.iter().filter(|name| parse_last_height(name) > Some(height)) {
+        directory.remove(name)?;
+    }
+    directory.sync()
+}
+
 /// The greatest height of any batch, proof, snapshot, index file or aggregate.
 pub(super) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
     let mut heights = Vec::from_iter(read_aggregate_height(root)?);

@@ -8,14 +8,18 @@ mod stored_ledger;
 use std::fs::File;
 use std::path::Path;
 
-use silverbrook_types::GenesisRoot;
+use silverbrook_types::{AddressBook, GenesisRoot};
 
-pub use self::approval::{ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingIdentity};
+pub use self::approval::{
+    ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingBan, VotingIdentity,
+};
 pub use self::approval_log::ApprovalLog;
+pub(crate) use self::discard::remove_index_above_unbound_restart;
 pub use self::stored_ledger::StoredLedger;
 use crate::Result;
 use crate::backup::check_not_backup;
 use crate::disk::Directory;
+use crate::epochs::read_addresses;
 
 /// The data directory of a stopped validator. Unlike [`Storage`](crate::Storage), it repairs nothing,
 /// so a refused restart leaves every file as it was.
@@ -31,5 +35,9 @@ impl LockedDirectory {
         check_not_backup(&root)?;
         root.create()?;
         Ok(Self { _lock: root.lock()?, root })
+    }
+
+    pub fn read_addresses(&self) -> Result<AddressBook> {
+        read_addresses(&self.root)
     }
 }

@@ -55,8 +55,8 @@ fn epoch_chain_addresses_and_restart_approval_are_read_intact() {
         let identity_key = latest.descriptor.members[0].get_identity_key().unwrap();
         let identity =
             VotingIdentity { index: ValidatorIndex(0), identity_key, other_keys: Vec::new() };
-        let (min_voting_epoch, _) = storage.prepare_voting_record(&identity, &epochs, &[]).unwrap();
-        assert_eq!((latest.epoch(), min_voting_epoch), (epoch, epoch));
+        let (ban, _) = storage.prepare_voting_record(&identity, &epochs, &[]).unwrap();
+        assert_eq!((latest.epoch(), ban.end_epoch), (epoch, epoch));
         let mut verified = AddressBook::default();
         verified.merge_records(&latest, storage.read_addresses().unwrap().list_records());
         assert!(verified.get_record(ValidatorIndex(3)).unwrap().value.api_url.is_some());

@@ -132,3 +132,34 @@ fn run_until_published(workspace: &Workspace, devnet: &Devnet, url: &str) {
         token["url"].as_str().unwrap().ends_with(url.trim_start_matches("http"))
     });
 }
+
+#[test]
+fn validators_that_all_move_while_stopped_meet_at_their_configured_addresses() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    // The second time, each has stored the addresses that the others published the first time.
+    let first_port = find_free_ports(16).unwrap();
+    for port in [first_port, first_port + 8] {
+        let peers = [1, 3, 5, 7].map(|offset| format!("127.0.0.1:{}", port + offset));
+        let validators = [0, 1, 2, 3].map(|index| {
+            let url = move_validator(&workspace, index, index, port + 2 * index as u16);
+            let path = format!("net/validator-{index}/node.toml");
+            let mut config: toml::Table = workspace.read_file(&path).parse().unwrap();
+            config["peers"] = peers.to_vec().into();
+            workspace.write_file(&path, config.to_string());
+            (devnet.start_validator(&workspace, index, &[]), url)
+        });
+        for (index, (_, url)) in validators.iter().enumerate() {
+            wait_until_voting(&workspace, url);
+            wait_until("all addresses are stored", || {
+                let bytes = std::fs::read(
+                    workspace.get_path(&format!("net/validator-{index}/data/addresses")),
+                );
+                bytes.is_ok_and(|bytes| {
+                    peers.iter().all(|peer| String::from_utf8_lossy(&bytes).contains(peer))
+                })
+            });
+        }
+    }
+}

@@ -10,6 +10,8 @@ pub mod members;
 mod removal;
 pub mod restart;
 mod restart_evidence;
+mod restart_keys;
+mod restart_proposals;
 mod revocation;
 mod stale_cache;
 mod system_faults;

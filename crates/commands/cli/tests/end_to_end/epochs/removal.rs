@@ -38,3 +38,18 @@ fn ledger_resumes_if_only_crashed_and_removed_validators_have_stored_their_seal(
     audit_ledger(&workspace, &devnet, 0);
     assert_eq!(removed.wait_for_exit(), Some(2));
 }
+
+#[test]
+fn one_change_does_not_remove_all_validators_that_may_have_signed_its_seal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let proposal =
+        "change propose --cluster net --output change.json --remove-member 2 --remove-member 3";
+    workspace.expect_error(2, &format!("{proposal} --remove-member 1"), "remove at most 2");
+    workspace.expect_json(0, proposal);
+    let mut change: serde_json::Value = workspace.read_file("change.json").parse().unwrap();
+    let removal = serde_json::json!({ "remove_member": { "member": 1 } });
+    change["proposal"]["actions"].as_array_mut().unwrap().push(removal);
+    workspace.write_file("change.json", change.to_string());
+    workspace.expect_error(2, "change apply change.json --cluster net", "remove at most 2");
+}

@@ -43,7 +43,7 @@ fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, approval_flags: 
 }
 
 /// Leaves only the voting log, as if no finality certificate had ever arrived.
-fn delete_certificates(devnet: &Devnet, index: usize) {
+pub(super) fn delete_certificates(devnet: &Devnet, index: usize) {
     let entries = fs::read_dir(devnet.get_field(index, "data_dir")).unwrap().map(Result::unwrap);
     for entry in entries.filter(|entry| !entry.file_name().to_str().unwrap().starts_with("voting"))
     {

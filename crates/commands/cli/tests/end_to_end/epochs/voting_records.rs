@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use super::members::move_validator;
 use super::restart::{
     approve_highest_restart, delete_data_directories, format_approval, install_restart,
     install_restart_with, propose_restart, wait_for_height,
@@ -10,7 +11,7 @@ use super::restart_evidence::{halt_ledger, start_with_backup};
 use super::{create_profile, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
-fn wait_for_status(workspace: &Workspace, devnet: &Devnet, index: usize, text: &str) {
+pub(super) fn wait_for_status(workspace: &Workspace, devnet: &Devnet, index: usize, text: &str) {
     let command = format!("status --url {} --timeout 1", devnet.get_field(index, "api_url"));
     wait_until(&format!("the status contains {text}"), || {
         workspace.run_command(&command).stdout.contains(text)
@@ -24,6 +25,12 @@ fn copy_data_files(workspace: &Workspace, names: &[&str], source: usize, target:
         fs::create_dir_all(to.parent().unwrap()).unwrap();
         fs::copy(from, to).unwrap();
     }
+}
+
+fn copy_to_vault(workspace: &Workspace, name: &str) {
+    let [from, to] = ["validator-0", "vault"]
+        .map(|directory| workspace.get_path(&format!("net/{directory}/{name}")));
+    fs::copy(from, to).unwrap();
 }
 
 #[test]
@@ -112,9 +119,7 @@ fn only_a_successful_approval_on_the_validators_own_files_ends_its_voting() {
     for (name, expected) in
         [("node.toml", "validator.key"), ("validator.key", "runs with another data_dir")]
     {
-        let [from, to] = ["validator-0", "vault"]
-            .map(|directory| workspace.get_path(&format!("net/{directory}/{name}")));
-        fs::copy(from, to).unwrap();
+        copy_to_vault(&workspace, name);
         workspace.expect_error(2, &approval.replace("validator-0/node", "vault/node"), expected);
     }
     devnet.kill_validators(&[0, 1, 2, 3]);
@@ -243,4 +248,36 @@ fn height_that_only_a_non_approver_holds_survives_a_restart_by_members_without_d
     }
     assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
     assert!(submit_transfer(&workspace, 0, "") > height);
+}
+
+#[test]
+fn approval_is_refused_while_the_validator_runs_at_a_published_address() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    fs::create_dir(workspace.get_path("net/vault")).unwrap();
+    ["node.toml", "validator.key"].into_iter().for_each(|name| copy_to_vault(&workspace, name));
+    devnet.kill_validators(&[0]);
+    let url = move_validator(&workspace, 0, 0, find_free_ports(2).unwrap());
+    devnet.restart_validator(&workspace, 0);
+    wait_until_voting(&workspace, &url);
+    wait_until("a peer stores the address", || {
+        workspace.get_path("net/validator-1/data/addresses").exists()
+    });
+    propose_restart(&workspace, 0);
+    let approval = format_approval(0).replace("validator-0/node", "vault/node");
+    workspace.expect_error(2, &approval, "runs with another data_dir");
+}
+
+#[test]
+fn wiped_validator_that_lacks_one_report_serves_reads_and_does_not_vote() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let height = submit_transfer(&workspace, 0, "");
+    let expected = wait_for_height(&workspace, 0, height);
+    devnet.kill_validators(&[2, 3]);
+    delete_data_directories(&devnet, &[2]);
+    devnet.restart_validator(&workspace, 2);
+    wait_for_status(&workspace, &devnet, 2, r#""is_ready":true"#);
+    assert_eq!(wait_for_height(&workspace, 2, height)["balance"], expected["balance"]);
+    wait_for_status(&workspace, &devnet, 2, r#""phase":"recovering""#);
 }

@@ -1,0 +1,88 @@
+//! A restart needs only the admin keys.
+
+use std::fs;
+
+use super::restart::{
+    approve_highest_restart, delete_data_directories, format_approval, format_proposal,
+    install_restart, install_restart_with, propose_restart, wait_for_height,
+};
+use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
+use super::{CLUSTER, audit_ledger, create_profile, rotate_key, wait_until_voting};
+use crate::harness::{Workspace, lock_machine};
+
+fn delete_validator_key(workspace: &Workspace, index: usize) {
+    fs::remove_file(workspace.get_path(&format!("net/validator-{index}/validator.key"))).unwrap();
+}
+
+/// Generates a key for each of `indices`, and proposes from validator 0 a restart that installs them.
+fn propose_with_new_keys(workspace: &Workspace, indices: &[usize]) {
+    let mut proposal = format_proposal(0);
+    for index in indices {
+        let flags =
+            format!("--member {index} --key validator --by-quorum --output key-{index}.json");
+        workspace.expect_json(0, &format!("rotate-key {CLUSTER} {flags}"));
+        proposal += &format!(" --replace-key key-{index}.json");
+    }
+    workspace.expect_json(0, &proposal);
+}
+
+#[test]
+fn member_without_its_validator_key_proposes_approves_and_installs_a_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, height) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, height, &[]);
+    delete_validator_key(&workspace, 0);
+    delete_certificates(&devnet, 0);
+    propose_restart(&workspace, 0);
+    approve_highest_restart(&workspace);
+    workspace.expect_json(0, &format_approval(3));
+    for index in 0..4 {
+        install_restart_with(&workspace, index, "3.json");
+    }
+    (1..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    rotate_key(&workspace, 0, "validator");
+    devnet.restart_validator(&workspace, 0);
+    wait_until_voting(&workspace, devnet.get_field(0, "api_url"));
+}
+
+#[test]
+fn restart_replaces_the_keys_of_half_of_the_validators() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, height) = start_with_backup(&workspace);
+    let expected = wait_for_height(&workspace, 0, height);
+    halt_ledger(&workspace, &devnet, height, &[0, 3]);
+    delete_data_directories(&devnet, &[1, 2]);
+    [1, 2].into_iter().for_each(|index| delete_validator_key(&workspace, index));
+    propose_restart(&workspace, 0);
+    workspace.expect_error(2, &format_approval(1), "rotate-key --key validator --by-quorum");
+
+    propose_with_new_keys(&workspace, &[1, 2]);
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    for index in 0..4 {
+        install_restart(&workspace, index);
+        devnet.restart_validator(&workspace, index);
+    }
+    assert_eq!(wait_for_height(&workspace, 1, height)["balance"], expected["balance"]);
+    audit_ledger(&workspace, &devnet, 0);
+    rotate_key(&workspace, 1, "validator");
+}
+
+#[test]
+fn member_that_erased_its_key_in_a_discarded_rotation_approves_the_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = rotate_key(&workspace, 1, "validator")["height"].as_u64().unwrap();
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    workspace.expect_json(0, &format_approval(1));
+
+    propose_with_new_keys(&workspace, &[1]);
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    for index in 0..4 {
+        install_restart(&workspace, index);
+        devnet.restart_validator(&workspace, index);
+    }
+    let profile = create_profile(&workspace, &devnet, "other-host", 1);
+    workspace
+        .expect_json(0, &format!("transfer {profile} --from 1 --to 2 --amount 1 --timeout 300"));
+}
