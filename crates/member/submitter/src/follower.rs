@@ -124,7 +124,7 @@ impl Follower {
                     false => self.reader.read_ledger_time_ms().await?,
                 };
                 deduct_rejected_amounts(&self.state, &mut records, latest_ms).await?;
-                self.cursor.epoch = EpochId::find(client.epochs(), header.epoch);
+                self.cursor.epoch = EpochId::from_header(client.epochs(), &header);
                 self.records.append(&mut records);
                 (self.cursor.height, self.cursor.timestamp_ms) =
                     (header.height, header.timestamp_ms);

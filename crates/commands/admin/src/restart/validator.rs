@@ -34,6 +34,7 @@ pub(super) struct RunningPeers {
 pub(super) struct MemberEvidence<'a> {
     pub index: ValidatorIndex,
     pub profile: Option<&'a Session>,
+    /// `None` if they show the restart in force.
     pub peers: Option<&'a RunningPeers>,
     /// Oldest first.
     pub approved_restarts: &'a [ApprovedRestart],
@@ -97,11 +98,17 @@ impl StoppedValidator {
     ) -> Result<(), InputError> {
         self.check_finalized_height(restart)?;
         let (sealed, header) = (restart.kept_epochs.get_latest(), restart.get_header());
-        let now_ms = compute_restart_timestamp_ms(&sealed, &header);
+        let digest = change.compute_digest();
+        // Others may have installed the restart in time.
+        let may_be_in_force = evidence.peers.is_none()
+            || evidence.approved_restarts.last().is_some_and(|last| last.digest == digest);
+        let now_ms = match may_be_in_force {
+            true => header.timestamp_ms,
+            false => compute_restart_timestamp_ms(&sealed, &header),
+        };
         (sealed.descriptor.apply_proposal(&change.proposal, now_ms))
             .and_then(|_| restart.kept_epochs.check_new_proposal(&change.proposal))
             .with_input_context("the ledger would refuse this restart")?;
-        let digest = change.compute_digest();
         if let Some((last, earlier)) = evidence.approved_restarts.split_last() {
             ensure_input!(
                 earlier.iter().all(|approved| approved.digest != digest),

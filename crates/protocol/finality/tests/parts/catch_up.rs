@@ -1,12 +1,15 @@
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use silverbrook_finality::{CatchUp, CatchUpAction, HistoryResponse};
+use silverbrook_finality::{
+    CatchUp, CatchUpAction, HistoryResponse, VerifiedHistory, VerifiedProof,
+};
 use silverbrook_types::limits::{MAX_UNFINALIZED_BATCHES, RETRY_INTERVAL_MS};
-use silverbrook_types::{AvailablePeers, Height, Time, ValidatorIndex};
+use silverbrook_types::{AvailablePeers, Height, Signed, Time, ValidatorIndex};
 
-use crate::{create_header, create_response};
+use crate::{create_committee, create_header, create_proof_system, create_response, create_signer};
 
 const PEER_COUNT: u16 = 30;
 
@@ -153,4 +156,19 @@ fn f4_pruned_history_or_a_very_large_lag_starts_a_state_sync_at_once_and_repeats
             assert_eq!(follower.state_sync_count, expected_count);
         }
     }
+}
+
+#[test]
+fn finalized_height_verifies_with_a_proof_that_a_later_key_has_signed() {
+    let (committee, system) = (create_committee(), create_proof_system());
+    let (finalized, proof) = create_response(*committee.start_header()).0.entry.unwrap();
+    let proof = Arc::new(Signed::new(
+        proof.value.clone(),
+        committee.domain(),
+        proof.signer,
+        &create_signer(9),
+    ));
+    assert!(VerifiedProof::verify(&committee, &system, &finalized.batch, proof.clone()).is_err());
+    let history = VerifiedHistory::verify(&committee, &system, &finalized, proof).unwrap();
+    assert!(!committee.contains(history.proof.signed().signer));
 }

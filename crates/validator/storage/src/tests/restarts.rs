@@ -216,7 +216,7 @@ fn index_above_a_restart_of_release_2_is_not_used() {
     let has_later_index = || {
         list_files(&directory.path().join("index")).iter().any(|path| {
             let name = Path::new(path).file_stem().unwrap().to_str().unwrap();
-            name.rsplit('-').next().unwrap().parse::<u64>().unwrap() > 17
+            name.rsplit('-').next().unwrap().parse::<u64>().is_ok_and(|height| height > 17)
         })
     };
     assert!(has_later_index());

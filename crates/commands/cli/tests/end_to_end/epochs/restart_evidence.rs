@@ -9,7 +9,7 @@ use super::restart::{
 };
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
 use crate::gateway::{CREATE, start_gateway};
-use crate::harness::{Devnet, Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 /// Returns a devnet with one saved transfer, and its height, which the backup `old-backup` holds.
 pub(super) fn start_with_backup(workspace: &Workspace) -> (Devnet, u64) {
@@ -51,6 +51,28 @@ pub(super) fn delete_certificates(devnet: &Devnet, index: usize) {
     }
 }
 
+/// The seal also gives validator 2 a key that it gets only afterwards, so without validator 3 no height
+/// follows. Returns the seal's height.
+fn revoke_key_and_halt(workspace: &Workspace, devnet: &Devnet) -> u64 {
+    let flags = "--member 2 --key validator --key-file next.key --output change.json";
+    workspace.expect_json(0, &format!("rotate-key {CLUSTER} {flags}"));
+    let mut change: serde_json::Value = workspace.read_file("change.json").parse().unwrap();
+    let revocation = serde_json::json!({ "revoke_transfer_key": { "member": 2 } });
+    change["proposal"]["actions"].as_array_mut().unwrap().push(revocation);
+    workspace.write_file("change.json", change.to_string());
+    let _command = workspace.start_command(&format!("change apply change.json {CLUSTER}"));
+    let mut height = None;
+    wait_until("validator 2 exits after the seal", || {
+        let result = workspace.expect_json(0, "change show change.json --cluster net");
+        height = result["applied"]["height"].as_u64();
+        height.is_some() && !devnet.is_running(2)
+    });
+    let [from, to] =
+        ["next.key.new", "net/validator-2/validator.key.new"].map(|name| workspace.get_path(name));
+    fs::rename(from, to).unwrap();
+    height.unwrap()
+}
+
 fn check_restart_keeps_uncertified_heights(ends_with_seal: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
@@ -60,12 +82,12 @@ fn check_restart_keeps_uncertified_heights(ends_with_seal: bool) {
     // A read can order an empty batch, and a vote after the seal would show that its certificate arrived.
     let expected = wait_for_height(&workspace, 0, height);
     if ends_with_seal {
-        height = revoke_key(&workspace);
+        height = revoke_key_and_halt(&workspace, &devnet);
     }
     let list_members =
         || workspace.expect_json(0, "change members --cluster net")["members"].take();
     let expected_members = list_members();
-    devnet.kill_validators(&[0, 1, 2]);
+    devnet.kill_validators(if ends_with_seal { &[0, 1] } else { &[0, 1, 2] });
     delete_data_directories(&devnet, &[2, 3]);
     (0..2).for_each(|index| delete_certificates(&devnet, index));
 
@@ -147,9 +169,7 @@ fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
     let seal_height = revoke_key(&workspace);
     let chain_path = Path::new(devnet.get_field(0, "data_dir")).join("epochs");
     let mut chain = Vec::new();
-    crate::harness::wait_until("the chain is stored", || {
-        fs::read(&chain_path).map(|bytes| chain = bytes).is_ok()
-    });
+    wait_until("the chain is stored", || fs::read(&chain_path).map(|bytes| chain = bytes).is_ok());
     halt_ledger(&workspace, &devnet, seal_height, &[0, 1, 2, 3]);
     // Validator 0 has fetched the seal from a peer, but not its height.
     fs::write(&chain_path, chain).unwrap();
