@@ -8,9 +8,9 @@ host listed no pruned run.
 
 **Fix.** If the temporary cache has a gap, the command waits for the host's own.
 
-**Open.** Keyed payments still record no runs, so `runs` on a new host reports `incomplete_until` in their place, and `submit` refuses. A
-request in the lane `rows` needs an operation, which would appear in the feed. Checkpoints in the lane `keys`, which every gateway follows,
-were not built.
+A keyed `transfer` now carries a checkpoint too, once an hour for each host, of up to 20 KiB. A request in the lane `rows` would need an operation, which
+would appear in the feed. Such a checkpoint stands alone: a keyless `transfer` without a reference never reads the lane `keys`, so no other
+checkpoint may rely on it. If not all runs fit, it takes a part that changes with the hour, and `runs` keeps reporting `incomplete_until`.
+So it does if no command has paid within the kept history, since no validator then holds anything about those runs.
 
-**Test:** `concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys`, and the marked
-`retries::new_host_lists_a_pruned_run_after_only_keyed_payments`.
+**Test:** `concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys` and `retries::new_host_lists_pruned_runs_after_only_keyed_transfers`.

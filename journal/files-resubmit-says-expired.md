@@ -8,7 +8,8 @@ signature.
 
 **Fix.** Before it answers `expired`, `--resubmit` reads the request's lane from its checked height through its expiry, and returns the
 calls with its keys and contents. A failed read gives `unknown`. Reporting the last signature instead would not do, since either may
-execute. `request --id` of the first id still answers `unknown`, which promises nothing.
+execute. `request --id` has no contents to search for, so each later signature's id is now a hash of the one before, and the look-up
+follows 16 of them. An unknown id thus costs 16 reads on each validator. Keeping the id would not do: validators refuse other contents under it.
 
-**Test:** `payments::resubmitted_request_returns_the_result_of_its_later_signature`.
-The known failure is `first_id_of_a_request_returns_the_result_of_its_later_signature`.
+**Test:** `payments::resubmitted_request_returns_the_result_of_its_later_signature` and
+`first_id_of_a_request_returns_the_result_of_its_later_signature`.

@@ -5,8 +5,8 @@ with 0.
 
 **Cause.** Only the rows that the command itself had paid were checked.
 
-**Fix.** A retry checks each row of its run against the keyed payments before it. Unless the run is a `--repeat`, any such payment was
-unseen. A retried `transfer` checks the two minutes before its payment.
+**Fix.** A retry checks each row of its run against the keyed payments before it. So does a retried `transfer`. Both count only
+[those that the first attempt had not seen](files2-false-concurrent-payment.md).
 
 **Test:** `retries::retry_reports_the_concurrent_payment_that_its_first_attempt_did_not`.
 

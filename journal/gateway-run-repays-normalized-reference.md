@@ -15,10 +15,7 @@ with those accounts, or a dry run would reveal others' payments.
 copy of an index, or `ignore_pruned=true`. 1,024 rows took 0.67, 0.74 and 0.75 s, alternating with 0.98, 0.84 and 0.78 s; 10 rows took 0.77,
 0.81 and 0.85 s against 0.13, 0.78 and 0.78 s. A long history was not timed.
 
-**Open.** A row in `submit` and under a key at the same time is still paid twice. Keys exclude each other only within a lane, and a request
-has one lane, so this needs a new rule of validity ([runs](runs.md)). The gateway cannot use the lane of rows, which has no keys of tokens
-or budgets. It also records no `id`, so a row whose reference was replaced is new to it.
+[Row guards](row-in-flight-in-two-lanes.md) cover a row that is also in flight in `submit`, and [ids are recorded](gateway-run-records-no-id.md).
 
 **Test:** `gateway::runs::rewritten_reference_is_refused_and_an_equal_amount_is_not`,
-`row_in_flight_under_several_keys_and_gateways_is_paid_once`, `gateway_compares_a_run_with_the_retained_history`, and the ignored
-`row_in_flight_in_submit_and_under_a_key_is_paid_once`. `row_with_a_paid_id_and_another_reference_is_not_paid_again` is a known failure.
+`row_in_flight_under_several_keys_and_gateways_is_paid_once` and `gateway_compares_a_run_with_the_retained_history`.

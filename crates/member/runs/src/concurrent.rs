@@ -1,9 +1,9 @@
 //! Finds the invoices that a command and a payment with an idempotency key have both paid.
 //!
-//! Row guards exclude that, unless a program paid the key, or the references resemble each other only
-//! loosely. A command that is ordered second finds the other here, once it has indexed its own result. So
-//! does its retry, since the first attempt may have been interrupted before that. The ledger records the
-//! height through which that attempt had checked, and only a later payment was concurrent.
+//! Row guards exclude that, but a program's payment has none. A command that is ordered second finds the
+//! other here, once it has indexed its own result. So does its retry, since the first attempt may have been
+//! interrupted before that. The ledger records the height through which that attempt had checked, and only
+//! a later payment was concurrent.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::{ControlFlow, Range};

@@ -7,8 +7,7 @@ use silverbrook_types::{Height, KeyDigest, Reference};
 
 use crate::Ledger;
 use crate::error::Result;
-use crate::payment::compute_reference_key;
-use crate::reference::list_spelling_fingerprints;
+use crate::payment::list_reference_keys;
 
 pub(crate) struct KeyMonitor {
     /// The reference keys of the rows that are not yet signed.
@@ -36,9 +35,8 @@ impl KeyMonitor {
                                 entry.transfer.reference,
                                 entry.text_reference.as_ref(),
                             );
-                            list_spelling_fingerprints(&entry.transfer, &reference)
-                        })
-                        .map(compute_reference_key);
+                            list_reference_keys(&entry.transfer, &reference)
+                        });
                     if paid_keys.any(|key| self.unsent_keys.contains(&key)) {
                         return Ok(true);
                     }

@@ -7,8 +7,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount, Call, KeyDigest, Reference, Transfer, encode};
 
-use crate::fingerprint::Fingerprint;
-use crate::reference::list_spelling_fingerprints;
+use crate::reference::list_reference_fingerprints;
 use crate::row_id::{IdKind, RowId, count_id_calls, encode_ids, join_digests};
 use crate::{PaymentRow, RunName};
 
@@ -114,11 +113,6 @@ impl Payment {
         1 + if self.needs_id_calls() { count_id_calls(self.rows.len()) } else { 0 }
     }
 
-    /// Bounds the number of its calls, with those of its reference keys.
-    pub fn compute_max_call_count(&self) -> usize {
-        self.count_calls() + MAX_REFERENCE_KEYS.min(2 * self.rows.len())
-    }
-
     fn needs_id_calls(&self) -> bool {
         self.row_ids.len() > 1 || self.iterate_row_ids().any(|id| !id.is_spelled_by_key())
     }
@@ -139,14 +133,16 @@ pub(crate) fn create_empty_call(key: KeyDigest) -> Call {
 /// Keys for each payee and reference of a linked group. A file's row and a command's call both
 /// carry one, so the ledger orders the second only if its command has seen the first.
 pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
-    let fingerprints =
-        rows.iter().flat_map(|row| list_spelling_fingerprints(&row.transfer, &row.reference));
-    let distinct = fingerprints.sorted_unstable().dedup().take(MAX_REFERENCE_KEYS);
-    distinct.map(compute_reference_key)
+    let keys = rows.iter().flat_map(|row| list_reference_keys(&row.transfer, &row.reference));
+    keys.unique().take(MAX_REFERENCE_KEYS)
 }
 
-pub(crate) fn compute_reference_key(fingerprint: Fingerprint) -> KeyDigest {
-    KeyDigest::compute("reference guard", &fingerprint)
+/// Two transfers to one payee whose references resemble each other share one of these.
+pub(crate) fn list_reference_keys(transfer: &Transfer, reference: &Reference) -> Vec<KeyDigest> {
+    let fingerprints = list_reference_fingerprints(transfer, reference).into_iter();
+    fingerprints
+        .map(|(fingerprint, _)| KeyDigest::compute("reference guard", &fingerprint))
+        .collect()
 }
 
 /// A digest of the accounts, amounts and references of a linked group, in any order.

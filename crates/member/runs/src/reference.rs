@@ -129,16 +129,6 @@ pub(crate) fn list_reference_fingerprints(
     spellings.into_iter().map(convert).collect()
 }
 
-/// Two references that differ only in letter case and punctuation share one of these.
-pub(crate) fn list_spelling_fingerprints(
-    transfer: &Transfer,
-    reference: &Reference,
-) -> Vec<Fingerprint> {
-    let forms = ReferenceForms::new(reference);
-    let spellings = forms.iter().flat_map(|forms| [&forms.spelling, &forms.joined]).dedup();
-    spellings.map(|spelling| Fingerprint::from_reference(transfer, spelling)).collect()
-}
-
 /// The integer in `text`, if a spreadsheet has added a fraction of zeros to one.
 pub(crate) fn strip_zero_fraction(text: &str) -> Option<&str> {
     let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| text.strip_suffix(suffix))?;

@@ -203,8 +203,9 @@ impl<L: Ledger> RunPayment<'_, L> {
             self.result.start_height = checked.height;
         }
         let start_ms = *self.start_ms.get_or_insert(checked.timestamp_ms);
-        let call_count =
-            file.payments.iter().map(Payment::compute_max_call_count).fold(0, Ord::max);
+        let call_count = (file.payments.iter().zip(&self.payment_keys))
+            .map(|(payment, keys)| payment.count_calls() + keys.len())
+            .fold(0, Ord::max);
         let (checkpoint, name) = index.read_snapshot(|| {
             let name = index.resolve_name(&self.result.name)?;
             let context =

@@ -52,6 +52,7 @@ struct LedgerState {
     /// With the time of arrival and the command's index.
     mempool: Vec<(Instant, usize, Request)>,
     stall_end: Instant,
+    account_read_count: usize,
     /// Each applied transfer that the model has not yet taken, with the command's index.
     payments: Vec<(usize, Transfer)>,
 }
@@ -77,6 +78,7 @@ impl MockLedger {
             restart_height: None,
             mempool: Vec::new(),
             stall_end: Instant::now(),
+            account_read_count: 0,
             payments: Vec::new(),
         };
         Self { state: Rc::new(state.into()), command_index: 0 }
@@ -163,6 +165,15 @@ impl MockLedger {
         (state.window, state.restart_height) = (KeyWindow::default(), Some(height));
     }
 
+    pub fn remove_bug(&self) {
+        self.state.borrow_mut().bug = None;
+    }
+
+    /// How many accounts the commands have read.
+    pub fn get_account_read_count(&self) -> usize {
+        self.state.borrow().account_read_count
+    }
+
     pub fn stall_ordering(&self, duration: Duration) {
         self.state.borrow_mut().stall_end = Instant::now() + duration;
     }
@@ -247,7 +258,8 @@ impl Ledger for MockLedger {
 
     async fn read_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, ClientError> {
         self.delay_response().await;
-        let state = self.state.borrow();
+        let mut state = self.state.borrow_mut();
+        state.account_read_count += ids.len();
         Ok(ids.iter().map(|id| state.accounts.accounts().get(id.0 as usize).copied()).collect())
     }
 

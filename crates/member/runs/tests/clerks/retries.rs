@@ -6,6 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use silverbrook_runs::*;
 
+use crate::PlantedBug;
 use crate::job::Row;
 use crate::ledger::{DAY, MockLedger};
 use crate::office::{create_call, create_index};
@@ -265,6 +266,17 @@ async fn retry_reports_the_concurrent_payment_that_its_first_attempt_did_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retry_does_not_report_a_payment_that_its_first_attempt_had_passed() {
+    // Like an earlier release with a narrower comparison, the first attempt finds no resemblance.
+    let ledger = MockLedger::new(0, Some(PlantedBug::IgnoresTransfers));
+    let (host, rows) = (Host { ledger, index: create_index() }, "0,3,55,2027-001");
+    host.pay_with_key(3, 100, "2027001");
+    host.expect_rows("a", rows, Ok(1)).await;
+    host.ledger.remove_bug();
+    Host { index: create_index(), ..host }.expect_rows("a", rows, Ok(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn run_stops_before_a_row_that_a_key_has_paid_since_it_began() {
     let host = Host::new();
     let rows = (0..2000).map(|index| format!("0,4,1,R-{index}\n")).join("") + "0,3,5,INV-18";
@@ -298,6 +310,8 @@ async fn preempted_run_has_the_outcomes_of_file_order() {
         };
         tokio::join!(host.send_file("a --allow-partial", &text), other_run).0.unwrap();
         assert_eq!([5, 6].map(|account| host.ledger.get_balance(account)), [0, 100]);
+        // The first plans read 5 and 2 accounts. A later one reads only the 2 payers.
+        assert_eq!(host.ledger.get_account_read_count(), 9);
     }
 }
 

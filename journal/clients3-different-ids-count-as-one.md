@@ -1,0 +1,12 @@
+# Different ids counted as one
+
+**Found** by a model-made test of the commands at feae561. `SET-100002` was refused after `SET-100001`, and `--skip-paid` dropped `FCR-15` after `FCR+15`.
+
+**Cause.** `set` abbreviates a month, whatever numbers follow. Ids were compared without letter case and punctuation, and such a match counted as exact.
+
+**Fix.** A month's name makes a text unstable only beside the numbers of a date. An id with another text only refuses a row. It is new if the references
+differ too, and the ids differ in a sign or are tokens of mixed case. Accepting every respelled id with another reference was tried first, and paid a retyped one again.
+
+`OUT-18` still needs `--repeat` after `OUT-17` with the same payee and amount and no reference: a Portuguese spreadsheet reads both as dates, so either may be a rewritten id.
+
+**Test:** `retries::ids_of_every_row_and_script_decide_before_contents`.

@@ -1,0 +1,9 @@
+# A title line was taken for a mistyped row
+
+**Found** by a model-made test of [an earlier fix](files-rows-above-header-dropped.md). `Run 12;09.01.2027;1700` above the header got a file refused.
+
+**Cause.** Any one required value of a row above the header could be a text with a digit.
+
+**Fix.** Only its amount may be. A line with a text in the place of an account is a title, as at 9e58f39. The check for rows inside quotes is unchanged.
+
+**Test:** `payments::title_with_a_numbered_name_a_date_and_a_total_is_skipped`.
