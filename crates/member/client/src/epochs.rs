@@ -68,11 +68,16 @@ impl Client {
         refresh.answer_count >= refresh.required_count
     }
 
-    /// Whether most validators of the last [`Self::refresh_epochs`] contradict a known seal, as after a
-    /// restart that has discarded it. This client then verifies no later height.
+    /// Whether most validators contradict a known seal, as after a restart that has discarded it. This
+    /// client then verifies no later height. All are asked only if most of the last
+    /// [`Self::refresh_epochs`] did, because faulty ones may hold a superseded restart.
     pub async fn has_discarded_seal(&self) -> bool {
-        let refresh = self.shared.last_epoch_refresh.lock().await;
-        refresh.is_some_and(|refresh| refresh.conflict_count >= refresh.required_count)
+        let is_contradicted = |refresh: Refresh| refresh.conflict_count >= refresh.required_count;
+        let sample = *self.shared.last_epoch_refresh.lock().await;
+        sample.is_some_and(is_contradicted)
+            && is_contradicted(
+                self.run_refresh(&Mutex::default(), MAX_MEMBERS, |count| count / 2 + 1).await,
+            )
     }
 
     /// Like [`Self::refresh_epochs`], but asks all validators and waits for a quorum of those with a

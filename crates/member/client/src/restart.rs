@@ -1,17 +1,8 @@
 //! Ties local data to the present history. The restart of a halted ledger may discard finalized
 //! heights, and then finalize other contents at the same heights.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::stream::{FuturesUnordered, StreamExt};
-use silverbrook_api::paths;
-use silverbrook_types::{Digest, Epoch, EpochHistory, EpochPage, FinalityHeader, Height};
-use tokio::time::timeout;
-
-use crate::Endpoint;
-
-const CHAIN_TIMEOUT: Duration = Duration::from_secs(5);
+use silverbrook_types::{Digest, Epoch, EpochHistory, FinalityHeader, Height};
 
 /// Two histories may have epochs of one number, but not of one id. Store the id of a header's epoch
 /// with everything that is derived from the heights through that header.
@@ -60,47 +51,4 @@ pub fn find_fork_height(epochs: &EpochHistory, stored: Option<EpochId>) -> Optio
 pub fn find_restart_height(epochs: &EpochHistory, epoch: Epoch) -> Option<Height> {
     let seals = epochs.list_seals(epoch, Epoch(u32::MAX));
     seals.iter().find_map(|link| link.seal.find_unchanged_height())
-}
-
-/// The height of a restart that more than half of `endpoints` show in place of a seal of `epochs`.
-/// A refresh does not find one of release 2, because no page repeats it.
-pub async fn find_contradicting_restart(
-    epochs: &EpochHistory,
-    endpoints: &[Endpoint],
-) -> Option<Height> {
-    let reads = endpoints.iter().map(|endpoint| read_contradicting_restart(epochs, endpoint));
-    let mut reads: FuturesUnordered<_> = reads.map(|read| timeout(CHAIN_TIMEOUT, read)).collect();
-    let mut restarts = Vec::new();
-    while let Some(result) = reads.next().await {
-        let Ok(Some(restart)) = result else { continue };
-        restarts.push(restart);
-        if restarts.iter().filter(|&&other| other == restart).count() > endpoints.len() / 2 {
-            return Some(restart.0);
-        }
-    }
-    None
-}
-
-/// The result is not verified.
-async fn read_contradicting_restart(
-    epochs: &EpochHistory,
-    endpoint: &Endpoint,
-) -> Option<(Height, Digest)> {
-    // The known identity key may be from a discarded epoch.
-    let (endpoint, known_seals) = (Endpoint::new(&endpoint.url()).ok()?, epochs.list_all_seals());
-    let mut remaining = &known_seals[..];
-    loop {
-        let first_epoch = remaining.first()?.seal.epoch;
-        let path = paths::format_epochs(first_epoch);
-        let mut page: EpochPage = endpoint.get_borsh(&path, EpochPage::MAX_BYTES).await.ok()?;
-        // A page starts with the restarts of earlier epochs.
-        page.seals.retain(|link| link.seal.epoch >= first_epoch);
-        let restart = page.seals.iter().zip(remaining).find_map(|(shown, known)| {
-            shown.seal.find_restart().filter(|&restart| known.seal.find_restart() != Some(restart))
-        });
-        if restart.is_some() || page.seals.is_empty() {
-            return restart;
-        }
-        remaining = remaining.get(page.seals.len()..)?;
-    }
 }

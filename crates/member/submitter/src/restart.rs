@@ -3,24 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
-use silverbrook_client::{
-    EpochId, find_contradicting_restart, find_fork_height, find_restart_height,
-};
+use silverbrook_client::{EpochId, find_fork_height, find_restart_height};
 use silverbrook_types::{Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::LaneCursor;
 use crate::preview::find_cached_namespace_height;
-use crate::quorum::list_endpoints;
 use crate::{KeyCache, Result, State, SubmitterError};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the calls that a validator causes by reporting an epoch that does not exist.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
-/// All validators are asked for their chains only if most of this many contradict the known one.
-const COMPARISON_SAMPLE_SIZE: usize = 3;
 
 impl LaneCursor {
     pub(crate) fn get_epoch_number(&self) -> Epoch {
@@ -146,18 +140,13 @@ pub(crate) async fn follow_epochs(state: Arc<State>) -> Result<()> {
 /// Fails if a restart has discarded a seal that the client knows. That follows an outage, and keeps
 /// the lane from being read.
 async fn compare_chains(state: &State) -> Result<()> {
-    let epochs = state.client.epochs();
     loop {
         state.quorum.wait_for_quorum().await;
-        let endpoints = list_endpoints(state);
-        let sample: Vec<_> =
-            endpoints.sample(&mut rand::rng(), COMPARISON_SAMPLE_SIZE).cloned().collect();
-        if find_contradicting_restart(epochs, &sample).await.is_some()
-            && let Some(height) = find_contradicting_restart(epochs, &endpoints).await
-        {
+        state.client.refresh_epochs().await;
+        if state.client.has_discarded_seal().await {
             tracing::error!(
-                "a restart after height {height} has discarded an epoch that this host had \
-                 verified; delete the files epochs-* and verified-* beside the profile"
+                "a restart has discarded an epoch that this host had verified; delete the files \
+                 epochs-* and verified-* beside the profile"
             );
             return Err(SubmitterError::DiscardedHeight(state.client.get_verified_height()));
         }

@@ -240,3 +240,17 @@ fn validator_of_a_discarded_epoch_with_the_same_number_exits_and_halts_nobody() 
     devnet.restart_validator(&workspace, 3);
     wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
 }
+
+#[test]
+fn running_gateway_exits_once_a_restart_has_discarded_a_seal_that_it_knows() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let seal_height = revoke_key(&workspace);
+    let (mut gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    halt_ledger(&workspace, &devnet, seal_height, &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    assert_ne!(gateway.wait_for_exit(), Some(0));
+    assert!(gateway.read_log().contains("discarded an epoch"), "{}", gateway.read_log());
+}

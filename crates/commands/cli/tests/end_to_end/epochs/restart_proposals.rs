@@ -7,10 +7,10 @@ use serde_json::{Value, json};
 use silverbrook_types::{Digest, FinalityHeader, encode};
 
 use super::restart::{
-    delete_data_directories, format_approval, format_installation, install_restart,
-    propose_restart, wait_for_height,
+    approve_highest_restart, delete_data_directories, format_approval, format_installation,
+    install_restart, propose_restart, wait_for_height,
 };
-use super::restart_evidence::{halt_ledger, start_with_backup};
+use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::voting_records::wait_for_status;
 use super::{CLUSTER, create_profile, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, lock_machine};
@@ -172,4 +172,27 @@ fn unfinalized_height_replaces_a_saved_one_only_with_consent_and_no_cache_keeps_
         format!("--genesis-root {} --genesis-file net/genesis.json", devnet.get_genesis_root());
     workspace.expect_json(0, export);
     workspace.expect_json(0, &format!("history verify {ledger} --archive archives"));
+}
+
+#[test]
+fn key_that_a_kept_unfinalized_height_has_paid_is_still_paid() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[3]);
+    let payment = format!("transfer {CLUSTER} --from 0 --to 6 --amount 500 --key invoice-1");
+    let [_, expected] = [(); 2].map(|()| workspace.expect_json(0, &payment));
+    devnet.kill_validators(&[0, 1, 2]);
+    (0..3).for_each(|index| delete_certificates(&devnet, index));
+    delete_data_directories(&devnet, &[3]);
+    approve_highest_restart(&workspace);
+    for index in 0..3 {
+        install_restart(&workspace, index);
+        devnet.restart_validator(&workspace, index);
+    }
+    (0..3).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
+    for _ in 0..2 {
+        let output = workspace.run_command(&payment);
+        assert!(output.code == 0 && !output.stderr.contains("are lost"), "{}", output.stderr);
+        assert_eq!(output.stdout.parse::<Value>().unwrap(), expected);
+    }
 }
