@@ -4,6 +4,7 @@
 
 **Cause.** A reference that a spreadsheet may rewrite was paired with any payment of its payee and amount.
 
-**Fix.** If both have a reference, one must be a spelling, a cell value or a rounding of the other. Any other such match only refuses the row.
+**Fix.** If both have a reference, one must be a spelling or a cell value of the other. Any other such match only refuses the row.
+Counting a rounding too was tried, and dropped `2027010900000011` after `2027010900000010`.
 
 **Test:** `retries::ids_of_every_row_and_script_decide_before_contents`.

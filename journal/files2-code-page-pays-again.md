@@ -6,7 +6,7 @@
 
 **Cause.** Once the comparison told all letters apart, it took a text for damaged only if it had replacement characters or was misread UTF-8. One code page that is read as another gives valid letters.
 
-**Fix.** A row also searches for each reading of its id and reference between common code pages, in either letter case. Such a match only refuses the row. Box-drawing characters mark UTF-8 that was read in a code page of DOS. An id in which punctuation may stand for letters, such as `Z_hler 7`, is refused if the same payee was paid under an id with its ASCII characters.
+**Fix.** A row also searches for each reading of its id and reference between common code pages, in either letter case. Such a match only refuses the row. Box-drawing characters mark UTF-8 that was read in a code page of DOS. An id in which punctuation may stand for letters, such as `Z_hler 7`, is refused if the same payee was paid under an id with its ASCII characters, unless the references differ.
 
 Refusing every id with equal ASCII characters, as 9e58f39 did, would be one rule for all of these. But `наем-май-2027` and `наем-юни-2027` are two payments, and the ledger holds only digests, so the readings are enumerated.
 

@@ -16,14 +16,15 @@ such a key exclude each other. Each writer reads the other lane before it raises
 A request has room for 320 row guards. A larger file guards the 64 keys of all runs and 256 keys of which each keyless call has one, and so takes turns with them.
 
 **Result.** 40 races of `submit`, a keyless `transfer` and a gateway's file or a keyed `transfer`, 15 of them with a validator killed, paid each invoice once.
-The same clients on validators of 9e58f39 paid about half twice, and some after a refusal, so validators are upgraded first. A run of 20,000 rows beside 20 files of 1,000
+Validators of 9e58f39 ignore the rule, and paid about half twice. At first some of those commands reported a refusal, so a writer now takes
+a conflict between lanes as final only once a validator has refused its request. A run of 20,000 rows beside 20 files of 1,000
 planned again 5 times and took 7.7 s.
 
 **Cost.** Validators look up each key of the lane `rows` twice. A command reads the lane `keys` with each poll. With all changes since 9e58f39, 50,000 rows with ids and
 two-word references took 4.0, 4.4 and 4.7 s, alternating with 2.2, 3.4 and 2.7 s, on 4 cores at a load average of 60 to 80. `history verify` does not check the new rule,
 because no header says from which height it holds.
 
-**Open.** A row that resembles the other payment only by its amount or by a respelled id shares no key with it, nor does one beyond the first 256 reference keys
+**Open.** A row that resembles the other payment only by its amount shares no key with it, nor does one beyond the first 256 reference keys
 of its linked group. Keys for amounts were not built: they would halve the rows of a request without references, and make equal amounts to one payee take turns.
 
 **Test:** `payments::concurrent`, `gateway::runs::row_in_flight_in_submit_and_under_a_key_is_paid_once` and

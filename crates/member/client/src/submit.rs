@@ -26,6 +26,7 @@ use crate::{
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// Allowance for forwarding a request and waiting for the next batch.
 const ORDERING_DELAY: Duration = Duration::from_millis(250);
+const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(2);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct Submission {
@@ -79,6 +80,24 @@ impl Client {
             failures.check_not_pruned(self)?;
             Err(ClientError::Timeout { timeout, last_error: last_error.lock().clone() })
         })
+    }
+
+    /// Sends `request`, which a row guard conflicts with, and returns whether a validator refuses it for
+    /// good. Validators of release 2 ignore row guards, and so may still execute it.
+    pub async fn confirm_exclusion(&self, request: &SignedRequest) -> bool {
+        let body = Bytes::from(encode(request));
+        let call = move |client: Client, validator| {
+            let body = body.clone();
+            async move {
+                match client.get_endpoint(validator).post_attempt(paths::REQUESTS, body, true).await
+                {
+                    Err(error) if is_key_refusal(&error) => Ok(Some(true)),
+                    result => result.map(|_: RequestStatus| Some(false)),
+                }
+            }
+        };
+        let schedule = Schedule::new(EXCLUSION_TIMEOUT, MIN_HEDGE_DELAY);
+        self.call_with_failover(schedule, &LastError::default(), call).await.unwrap_or(false)
     }
 
     /// Fetches the receipt of the call of `member` that holds the operation at `position`.
@@ -261,9 +280,7 @@ impl Client {
             self.renew_signature(signed).map_or(body.clone(), |renewed| encode(&renewed).into());
         let response =
             self.get_endpoint(validator).post_attempt(paths::REQUESTS, body, is_retry).await;
-        if let Err(CallError::Refused(problem)) = &response
-            && matches!(problem.code, ErrorCode::KeyConflict | ErrorCode::StaleCheckedHeight)
-        {
+        if response.as_ref().is_err_and(is_key_refusal) {
             // The claim is unproved. If it is true, the lane shows that by this validator's height.
             self.read_validator_height(validator).await?;
             sleep(ORDERING_DELAY).await;
@@ -330,4 +347,9 @@ impl Client {
         *average = (*average * 7 + sample) / 8;
         sample
     }
+}
+
+fn is_key_refusal(error: &CallError) -> bool {
+    matches!(error, CallError::Refused(problem)
+        if matches!(problem.code, ErrorCode::KeyConflict | ErrorCode::StaleCheckedHeight))
 }

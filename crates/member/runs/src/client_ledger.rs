@@ -148,6 +148,10 @@ impl Ledger for ClientLedger {
         self.signer.sign_successor(previous_id, calls, Lane::Rows, checked_height, expiry_ms)
     }
 
+    async fn confirm_exclusion(&self, request: &SignedRequest) -> bool {
+        self.client.confirm_exclusion(request).await
+    }
+
     async fn send_request(
         &self,
         request: SignedRequest,

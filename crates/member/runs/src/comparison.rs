@@ -12,7 +12,7 @@ use crate::reference::{
 };
 use crate::row_id::{IdKind, RowId, differs_by_design, is_integer};
 use crate::spelling::{
-    Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters,
+    Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters, remove_accents,
 };
 use crate::spreadsheet::is_stable_text;
 use crate::{PaymentFile, PaymentRow};
@@ -136,8 +136,10 @@ pub(crate) fn compare_row(
             if has_other_id && payment.iterate_row_ids().all(|id| id.is_spelled_by_key()) =>
         {
             let is_damaged = row.id.as_deref().is_some_and(may_have_lost_letters);
-            (is_damaged && row.transfer.to == saved.transfer.to).then_some(Match::Loose)?
+            (is_damaged && may_be_one_invoice(row, saved)).then_some(Match::Loose)?
         }
+        // It was that of the decomposed id, which has the ASCII characters of the id without accents.
+        FingerprintKind::Id if has_other_id && is_unaccented_id(row, saved) => return None,
         FingerprintKind::Id => compare_equal_spellings(row, payment.get_row_id(row_index), saved)?,
         FingerprintKind::Amount if !has_two_references(row, saved) => Match::Close,
         FingerprintKind::Reference | FingerprintKind::Amount => {
@@ -164,8 +166,7 @@ fn compare_equal_spellings(
     let Some(id) = id.filter(|_| !row.id.as_deref().is_some_and(is_integer)) else {
         return Some(Match::Close);
     };
-    let has_other_reference =
-        has_two_references(row, saved) && !has_related_reference(&row.reference, saved);
+    let has_other_reference = has_other_reference(row, saved);
     let are_references_stable = || {
         [&row.reference, &saved.get_reference()].iter().all(|it| is_stable_text(&it.to_string()))
     };
@@ -177,6 +178,20 @@ fn compare_equal_spellings(
         None if !has_other_reference => Some(Match::Close),
         Some(false) | None => Some(Match::Loose),
     }
+}
+
+fn may_be_one_invoice(row: &PaymentRow, saved: &SavedTransfer) -> bool {
+    row.transfer.to == saved.transfer.to && !has_other_reference(row, saved)
+}
+
+/// Whether the id of `saved` is exactly that of `row` without its accents, as `A-17` is of `Å-17`.
+fn is_unaccented_id(row: &PaymentRow, saved: &SavedTransfer) -> bool {
+    let id = row.id.as_deref().map(|text| RowId::new(&remove_accents(text)));
+    id.zip(saved.key).and_then(|(id, key)| id.compare_text(key)) == Some(true)
+}
+
+fn has_other_reference(row: &PaymentRow, saved: &SavedTransfer) -> bool {
+    has_two_references(row, saved) && !has_related_reference(&row.reference, saved)
 }
 
 fn has_two_references(row: &PaymentRow, saved: &SavedTransfer) -> bool {

@@ -118,9 +118,8 @@ fn create_guard(
 /// The keys of the references and ids of `file`. If those are too many, the file takes turns with every
 /// run and every keyless call that has a reference.
 fn list_row_keys(file: &PaymentFile) -> Vec<KeyDigest> {
-    let by_reference = file.rows.chunks(1).flat_map(iterate_reference_keys);
-    let by_id = file.payments.iter().flat_map(|payment| payment.iterate_id_keys());
-    let keys = by_reference.chain(by_id).unique().take(MAX_ROW_KEYS + 1).collect_vec();
+    let keys = file.rows.chunks(1).flat_map(iterate_reference_keys);
+    let keys = keys.unique().take(MAX_ROW_KEYS + 1).collect_vec();
     if keys.len() <= MAX_ROW_KEYS {
         return keys;
     }

@@ -78,6 +78,9 @@ pub trait Ledger {
         expiry_ms: u64,
     ) -> Result<SignedRequest, ClientError>;
 
+    /// Whether a validator refuses `request`, which a row guard conflicts with. Those of release 2 do not.
+    async fn confirm_exclusion(&self, request: &SignedRequest) -> bool;
+
     /// Sends `request` until it is saved or has expired.
     async fn send_request(
         &self,

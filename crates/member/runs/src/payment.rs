@@ -41,10 +41,7 @@ impl Payment {
     pub fn new(start: usize, rows: &[PaymentRow]) -> Self {
         let contents =
             compute_contents(rows.iter().map(|row| (&row.transfer, row.reference.clone())));
-        let parse_id = |row: &PaymentRow| {
-            row.id.as_deref().filter(|text| parse_generated_id(text).is_none()).map(RowId::new)
-        };
-        let row_ids = Some(rows.iter().map(parse_id).collect_vec());
+        let row_ids = Some(rows.iter().map(parse_row_id).collect_vec());
         let row_ids = row_ids.filter(|ids| ids.iter().any(Option::is_some)).unwrap_or_default();
         let id = rows.iter().find_map(|row| row.id.as_deref()).and_then(|text| {
             if let Some(key) = parse_generated_id(text) {
@@ -130,11 +127,13 @@ pub(crate) fn create_empty_call(key: KeyDigest) -> Call {
     Call { key: Some(key), ..Call::default() }
 }
 
-/// Keys for each payee and reference of a linked group. A file's row and a command's call both
-/// carry one, so the ledger orders the second only if its command has seen the first.
+/// Keys for each payee and reference, and each id, of a linked group. A file's row and another payment
+/// both carry one, so the ledger orders the second only if its command has seen the first.
 pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
+    let ids = rows.iter().filter_map(parse_row_id);
+    let by_id = ids.map(|id| KeyDigest::compute("id guard", &id.recorded.fingerprint));
     let keys = rows.iter().flat_map(|row| list_reference_keys(&row.transfer, &row.reference));
-    keys.unique().take(MAX_REFERENCE_KEYS)
+    keys.chain(by_id).unique().take(MAX_REFERENCE_KEYS)
 }
 
 /// Two transfers to one payee whose references resemble each other share one of these.
@@ -162,6 +161,10 @@ fn list_contents<'a>(rows: impl Iterator<Item = (&'a Transfer, Reference)>) -> V
         ((text, transfer.from, transfer.to), transfer.amount)
     });
     contents.sorted().collect()
+}
+
+fn parse_row_id(row: &PaymentRow) -> Option<RowId> {
+    row.id.as_deref().filter(|text| parse_generated_id(text).is_none()).map(RowId::new)
 }
 
 fn format_generated_id(key: KeyDigest, contents: KeyDigest) -> String {

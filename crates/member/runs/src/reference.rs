@@ -5,7 +5,7 @@ use silverbrook_types::{Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
-use crate::spreadsheet::{is_rounded_integer, list_cell_values};
+use crate::spreadsheet::list_cell_values;
 
 /// How closely a row resembles a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,8 +102,6 @@ pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> boo
     ReferenceForms::new(left).zip(ReferenceForms::new(right)).is_some_and(|(left, right)| {
         left.has_common_value(&right)
             && [&left, &right].iter().any(|it| it.list_values().len() <= 1)
-            || is_rounded_integer(&left.text, &right.text)
-            || is_rounded_integer(&right.text, &left.text)
     })
 }
 

@@ -17,6 +17,8 @@ const PRESENT_BIT: i64 = 1;
 const STABLE_BIT: i64 = 2;
 /// Bounds the variants of a long id that are hashed.
 const MAX_SIGNS: usize = 8;
+/// Consecutive tokens differ within this many last characters.
+const TOKEN_COUNTER_LENGTH: usize = 4;
 /// A keyed call records this many bytes of an id's key: 8 of its spelling, and the others of its exact text.
 pub(crate) const SHORT_KEY_BYTES: usize = 10;
 
@@ -99,7 +101,7 @@ pub(crate) fn is_integer(text: &str) -> bool {
 }
 
 /// Whether no retyping makes `text` of the other id with `key`, which has its spelling. That holds for a
-/// sign, as in `FCR+15` and `FCR-15`, and for tokens of mixed case, such as `5gXyZaA` and `5gXyZaa`.
+/// sign, as in `FCR+15` and `FCR-15`, and for the case of a token's last letters, as in `5gXyZaA` and `5gXyZaa`.
 pub(crate) fn differs_by_design(text: &str, key: KeyDigest) -> bool {
     let has_key = |text: &String| RowId::new(text).compare_text(key) == Some(true);
     let is_token = text.bytes().all(|byte| byte.is_ascii_alphanumeric())
@@ -108,11 +110,19 @@ pub(crate) fn differs_by_design(text: &str, key: KeyDigest) -> bool {
             .tuple_windows()
             .any(|(left, right)| !left.is_uppercase() && right.is_uppercase())
         && text.contains(char::is_lowercase);
-    let mut other_signs = text.match_indices(['+', '-']).take(MAX_SIGNS).map(|(index, sign)| {
+    let other_signs = text.match_indices(['+', '-']).take(MAX_SIGNS).map(|(index, sign)| {
         [&text[..index], if sign == "+" { "-" } else { "+" }, &text[index + 1..]].concat()
     });
-    is_token && ![text.to_lowercase(), text.to_uppercase()].iter().any(has_key)
-        || other_signs.any(|text| has_key(&text))
+    let other_cases = is_token.then(|| {
+        let (head, tail) = text.split_at(text.len().saturating_sub(TOKEN_COUNTER_LENGTH));
+        let cases = tail.chars().map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]);
+        let variants =
+            cases.multi_cartesian_product().map(|tail| head.chars().chain(tail).collect());
+        variants.filter(|it: &String| {
+            it.contains(char::is_lowercase) && it[1..].contains(char::is_uppercase)
+        })
+    });
+    other_signs.chain(other_cases.into_iter().flatten()).any(|text| has_key(&text))
 }
 
 /// The keys of the calls that record `ids`, after the call with `key`. Each holds two values of 8

@@ -3,7 +3,7 @@
 //! Each request carries one of the member's guard keys, and the first request after a plan carries
 //! all of them. So the ledger orders that request only if the plan has seen every row of every run,
 //! and then orders no request of an older plan. A command that is preempted plans again.
-//! A request also carries the keys of its rows' references, which exclude a concurrent `transfer`
+//! A request also carries the keys of its rows' references and ids, which exclude a concurrent `transfer`
 //! or file of a gateway.
 
 use std::collections::{HashMap, HashSet};
@@ -279,9 +279,6 @@ impl<L: Ledger> RunPayment<'_, L> {
         report_progress: impl Fn(usize),
     ) -> Result<Option<RunEnd>> {
         let guard_keys = list_run_guards();
-        let id_keys =
-            due.iter().filter_map(|due| Some(self.file.payments[due.payment_index].id?.key));
-        let other_keys: HashSet<_> = id_keys.chain(guard_keys).collect();
         let (timeout, mut sender) = (self.options.timeout, Sender::new(self.ledger, checked, true));
         let (mut opening, mut free_guards) = (Some(opening), vec![&guard_keys[..]]);
         let mut end = Some(RunEnd::Finished);
@@ -315,7 +312,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                 )?;
             }
             let request_ends =
-                sender.wait_for_ends(|request| self.is_conflict(request, &other_keys)).await;
+                sender.wait_for_ends(|request| self.is_conflict(request, &guard_keys)).await;
             if request_ends.is_empty() {
                 return Ok(end);
             }
@@ -347,12 +344,11 @@ impl<L: Ledger> RunPayment<'_, L> {
         }
     }
 
-    /// Whether another command's `request` could change the plan. `other_keys` are the plan's keys besides
-    /// those of references.
-    fn is_conflict(&self, request: &KeyedRequest, other_keys: &HashSet<KeyDigest>) -> bool {
+    /// Whether another command's `request` could change the plan.
+    fn is_conflict(&self, request: &KeyedRequest, guard_keys: &[KeyDigest]) -> bool {
         Header::decode(request).is_some_and(|header| header.get_run().is_some())
             || request.calls.iter().any(|call| {
-                self.reference_keys.contains(&call.key) || other_keys.contains(&call.key)
+                self.reference_keys.contains(&call.key) || guard_keys.contains(&call.key)
             })
     }
 

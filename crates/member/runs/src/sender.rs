@@ -52,6 +52,9 @@ struct PendingRequest<'a, T> {
     calls: Vec<Call>,
     /// Of each signature so far. At most one of them executes.
     ids: Vec<RequestId>,
+    last_signature: Option<SignedRequest>,
+    /// A row guard has one of its keys. It is not signed again, and ends once a validator refuses it.
+    has_guard_conflict: bool,
     /// The timestamp of the last signature's `checked_height`.
     checked_ms: u64,
     expiry_ms: u64,
@@ -85,6 +88,8 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             tag,
             calls,
             ids: Vec::from_iter(self.previous_id.take()),
+            last_signature: None,
+            has_guard_conflict: false,
             checked_ms: 0,
             expiry_ms,
             start: Instant::now(),
@@ -114,8 +119,21 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
                     requests.map(|request| (request.tag, RequestEnd::Unknown(cause.clone()))),
                 );
             }
+            self.end_refused_requests(&mut ends).await;
         }
         ends
+    }
+
+    async fn end_refused_requests(&mut self, ends: &mut Vec<(T, RequestEnd)>) {
+        let checks = self.pending.iter().map(async |request| match &request.last_signature {
+            Some(signed) if request.has_guard_conflict => {
+                self.ledger.confirm_exclusion(signed).await
+            }
+            _ => false,
+        });
+        let mut results = join_all(checks).await.into_iter();
+        let refused = self.pending.extract_if(.., |_| results.next() == Some(true));
+        ends.extend(refused.map(PendingRequest::into_preempted));
     }
 
     /// Sends the pending requests meanwhile.
@@ -178,12 +196,14 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
                         self.has_conflict = true;
                         let keys: HashSet<_> =
                             saved.calls.iter().map(|call| Some(call.key)).collect();
+                        let is_guard =
+                            saved.calls.iter().all(|call| call.annotation == ROW_GUARD_ANNOTATION);
                         let excluded = self.pending.extract_if(.., |request| {
-                            request.calls.iter().any(|call| keys.contains(&call.key))
+                            let has_key = request.calls.iter().any(|call| keys.contains(&call.key));
+                            request.has_guard_conflict |= has_key && is_guard;
+                            has_key && !is_guard
                         });
-                        ends.extend(excluded.map(|request| {
-                            (request.tag, RequestEnd::Preempted(request.ids.last().copied()))
-                        }));
+                        ends.extend(excluded.map(PendingRequest::into_preempted));
                     }
                     None => {}
                 }
@@ -194,7 +214,9 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
             self.pending.extract_if(.., |request| request.expiry_ms < page.end.timestamp_ms);
         ends.extend(expired.map(|request| (request.tag, RequestEnd::Expired)));
         for request in &mut self.pending {
-            if request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms {
+            if !request.has_guard_conflict
+                && request.checked_ms + KEY_WINDOW_MS < page.end.timestamp_ms
+            {
                 request.sign_and_send(self.ledger, page.end).map_err(|error| error.to_string())?;
             }
         }
@@ -203,6 +225,10 @@ impl<'a, L: Ledger, T> Sender<'a, L, T> {
 }
 
 impl<'a, T> PendingRequest<'a, T> {
+    fn into_preempted(self) -> (T, RequestEnd) {
+        (self.tag, RequestEnd::Preempted(self.ids.last().copied()))
+    }
+
     fn sign_and_send(
         &mut self,
         ledger: &'a impl Ledger,
@@ -215,7 +241,7 @@ impl<'a, T> PendingRequest<'a, T> {
             self.expiry_ms,
         )?;
         self.ids.push(signed.request.key.id);
-        self.checked_ms = checked.timestamp_ms;
+        (self.last_signature, self.checked_ms) = (Some(signed.clone()), checked.timestamp_ms);
         let timeout = (self.deadline - Instant::now()).saturating_sub(SEND_MARGIN);
         self.sending = maybe_done(ledger.send_request(signed.clone(), timeout).boxed_local());
         Ok(signed)

@@ -126,6 +126,11 @@ pub(crate) fn list_other_forms(text: &str) -> Vec<String> {
     forms.into_iter().filter(|form| form != text).map(String::from).collect()
 }
 
+pub(crate) fn remove_accents(text: &str) -> String {
+    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(text);
+    decomposed.replace(|character| ('\u{300}'..='\u{36f}').contains(&character), "")
+}
+
 /// Whether punctuation may stand for every letter outside ASCII that `text` had, as in `Z_hler 7`. A
 /// common separator before a digit does not.
 pub(crate) fn may_have_lost_letters(text: &str) -> bool {

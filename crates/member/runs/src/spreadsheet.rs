@@ -59,13 +59,6 @@ fn has_date_numbers(text: &str) -> bool {
             && !(text.starts_with(char::is_alphabetic) && matches!(lengths[..], [4, _, ..]))
 }
 
-/// Whether a spreadsheet may have rounded or truncated the long integer `exact` to `rounded`.
-pub(crate) fn is_rounded_integer(rounded: &str, exact: &str) -> bool {
-    let unit = 10u128.pow(exact.chars().count().saturating_sub(SPREADSHEET_DIGITS) as u32);
-    matches!((rounded.parse::<u128>(), exact.parse()),
-        (Ok(rounded), Ok(exact)) if rounded % unit == 0 && rounded.abs_diff(exact) < unit)
-}
-
 /// The numbers as which a spreadsheet may store `text`, if that is not stable. That of a date is its
 /// serial number.
 pub(crate) fn list_cell_values(text: &str) -> Vec<String> {

@@ -9,7 +9,7 @@ use silverbrook_client::{
     Completion, GroupReceiver, MAX_REQUESTS_IN_FLIGHT, SavedOperations, get_unix_time_ms,
 };
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS, MAX_REQUEST_CALLS};
-use silverbrook_types::{Lane, RequestId};
+use silverbrook_types::{KeyDigest, Lane, RequestId, SignedRequest};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
@@ -160,6 +160,10 @@ async fn send_request(
         expiry_ms,
     )?;
     request_ids.push(signed.request.key.id);
+    let guards = calls.iter().map(|call| &call.submission().extension.guard);
+    let row_keys: HashSet<_> = guards.flat_map(|guard| &guard.row_keys).copied().collect();
+    let guarded = (!row_keys.is_empty()).then(|| signed.clone());
+    let row_conflict = async { wait_for_row_conflict(state, &guarded?, row_keys, checked).await };
 
     let mut sending = std::pin::pin!(async {
         match state.client.submit_request(signed, 2 * state.config.expiry).await {
@@ -179,7 +183,7 @@ async fn send_request(
     tokio::select! {
         () = &mut sending => return Ok(()),
         result = wait_until_obsolete(state, calls, checked, expiry_ms) => result?,
-        Some(()) = wait_for_row_conflict(state, calls, checked) => {}
+        Some(()) = row_conflict => {}
     }
     if calls.iter().all(PendingCall::is_resolved) {
         _ = timeout(RECEIPT_GRACE_PERIOD, sending).await;
@@ -259,19 +263,18 @@ async fn find_row_conflicts(
     results.into_iter().map(|result| result.ok()).collect()
 }
 
-/// Completes once the cache has reached a call of the lane `rows` that excludes a request under `checked`.
-/// `None` without row guards, or if the lane cannot be read.
+/// Completes once the cache has reached a call of the lane `rows` that excludes `request`. `None` if the
+/// lane cannot be read.
 async fn wait_for_row_conflict(
     state: &State,
-    calls: &[PendingCall],
+    request: &SignedRequest,
+    row_keys: HashSet<KeyDigest>,
     checked: LaneCursor,
 ) -> Option<()> {
-    let keys = calls
-        .iter()
-        .flat_map(|call| &call.submission().extension.guard.row_keys)
-        .copied()
-        .collect();
-    let height = state.find_row_key(keys, checked.height, None).await.ok()??;
+    let height = state.find_row_key(row_keys, checked.height, None).await.ok()??;
+    while !state.client.confirm_exclusion(request).await {
+        sleep(MIN_SIGNING_INTERVAL).await;
+    }
     state.wait_for_height(height).await;
     Some(())
 }

@@ -136,7 +136,8 @@ impl MockLedger {
     }
 
     fn execute_request(&self, calls: Vec<Call>) -> SavedCall {
-        let request = self.sign_calls(None, calls, Height(0), u64::MAX).unwrap().request;
+        let mut request = self.sign_calls(None, calls, Height(0), u64::MAX).unwrap().request;
+        request.extension.as_mut().unwrap().lane = Lane::Keys;
         let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
         state.append_batch(vec![(self.command_index, request)]);
         let LaneLink { height, timestamp_ms, ref entries } = *state.feed.last().unwrap();
@@ -288,6 +289,13 @@ impl Ledger for MockLedger {
         Ok(SignedRequest { request, signature: Default::default() })
     }
 
+    async fn confirm_exclusion(&self, signed: &SignedRequest) -> bool {
+        let state = self.state.borrow();
+        let mut saved = state.lane.iter().flat_map(|link| &link.entries);
+        saved.all(|saved| saved.id != signed.request.key.id)
+            && state.window.check_finalized(&signed.request).is_err()
+    }
+
     async fn send_request(&self, signed: SignedRequest, _: Duration) -> Result<(), ClientError> {
         let mut state = self.state.borrow_mut();
         let max_delay_ms = if state.rng.random_bool(0.05) { 15_000 } else { 400 };
@@ -326,7 +334,8 @@ impl LedgerState {
     fn append_batch(&mut self, requests: Vec<(usize, Request)>) {
         let (height, timestamp_ms) = (self.get_height().next(), self.get_time_ms());
         self.timestamps_ms.push(timestamp_ms);
-        let keys = requests.iter().flat_map(|(_, request)| request.iterate_keys()).collect();
+        let keys = requests.iter().flat_map(|(_, request)| request.iterate_keys());
+        let keys = keys.filter(|key| !key.is_row_guard).collect();
         self.window.append_batch(BatchKeys { height, timestamp_ms, keys });
         self.window.finalize_height(height);
         let (mut keyed, mut transfers) = (Vec::new(), Vec::new());

@@ -121,13 +121,17 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
         ("0,3,5,January 2027", "b --skip-paid", "0,3,5,February 2027", resembles),
         ("0,3,5,1/2/27", "b --skip-paid", "0,3,5,2/1/27", resembles),
         ("0,3,5,2027-02", "b --skip-paid", "0,3,5,INV-2", resembles),
-        ("0,3,5,543058439932118923", "b --skip-paid", "0,3,5,543058439932119000", Ok(0)),
+        ("0,3,5,543058439932118923", "b --skip-paid", "0,3,5,543058439932119000", resembles),
         ("0,3,5,543058439932118923", "b --skip-paid", "0,3,5,543058439932120000", resembles),
         ("0,3,5,Fee,SET-100001", "b", "0,3,5,Fee,SET-100002", Ok(1)),
         ("0,3,5,INV-1,FCR+15", "b", "0,3,5,INV-2,FCR-15", Ok(1)),
         ("0,3,5,INV-1,5gXyZaA", "b", "0,3,5,INV-2,5gXyZaa", Ok(1)),
         ("0,3,5,INV-1,5GXYZAA", "b", "0,3,5,INV-2,5gXyZaa", resembles),
         ("0,3,5,INV-1,pay-17", "b --skip-paid", "0,3,5,INV-2,PAY 17", resembles),
+        ("0,3,5,INV-1,PayRun-17", "b", "0,3,5,INV-2,PayRun17", resembles),
+        ("0,3,5,Rent,A-17", "b", "0,3,5,Rent,Å-17", Ok(1)),
+        ("0,3,5,Rent,rent-flat-20Б", "b", "0,3,5,Fee,rent-flat-20", Ok(1)),
+        ("0,3,5,2027010900000010", "b --skip-paid", "0,3,5,2027010900000011", resembles),
         ("0,3,5,INV-1,0015", "b", "0,3,5,INV-2,15", resembles),
         ("0,3,5,,XyZaA", "b --skip-paid", "0,3,5,,XyZaa", resembles),
         ("0,3,5,INV-1-12", "b --skip-paid", "0,3,5,INV-11-2", resembles),
@@ -274,6 +278,21 @@ async fn retry_does_not_report_a_payment_that_its_first_attempt_had_passed() {
     host.expect_rows("a", rows, Ok(1)).await;
     host.ledger.remove_bug();
     Host { index: create_index(), ..host }.expect_rows("a", rows, Ok(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_that_executes_despite_a_row_guard_is_reported_as_paid() {
+    // Like validators of release 2, `execute_guarded_call` adds no row guard to the key window.
+    let host = Host::new();
+    host.ledger.stall_ordering(Duration::from_secs(4));
+    let payment = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let call =
+            create_call(&Row { credit: (3, 5), reference: "INV-18".to_owned(), ..Row::default() });
+        let guard = create_call_guard(&create_index(), &call, Some(Default::default()), 0);
+        host.ledger.execute_guarded_call(call, &guard.unwrap());
+    };
+    tokio::join!(host.expect_rows("a", "0,3,5,INV-18", Err("at the same time")), payment);
 }
 
 #[tokio::test(start_paused = true)]

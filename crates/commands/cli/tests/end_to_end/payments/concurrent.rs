@@ -81,7 +81,7 @@ fn file_of_any_size_that_a_gateway_pays_stops_only_its_own_rows_in_flight() {
     let (_process, caller) = start_ready_gateway(&workspace, "a", "");
     let (submit, keyless) = ("submit --transfers rows.csv", &*format!("{TRANSFER} INV-#"));
     let cases =
-        [(submit, "INV-#,", 2), (submit, "Fee #,A-#", 2), (keyless, ",", 2), (submit, "B-#,", 0)];
+        [(submit, "INV-#,", 2), (submit, "Fee #,a 00#", 2), (keyless, ",", 2), (submit, "B-#,", 0)];
     for (number, (row_count, (held, cells, expected))) in
         [1, 1024].into_iter().cartesian_product(cases).enumerate()
     {
