@@ -4,6 +4,7 @@
 
 **Cause.** Any one required value of a row above the header could be a text with a digit.
 
-**Fix.** Only its amount may be. A line with a text in the place of an account is a title, as at 9e58f39. The check for rows inside quotes is unchanged.
+**Fix.** A line with a text in the place of an account is a title, as at 9e58f39. That alone dropped the row `0,1O,500,Fee`, so a line with all
+fields and only one wrong character is still refused, now with its line number. The check for rows inside quotes is unchanged.
 
-**Test:** `payments::title_with_a_numbered_name_a_date_and_a_total_is_skipped`.
+**Test:** `payments::title_with_a_numbered_name_a_date_and_a_total_is_skipped` and `row_with_a_mistyped_account_is_not_taken_for_a_title`.

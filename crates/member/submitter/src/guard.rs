@@ -16,6 +16,8 @@ use crate::{State, Submitter};
 const ATTACHMENT_TAG: u8 = u8::MAX - 1;
 /// The same, in the call of a class.
 const CLASS_ATTACHMENT_TAG: u8 = u8::MAX;
+/// A guard with more may exclude unrelated calls.
+const MAX_SELECTIVE_ROW_KEYS: usize = 256;
 /// How long a validator holds a poll of the lane `rows` for a height that it does not have yet.
 const POLL_WAIT: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,13 @@ impl CallGuard {
             _ => None,
         });
         parts.flatten().copied().collect()
+    }
+
+    /// Whether to pause before a signature at the ledger's time `timestamp_ms`. Calls with many row keys
+    /// would otherwise starve the writers of the lane `rows`, and the winner cannot see a conflict. All
+    /// gateways pause in the same third of the seconds.
+    pub(crate) fn must_yield_turn(&self, timestamp_ms: u64) -> bool {
+        self.row_keys.len() > MAX_SELECTIVE_ROW_KEYS && (timestamp_ms / 1000).is_multiple_of(3)
     }
 
     /// The keys of `classes`.

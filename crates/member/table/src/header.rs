@@ -47,8 +47,14 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
                 header
                     .check_names()
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
-                if text.lines().take(line_number - 1).any(|title| !header.may_be_title(title)) {
-                    return Err(TableError::MissingHeader { expected });
+                if let Some(index) =
+                    text.lines().take(line_number - 1).position(|it| !header.may_be_title(it))
+                {
+                    let cause = format!(
+                        "no header above the data; move line {line_number} to the top, or delete this \
+                         line if it is a title"
+                    );
+                    return Err(TableError::InvalidHeader { line_number: index + 1, cause });
                 }
                 return Ok((header, &text[body_offset..]));
             }
@@ -91,11 +97,18 @@ impl Header {
                 && values.iter().filter(|value| !resembles_number(value)).count() <= 1
     }
 
-    /// A title such as `Run 12;09.01.2027;1700` differs from a row by a text in the place of an account.
-    /// Only the last required column, which is the amount, has notations with text.
+    /// A title such as `Run 12;09.01.2027;1700` differs from a row by a text in the place of an account. A
+    /// single wrong character is a typing error instead, if `line` has the fields of a row.
     fn may_be_title(&self, line: &str) -> bool {
-        let mut accounts = self.list_required_values(line).into_iter().rev().skip(1);
-        !self.matches_row(line) || !accounts.all(resembles_number)
+        let has_all_fields = line.split(char::from(self.delimiter)).count() >= self.names.len();
+        let is_text = |value: &str| {
+            let count =
+                value.trim().chars().filter(|character| !character.is_ascii_digit()).count();
+            !resembles_number(value) && (count > 1 || !has_all_fields)
+        };
+        // The last required column is the amount, which has notations with text.
+        !self.matches_row(line)
+            || self.list_required_values(line).into_iter().rev().skip(1).any(is_text)
     }
 
     /// In the order of the schema, with the quotes of `line` ignored.

@@ -69,6 +69,14 @@ fn row_in_any_notation_is_taken_for_neither_a_title_nor_a_note() {
 }
 
 #[test]
+fn row_with_a_mistyped_account_is_not_taken_for_a_title() {
+    for accounts in ["0,1O", "0,A12", "#0,12"] {
+        let text = format!("{accounts},500,Fee\nfrom,to,amount,reference\n0,1,7,Rent\n");
+        assert_refused(text, "line 1: no header above the data");
+    }
+}
+
+#[test]
 fn amount_with_one_reading_is_read() {
     for text in [
         "1.000,00",
