@@ -237,7 +237,7 @@ impl RestartStep<'_> {
         let certificates =
             restart.aggregate_votes(&select_finality_votes(change, &sealed.descriptor, &files))?;
 
-        let validator = StoppedValidator::open(config, epochs)?;
+        let mut validator = StoppedValidator::open(config, epochs)?;
         let is_stored = AppliedChange::find(&validator.epochs, &change.proposal).is_some();
         let epochs = match is_stored {
             true => validator.epochs.clone(),
@@ -250,7 +250,6 @@ impl RestartStep<'_> {
                 (Err(_), Some(index)) => index,
                 _ => identity.as_ref().with_input_context("--config")?.index,
             };
-        let records = create_records(&validator, &restart, certificates);
         if !is_stored {
             let log = ApprovalLog::new(change.genesis_root, index, &[&validator.config.key_file]);
             let approved_restarts =
@@ -266,9 +265,10 @@ impl RestartStep<'_> {
                 discard_through,
             };
             validator.check_restart(change, &restart, &evidence)?;
-            move_discarded_data(&validator, &restart, change)?;
+            move_discarded_data(&mut validator, &restart, change)?;
         }
 
+        let records = create_records(&validator, &restart, certificates);
         let StoppedValidator { config, directory, .. } = validator;
         drop(directory);
         let (storage, _) =
@@ -337,7 +337,7 @@ fn read_key_replacement(path: &Path) -> Result<Action, InputError> {
 
 /// Rule D7.
 fn move_discarded_data(
-    validator: &StoppedValidator,
+    validator: &mut StoppedValidator,
     restart: &VerifiedRestart,
     change: &ChangeFile,
 ) -> anyhow::Result<()> {
@@ -349,10 +349,13 @@ fn move_discarded_data(
         let kept_end = kept_end.map_or(height, |next| next.committee.start_header().height);
         (epoch, height) = (link.seal.epoch, kept_end.min(link.header().height));
     }
+    height = height.min(validator.find_superseded_base(restart).unwrap_or(height));
     if let Some(path) =
         validator.directory.move_discarded_data(epoch, height, change.compute_digest())?
     {
         tracing::warn!("the data above height {height} is now in {}", path.display());
+        let epochs = validator.epochs.copy_through(Epoch(0));
+        validator.stored = StoredLedger::read(&validator.config.data_dir, &epochs)?;
     }
     Ok(())
 }

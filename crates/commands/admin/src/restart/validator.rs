@@ -5,6 +5,7 @@ use std::path::Path;
 use itertools::Itertools;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::session::Session;
+use silverbrook_client::find_restart_height;
 use silverbrook_node::{NodeConfig, fetch_peer_epochs, read_genesis};
 use silverbrook_storage::{ApprovedRestart, LockedDirectory, StoredLedger};
 use silverbrook_types::{Epoch, EpochHistory, FinalityHeader, Height, ValidatorIndex};
@@ -159,7 +160,14 @@ impl StoppedValidator {
         Ok(())
     }
 
-    /// No consent discards a height from which this validator could restart the ledger.
+    /// The last finalized height of a stored restart that `restart` supersedes.
+    pub fn find_superseded_base(&self, restart: &VerifiedRestart) -> Option<Height> {
+        let epoch = self.epochs.find_seal_absent_from(&restart.kept_epochs)?.seal.epoch;
+        find_restart_height(&self.epochs, epoch)
+    }
+
+    /// No consent discards a height from which this validator could restart the ledger, unless only the
+    /// approvals of a superseded restart have certified it.
     fn check_finalized_height(&self, restart: &VerifiedRestart) -> Result<(), InputError> {
         let certificate = self.stored.get_last_certificate(&self.epochs);
         let (own, base) = (certificate.statement, restart.proof.certificate.statement);
@@ -168,8 +176,13 @@ impl StoppedValidator {
             || restart.get_unfinalized_headers().contains(&own)
             || (own.height < base.height
                 && restart.finalized_epochs.verify_certificate(certificate).is_ok());
+        let is_superseded =
+            self.find_superseded_base(restart).is_some_and(|height| height <= base.height)
+                && (self.epochs.list_restarts().iter())
+                    .filter_map(|link| link.seal.find_binding_restart())
+                    .any(|stored| stored.list_certified_headers().contains(&own.compute_digest()));
         ensure_input!(
-            is_kept,
+            is_kept || is_superseded,
             "the restart is after height {height}, but {data_dir} has finalized height {}, which it \
              discards; propose a restart from this validator instead",
             own.height

@@ -45,8 +45,15 @@ pub(super) struct EpochsQuery {
 pub(super) async fn get_epochs(
     State(api): ApiState,
     Query(query): Query<EpochsQuery>,
-) -> Borsh<EpochPage> {
-    Borsh(api.handles.membership.get_page(Epoch(query.from_epoch)))
+) -> Result<Borsh<EpochPage>, ApiError> {
+    // Rule D5: until a restart is confirmed, another may replace it. A client takes it as final.
+    let committee = &api.handles.identity.epochs.get_latest().committee;
+    if committee.follows_binding_restart()
+        && api.handles.storage.get_finalized_height() <= committee.start_header().height
+    {
+        api.get_ready_height()?;
+    }
+    Ok(Borsh(api.handles.membership.get_page(Epoch(query.from_epoch))))
 }
 
 /// List the members of the latest epoch

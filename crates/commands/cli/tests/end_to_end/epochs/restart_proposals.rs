@@ -12,7 +12,7 @@ use super::restart::{
 };
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::voting_records::wait_for_status;
-use super::{CLUSTER, create_profile, submit_transfer, wait_until_voting};
+use super::{CLUSTER, audit_ledger, create_profile, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, lock_machine};
 
 /// Applies `modify` to the last header of `change`, with which its proof ends.
@@ -195,4 +195,30 @@ fn key_that_a_kept_unfinalized_height_has_paid_is_still_paid() {
         assert!(output.code == 0 && !output.stderr.contains("are lost"), "{}", output.stderr);
         assert_eq!(output.stdout.parse::<Value>().unwrap(), expected);
     }
+}
+
+#[test]
+fn restart_from_the_holder_of_a_saved_height_supersedes_one_that_certified_another_batch() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = copy_stopped_devnet(&workspace);
+    let validators = [1, 2, 3].map(|index| devnet.start_validator(&workspace, index, &[]));
+    let height = submit_transfer(&workspace, 0, "");
+    let expected = wait_for_height(&workspace, 3, height);
+    drop(validators);
+    restore_copies(&workspace, &devnet);
+    propose_unfinalized_transfer(&workspace, &devnet, 1, height);
+    delete_data_directories(&devnet, &[1, 2]);
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    (0..3).for_each(|index| assert!(install_restart(&workspace, index)));
+
+    propose_restart(&workspace, 3);
+    for index in 0..3 {
+        workspace.expect_json(0, &format!("{} --discard-through 1000", format_approval(index)));
+    }
+    for index in 0..4 {
+        install_restart(&workspace, index);
+        devnet.restart_validator(&workspace, index);
+    }
+    assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
+    audit_ledger(&workspace, &devnet, 0);
 }

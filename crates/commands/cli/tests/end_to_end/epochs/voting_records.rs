@@ -233,7 +233,10 @@ fn height_that_only_a_non_approver_holds_survives_a_restart_by_members_without_d
         devnet.start_validator(&workspace, index, &[])
     });
     check_ledger_waits(&workspace, &devnet, 0);
-    assert_eq!(devnet.start_validator(&workspace, 3, &[]).wait_for_exit(), Some(2));
+    let read = workspace.run_command("balance --cluster net --account 7 --timeout 1");
+    assert!(read.code == 1 && !read.stderr.contains("are lost"), "{}", read.stderr);
+    let start = "node --config net/validator-3/node.toml";
+    workspace.expect_error(2, start, "propose a restart from this validator");
     drop(validators);
 
     // The consent covers only the seal of the first restart.
