@@ -76,9 +76,8 @@ fn honest_successor_of_a_faulty_leader_keeps_its_term() {
     }
 }
 
-// A known failure on 1 of 300 seeds.
 #[test]
-#[should_panic(expected = "an honest leader was replaced")]
+#[ignore = "known failure: colluders replace an honest leader on this seed, 1 of 300"]
 fn honest_successor_keeps_its_term_while_a_voter_catches_up_past_silent_peers() {
     assert_no_honest_leader_is_replaced(Kind::Colluding, 208);
 }
@@ -126,8 +125,9 @@ fn leader_cannot_raise_its_limits_by_delaying_proofs() {
     }
 }
 
+// A known failure: up to 4.7 s on 2 of 4 seeds, expected at most 3.95 s.
 #[test]
-#[ignore = "known failure: 4.7 to 5.0 s on 3 of 4 seeds, expected at most 3.95 s"]
+#[should_panic(expected = "seeds failed")]
 fn unproved_work_of_a_faulty_leader_does_not_replace_its_successor() {
     let strategy = "stall_after_ms=1000,own_filler_rate=110000,withholds_answers=1";
     check_seeds(4, |seed| create_scenario(seed, 16, 2, strategy), is_within_bound);

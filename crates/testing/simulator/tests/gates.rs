@@ -143,8 +143,9 @@ fn small_leader_keeps_its_term_while_clients_repeat_small_requests_at_every_vali
     });
 }
 
+// A known failure: the backlog outlasts the load on 23 of 24 seeds.
 #[test]
-#[ignore = "known failure: the backlog outlasts the load on 23 of 24 seeds"]
+#[should_panic(expected = "G3")]
 fn small_leader_passes_the_gates_with_a_backlog_of_small_requests() {
     check_gates(&[Case::Stall], &create_small_requests(), scale_count(2));
 }
@@ -224,6 +225,19 @@ fn overload_for_five_minutes_keeps_the_throughput_and_the_light_members_latency(
             ("light members", light_p99_ms <= 2 * result.get_steady_p99_ms()),
             ("G2", report.honest_replacement_count == 0),
         ];
+        (result, conditions)
+    });
+}
+
+// A known failure: it rises from 0.6 to 2.5 s, because every batch of a saturated ledger is late.
+#[test]
+#[should_panic(expected = "light members")]
+fn overload_of_a_hundred_validators_at_most_doubles_the_light_members_latency() {
+    let options = CaseOptions { weight: Some(4), onset: 4, duration: 4, ..CaseOptions::new(100) };
+    check_runs(&[Case::Overload], scale_count(1), |case, seed| {
+        let result = run_case(case, &options, seed);
+        let light_p99_ms = result.report.get_period_percentile_ms(result.onset_ms.., 99);
+        let conditions = vec![("light members", light_p99_ms <= 2 * result.get_steady_p99_ms())];
         (result, conditions)
     });
 }

@@ -75,6 +75,11 @@ fn five_faulty_of_sixteen_stay_within_the_bound() {
 }
 
 #[test]
+fn steps_of_one_second_stay_within_the_bound() {
+    assert_bound(Scenario::create_uniform(16, 1_000, Some(40)), 20);
+}
+
+#[test]
 fn highest_batch_rate_stays_within_the_bound_on_both_circuits_and_within_half_of_it_without_faults()
 {
     for scenario in [Scenario::PEAK, Scenario { leaf_length: LEAF_LENGTH, ..Scenario::PEAK }] {
