@@ -1,6 +1,6 @@
 //! Rule A3: the proofs of nodes that this validator holds, and the downloads of announced ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use silverbrook_peers::PeerTable;
 use silverbrook_types::ValidatorIndex;
@@ -16,8 +16,6 @@ const DOWNLOAD_TIMEOUT_MS: u64 = 2_000;
 
 pub(crate) struct RangeStore {
     validator_count: usize,
-    /// The peers that have responded since the checks of announcements began.
-    checked_sources: BTreeSet<ValidatorIndex>,
     proofs: BTreeMap<Span, RangeProof>,
     downloads: BTreeMap<Span, Download>,
 }
@@ -33,8 +31,7 @@ struct Download {
 
 impl RangeStore {
     pub fn new(validator_count: usize) -> Self {
-        let (checked_sources, proofs, downloads) = Default::default();
-        Self { validator_count, checked_sources, proofs, downloads }
+        Self { validator_count, proofs: BTreeMap::new(), downloads: BTreeMap::new() }
     }
 
     pub fn get_proof(&self, node: Span) -> Option<&RangeProof> {
@@ -87,29 +84,11 @@ impl RangeStore {
         download.requested_sources.extend(download.unrequested_sources.drain(..source_count));
     }
 
-    /// Downloads the nodes of `backlog` that no checked source has announced. A false announcement
-    /// counts until its download has timed out.
-    pub fn check_announcements(&mut self, now_ms: u64, backlog: Backlog, outbox: &mut Outbox) {
-        for node in backlog.list_nodes() {
-            let Some(download) = self.downloads.get(&node) else { continue };
-            let mut sources = download.unrequested_sources.iter();
-            if !sources.any(|source| self.checked_sources.contains(source)) {
-                self.request_proof(now_ms, node, outbox);
-            }
-        }
-    }
-
-    pub fn reset_checks(&mut self) {
-        self.checked_sources.clear();
-    }
-
     /// Whether to verify a response: only the first to a request, while the proof is missing.
     pub fn admit_response(&mut self, peer: ValidatorIndex, node: Span) -> bool {
-        let is_requested = self.downloads.get_mut(&node).is_some_and(|download| {
+        self.downloads.get_mut(&node).is_some_and(|download| {
             download.requested_sources.extract_if(.., |source| *source == peer).count() > 0
-        });
-        self.checked_sources.extend(is_requested.then_some(peer));
-        is_requested
+        })
     }
 
     pub fn remove_unusable_sources(&mut self, peers: &PeerTable) {

@@ -258,10 +258,6 @@ impl Scheduler {
             self.state = WorkerState::Idle;
         }
         let is_hedging = lag_ms >= self.timing.get_hedging_lag_ms(now_ms);
-        match lag_ms >= self.timing.get_checking_lag_ms(now_ms) {
-            true => self.ranges.check_announcements(now_ms, backlog, &mut self.outbox),
-            false => self.ranges.reset_checks(),
-        }
         self.abandon_lost_claim(now_ms);
         // A backoff keeps work on few validators, which is not worth slowing ordering for.
         self.claim_task(now_ms, is_hedging || self.get_min_batch_interval_ms() > 0);

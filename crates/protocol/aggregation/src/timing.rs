@@ -102,12 +102,6 @@ impl Timing {
         slack_ms.saturating_sub(2 * step_ms.saturating_sub(assumed_ms))
     }
 
-    /// Rule A3: the lag from which this validator checks announcements. False ones would otherwise keep
-    /// a slow validator idle until it hedges, which is too late to make up for few fast ones.
-    pub fn get_checking_lag_ms(&self, now_ms: u64) -> u64 {
-        HEDGING_LAG_MS + 2 * self.get_step_ms(now_ms) + self.get_rank_delay_ms()
-    }
-
     /// The lag from which this validator hedges. Validators as fast as this one stay below it.
     pub fn get_hedging_lag_ms(&self, now_ms: u64) -> u64 {
         let proving_ms = 5 * self.get_step_ms(now_ms);
