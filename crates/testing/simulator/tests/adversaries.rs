@@ -73,7 +73,7 @@ fn stopped_leader_is_detected_within_the_leader_timeout_and_delays_no_request_by
 }
 
 #[test]
-#[ignore = "known failure: p90 is 1.08 s on 1 of 12 seeds, expected under 1 s"]
+#[ignore = "known failure: p90 is 1.1 s on some seeds, expected under 1 s"]
 fn successor_of_a_stopped_leader_saves_most_requests_within_a_second() {
     (0..scale_count(12)).into_par_iter().for_each(|seed| {
         let scenario = Scenario::new(seed, 16).with_scaled_load();
