@@ -10,7 +10,9 @@
 that history, unless it is under a day old. With the default of 65 days of history, no payment escapes both rules.
 
 That left a hole with a shorter history. A rebuilt cache cannot tell a key that is repeated on its date from a new one, so only the first call can be refused.
-The limit is now the key retention if that is shorter, because validators must keep more history than that. A key that an earlier build paid still needs 61 days.
+The limit is now the key retention if that is shorter, because validators must keep more history than that.
+A key that an earlier build paid, or a payer whose retention exceeds the history, is still paid again: `postdated_key_of_a_payer_with_a_longer_retention_is_refused_after_pruning`
+is a known failure. A fixed limit of a day would cover only the second, and refuse keys that are safe with the default history.
 Recording such keys again in later requests was rejected: it fails for a member that is idle.
 
 **Open.** A hash of 32 digits that reads as an old or postdated UUIDv7 gets 410. It equals such a UUID digit for digit, so paying it would pay those keys again.

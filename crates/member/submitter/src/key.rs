@@ -15,6 +15,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::str::FromStr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::KeyDigest;
 use uuid::{Uuid, Variant, Version};
 
@@ -22,6 +23,7 @@ use crate::Owner;
 
 const MAX_KEY_LENGTH: usize = 255;
 const KEY_DOMAIN: &str = "idempotency key";
+const ESCAPED_KEY_DOMAIN: &str = "escaped idempotency key";
 const BRACKETS: [char; 8] = ['(', ')', '{', '}', '[', ']', '<', '>'];
 const TIME_BYTES: usize = 6;
 /// Set in the first byte of a digest that does not start with a time.
@@ -44,6 +46,14 @@ enum Alias {
     Canonical(String),
     /// The spelling without any quotes, if it has escape sequences and all of them are valid.
     Escaped(String),
+}
+
+/// A digest under which another spelling of a key may be recorded, but that its request cannot carry.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RelatedDigest {
+    pub digest: KeyDigest,
+    /// A call that has this alias too is another key.
+    pub excluded_alias: Option<KeyDigest>,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -109,8 +119,23 @@ impl IdempotencyKey {
     pub(crate) fn compute_alias_digest(&self) -> Option<KeyDigest> {
         self.alias.as_ref().map(|alias| match alias {
             Alias::Canonical(text) => self.compute_text_digest(KEY_DOMAIN, text),
-            Alias::Escaped(text) => self.compute_text_digest("escaped idempotency key", text),
+            Alias::Escaped(text) => self.compute_text_digest(ESCAPED_KEY_DOMAIN, text),
         })
+    }
+
+    pub(crate) fn compute_related_digest(&self) -> Option<RelatedDigest> {
+        let compute_escaped = |text: &str| self.compute_text_digest(ESCAPED_KEY_DOMAIN, text);
+        match self.alias.as_ref()? {
+            // Earlier builds, and a repeated header, record the bare key without the escaped alias.
+            Alias::Escaped(text) => (*text != self.text).then(|| RelatedDigest {
+                digest: self.compute_text_digest(KEY_DOMAIN, text),
+                excluded_alias: Some(compute_escaped(
+                    &text.replace('\\', r"\\").replace('"', "\\\""),
+                )),
+            }),
+            Alias::Canonical(text) => is_escaped_spelling(text, text)
+                .then(|| RelatedDigest { digest: compute_escaped(text), excluded_alias: None }),
+        }
     }
 
     fn compute_text_digest(&self, domain: &str, text: &str) -> KeyDigest {
@@ -257,6 +282,8 @@ mod tests {
             assert_eq!(key.compute_alias_digest(), Some(expected), "{spelling}");
             assert_ne!(key.compute_digest(), expected, "{spelling}");
         }
+        let related = parse_key(r#""a\\b""#).compute_related_digest().unwrap();
+        assert_eq!(related.digest, parse_key(r"a\\b").compute_digest());
         for text in [uuid, &format!("\"{{{uuid}}}\""), "\"k\"", "k,k2", "12,1", "a,b,a", ",", "(k)"]
         {
             assert_eq!(parse_key(text).compute_alias_digest(), None, "{text}");

@@ -307,7 +307,8 @@ impl Submitter {
         if found.is_none() {
             let confirmation = tokio::time::timeout(timeout, state.quorum.wait_for_confirmation());
             confirmation.await.map_err(|_| self.describe_delay())?;
-            found = state.find_known_call(keys)?;
+            let related = state.find_related_record(key.compute_related_digest())?;
+            found = state.find_known_call(keys)?.or(related.map(CallState::from));
         }
         if found.is_none() {
             state.quorum.check_clock(state.config.expiry)?;

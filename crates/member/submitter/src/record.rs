@@ -10,6 +10,7 @@ use silverbrook_types::{
 };
 
 use crate::guard::compute_guard_key;
+use crate::key::RelatedDigest;
 use crate::{CallGuard, IdempotencyKey};
 
 pub(crate) const DAY_MS: u64 = 86_400_000;
@@ -37,6 +38,7 @@ pub(crate) struct SubmissionExtension {
     pub alias: Option<KeyDigest>,
     origin: Option<CallOrigin>,
     pub guard: CallGuard,
+    pub related: Option<RelatedDigest>,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -104,8 +106,11 @@ pub enum Resolution {
 
 impl Submission {
     pub fn new(key: &IdempotencyKey, call: Call) -> Self {
-        let extension =
-            SubmissionExtension { alias: key.compute_alias_digest(), ..Default::default() };
+        let extension = SubmissionExtension {
+            alias: key.compute_alias_digest(),
+            related: key.compute_related_digest(),
+            ..Default::default()
+        };
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());
         let (content_digest, call) =
             (call.compute_content_digest(), Call { key: Some(key), ..call });

@@ -9,7 +9,7 @@ use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
 use silverbrook_types::{Call, KeyDigest};
 use tokio::time::sleep;
 
-use crate::key::derive_owned_key;
+use crate::key::{RelatedDigest, derive_owned_key};
 use crate::record::DAY_MS;
 use crate::{Budget, CallRecord, Result, State, Submission, release1};
 
@@ -79,7 +79,21 @@ impl State {
         let owner = self.get_gap_end_ms().and_then(|_| submission.get_owner());
         let owned_keys =
             submission.iterate_keys().filter_map(|key| Some(derive_owned_key(key, owner?)));
-        self.find_record(submission.extension.alias.into_iter().chain(owned_keys))
+        match self.find_record(submission.extension.alias.into_iter().chain(owned_keys))? {
+            None => self.find_related_record(submission.extension.related),
+            record => Ok(record),
+        }
+    }
+
+    pub(crate) fn find_related_record(
+        &self,
+        related: Option<RelatedDigest>,
+    ) -> Result<Option<CallRecord>> {
+        let Some(RelatedDigest { digest, excluded_alias }) = related else { return Ok(None) };
+        let record = self.cache.read_record(digest)?;
+        let get_position = |record: &CallRecord| (record.height, record.first_index);
+        let excluded = self.find_record(excluded_alias.into_iter())?.as_ref().map(get_position);
+        Ok(record.filter(|record| Some(get_position(record)) != excluded))
     }
 
     /// The record of the first of `keys` that has one.
@@ -144,6 +158,14 @@ mod tests {
         assert!(is_key_refused(64, None, 61).await);
         assert!(!is_key_refused(30, Some(65), -4).await);
         assert!(!is_key_refused(30, Some(1), 0).await);
+    }
+
+    /// Known failure: the first payer is a command with the default retention, or an earlier build.
+    #[tokio::test]
+    #[should_panic(expected = "paid twice")]
+    async fn postdated_key_of_a_payer_with_a_longer_retention_is_refused_after_pruning() {
+        let is_retry_refused = is_key_refused(7, Some(8), 0).await;
+        assert!(is_key_refused(30, None, 10).await || is_retry_refused, "paid twice");
     }
 
     /// A rebuilt cache cannot tell a key that is repeated on its date from a new one.

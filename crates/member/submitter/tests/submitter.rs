@@ -372,3 +372,31 @@ async fn restart_below_a_known_seal_fails_the_submitter() {
     let failure = tokio::time::timeout(TIMEOUT, submitter.wait_for_failure()).await;
     assert!(matches!(failure, Ok(SubmitterError::DiscardedHeight(_))));
 }
+
+#[tokio::test]
+async fn bare_key_of_an_earlier_build_is_found_in_quotes_and_a_quoted_one_in_a_repeated_header() {
+    let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+    let parse_key = |text: &str| text.parse::<IdempotencyKey>().unwrap();
+    let call = Call { operations: vec![create_transfer(1, false)], ..Call::default() };
+    let earlier = Call { key: Some(parse_key(r"a\\b").compute_digest()), ..call.clone() };
+    let expiry_ms = client.compute_expiry_ms(TIMEOUT);
+    let request = signer.sign_calls([earlier], Lane::Keys, Default::default(), expiry_ms);
+    client.submit_request(request.unwrap(), TIMEOUT).await;
+    let directory = tempdir().unwrap();
+    let cache = KeyCache::open(directory.path()).unwrap();
+    let submitter = Submitter::start(client, signer, cache, SubmitterConfig::default()).unwrap();
+    assert!(submitter.find_call(&parse_key(r#""a\\b""#), TIMEOUT).await.unwrap().is_some());
+    for (text, expected_count) in [
+        (r#""a\\b""#, 1),
+        (r#""c\\\\d""#, 2),
+        (r#""c\\d""#, 3),
+        (r#""e\\f""#, 4),
+        (r"e\\f,e\\f", 4),
+    ] {
+        let handle =
+            submitter.submit_call(Submission::new(&parse_key(text), call.clone())).unwrap();
+        let resolution = submitter.wait_for_resolution(&handle, TIMEOUT).await;
+        assert!(matches!(resolution, Some(Resolution::Saved(_))), "{text}: {resolution:?}");
+        assert_eq!(ledger.records.lock().executed.len(), expected_count, "{text}");
+    }
+}
