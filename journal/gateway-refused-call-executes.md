@@ -12,13 +12,15 @@ and answers 504 for a call that only they allowed. A fence on the ledger would b
 statements.
 
 Two cases remained. A gateway with a new data directory knew no earlier permissions, so the `token` commands now record each name's limits in a comment of the
-tokens file. And a faulty validator could keep a request under another day's budget through a repair of the ledger's time. A refusal now waits until the first
+tokens file. A gateway applies each entry that is new to it, at every reload: a first version did so only at a start with changed limits, and a model-made test
+then missed a limit that was raised and restored. And a faulty validator could keep a request under another day's budget through a repair of the ledger's time. A refusal now waits until the first
 height after the repair has left the validators' key window, and has an idle ledger finalize empty batches for that. The same wait at every start would cover both
 cases, but would delay the refusals of each new gateway.
 
 **Cost.** For 130 s after limits are narrowed, such a call waits for its `wait_ms` and gets 504 instead of 403. After a repair, the first refusal takes about 20 s.
 
-**Test.** `new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limits`, `request_from_before_a_time_repair_does_not_execute_after_a_refusal`,
+**Test.** `gateway_that_missed_a_raised_limit_does_not_refuse_a_call_under_it`,
+`new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limits`, `request_from_before_a_time_repair_does_not_execute_after_a_refusal`,
 `call_that_a_lowered_limit_excludes_is_neither_resumed_nor_refused_early`,
 `signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_result`.
 

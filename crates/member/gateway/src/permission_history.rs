@@ -10,7 +10,7 @@ use silverbrook_submitter::sum_amounts;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Amount, Operation};
 
-use crate::token_file::{NamedPermissions, Permissions, TokenFile};
+use crate::token_file::{NamedPermissions, Permissions, RecordedLimits, TokenFile};
 
 /// A request's longest lifetime, plus the time to reload the tokens and a batch's lag behind the clock.
 const RETENTION: SignedDuration = SignedDuration::from_millis(MAX_EXPIRY_MS as i64 + 10_000);
@@ -20,6 +20,9 @@ pub struct PermissionHistory {
     /// Of the last valid tokens file.
     pub current: NamedPermissions,
     superseded: Vec<SupersededPermissions>,
+    /// Of the last valid tokens file.
+    #[serde(default)]
+    recorded_limits: Vec<RecordedLimits>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -34,21 +37,22 @@ struct SupersededPermissions {
 pub struct HistoryFile(pub PathBuf);
 
 impl PermissionHistory {
-    /// At a start, adds the earlier limits that `file` has recorded for each name whose present limits
-    /// are new to this gateway. Another one may have used them until `changed_at`.
-    pub fn record_missed_limits(&mut self, file: &TokenFile, changed_at: Timestamp) {
-        for (name, permissions) in file.recorded_limits.clone() {
-            let [known, present] = [&self.current, &file.tokens]
-                .map(|tokens| tokens.get(&name).map(Permissions::extract_limits));
-            if known != present && present.as_ref() != Some(&permissions) {
+    /// Also adds the earlier limits in `file` that are new to this gateway. Another one may have used
+    /// them until `changed_at`.
+    pub fn record_file(&mut self, file: &TokenFile, changed_at: Timestamp) {
+        let known = std::mem::replace(&mut self.recorded_limits, file.recorded_limits.clone());
+        for entry in file.recorded_limits.iter().filter(|entry| !known.contains(entry)) {
+            let (name, permissions) = (entry.name.clone(), entry.limits.clone());
+            if file.tokens.get(&name).is_none_or(|token| token.extract_limits() != permissions) {
                 let expires = changed_at + RETENTION;
                 self.superseded.push(SupersededPermissions { name, permissions, expires });
             }
         }
+        self.record_permissions(&file.tokens, changed_at);
     }
 
     /// `current` came into force at `changed_at` at the latest.
-    pub fn record_permissions(&mut self, current: &NamedPermissions, changed_at: Timestamp) {
+    fn record_permissions(&mut self, current: &NamedPermissions, changed_at: Timestamp) {
         for (name, permissions) in std::mem::replace(&mut self.current, current.clone()) {
             if current.get(&name) != Some(&permissions) {
                 let expires = changed_at + RETENTION;

@@ -34,9 +34,21 @@ pub struct TokenFile {
     /// False for a file that an earlier release wrote.
     #[serde(skip)]
     has_end_line: bool,
-    /// The limits that each name has had, oldest first and through the time of reading.
+    /// Oldest first.
     #[serde(skip)]
-    pub(crate) recorded_limits: Vec<(String, Permissions)>,
+    pub(crate) recorded_limits: Vec<RecordedLimits>,
+    /// `tokens` before any change.
+    #[serde(skip)]
+    parsed_tokens: NamedPermissions,
+}
+
+/// Limits that a `token` command found or set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RecordedLimits {
+    pub name: String,
+    pub limits: Permissions,
+    /// Of the last such command. It tells a gateway that limits which it knows were in force again.
+    time: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,21 +104,20 @@ impl TokenFile {
     }
 
     pub fn format_text(&self) -> Result<String, toml::ser::Error> {
-        let limits = self.extend_limits(self.recorded_limits.clone());
+        let limits = self.extend_record();
         let record = hex::encode(serde_json::to_vec(&limits).expect("the limits hold no map"));
         let tokens = toml::to_string(self)?;
         Ok(format!("{START_LINE}\n{tokens}\n{RECORD_LABEL}{record}\n{END_LINE}\n"))
     }
 
-    /// Appends the limits of `tokens` to `limits`.
-    fn extend_limits(&self, mut limits: Vec<(String, Permissions)>) -> Vec<(String, Permissions)> {
-        let current =
-            self.tokens.iter().map(|(name, token)| (name.clone(), token.extract_limits()));
-        let current = Vec::from_iter(current);
-        limits.retain(|entry| !current.contains(entry));
-        limits.drain(..limits.len().saturating_sub(MAX_SUPERSEDED_LIMITS));
-        limits.extend(current);
-        limits
+    fn extend_record(&self) -> Vec<RecordedLimits> {
+        let (mut record, time) = (self.recorded_limits.clone(), Timestamp::now());
+        for (name, permissions) in self.parsed_tokens.iter().chain(&self.tokens) {
+            let limits = permissions.extract_limits();
+            record.retain(|entry| (&entry.name, &entry.limits) != (name, &limits));
+            record.push(RecordedLimits { name: name.clone(), limits, time });
+        }
+        record.split_off(record.len().saturating_sub(self.tokens.len() + MAX_SUPERSEDED_LIMITS))
     }
 
     /// A file of an earlier release does not show whether it is complete, so it may not remove a limit
@@ -137,8 +148,8 @@ impl TokenFile {
         let record = text.lines().find_map(|line| {
             serde_json::from_slice(&hex::decode(line.strip_prefix(RECORD_LABEL)?.trim()).ok()?).ok()
         });
-        let recorded_limits = file.extend_limits(record.unwrap_or_default());
-        Ok(Self { has_end_line, recorded_limits, ..file })
+        let (recorded_limits, parsed_tokens) = (record.unwrap_or_default(), file.tokens.clone());
+        Ok(Self { has_end_line, recorded_limits, parsed_tokens, ..file })
     }
 }
 

@@ -102,9 +102,7 @@ impl TokenTable {
         });
         let mut history = history_file.read_history();
         let file = read_token_file(path.as_deref(), &history)?;
-        let changed_at = read_change_time(path.as_deref());
-        history.record_missed_limits(&file, changed_at);
-        history.record_permissions(&file.tokens, changed_at);
+        history.record_file(&file, read_change_time(path.as_deref()));
         let named = create_named_tokens(file.tokens);
         for token in named.values().filter(|token| token.permissions.expires.is_none()) {
             tracing::warn!("token {} never expires; run `silverbrook token renew`", token.name);
@@ -168,12 +166,12 @@ impl TokenTable {
     /// A file that cannot be read admits no named token, since the edit may have been a revocation.
     pub fn reload_file(&self) {
         let previous = self.history.read().clone();
-        let permissions = read_token_file(self.path.as_deref(), &previous).map(|file| file.tokens);
-        if let Ok(permissions) = &permissions {
-            // First, so that no call is refused under them without the superseded ones.
-            self.history.write().record_permissions(permissions, Timestamp::now());
+        let file = read_token_file(self.path.as_deref(), &previous);
+        if let Ok(file) = &file {
+            // First, so that no call is refused under its permissions without the superseded ones.
+            self.history.write().record_file(file, Timestamp::now());
         }
-        self.replace_tokens(permissions.map(create_named_tokens));
+        self.replace_tokens(file.map(|file| create_named_tokens(file.tokens)));
         if *self.history.read() != previous {
             self.store_history();
         }

@@ -115,6 +115,26 @@ fn new_gateway_does_not_refuse_a_call_that_another_has_signed_under_earlier_limi
 }
 
 #[test]
+fn gateway_that_missed_a_raised_limit_does_not_refuse_a_call_under_it() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let token = add_token(&workspace, "desk --max-call-amount 100");
+    let (_process, mut desk) = start_with_token(&workspace, "data", &token);
+    std::fs::copy(workspace.get_path("tokens.toml"), workspace.get_path("next.toml")).unwrap();
+    for limit in [1000, 100] {
+        workspace.expect_json(0, "token revoke --tokens next.toml --name desk");
+        let add = format!("token add --tokens next.toml --name desk --max-call-amount {limit}");
+        desk.token = workspace.expect_json(0, &add)["token"].as_str().unwrap().into();
+    }
+    std::fs::rename(workspace.get_path("next.toml"), workspace.get_path("tokens.toml")).unwrap();
+    wait_until("the call is held back", || {
+        let response = post_without_waiting(&desk, "held", 700);
+        assert_ne!(response["status"], 403, "{response}");
+        response.to_string().contains("earlier limits")
+    });
+}
+
+#[test]
 fn uuid_of_another_token_with_another_body_is_a_conflict_on_every_route() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     workspace.write_file("accounts.csv", ACCOUNTS);
