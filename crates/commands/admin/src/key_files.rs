@@ -14,6 +14,7 @@ use silverbrook_types::{
 
 use crate::approval::ApprovalFile;
 use crate::change_file::ChangeFile;
+use crate::pending_key::find_pending_path;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum KeyRole {
@@ -61,6 +62,11 @@ impl MemberKeyFiles {
     ) -> Result<(String, ApprovalFile), InputError> {
         let approval = if descriptor.find_claimed_notice(&change.proposal).is_some() {
             ApprovalFile::sign_with_admin_key(change, &get_pending_key_path(&self.admin))
+        } else if let Some(path) =
+            find_pending_path(&self.admin, KeyRole::Admin, |key| Some(key) == record.admin_key)
+        {
+            // Its rotation took effect after the command had ended.
+            ApprovalFile::sign_with_admin_key(change, &path)
         } else if record.admin_key.is_some() {
             ensure_input!(
                 self.admin.exists(),

@@ -164,7 +164,7 @@ impl<'a> PendingKey<'a> {
     }
 }
 
-fn find_pending_path(
+pub(crate) fn find_pending_path(
     path: &Path,
     role: KeyRole,
     is_expected: impl Fn(Ed25519PublicKey) -> bool,

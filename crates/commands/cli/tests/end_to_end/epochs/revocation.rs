@@ -50,6 +50,19 @@ fn quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation() {
 }
 
 #[test]
+fn revocation_uses_an_admin_key_whose_rotation_was_not_finished() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    let get_path = |suffix| workspace.get_path(&format!("net/validator-0/admin.{suffix}"));
+    std::fs::copy(get_path("key"), get_path("retired")).unwrap();
+    rotate_key(&workspace, 0, "admin");
+    for (source, target) in [("key", "key.new.0123456789abcdef"), ("retired", "key")] {
+        std::fs::rename(get_path(source), get_path(target)).unwrap();
+    }
+    workspace.expect_json(0, REVOKE);
+}
+
+#[test]
 fn forged_changes_delay_neither_a_revocation_nor_a_rotation() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet =
