@@ -4,11 +4,14 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use silverbrook_types::{Digest, GenesisRoot, Height, ValidatorIndex};
+use silverbrook_types::{
+    Digest, EpochHistory, FinalityCertificate, GenesisRoot, Height, ValidatorIndex,
+};
 
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
+use crate::history::History;
 use crate::{Result, Storage};
 
 pub(crate) const AGGREGATE_NAME: &str = "aggregate";
@@ -96,6 +99,19 @@ pub fn read_evidence_file(
 ) -> Result<(ValidatorIndex, Vec<u8>)> {
     let directory = Directory::new(path.parent().unwrap_or(path), genesis_root);
     read_value(&directory, &path.file_name().unwrap_or_default().to_string_lossy())
+}
+
+/// The aggregate in a data directory or backup, with the certificate of its height. Returns `None` if
+/// either is absent. Appends the directory's seals to `epochs`.
+pub fn read_certified_aggregate(
+    directory: &Path,
+    epochs: &EpochHistory,
+) -> Result<Option<(Vec<u8>, FinalityCertificate)>> {
+    let root = Directory::new(directory, epochs.genesis_root());
+    let Some((height, bytes)) = read_aggregate(&root)? else { return Ok(None) };
+    let history = History::open_without_marker(&root)?;
+    history.load_epochs(epochs)?;
+    Ok(history.find_certificate(height)?.map(|certificate| (bytes, certificate)))
 }
 
 pub(crate) fn read_aggregate(root: &Directory) -> Result<Option<(Height, Vec<u8>)>> {

@@ -206,10 +206,13 @@ impl FrameReader {
 impl FrameWriter {
     /// Starts a file under a temporary name.
     pub fn create(directory: &Directory) -> Result<Self> {
+        Self::create_with_version(directory, FILE_VERSION)
+    }
+
+    pub fn create_with_version(directory: &Directory, version: u16) -> Result<Self> {
         let (file, temporary) = directory.create_temporary()?.into_parts();
         let (genesis_root, salt) = (directory.genesis_root, rand::random());
-        let header =
-            FileHeader { magic: MAGIC, version: FILE_VERSION, epoch: 0, genesis_root, salt };
+        let header = FileHeader { magic: MAGIC, version, epoch: 0, genesis_root, salt };
         let mut writer = Self {
             directory: directory.clone(),
             path: temporary.to_path_buf(),

@@ -51,7 +51,7 @@ pub use archive_series::{
     list_archives, search_archives,
 };
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};
-pub use blobs::read_evidence_file;
+pub use blobs::{read_certified_aggregate, read_evidence_file};
 pub use disk::check_unlocked;
 pub use epochs::read_last_certificate;
 pub use error::{Result, StorageError};

@@ -6,14 +6,14 @@ use std::time::UNIX_EPOCH;
 
 use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{EpochHistory, Height};
+use silverbrook_types::{EpochHistory, Height, encode};
 
 use crate::archive::report_progress;
 use crate::backup::check_not_backup;
 use crate::blobs::read_aggregate;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{read_value, write_value};
+use crate::frame::{FrameWriter, read_value, write_value};
 use crate::history::History;
 use crate::retention::RETENTION_NAME;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
@@ -25,6 +25,8 @@ pub(crate) const DAY_MS: u64 = 24 * 3_600_000;
 /// Holds the Unix time, in milliseconds, of the last import or restore.
 const IMPORTED_NAME: &str = "imported";
 const PRUNING_DEFERRAL_MS: u64 = 3 * DAY_MS;
+/// The encoding has never changed, and a validator that still runs an earlier release must read it.
+const RETENTION_VERSION: u16 = 1;
 
 /// How much of the archived history to delete.
 #[derive(Clone, Copy, Debug)]
@@ -179,7 +181,11 @@ fn find_archived_end(history: &History, archived: &RangeSet<u64>) -> Result<Heig
 
 /// On a full disk, the segments are deleted first. A crash then leaves gaps, which are archived.
 fn write_retention(history: &History, first_height: Height) -> Result<()> {
-    let write = || write_value(&history.root, RETENTION_NAME, &first_height).map(drop);
+    let write = || {
+        let mut writer = FrameWriter::create_with_version(&history.root, RETENTION_VERSION)?;
+        writer.append_frame(&encode(&first_height))?;
+        writer.publish(RETENTION_NAME)
+    };
     match write() {
         Err(StorageError::Io { cause, .. })
             if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>

@@ -3,8 +3,10 @@
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish};
 use serde::Serialize;
+use silverbrook_audit::Bundle;
 use silverbrook_node::NodeConfig;
 use silverbrook_storage::{self as storage, PrunePolicy, StorageError};
 use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
@@ -136,12 +138,43 @@ impl BackupArguments {
         | Self::Verify { validator, .. }
         | Self::Restore { validator, .. }) = &self;
         let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
-        run_operation(|progress| match &self {
+        let summary = run_with_progress(|progress| match &self {
             Self::Create { output, .. } => storage::create_backup(&data_dir, &epochs, output),
             Self::Verify { backup, .. } => storage::verify_backup(backup, &epochs, progress),
             Self::Restore { backup, .. } => storage::restore_backup(backup, &epochs, &data_dir),
-        })
+        })?;
+        let (Self::Create { output: backup, .. }
+        | Self::Verify { backup, .. }
+        | Self::Restore { backup, .. }) = &self;
+        verify_aggregate(backup, &epochs, summary.height)?;
+        print_json(&summary)
     }
+}
+
+/// A checksum does not show that the aggregate proves this history. One above `last_height` is unused.
+fn verify_aggregate(
+    backup: &Path,
+    epochs: &EpochHistory,
+    last_height: Height,
+) -> anyhow::Result<()> {
+    let stored = storage::read_certified_aggregate(backup, epochs)?;
+    let Some((bytes, certificate)) =
+        stored.filter(|(_, certificate)| certificate.statement.height <= last_height)
+    else {
+        return Ok(());
+    };
+    let height = certificate.statement.height;
+    let verify = || {
+        Bundle::new(epochs, borsh::from_slice(&bytes)?, Some(certificate)).verify_with(epochs)?;
+        anyhow::Ok(())
+    };
+    verify().with_context(|| {
+        format!(
+            "the aggregate of {} does not prove its height {height}; delete the file `aggregate` there and \
+             in the stopped validator's data_dir, and run `backup create` once the validator has a new one",
+            backup.display()
+        )
+    })
 }
 
 impl Validator {
@@ -160,6 +193,12 @@ fn read_epochs(genesis_file: &Path) -> Result<EpochHistory, InputError> {
 fn run_operation<T: Serialize>(
     operation: impl FnOnce(storage::Progress) -> Result<T, StorageError>,
 ) -> anyhow::Result<()> {
+    print_json(&run_with_progress(operation)?)
+}
+
+fn run_with_progress<T>(
+    operation: impl FnOnce(storage::Progress) -> Result<T, StorageError>,
+) -> anyhow::Result<T> {
     use StorageError::*;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     let result = operation(&move |height| {
@@ -167,7 +206,7 @@ fn run_operation<T: Serialize>(
         ControlFlow::Continue(())
     });
     match result {
-        Ok(summary) => print_json(&summary),
+        Ok(summary) => Ok(summary),
         Err(
             error @ (InvalidQuery(_)
             | Pruned { .. }

@@ -7,7 +7,7 @@ mod repeated_restarts;
 use rustix::process::Signal;
 use serde_json::json;
 
-pub use self::disasters::save_transfers;
+pub use self::disasters::{run_with_file_limit, save_transfers};
 pub use self::repeated_restarts::{install_restart_with_options, wait_until_ready};
 use crate::harness::{Workspace, lock_machine, wait_until};
 

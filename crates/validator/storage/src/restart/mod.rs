@@ -14,7 +14,9 @@ pub use self::approval::{
     ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingBan, VotingIdentity,
 };
 pub use self::approval_log::ApprovalLog;
-pub(crate) use self::discard::remove_index_above_unbound_restart;
+pub(crate) use self::discard::{
+    move_batches_above_unbound_restarts, remove_index_above_unbound_restart,
+};
 pub use self::stored_ledger::StoredLedger;
 use crate::Result;
 use crate::backup::check_not_backup;

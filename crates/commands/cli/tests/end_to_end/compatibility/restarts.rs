@@ -4,12 +4,12 @@ use std::fs;
 
 use serde_json::json;
 use silverbrook_ceremony::first_start::RecoveryMarker;
-use silverbrook_storage::{ApprovalLog, Options, Storage};
-use silverbrook_types::{Height, ValidatorIndex};
+use silverbrook_storage::{ApprovalLog, Options, Storage, verify_archive};
+use silverbrook_types::{Epoch, Height, ValidatorIndex};
 
-use super::{Fixtures, assert_contains, list_versions};
+use super::{Fixtures, assert_contains, list_versions, open_storage};
 use crate::epochs::{CLUSTER, submit_transfer};
-use crate::harness::lock_machine;
+use crate::harness::{lock_machine, wait_until};
 use crate::storage::{install_restart_with_options, save_transfers};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
@@ -115,4 +115,64 @@ fn approved_restart_with_an_unfinalized_height_is_installed() {
         let marker = RecoveryMarker::new(&workspace.get_path("member-0/validator.key"));
         assert!(marker.read_time_ms().unwrap().is_some());
     }
+}
+
+/// Release 2 left the aggregate of discarded heights in a data directory.
+#[test]
+fn backup_with_an_aggregate_of_other_heights_is_defective() {
+    let Fixtures { workspace, .. } = Fixtures::copy_version("3-restarted");
+    let open = || open_storage(&workspace, Options::default()).1;
+    let (height, aggregate) = open().read_aggregate().unwrap().unwrap();
+    fs::remove_file(workspace.get_path("net/validator-0/data/aggregate")).unwrap();
+    let other = Fixtures::copy_version(3).workspace;
+    let (_, other_aggregate) =
+        open_storage(&other, Options::default()).1.read_aggregate().unwrap().unwrap();
+    assert_ne!(aggregate, other_aggregate);
+    open().write_aggregate(height, &other_aggregate).unwrap();
+    let expected = "does not prove its height";
+    workspace.expect_error(1, &format!("backup create {CONFIG} --output new"), expected);
+    fs::remove_dir_all(workspace.get_path("net/validator-0/data")).unwrap();
+    for command in ["verify", "restore"] {
+        workspace.expect_error(1, &format!("backup {command} {CONFIG} --backup new"), expected);
+    }
+}
+
+#[test]
+fn running_validator_rewrites_a_damaged_epoch_chain() {
+    let fixtures = Fixtures::copy_version("3-restarted");
+    fixtures.assign_free_ports();
+    let _validator = fixtures.workspace.start_command(&format!("node {CONFIG}"));
+    let status = "status --cluster net --validator 0 --timeout 1";
+    wait_until("the validator runs", || !fixtures.workspace.run_command(status).stdout.is_empty());
+    let path = fixtures.workspace.get_path("net/validator-0/data/epochs");
+    let mut bytes = fs::read(&path).unwrap();
+    let expected = bytes.last().copied();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&path, bytes).unwrap();
+    wait_until("the scan has repaired the file", || fs::read(&path).unwrap().pop() == expected);
+}
+
+#[test]
+fn discarded_batches_that_release_2_imported_are_moved_out_of_the_history() {
+    let Fixtures { workspace, .. } = Fixtures::copy_version("3-restarted");
+    let (epochs, storage) = open_storage(&workspace, Options::default());
+    let read_batches =
+        |storage: &Storage| [4, 5, 6, 7].map(|height| storage.read_batch(Height(height)).unwrap());
+    let (expected, earlier_epochs) = (read_batches(&storage), epochs.copy_through(Epoch(0)));
+    let mut staged = storage.stage_history().unwrap();
+    for name in ["0000000000003-0000000000004", "0000000000005-0000000000006"] {
+        let path = workspace.get_path(&format!("archives-0/{name}.archive"));
+        verify_archive(&path, &earlier_epochs, |batch| staged.push(batch).unwrap()).unwrap();
+    }
+    storage.install_history(staged).unwrap();
+    assert!(read_batches(&storage) != expected);
+    drop(storage);
+
+    assert!(read_batches(&open_storage(&workspace, Options::default()).1) == expected);
+    let segment = "net/validator-0/data/history/0000000000005-0000000000007.log";
+    fs::remove_file(workspace.get_path(segment)).unwrap();
+    assert_eq!(
+        open_storage(&workspace, Options::default()).1.list_stored(),
+        [Height(2)..Height(5)]
+    );
 }

@@ -2,7 +2,6 @@
 //! disks are destroyed at a random moment. The members then follow the operator's guide.
 
 use std::cmp::Reverse;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -17,8 +16,9 @@ use super::restart::{
     delete_data_directories, format_approval, format_config_path, propose_restart, wait_for_height,
 };
 use super::{CLUSTER, audit_ledger, submit_transfer};
-use crate::harness::{BINARY, Devnet, Workspace, lock_machine};
+use crate::harness::{Devnet, Workspace, lock_machine};
 use crate::storage::pruning::{age_history, prune_history, start_devnet_with_snapshots};
+use crate::storage::run_with_file_limit;
 
 /// A transfer of 1 credit to account 7, whose receipt a command has verified.
 struct SavedTransfer {
@@ -35,14 +35,18 @@ impl Drop for StopGuard<'_> {
     }
 }
 
-/// `DISASTER_SEEDS` sets the number of seeds. They lose 2, 3 and 4 disks in turn. In every second group
-/// of three, the ledger is pruned before the first backup, and at most one backup is restored.
+/// `DISASTER_SEEDS` sets the number of seeds, and `FIRST_SEED` the first. They lose 2, 3 and 4 disks in
+/// turn. In every second group of three, the ledger is pruned before the first backup, and at most one
+/// backup is restored.
 #[test]
 fn restart_after_a_random_disaster_keeps_every_transfer_that_a_disk_or_backup_holds() {
-    let seed_count = std::env::var("DISASTER_SEEDS").map_or(6, |text| text.parse().unwrap());
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (first_seed, seed_count) =
+        (read_variable("FIRST_SEED", 0), read_variable("DISASTER_SEEDS", 6));
     // A seed holds no cores while its history ages, so the seeds overlap also on a small machine.
     std::thread::scope(|scope| {
-        for seed in 0..seed_count {
+        for seed in first_seed..first_seed + seed_count {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
             thread.spawn_scoped(scope, move || check_seed(seed)).unwrap();
         }
@@ -250,20 +254,10 @@ fn run_until_write_fails(
     loop {
         add_height();
         block_count = rng.random_range(block_count / 8..=block_count / 2);
-        let script = format!("trap '' XFSZ; ulimit -f {block_count}; exec \"$0\" {command}");
-        let mut shell = Command::new("sh");
-        let output = shell
-            .args(["-c", &script, &BINARY])
-            .current_dir(workspace.get_path(""))
-            .output()
-            .unwrap();
-        if !output.status.success() || block_count == 0 {
-            let log = String::from_utf8_lossy(&output.stderr);
-            return assert!(
-                output.status.code() == Some(1) && log.contains("File too large"),
-                "{command}: {log}"
-            );
+        if !run_with_file_limit(workspace, command, block_count) {
+            return;
         }
+        assert!(block_count > 0, "{command} wrote nothing");
     }
 }
 

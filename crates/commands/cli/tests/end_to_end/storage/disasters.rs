@@ -1,17 +1,17 @@
 //! Damage on every validator, and restarts of the ledger from backups.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use serde_json::Value;
-use silverbrook_storage::Storage;
 
 use crate::epochs::restart::{approve_highest_restart, install_restart};
 use crate::epochs::{CLUSTER, rotate_key, submit_transfer};
-use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
+use crate::harness::{BINARY, Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
 const BACKUP: &str = "backup create --config net/validator-0/node.toml --output backup";
@@ -28,6 +28,18 @@ pub fn save_transfers(workspace: &Workspace, count: usize) -> u64 {
     let height = (0..count).map(|_| submit_transfer(workspace, 0, "")).max().unwrap();
     (0..4).for_each(|index| drop(read_balance(workspace, index, height)));
     height
+}
+
+/// Returns whether `command` succeeds if no file may exceed `block_count` blocks of 512 bytes.
+pub fn run_with_file_limit(workspace: &Workspace, command: &str, block_count: u32) -> bool {
+    let script = format!("trap '' XFSZ; ulimit -f {block_count}; exec \"$0\" {command}");
+    let mut shell = Command::new("sh");
+    let output =
+        shell.args(["-c", &script, &BINARY]).current_dir(workspace.get_path("")).output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    let has_write_error = output.status.code() == Some(1) && log.contains("File too large");
+    assert!(output.status.success() || has_write_error, "{command}: {log}");
+    output.status.success()
 }
 
 /// Flips a bit in the stored batch at `height`, whose frame ends with that height.
@@ -182,6 +194,19 @@ fn backups_and_exports_that_are_killed_under_load_restart_the_ledger() {
         workspace.expect_json(0, &format!("backup verify {CONFIG} --backup backup"));
     }
     load.send_signal(Signal::KILL);
+    // This update can write the new aggregate, but not the history that it covers.
+    let rows = (0..10_000).map(|row| format!("0,1,1,{row:05}{}\n", "€".repeat(30)));
+    workspace
+        .write_file("rows.csv", format!("from,to,amount,reference\n{}", String::from_iter(rows)));
+    let height =
+        workspace
+            .expect_json(0, &format!("submit {CLUSTER} --transfers rows.csv --key large --repeat"))
+            ["height"]
+            .take();
+    let export = format!("export-proof --url {} --output bundle", devnet.get_field(0, "api_url"));
+    workspace.expect_json(0, &format!("{export} --min-height {height} --timeout 300"));
+    assert!(!run_with_file_limit(&workspace, BACKUP, 1200));
+    workspace.expect_json(0, &format!("backup verify {CONFIG} --backup backup"));
     let read_balances = || {
         let options = format!("--validator 1 --at-height {backup_height} --output balances.csv");
         workspace.expect_json(0, &format!("balances {CLUSTER} {options}"));
@@ -203,6 +228,8 @@ fn data_directory_of_another_ledger_is_bad_configuration() {
         0
     );
     let data_directory = workspace.get_path("net/validator-0/data");
-    drop(Storage::open(&data_directory, Default::default(), Default::default()).unwrap());
+    let marker = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/v1/backup/ledger");
+    fs::create_dir_all(&data_directory).unwrap();
+    fs::copy(marker, data_directory.join("ledger")).unwrap();
     workspace.expect_error(2, &format!("node {CONFIG}"), "belongs to the ledger");
 }

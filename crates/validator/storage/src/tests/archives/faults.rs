@@ -49,6 +49,15 @@ fn heights_that_a_backfill_adds_during_a_prune_are_kept() {
 }
 
 #[test]
+fn prune_writes_a_retention_that_a_running_validator_of_any_release_reads() {
+    let ledger = Ledger::generate(30, 1);
+    let validator = Validator::new(&ledger, 1..31, 30);
+    validator.archive_and_prune(PRUNE_ALL);
+    let bytes = fs::read(validator.directory.path().join("retention")).unwrap();
+    assert_eq!(bytes[8..10], 1u16.to_le_bytes());
+}
+
+#[test]
 fn pruning_frees_space_on_a_full_disk() {
     let ledger = Ledger::generate(100, 3);
     let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 1..101, 100);
