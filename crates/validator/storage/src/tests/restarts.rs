@@ -215,7 +215,7 @@ fn index_above_a_restart_of_release_2_is_not_used() {
     let directory = create_release_2_directory(&ledger);
     let has_later_index = || {
         list_files(&directory.path().join("index")).iter().any(|path| {
-            let name = Path::new(path).file_stem().unwrap().to_str().unwrap();
+            let name = path.file_prefix().unwrap().to_str().unwrap();
             name.rsplit('-').next().unwrap().parse::<u64>().is_ok_and(|height| height > 17)
         })
     };
