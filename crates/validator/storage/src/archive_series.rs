@@ -13,8 +13,10 @@ use crate::archive::{ArchiveFile, report_progress, write_archive};
 use crate::backup::check_not_backup;
 use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name};
 use crate::frame::has_magic;
+use crate::height_log::HeightLog;
 use crate::history::{History, encode_batch, get_last_height};
 use crate::pruning::defer_pruning;
+use crate::storage::PROOFS_NAME;
 use crate::{ArchiveReader, ArchiveSummary, Progress, Result, StorageError};
 
 const EXTENSION: &str = "archive";
@@ -71,7 +73,7 @@ pub fn extend_archives(
     let gaps = history.list_gaps_below(get_last_height(&history.list_held()).next().0);
     match gaps.iter().find_map(|gap| archived.gaps(gap).next()) {
         Some(missing) => Err(StorageError::Missing { height: Height(missing.start) }),
-        None => Ok(summary),
+        None => history.log.check_tail().map(|()| summary),
     }
 }
 
@@ -155,7 +157,12 @@ pub fn import_archives(
     let history = History::open_read_only(&root)?;
     history.load_epochs(epochs)?;
     let (mut first_height, mut imported_heights) = (history.get_first_height(), 0);
-    let held_end = get_last_height(&history.list_held()).next();
+    let mut held = history.list_held();
+    if history.log.check_tail().is_err() {
+        // Only a finalized height has a stored proof.
+        held.extend(HeightLog::open_read_only(root.get_child(PROOFS_NAME))?.get_stored());
+    }
+    let held_end = get_last_height(&held).next();
     let archives = list_archives(archives, epochs)?;
     for (path, heights) in archives.iter().cloned() {
         let mut copier = history.log.start_copy();

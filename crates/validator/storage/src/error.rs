@@ -41,6 +41,11 @@ pub enum StorageError {
     OtherLedger { path: PathBuf, actual: GenesisRoot, expected: GenesisRoot },
     #[error("{path} is damaged or incomplete at byte {offset}")]
     Damaged { path: PathBuf, offset: u64 },
+    #[error(
+        "{path} is damaged from height {height} on, so the copy may lack the newest heights; repeat the \
+         command once the running validator has repaired the file"
+    )]
+    DamagedTail { path: PathBuf, height: u64 },
     #[error("cannot store height {actual}: the next height is {expected}")]
     NonConsecutive { actual: Height, expected: Height },
     #[error("the batch at height {height} is invalid: {reason}")]

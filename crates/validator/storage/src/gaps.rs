@@ -77,6 +77,7 @@ impl Storage {
         let heights = staged.0.layout.get_heights();
         self.store.history.log.install(staged.0)?;
         self.store.has_new_history.store(true, Ordering::Relaxed);
+        self.store.history.log.repair_active()?;
         self.store.history.mark_unpruned(heights)
     }
 }

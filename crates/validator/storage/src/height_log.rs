@@ -192,6 +192,13 @@ impl HeightLog {
         sealed.chain(active).chain(tail).filter(|heights| !heights.is_empty()).collect()
     }
 
+    /// Fails if the end of the active segment is damaged, which hides any number of heights.
+    pub fn check_tail(&self) -> Result<()> {
+        self.table.read().damaged_tail.map_or(Ok(()), |height| {
+            Err(StorageError::DamagedTail { path: self.directory.path.join(ACTIVE_NAME), height })
+        })
+    }
+
     /// The heights of each sealed segment, sorted by their start.
     pub fn list_segments(&self) -> Vec<Range<u64>> {
         self.table.read().sealed.keys().map(|&(start, end)| start..end).collect()

@@ -10,6 +10,7 @@ use silverbrook_types::{
     Height,
 };
 
+use crate::backup::check_restore_finished;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::read_value;
@@ -58,6 +59,7 @@ impl History {
 
     /// Opens the history of a validator that may be running, up to its highest readable height.
     pub fn open_read_only(root: &Directory) -> Result<Self> {
+        check_restore_finished(root)?;
         // A damaged marker still marks a data directory, whose intact files must remain accessible.
         let marker = tolerate_loss(read_value::<()>(root, MARKER_NAME))?;
         let names = [MARKER_NAME, HISTORY_NAME];

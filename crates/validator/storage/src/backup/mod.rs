@@ -85,7 +85,8 @@ pub fn create_backup(
     let inspection = Inspection::new(merged.target, held)?;
     inspection.remove_obsolete_snapshots()?;
     write_value(&target, BACKUP_NAME, &true)?;
-    inspection.check_backup(epochs).map(|()| inspection.summarize(merged.copied_bytes))
+    inspection.check_backup(epochs)?;
+    merged.source.log.check_tail().map(|()| inspection.summarize(merged.copied_bytes))
 }
 
 /// Checks every file of a backup, each batch against its certificate, and the snapshot from which
@@ -148,14 +149,18 @@ fn has_unfinished_restore(root: &Directory) -> bool {
     root.path.join(PENDING_RESTORE_NAME).exists() && !root.path.join(voting_log::LOG_NAME).exists()
 }
 
-/// A validator would prune a backup that it used as its data directory, and a restart from a partial
-/// copy of one would discard the rest.
+/// A validator would prune a backup that it used as its data directory.
 pub(crate) fn check_not_backup(root: &Directory) -> Result<()> {
     match is_backup(root) {
         true => Err(StorageError::BackupAsDataDirectory { path: root.path.clone() }),
-        false if has_unfinished_restore(root) => {
-            Err(StorageError::UnfinishedRestore { path: root.path.clone() })
-        }
+        false => check_restore_finished(root),
+    }
+}
+
+/// A backup of a partial copy, or a restart from it, would omit the rest.
+pub(crate) fn check_restore_finished(root: &Directory) -> Result<()> {
+    match has_unfinished_restore(root) {
+        true => Err(StorageError::UnfinishedRestore { path: root.path.clone() }),
         false => Ok(()),
     }
 }

@@ -7,6 +7,7 @@ use silverbrook_types::{
 };
 
 use super::discard::find_highest_stored_height;
+use crate::backup::check_restore_finished;
 use crate::disk::Directory;
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History};
@@ -32,6 +33,7 @@ impl StoredLedger {
     /// `directory` may be empty or missing. Appends its seals to `epochs`.
     pub fn read(directory: &Path, epochs: &EpochHistory) -> Result<Self> {
         let root = Directory::new(directory, epochs.genesis_root());
+        check_restore_finished(&root)?;
         // It comes first, because a running validator evicts from it what the history has gained.
         let (log, _) = VotingState::read(&root)?;
         let history =

@@ -115,6 +115,7 @@ fn statements_and_balances_below_the_first_pruned_height_follow_from_genesis() {
     ledger.write_snapshot(&partial.storage, 0).unwrap();
     [1..31, 40..50].into_iter().for_each(|heights| ledger.install(&partial.storage, heights));
     partial.storage.mark_gaps_pruned(Height(80)).unwrap();
+    [&whole.storage, &partial.storage].into_iter().for_each(finish_maintenance);
     let read_statement = |validator: &Validator, from_height, to_height| {
         let (account, from_height, to_height) =
             (AccountId(0), Height(from_height), Height(to_height));

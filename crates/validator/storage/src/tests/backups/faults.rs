@@ -220,7 +220,15 @@ fn restore_that_fails_at_any_step_is_unusable_until_a_repeat_finishes_it() {
             run_with_fault(success_count, || restore(&target)).0.unwrap_err();
             if target.path().join("ledger").exists() {
                 let locked = LockedDirectory::open(target.path(), ledger.get_root());
-                for error in [locked.err(), ledger.try_open(target.path()).err()] {
+                let proposed = StoredLedger::read(target.path(), &ledger.epochs);
+                let copied =
+                    create_backup(target.path(), &ledger.epochs, TempDir::new().unwrap().path());
+                for error in [
+                    locked.err(),
+                    proposed.err(),
+                    copied.err(),
+                    ledger.try_open(target.path()).err(),
+                ] {
                     assert!(matches!(error, Some(StorageError::UnfinishedRestore { .. })));
                 }
             }
@@ -232,4 +240,29 @@ fn restore_that_fails_at_any_step_is_unusable_until_a_repeat_finishes_it() {
             assert_eq!((storage.list_gaps(), storage.list_missing_proofs()), (vec![], vec![]));
         }
     }
+}
+
+#[test]
+fn damaged_active_segment_fails_the_update_of_copies_that_have_its_first_heights() {
+    let ledger = Ledger::generate(3, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..2, 1));
+    let Validator { storage, directory, archives, .. } = source;
+    let (data, epochs) = (directory.path(), &ledger.epochs);
+    let update_copies = || {
+        let exported = extend_archives(data, epochs, archives.path(), IGNORE_PROGRESS);
+        [create_backup(data, epochs, backup.path()).err(), exported.err()]
+    };
+    assert!(matches!(update_copies(), [None, None]));
+    ledger.finalize(&storage, 2..=3);
+    let whole = archives.path().join("whole");
+    export_archive(data, epochs, (None, None), &whole, IGNORE_PROGRESS).unwrap();
+    drop(storage);
+    edit_file(&data.join("history/active.log"), |bytes| bytes[48] ^= 1);
+    for error in update_copies() {
+        assert!(matches!(error, Some(StorageError::DamagedTail { height: 1, .. })), "{error:?}");
+    }
+    assert_eq!(import_archives(data, epochs, &whole, IGNORE_PROGRESS).unwrap().imported_heights, 3);
+    drop(ledger.open(data));
+    assert!(matches!(update_copies(), [None, None]));
+    assert_eq!(restore_heights(&ledger, backup.path()).0, 3);
 }
