@@ -111,8 +111,12 @@ time. The current rules and figures are in [docs/](../docs).
 
 ## Bugs
 
+- [An archived statement that started after its end succeeded](archived-statement-starts-after-end.md)
+- [Archives of a discarded restart stood for the ledger](archives-of-repeated-restarts.md)
+- [A backup with the aggregate of other heights passed](backup-aggregate-not-verified.md)
 - [A failed update ruined its backup](backup-failed-update-ruins-backup.md)
 - [The gateway paid a file of release 1 again](backup-gateway-run-repays-release-1-file.md)
+- [An interrupted restore could not be repeated](backup-interrupted-restore.md)
 - [A late payment of release 1 was paid again](backup-known-k5.md)
 - [A backup under load lacked its last proofs](backup-live-backup-lacks-proofs.md)
 - [An old copy of release 1's gateway data paid a key again](backup-old-release-1-gateway-data-pays-twice.md)
@@ -144,6 +148,14 @@ time. The current rules and figures are in [docs/](../docs).
 - [One validator could omit calls from `request --id`](clients-request-id-omits-rejections.md)
 - [Caches from before a restart paid again, and reported discarded payments](clients-restart-stale-caches-pay-twice.md)
 - [A cut-off validator hid payments from `submit` and `transfer`](clients-stale-validator-pays-again.md)
+- [A malformed CSV of 1 MB took minutes to refuse](clients3-csv-parse-is-quadratic.md)
+- [Different ids counted as one](clients3-different-ids-count-as-one.md)
+- [Small runs starved a large one](clients3-large-run-starves.md)
+- [Misread UTF-8 without ASCII characters was paid again](clients3-misread-utf8-pays-again.md)
+- [A column such as `Source` got a file refused](clients3-ordinary-column-refused.md)
+- [A preempted run sent its rejected rows again](clients3-other-run-changes-outcomes.md)
+- [A refused retry left a payment without a result in the call log](clients3-refused-retry-drops-logged-result.md)
+- [`--skip-paid` took invoice 0004712 for 0004711](clients3-skip-paid-drops-new-invoice.md)
 - [A backlog of concurrent requests was copied to a second validator](concurrent-backlog-is-copied.md)
 - [A validator that caught up across epochs muted the leader](core-catch-up-across-epochs-mutes-leader.md)
 - [Anonymous calls gave members and probes 429 behind a proxy](core-changes-route-drains-rate-limit.md)
@@ -156,6 +168,10 @@ time. The current rules and figures are in [docs/](../docs).
 - [A removal halted the ledger if only the removed validators had its seal](core-removal-drops-only-holders-of-seal.md)
 - [A rotation erased the old key while one validator had the seal](core-rotation-erases-key-before-seal-spreads.md)
 - [A leader with a slow clock dropped a valid request](core-slow-leader-clock-drops-request.md)
+- [Other callers kept `revoke-key` from working](core3-anonymous-waits-block-revocation.md)
+- [A validator whose disk hung during a seal banned the next leader](core3-hung-disk-at-seal-bans-leader.md)
+- [One member's waiting calls stopped every other member's payments](core3-one-member-takes-all-waiters.md)
+- [Two queued requests with one id both executed](core3-queued-reused-id-pays-twice.md)
 - [Validators answered from the index of discarded heights](disk-restart-keeps-discarded-index.md)
 - [A reused request id executed again](disk-reused-request-id-pays-again.md)
 - [An unreadable sector was never repaired](disk-unreadable-sector-never-repaired.md)
@@ -194,7 +210,9 @@ time. The current rules and figures are in [docs/](../docs).
 - [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
 - [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
 - [An invoice was paid again after a wrong code page](files2-code-page-pays-again.md)
+- [A retry reported an earlier payment as concurrent](files2-false-concurrent-payment.md)
 - [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
+- [A title line was taken for a mistyped row](files2-title-line-refused.md)
 - [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
 - [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
 - [A confirmation that a key is unpaid could miss the newest height](gateway-confirmation-misses-height.md)
@@ -208,22 +226,40 @@ time. The current rules and figures are in [docs/](../docs).
 - [A paid call got 503 `overloaded`](gateway-overloaded-after-payment.md)
 - [A paid key got 403 after its token was restricted](gateway-paid-key-gets-403.md)
 - [A UUIDv7 that was dated ahead was paid again after pruning](gateway-postdated-key-pays-twice.md)
+- [A read-only token could fill the call log](gateway-read-only-token-fills-call-log.md)
 - [A gateway with a hung disk stayed ready](gateway-ready-with-hung-disk.md)
 - [A call executed after its 403](gateway-refused-call-executes.md)
+- [A damaged journal of release 1 could still pay a key again](gateway-release-1-journal-loses-keys.md)
+- [A retry could overtake a request of release 1](gateway-retry-overtakes-release-1.md)
+- [`POST /v1/runs` paid an id again under another reference](gateway-run-records-no-id.md)
 - [`POST /v1/runs` had a comparison of its own](gateway-run-repays-normalized-reference.md)
 - [A small run waited behind all dry runs of another token](gateway-run-waits-behind-dry-runs.md)
 - [Waiting runs exhausted the gateway's memory](gateway-runs-exhaust-memory.md)
 - [Concurrent runs were dropped once `wait_ms` had passed](gateway2-concurrent-runs-dropped.md)
 - [A UUID's URN paid twice, and two quoted keys count as one](gateway2-key-spellings.md)
+- [The last contributor to genesis can choose the first leaders](genesis-last-contributor-chooses-leaders.md)
 - [One member's address kept every other validator from starting](guards-advertised-address-stops-every-restart.md)
 - [A public history path revealed transfers](guards-public-history-path-reveals-transfers.md)
+- [Junk provers made honest validators complain of an honest leader](junk-provers-cause-complaints.md)
+- [A quorum's pending rotation undid a revocation](keys-quorum-rotation-survives-revocation.md)
+- [A slightly fast clock gave a false `no_quorum`](keys2-fast-clock-false-no-quorum.md)
 - [A rotation installed a pending key that was stolen](keys2-rotation-installs-stolen-pending-key.md)
+- [A command that started before a restarted ledger waited for a discarded height](late-restart-blocks-command.md)
+- [A new leader proposed in a round that already had votes](new-leader-round-already-voted.md)
+- [A new leader was silent while it caught up](new-leader-silent-while-catching-up.md)
+- [Delays that remain, and the attempts at them](open-delays.md)
 - [A repeated contribution replaced an admin key that was offline](operator-contribute-replaces-offline-admin-key.md)
 - [A refused `change approve` stopped its validator from voting](operator-failed-approve-stops-voting.md)
 - [A restored validator did not find peers that had moved](operator-lost-disk-after-peers-moved.md)
 - [A proposer could replace a new member's keys unseen](operator-proposer-swaps-new-member-keys.md)
 - [`status --all` failed until a new member's validator had started](operator-status-all-fails-after-join.md)
 - [One switch of circuit in seven ended aggregation](operator-switch-circuit-ends-aggregation.md)
+- [A restart was approved below the height of a running peer](operator3-approve-ignores-running-peer.md)
+- [An offline rotation left the retired key in its `--key-file`](operator3-key-file-rotation-never-installed.md)
+- [A repeated rotation failed and left the key in force in a side file](operator3-repeated-rotation-fails-with-key-set-aside.md)
+- [A restart replaced a saved height with a losing branch](operator3-restart-replaces-verified-height.md)
+- [A prune broke a running validator of release 2](prune-beside-earlier-release.md)
+- [A prune made a read without a start fail](prune-overtakes-read-without-start.md)
 - [Complete archives were refused in three cases](reads-archive-reads-refused.md)
 - [A statement that started after the archives had a wrong opening balance](reads-archive-statement-after-end.md)
 - [`audit --follow` called an honest validator a liar](reads-audit-follow-false-header.md)
@@ -247,14 +283,30 @@ time. The current rules and figures are in [docs/](../docs).
 - [A long pause multiplied the leader timeout](record-pause-inflates-leader-timeout.md)
 - [One stale peer made a validator with a valid key exit with code 2](record-stale-peer-makes-validator-exit-2.md)
 - [After an outage, the leader kept proposing a batch that was too old](record-stale-proposal-after-outage.md)
+- [A wiped validator served no reads while one of its three peers lied](recovery-with-one-liar.md)
+- [Files above a restart of release 2 stayed in use](release-2-restart-leaves-files.md)
+- [A voting log of release 2 names no validator](release-2-voting-log-has-no-owner.md)
+- [A proof that was made again after a key rotation was not served](remade-proof-is-not-served.md)
+- [One change could remove every validator that held the last heights](removal-of-a-quorum-strands-heights.md)
+- [The approver of an abandoned restart did not vote until the next seal](restart-abandoned-approver-never-votes.md)
+- [A proposer's false header halted the restarted ledger](restart-false-header-halts-again.md)
+- [A host that was restored from an image voted twice after a restart](restart-image-approves-twice.md)
+- [A restart lost a height that only a non-approver held](restart-loses-height-of-non-approver.md)
+- [A member without its validator key could not take part in a restart](restart-needs-validator-key.md)
+- [Approving two restarts signed two headers of one height](restart-signs-two-headers.md)
 - [An approver voted in the ended epoch once its volume was back](restart2-approver-votes-with-remounted-volume.md)
 - [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
 - [A replaced host approved a restart a second time](restart2-lost-host-approves-again.md)
 - [A second restart of one epoch discarded the first without consent](restart2-second-restart-needs-no-consent.md)
+- [A client accepted the signatures of retired keys](retired-keys-sign-for-stale-client.md)
 - [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
+- [A row in flight in `submit` and under a key was paid twice](row-in-flight-in-two-lanes.md)
 - [A damaged active segment shortened backups and exports](storage2-damaged-active-segment-shortens-backup.md)
+- [One member's import made another's validator unready](storage2-import-makes-peer-unready.md)
 - [A pruned validator did not resume after its repair](storage2-pruned-scattered-damage-halts.md)
+- [A restart from one pruned backup left the other validators unready](storage2-restart-from-one-pruned-backup-never-ready.md)
 - [A second restart at one height blocked the archives](storage2-second-restart-blocks-archives.md)
+- [A damaged active segment shortened the update of a backup](storage4-damaged-active-segment-shortens-update.md)
 - [A backup without an aggregate passed](store-backup-without-aggregate-ends-audits.md)
 - [A damaged aggregate was never repaired](store-damaged-aggregate-never-repaired.md)
 - [A damaged newest batch blocked every offline command](store-damaged-top-batch-blocks-backup.md)
