@@ -11,6 +11,9 @@ host listed no pruned run.
 A keyed `transfer` now carries a checkpoint too, once an hour for each host, of up to 20 KiB. A request in the lane `rows` would need an operation, which
 would appear in the feed. Such a checkpoint stands alone: a keyless `transfer` without a reference never reads the lane `keys`, so no other
 checkpoint may rely on it. If not all runs fit, it takes a part that changes with the hour, and `runs` keeps reporting `incomplete_until`.
-So it does if no command has paid within the kept history, since no validator then holds anything about those runs.
+
+**Open.** So it does if no command has paid within the kept history. A gateway that pays no files has no index of runs to record, and an idle member sends
+nothing, so validators would have to keep each member's last checkpoint for good. That changes pruning, backups and state sync, and was not built.
 
 **Test:** `concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys` and `retries::new_host_lists_pruned_runs_after_only_keyed_transfers`.
+`new_host_lists_a_pruned_run_after_only_keyed_payments` is a known failure.

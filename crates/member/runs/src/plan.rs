@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Transfer};
+use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Reference, Transfer};
 
 use crate::doubt::DoubtBuilder;
 use crate::error::Result;
@@ -101,7 +101,10 @@ pub(crate) fn plan_run(
     } else {
         outside = search_outside()?;
         let corrected = list_corrected(plan.list_unpaid(file, &outside), &rejected);
-        let similar = search_transfers(file, &corrected, &earlier);
+        let similar = match file.origin {
+            Some(_) => search_transfers(file, &corrected, &earlier),
+            None => search_whole_file(file, corrected, &paid, &rejected),
+        };
         outside.conflicts.extend(similar.pairs.into_iter().chain(similar.conflicts));
         // A pruned run that the file resembles is the more specific doubt.
         index.find_gap()?.filter(|_| outside.pruned.is_empty())
@@ -196,6 +199,36 @@ fn list_corrected<'a>(mut payments: Vec<&'a Payment>, rejected: &[SavedGroup]) -
         })
     });
     payments
+}
+
+/// Compares the corrections among `payments` with what their run had paid by its last rejection. A
+/// correction keeps two of the payee, amount and reference of a rejected row that `file` no longer has.
+fn search_whole_file(
+    file: &PaymentFile,
+    mut payments: Vec<&Payment>,
+    paid: &[SavedGroup],
+    rejected: &[SavedGroup],
+) -> Findings {
+    let Some(last) = rejected.last() else { return Findings::default() };
+    let list_field_pairs = |&Transfer { to, amount, .. }: &Transfer, reference: Reference| {
+        let (to, amount, reference) = (Some(to), Some(amount), Some(reference));
+        [(to, amount, None), (to, None, reference.clone()), (None, amount, reference)]
+    };
+    let contents: HashSet<_> = file.payments.iter().map(|payment| payment.contents).collect();
+    let replaced =
+        rejected.iter().filter(|group| !contents.contains(&compute_group_contents(group)));
+    let field_pairs: HashSet<_> = (replaced.copied().flatten())
+        .flat_map(|saved| list_field_pairs(&saved.transfer, saved.get_reference()))
+        .collect();
+    payments.retain(|payment| {
+        file.get_rows(payment).iter().any(|row| {
+            let pairs = list_field_pairs(&row.transfer, row.reference.clone());
+            // With all three, the first file already had the resemblance.
+            (1..pairs.len()).contains(&pairs.iter().filter(|it| field_pairs.contains(it)).count())
+        })
+    });
+    let earlier = paid.iter().copied().flatten().filter(|it| it.time.height <= last[0].time.height);
+    search_transfers(file, &payments, &earlier.collect_vec())
 }
 
 /// The transfers of `missing` that no row in `findings` resembles.

@@ -240,6 +240,17 @@ async fn repeated_job_does_not_issue_a_corrected_row_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn row_that_is_corrected_in_the_whole_file_is_compared_with_its_run() {
+    for (payee, expected) in [(3, Err("1 of 2 rows resemble")), (4, Ok(1))] {
+        let host = Host::new();
+        host.expect_rows("a --allow-partial", "0,3,5,INV-18\n0,99,5,INV-18", Ok(1)).await;
+        let corrected = format!("0,3,5,INV-18\n0,{payee},5,INV-18");
+        host.expect_rows("a", &corrected, expected).await;
+        host.expect_rows("a --repeat", &corrected, Ok(expected.is_err().into())).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rejected_rows_of_a_gateway_are_retried_like_any_file() {
     let (host, text) = (Host::new(), REJECTED_COLUMNS.join(",") + "\n0,3,5,INV-1,false,2,,,\n");
     for expected_count in [1, 0] {
@@ -440,4 +451,27 @@ async fn new_host_lists_pruned_runs_after_only_keyed_transfers() {
         }
         assert_eq!(new_index.find_uncovered_gap().unwrap().is_none(), fits_in_one_call);
     }
+}
+
+// A known failure: a gateway's payment does not record the earlier runs again.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new host lists no run")]
+async fn new_host_lists_a_pruned_run_after_only_keyed_payments() {
+    let host = Host::new();
+    host.expect_rows("a", "0,3,5,INV-1", Ok(1)).await;
+    tokio::time::sleep(2 * DAY).await;
+    host.pay_with_key(4, 1, "");
+    host.ledger.prune_history(DAY);
+    let index = create_index();
+    index.synchronize_payments(&host.ledger).await.unwrap();
+    assert!(!index.list_runs().unwrap().is_empty(), "a new host lists no run");
+}
+
+// A known failure: the readings of a text cover only the common code pages.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn reference_that_was_read_in_a_rare_code_page_is_refused() {
+    let host = Host::new();
+    host.expect_rows("a", "0,3,5,Счет 17", Ok(1)).await;
+    host.expect_rows("b", "0,3,5,яВЕР 17", Err("resemble")).await;
 }
