@@ -10,6 +10,6 @@
 
 Refusing every id with equal ASCII characters, as 9e58f39 did, would be one rule for all of these. But `наем-май-2027` and `наем-юни-2027` are two payments, and the ledger holds only digests, so the readings are enumerated.
 
-**Cost.** 50,000 rows with a Cyrillic id and reference took 12.1, 10.4 and 10.3 s, with about 9 s of CPU, alternating with 2.4, 1.7 and 1.9 s at 9e58f39, on 4 cores at a load average of 60 to 80.
+**Cost.** 50,000 rows with a Cyrillic id and reference took 16.2, 14.0 and 14.8 s, with 11 to 12 s of CPU, alternating with 3.1, 3.9 and 2.7 s and 1 s of CPU at 9e58f39, on 4 cores at a load average above 100.
 
 **Test.** `retries::id_whose_letters_were_replaced_only_refuses_a_row`, `reference_that_was_read_in_another_code_page_matches` and `id_that_was_paid_as_read_in_another_code_page_refuses_a_row`.
