@@ -209,6 +209,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A later payment hid an interrupted `--repeat`](files-unnamed-repeat-hidden.md)
 - [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
 - [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
+- [A row that was corrected in the whole file was not compared with its run](files-whole-file-correction-not-compared.md)
 - [An invoice was paid again after a wrong code page](files2-code-page-pays-again.md)
 - [A retry reported an earlier payment as concurrent](files2-false-concurrent-payment.md)
 - [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
