@@ -17,13 +17,14 @@ which has since voted, still looks current.
 
 **Fix.** An approver without an intact record gets only a permit (rule D5). It takes effect once the reports that every start collects come from `f` + 1 validators with
 a record, or from all, and show no certificate of the new epoch. Every quorum includes one of those, so no quorum has stored a certificate, and nobody has signed
-above round 2. Nobody votes in rounds 1 and 2 (rule S7), so no vote is forgotten, however often a permit is issued. No message changed.
+above round 2. Nobody votes in rounds 1 and 2 (rule S7), so no vote is forgotten, however often a permit is issued.
 
 **Cost.** Validators 0 to 2, of which two lost their disks, now wait for validator 3 or for `--without-validator 3`. They cannot tell that case from the fork above, so
 every fix has this cost or a second round. A restart takes one more timeout round. A safety record with a permit has a new tag.
 
 **Limit.** An image that includes `data_dir` is a rolled-back disk. If `f` + 1 validators are rolled back and the only witnesses are down, the rest see exactly what they
 would see had the witnesses crashed before the votes. The ledger has to continue in that case, so no protocol prevents this fork.
+`host_whose_image_has_its_old_voting_log_gets_no_second_vote` is a known failure.
 
 **Test.** `hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote`, and `ledger_resumes_under_one_restart_without_a_lost_height_or_a_second_vote`
 in the model check. `permit_that_waits_only_for_a_quorum_is_detected` finds the second vote under the earlier rule.

@@ -12,7 +12,7 @@ propose the restart again. `apply --without-validator` is the consent to go on w
 [fresh](restart-image-approves-twice.md), and because a non-approver that simply starts is as good as an approver.
 
 **Cost.** With a validator that stays down and at most `f` intact ones, the others need that flag. A second proposal discards the first restart's seal, so it needs
-`--discard-through`, and a profile that has cached the seal must delete its cache.
+`--discard-through`.
 
 **Limit.** A faulty validator can claim an intact record. Tolerating `f` of those on top of more than `f` lost disks would take all validators in every restart, so that
 with 400 members the consent would always be given.

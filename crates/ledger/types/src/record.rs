@@ -39,7 +39,7 @@ pub struct SafetyRecord {
     pub is_recovering: bool,
     /// The validator has rejoined, but the record that it lost may have been of a later epoch.
     pub may_have_lost_later_epoch: bool,
-    /// Only while the validator is recovering.
+    /// Only before the first quorum certificate of the epoch.
     pub restart_permit: Option<RestartPermit>,
 }
 

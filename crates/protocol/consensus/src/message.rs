@@ -44,7 +44,7 @@ pub struct Certificates {
 /// The answer to a starting validator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinReport {
-    pub is_recovering: bool,
+    pub record_state: RecordState,
     pub certificates: Certificates,
     /// The newest certificate that carries the starting validator's own vote.
     pub witness: Option<QuorumCertificate>,
@@ -61,4 +61,13 @@ impl Certificates {
         let timeout_round = self.timeout.as_ref().map_or(Round(0), |timeout| timeout.round);
         self.quorum.statement.round.max(timeout_round).next()
     }
+}
+
+/// What a reporter knows of its own votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RecordState {
+    Intact,
+    Recovering,
+    /// Intact since the restart of the ledger, but it may have forgotten a height before that.
+    IntactSinceRestart,
 }

@@ -8,7 +8,7 @@ use silverbrook_types::{
     VerificationError, Verified,
 };
 
-use crate::{Consensus, RejoinReport};
+use crate::{Consensus, RecordState, RejoinReport};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -24,6 +24,8 @@ pub struct Rejoin {
     nonce: u64,
     reporters: SignerSet,
     intact_reporters: SignerSet,
+    /// Those of them whose record is from before a restart of the ledger.
+    continuous_reporters: SignerSet,
     rejoin_round: Option<Round>,
     /// Whether a height of this epoch is known to be finalized.
     has_finalized_height: bool,
@@ -39,6 +41,7 @@ impl Rejoin {
             nonce: rng.random(),
             reporters: SignerSet::default(),
             intact_reporters: SignerSet::default(),
+            continuous_reporters: SignerSet::default(),
             rejoin_round: None,
             has_finalized_height: false,
             first_own_term: None,
@@ -87,7 +90,10 @@ impl Consensus {
         let (quorum, peer_count) = (self.committee.quorum(), self.committee.size() - 1);
         match self.safety.record().is_recovering {
             true => self.rejoin.intact_reporters.count_signers() < quorum.min(peer_count).max(1),
-            false if self.is_at_restart() => !self.is_restart_confirmed(),
+            // In a quorum with records, each that had lost its own has confirmed the restart.
+            false if self.is_at_restart() => {
+                !self.is_restart_confirmed() && !self.has_reports_for_reads()
+            }
             false => !self.has_quorum_reported(),
         }
     }
@@ -103,6 +109,14 @@ impl Consensus {
         self.rejoin.has_finalized_height |= height > self.committee.start_header().height;
     }
 
+    fn get_record_state(&self) -> RecordState {
+        match (self.record().is_recovering, &self.record().restart_permit) {
+            (true, _) => RecordState::Recovering,
+            (false, Some(_)) => RecordState::IntactSinceRestart,
+            (false, None) => RecordState::Intact,
+        }
+    }
+
     fn has_quorum_reported(&self) -> bool {
         self.rejoin.reporters.count_signers() + 1 >= self.committee.quorum()
     }
@@ -115,10 +129,12 @@ impl Consensus {
     }
 
     /// Rule D5. A validator reports only if it holds nothing that the restart discards. So no disk has
-    /// a later saved height if every quorum includes an intact reporter, or if all have reported.
+    /// a later saved height if every quorum includes a continuous reporter, or if all have reported.
     fn is_restart_confirmed(&self) -> bool {
-        let (record, Rejoin { reporters, intact_reporters, .. }) = (self.record(), &self.rejoin);
-        let intact_count = intact_reporters.count_signers() + usize::from(!record.is_recovering);
+        let (record, Rejoin { reporters, continuous_reporters, .. }) =
+            (self.record(), &self.rejoin);
+        let continuous_count = continuous_reporters.count_signers()
+            + usize::from(self.get_record_state() == RecordState::Intact);
         let is_accounted_for = |validator| {
             validator == self.index
                 || reporters.contains(validator)
@@ -126,7 +142,7 @@ impl Consensus {
                     .is_some_and(|permit| permit.absent_validators.contains(validator))
         };
         self.has_quorum_reported()
-            && (intact_count > self.committee.max_faulty()
+            && (continuous_count > self.committee.max_faulty()
                 || self.committee.validators().all(is_accounted_for))
     }
 
@@ -139,7 +155,7 @@ impl Consensus {
     pub fn create_report(&self, peer: ValidatorIndex) -> RejoinReport {
         let witness = self.rejoin.witnesses.get(peer.as_usize()).and_then(Option::as_deref);
         RejoinReport {
-            is_recovering: self.safety.record().is_recovering,
+            record_state: self.get_record_state(),
             certificates: self.get_certificates(),
             witness: witness.cloned(),
         }
@@ -166,8 +182,11 @@ impl Consensus {
         // Detecting a stale record starts a new query, for which this report is too old.
         if nonce == self.rejoin.nonce {
             self.rejoin.reporters.insert(from);
-            if !report.is_recovering {
+            if report.record_state != RecordState::Recovering {
                 self.rejoin.intact_reporters.insert(from);
+            }
+            if report.record_state == RecordState::Intact {
+                self.rejoin.continuous_reporters.insert(from);
             }
         }
         self.advance_rejoin();

@@ -204,6 +204,7 @@ impl Storage {
                 self.discard_safety_record("another data_dir has approved the restart")?;
             }
         }
+        self.replace_record_without_history(epochs)?;
         Ok((ban, self.store.voting_log.lock().state.safety.clone()))
     }
 
@@ -214,6 +215,26 @@ impl Storage {
         let Some(RestartPermit { absent_validators }) = permit else { return Ok(()) };
         validators.iter().for_each(|&validator| absent_validators.insert(validator));
         log.write_checkpoint()
+    }
+
+    /// A validator that has lost the batches under its certificates cannot confirm a restart, even with
+    /// an intact record. So it gets a permit instead.
+    fn replace_record_without_history(&self, epochs: &EpochHistory) -> Result<()> {
+        let (latest, mut log) = (epochs.get_latest(), self.store.voting_log.lock());
+        if let Some(link) =
+            latest.previous_seal.as_ref().filter(|_| latest.committee.follows_binding_restart())
+            && (log.state.safety.as_ref())
+                .is_some_and(|record| record.epoch < latest.epoch() && record.is_complete())
+            && !log.state.collect_evidence().has_ordered_batches(
+                link.seal.epoch,
+                link.header(),
+                None,
+            )
+        {
+            log.state.replace_safety(Some(create_first_record(latest.epoch(), false)));
+            log.write_checkpoint()?;
+        }
+        Ok(())
     }
 
     fn discard_safety_record(&self, reason: &str) -> Result<()> {
@@ -254,13 +275,8 @@ impl Storage {
         match last.find_restart_in_force(epochs).filter(|_| has_restarted) {
             None => return Ok(last.get_voting_ban()),
             Some(digest) if digest == last.digest => {
-                let is_recovering = !details.evidence.has_intact_record;
-                let record = SafetyRecord {
-                    epoch: approval.epoch,
-                    is_recovering,
-                    restart_permit: is_recovering.then(RestartPermit::default),
-                    ..SafetyRecord::default()
-                };
+                let record =
+                    create_first_record(approval.epoch, details.evidence.has_intact_record);
                 self.append(&[Record::Safety(Box::new(record))])?;
             }
             Some(_) => self.discard_safety_record("the member has approved another restart")?,
@@ -269,6 +285,12 @@ impl Storage {
         write_value(&self.store.root, RESTART_NAME, &installed)
             .map(|_| VotingBan::before_epoch(installed.epoch))
     }
+}
+
+/// The record with which a validator starts the `epoch` after a restart.
+fn create_first_record(epoch: Epoch, is_intact: bool) -> SafetyRecord {
+    let restart_permit = (!is_intact).then(RestartPermit::default);
+    SafetyRecord { epoch, is_recovering: !is_intact, restart_permit, ..SafetyRecord::default() }
 }
 
 fn read_restarts(

@@ -177,7 +177,7 @@ fn one_peer_that_is_an_epoch_behind_does_not_prove_a_validator_key_unknown() {
 }
 
 /// Asserts that the running validators, of which `index` is one, save nothing.
-fn check_ledger_waits(workspace: &Workspace, devnet: &Devnet, index: usize) {
+pub(super) fn check_ledger_waits(workspace: &Workspace, devnet: &Devnet, index: usize) {
     wait_for_status(workspace, devnet, index, "phase");
     let profile = create_profile(workspace, devnet, "other-host", 1);
     let transfer = format!("transfer {profile} --from 1 --to 2 --amount 1 --timeout 10");
@@ -187,9 +187,21 @@ fn check_ledger_waits(workspace: &Workspace, devnet: &Devnet, index: usize) {
 
 #[test]
 fn hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote() {
+    check_restored_hosts(false);
+}
+
+#[test]
+#[ignore = "known failure: a rolled-back voting log looks intact, and with the lost one it exceeds the fault budget"]
+fn host_whose_image_has_its_old_voting_log_gets_no_second_vote() {
+    check_restored_hosts(true);
+}
+
+fn check_restored_hosts(has_voting_log: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
     devnet.kill_validators(&[0, 1, 2, 3]);
+    let log_path = workspace.get_path("net/validator-1/data/voting.log");
+    let old_log = fs::read(&log_path).unwrap();
     delete_data_directories(&devnet, &[1, 2]);
     approve_highest_restart(&workspace);
     workspace.expect_json(0, &format_approval(3));
@@ -204,6 +216,10 @@ fn hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote() {
 
     // Nothing on these two hosts, or on that of validator 3, shows that the ledger has run.
     delete_data_directories(&devnet, &[1, 2]);
+    if has_voting_log {
+        fs::create_dir(devnet.get_field(1, "data_dir")).unwrap();
+        fs::write(log_path, old_log).unwrap();
+    }
     for index in [1, 2] {
         let root = devnet.get_genesis_root();
         let list_path = format!("net/validator-{index}/approved-restarts-{root:.16}-{index}");
