@@ -141,11 +141,7 @@ impl Session {
             state_directory,
             genesis_directory: GenesisDirectory(get_parent(&genesis_file).to_owned()),
         };
-        let own_validators = match session.keys {
-            KeySource::Cluster(_) => Vec::from_iter(session.client.committee().validators()),
-            KeySource::Profile(_) => Vec::from_iter(session.find_own_validator()),
-        };
-        own_validators.into_iter().for_each(|own| session.client.trust_validator(own));
+        session.trust_own_validators();
         if let Some((path, KeyKind::Transfer)) = &session.access_key_file
             && let Ok(source) = open_key_source(path)
             && RequestSigner::from_source(&session.client, source).is_ok()
@@ -161,6 +157,14 @@ impl Session {
             Err(_) => {}
         }
         Ok(session)
+    }
+
+    fn trust_own_validators(&self) {
+        let own_validators = match self.keys {
+            KeySource::Cluster(_) => Vec::from_iter(self.client.committee().validators()),
+            KeySource::Profile(_) => Vec::from_iter(self.find_own_validator()),
+        };
+        own_validators.into_iter().for_each(|own| self.client.trust_validator(own));
     }
 
     fn check_epochs(self) -> Result<Self, InputError> {
@@ -190,6 +194,8 @@ impl Session {
     pub fn refresh_epochs(&self) -> bool {
         *self.epoch_refresh.get_or_init(|| {
             let is_answered = run_blocking(self.client.refresh_epochs());
+            // Only a new epoch may show whose key the profile has.
+            self.trust_own_validators();
             self.state_guard.discard_height_above_restart();
             if let Some(message) = self.describe_discarded_seal() {
                 tracing::error!("{message}");

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
-use silverbrook_types::ValidatorIndex;
+use silverbrook_api::{ErrorCode, Problem};
+use silverbrook_types::{Epoch, ValidatorIndex};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{CallError, Client};
@@ -58,11 +59,27 @@ impl Client {
         state.confirmed_at = state.confirmed_at.max(confirmed_at);
     }
 
-    /// Fails unless the client has the seals that a correct validator had recently.
+    /// Whether the client has the seals that a correct validator had recently.
+    pub(crate) fn has_recent_epochs(&self) -> bool {
+        let confirmed_at = self.shared.confirmations.state.read().confirmed_at;
+        confirmed_at.is_some_and(|time| time.elapsed() < CONFIRMATION_LIFETIME)
+    }
+
+    /// Asks the validators if needed, and then fails unless [`Self::has_recent_epochs`] holds.
     pub(crate) async fn require_recent_epochs(&self) -> Result<(), CallError> {
+        // With a token, so that anonymous callers cannot use up the limit of this call.
+        self.confirm_epochs(|validator| {
+            self.fetch_epochs_from(validator, self.get_endpoint(validator))
+        })
+        .await
+    }
+
+    pub(crate) async fn confirm_epochs<F: Future<Output = Result<(), CallError>>>(
+        &self,
+        fetch_epochs: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<(), CallError> {
         let Confirmations { state, query_lock } = &self.shared.confirmations;
-        let is_confirmed =
-            || state.read().confirmed_at.is_some_and(|time| time.elapsed() < CONFIRMATION_LIFETIME);
+        let is_confirmed = || self.has_recent_epochs();
         if is_confirmed() {
             return Ok(());
         }
@@ -74,8 +91,13 @@ impl Client {
             if is_delayed {
                 sleep(TRUSTED_DELAY).await;
             }
-            // With a token, so that anonymous callers cannot use up the limit of this call.
-            self.fetch_epochs_from(validator, self.get_endpoint(validator)).await
+            let result = fetch_epochs(validator).await;
+            // A build without this route has no seal.
+            if matches!(result, Err(CallError::Refused(Problem { code: ErrorCode::NotFound, .. })))
+                && self.epochs().get_latest().epoch() == Epoch(0)
+            {
+                self.record_confirmation(validator);
+            }
         };
         let validators = self.list_confirming_validators();
         let ask_validators = async {

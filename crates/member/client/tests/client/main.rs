@@ -149,7 +149,7 @@ async fn one_validator_with_the_seal_prevents_a_false_expiry_by_a_quorum_of_reti
     check_expiry_by_retired_quorum(true, Duration::from_secs(15)).await;
 }
 
-// The limit in docs/epochs.md: this client gets the same answers as on a ledger without the seal.
+// Known failure: this client gets the same answers as on a ledger without the seal.
 #[tokio::test]
 #[should_panic(expected = "an executed request is reported as expired")]
 async fn quorum_that_hides_its_seal_does_not_prove_that_an_executed_request_expired() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::routing::get;
 use silverbrook_api::{Certified, paths};
 use silverbrook_cli_support::genesis_directory::GenesisDirectory;
+use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_client::ProofFile;
 use silverbrook_state::State;
 use silverbrook_storage::{ArchiveReader, Options, Storage};
@@ -21,8 +22,8 @@ fn read_genesis(workspace: &Workspace) -> EpochHistory {
         .unwrap()
 }
 
-/// The API of a validator that hides every seal, and certifies that account 0 is empty.
-fn create_forging_router(workspace: &Workspace) -> axum::Router {
+/// The API of a validator that hides every seal, moves validator 1, and certifies that account 0 is empty.
+fn create_forging_router(workspace: &Workspace, forged_url: &str) -> axum::Router {
     let epochs = read_genesis(workspace);
     let mut accounts = GenesisDirectory(workspace.get_path("net")).read_accounts().unwrap();
     accounts[0].balance = Amount(0);
@@ -31,7 +32,14 @@ fn create_forging_router(workspace: &Workspace) -> axum::Router {
     (certificate.statement.height, certificate.statement.state_root) = (Height(999), state.root());
     sign_with_all_keys(workspace, epochs.genesis(), &mut certificate);
     let proof = Certified { certificate, value: state.prove_account(AccountId(0)) };
-    let page = EpochPage { latest_epoch: Epoch(0), seals: Vec::new(), addresses: Vec::new() };
+    let seed =
+        read_key_file(&workspace.get_path("net/validator-1/validator.key"), KeyKind::Validator);
+    let record =
+        AddressRecord { sequence: u64::MAX, peer_address: None, api_url: Some(forged_url.into()) };
+    let (domain, keys) =
+        (epochs.get_latest().committee.domain(), ValidatorKeys::from_seed(&seed.unwrap()));
+    let addresses = vec![Signed::new(record, domain, ValidatorIndex(1), &keys)];
+    let page = EpochPage { latest_epoch: Epoch(0), seals: Vec::new(), addresses };
     axum::Router::new()
         .route(paths::ACCOUNT_PROOF, get(encode(&proof)))
         .route(paths::EPOCHS, get(encode(&page)))
@@ -44,7 +52,7 @@ fn one_validator_with_retired_keys_does_not_forge_a_balance_while_the_others_are
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    runtime.spawn(axum::serve(listener, create_forging_router(&workspace)).into_future());
+    runtime.spawn(axum::serve(listener, create_forging_router(&workspace, &url)).into_future());
     for member in 0..3 {
         rotate_key(&workspace, member, "validator");
     }
@@ -54,12 +62,15 @@ fn one_validator_with_retired_keys_does_not_forge_a_balance_while_the_others_are
     devnet.kill_validators(&[0, 1, 2, 3]);
     let output = workspace.run_command(&format!("balance {profile} --account 0 --timeout 5"));
     assert!(output.code != 0 && !output.stdout.contains("balance"), "{}", output.stdout);
+    let token = workspace.expect_json(0, &format!("access token {profile} --validator 1"));
+    assert_ne!(token["url"], url.replace("http:", "https:"), "the forged address is cached");
 }
 
 #[test]
 fn own_or_named_validator_or_two_others_confirm_the_epoch() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
+    rotate_key(&workspace, 0, "transfer");
     let read = format!("balance --account 0 --min-height {}", submit_transfer(&workspace, 0, ""));
     for index in [0, 1] {
         workspace.expect_json(0, &format!("{read} {CLUSTER} --validator {index}"));
