@@ -135,7 +135,7 @@ fn validator_that_missed_the_commit_of_a_seal_finalizes_it_without_leading() {
             |&machine| Adversary { machine, kind: Kind::SplitProofs, onset_ms: 0 };
         scenario.adversaries = leaders[6..9].iter().map(create_adversary).collect();
         // Terms pass while no quorum votes, so after a longer outage its own term would be due.
-        let restart_ms = 6000 + 130 * (seed % 16);
+        let restart_ms = 6000 + 130 * (seed % 20);
         scenario.workload.idle_ms = 1000..3500;
         scenario.workload.end_ms = restart_ms + 2000;
         scenario.faults = vec![
