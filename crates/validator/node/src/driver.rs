@@ -37,6 +37,7 @@ use crate::stage_timer::StageTimer;
 use crate::state_sync::StateSyncHandle;
 use crate::status::ReplicaView;
 use crate::storage_writer::StorageWriter;
+use crate::storage_writer::{BacklogTimer, FramePolicy};
 use crate::supervisor::{Supervisor, WorkerTask};
 
 /// Timers run after at most this many peer messages.
@@ -140,6 +141,7 @@ impl<'a> Driver<'a> {
         self.announce_stored_height()?;
         let mut next_status = Instant::now();
         let mut poll_limiter = PollLimiter::new(Instant::now());
+        let mut backlog_timer = BacklogTimer::default();
         while !handles.supervisor.is_stopping() {
             for input in inputs.try_iter().take(inputs.len()) {
                 self.handle_input(input);
@@ -155,14 +157,18 @@ impl<'a> Driver<'a> {
             #[cfg(not(feature = "adversary"))]
             let is_reading = true;
             // With a hung or slow disk, the validator stops following the ledger and catches up later.
-            let is_reading = is_reading && !self.workers.writer.is_backlogged();
+            let policy =
+                backlog_timer.select_policy(Instant::now(), self.workers.writer.is_backlogged());
+            let is_reading = is_reading && policy != FramePolicy::Postpone;
             let is_polling = is_reading && poll_limiter.get_delay(Instant::now()).is_zero();
             let (mut event_count, mut has_broadcast) = (0, false);
             while event_count < MAX_BURST_EVENTS
                 && is_polling
                 && let Some(event) = inbox.poll_receive(waker)
             {
-                has_broadcast |= self.handle_network_event(event);
+                if policy == FramePolicy::Handle || matches!(event, Event::Link { .. }) {
+                    has_broadcast |= self.handle_network_event(event);
+                }
                 self.route_outputs()?;
                 event_count += 1;
             }

@@ -1,6 +1,7 @@
 //! Group commit of the replica's records, in two lanes, so that no vote waits for a proof's fsync.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use silverbrook_storage::Storage;
@@ -21,7 +22,7 @@ pub(crate) struct Handles {
     pub write_monitor: Arc<WriteMonitor>,
 }
 
-/// A write never blocks. The replica thread bounds the queues: it reads no peer message while
+/// A write never blocks. The replica thread bounds the queues: it handles no peer message while
 /// [`Self::is_backlogged`] holds.
 pub(crate) struct StorageWriter {
     voting: Sender<Write>,
@@ -38,6 +39,32 @@ enum Write {
     Barrier {
         _sender: Sender<()>,
     },
+}
+
+/// What the replica thread does with its peers' frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FramePolicy {
+    Handle,
+    Postpone,
+    Discard,
+}
+
+/// The start of the writer's current backlog.
+#[derive(Default)]
+pub(crate) struct BacklogTimer(Option<Instant>);
+
+impl BacklogTimer {
+    /// The frames of a longer time, handled at once, would overdraw an honest peer's budget (rule B4).
+    const MAX_POSTPONEMENT: Duration = Duration::from_secs(1);
+
+    pub fn select_policy(&mut self, now: Instant, is_backlogged: bool) -> FramePolicy {
+        self.0 = is_backlogged.then(|| self.0.unwrap_or(now));
+        match self.0 {
+            None => FramePolicy::Handle,
+            Some(start) if now - start <= Self::MAX_POSTPONEMENT => FramePolicy::Postpone,
+            Some(_) => FramePolicy::Discard,
+        }
+    }
 }
 
 impl StorageWriter {
@@ -107,6 +134,22 @@ fn run_lane(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frames_are_postponed_for_a_second_of_each_backlog_and_then_discarded() {
+        use FramePolicy::*;
+        let (mut timer, start) = (BacklogTimer::default(), Instant::now());
+        for (seconds, is_backlogged, expected) in [
+            (0, false, Handle),
+            (5, true, Postpone),
+            (7, true, Discard),
+            (8, false, Handle),
+            (9, true, Postpone),
+        ] {
+            let now = start + Duration::from_secs(seconds);
+            assert_eq!(timer.select_policy(now, is_backlogged), expected, "after {seconds} s");
+        }
+    }
 
     #[test]
     fn writer_is_backlogged_while_a_window_of_writes_waits() {
