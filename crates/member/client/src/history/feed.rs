@@ -114,6 +114,10 @@ impl HistoryReader {
         query: LaneQuery,
     ) -> Result<Option<(TransferPage, FinalityHeader)>, ClientError> {
         let call = move |client: Client, validator| async move {
+            let query = LaneQuery {
+                min_height: client.limit_to_verified_height(query.min_height),
+                ..query
+            };
             let path = append_query(&paths::format_feed_proof(member), &query);
             let read = client.get_endpoint(validator).get_borsh(&path, MAX_LANE_PAGE_BYTES);
             let Certified::<TransferPage> { certificate, value: page } = match read.await {

@@ -59,12 +59,17 @@ impl Index {
 
     /// Reads the runs and keyless calls, and returns the height through which the index has them.
     pub(crate) async fn synchronize_runs(&self, ledger: &impl Ledger) -> Result<LedgerTime> {
-        loop {
+        'epochs: loop {
             let epoch = self.follow_epoch(ledger).await?;
             let start = self.read_progress()?.lane_height;
             let (mut requests, mut gap, mut after) = (Vec::new(), None, start);
             let (end, is_caught_up) = loop {
-                let page = ledger.read_lane(after, Duration::ZERO).await?;
+                let page = tokio::select! {
+                    biased;
+                    page = ledger.read_lane(after, Duration::ZERO) => page?,
+                    // No validator serves the page if a restart has discarded `after`.
+                    () = wait_for_later_epoch(ledger, epoch) => continue 'epochs,
+                };
                 (gap, after) = (page.gap.or(gap), page.end.height);
                 requests.extend(join_feed(ledger, page.links).await?);
                 let sizes =
@@ -365,5 +370,12 @@ fn convert_entry(time: LedgerTime, entry: FeedTransfer, source: Source) -> Saved
         source,
         key,
         id_kind,
+    }
+}
+
+async fn wait_for_later_epoch(ledger: &impl Ledger, epoch: silverbrook_client::EpochId) {
+    const POLL_INTERVAL: Duration = Duration::from_millis(100);
+    while ledger.get_epoch() == epoch {
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

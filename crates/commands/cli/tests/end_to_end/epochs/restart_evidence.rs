@@ -254,3 +254,20 @@ fn running_gateway_exits_once_a_restart_has_discarded_a_seal_that_it_knows() {
     assert_ne!(gateway.wait_for_exit(), Some(0));
     assert!(gateway.read_log().contains("discarded an epoch"), "{}", gateway.read_log());
 }
+
+#[test]
+fn command_that_starts_before_the_validators_drops_a_discarded_height_from_its_index() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = submit_transfer(&workspace, 0, "");
+    let command = format!("runs {CLUSTER} --member 0");
+    workspace.expect_json(0, &command);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    let mut process = workspace.start_command(&command);
+    wait_until("the command finds no validator", || {
+        process.read_log().contains("too few validators")
+    });
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    assert!(process.expect_json(0)["height"].is_u64());
+}
