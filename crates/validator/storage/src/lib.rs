@@ -64,6 +64,7 @@ pub use restart::{
     ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger,
     VotingBan, VotingIdentity,
 };
+pub use rewind::ReplacedQuotas;
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};
 pub use verification::decode_certified_batch;
