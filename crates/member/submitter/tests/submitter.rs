@@ -315,16 +315,24 @@ async fn signed_call_that_loses_its_permission_is_abandoned_with_an_unknown_resu
 }
 
 fn append_restart(client: &Client, certificate: &FinalityCertificate) {
-    client.epochs().append_trusted_seals(&[create_restart(certificate)]).unwrap();
+    client.epochs().append_trusted_seals(&[create_restart(client, certificate)]).unwrap();
 }
 
-fn create_restart(certificate: &FinalityCertificate) -> CertifiedSeal {
+fn create_restart(client: &Client, certificate: &FinalityCertificate) -> CertifiedSeal {
     let (height, header_digest) =
         (certificate.statement.height, certificate.statement.compute_digest());
     let actions = vec![Action::Restart { height, header_digest, time_repair: None }];
     let proposal =
         ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
-    let changes = vec![ApprovedChange { proposal, approvals: Vec::new() }];
+    let digest = proposal.get_signing_digest(client.epochs().genesis_root());
+    let approvals = (0..3).map(|index| Approval {
+        member: MemberIndex(index.into()),
+        signature: ApprovalSignature::OnlineKeys {
+            transfer: TransferKey::from_seed(&[index; 32]).sign_digest(digest),
+            identity: ValidatorKeys::from_seed(&[index; 32]).sign_identity(digest),
+        },
+    });
+    let changes = vec![ApprovedChange { proposal, approvals: approvals.collect() }];
     let seal = Arc::new(Seal { changes, ..Seal::default() });
     CertifiedSeal { certificate: certificate.clone(), seal }
 }
@@ -364,7 +372,7 @@ async fn payment_that_a_restart_discarded_is_not_reported_as_saved() {
 async fn restart_below_a_known_seal_fails_the_submitter() {
     let ((ledger, client, signer), directory) =
         (start_ledger([Honest; 4]).await, tempdir().unwrap());
-    let restart = create_restart(&client.epochs().get_genesis_certificate());
+    let restart = create_restart(&client, &client.epochs().get_genesis_certificate());
     client.epochs().append_seals(&[ledger.retire_keys([2, 3])]).unwrap();
     ledger.records.lock().seals = vec![restart];
     let cache = KeyCache::open(directory.path()).unwrap();
