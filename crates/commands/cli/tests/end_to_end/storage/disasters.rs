@@ -124,7 +124,8 @@ fn archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones() {
     let mut devnet = workspace.start_devnet("--accounts 8");
     save_transfers(&workspace, 2);
     workspace.expect_json(0, BACKUP);
-    save_transfers(&workspace, 2);
+    // These outnumber the empty batches with which validator 3 rejoins after the restart.
+    save_transfers(&workspace, 20);
     workspace.expect_json(0, EXPORT);
     let discarded_height = save_transfers(&workspace, 1);
     let discarded = "archives/discarded.archive";
@@ -135,7 +136,7 @@ fn archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones() {
     restart_from_backup(&workspace, &mut devnet);
     let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 1 --to 2 --amount 9"));
     assert!(saved["height"].as_u64() < Some(discarded_height));
-    audit_and_archive(&workspace, &devnet, save_transfers(&workspace, 3));
+    audit_and_archive(&workspace, &devnet, save_transfers(&workspace, 21));
     let id = saved["request_id"].as_str().unwrap();
     workspace.expect_json(0, &format!("request {CLUSTER} --archive archives --member 1 --id {id}"));
     for command in
