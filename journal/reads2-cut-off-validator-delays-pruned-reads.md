@@ -8,6 +8,7 @@ Found by a model-made test of the fixes to reads, at 1c2dfb4.
 
 **Fix.** A validator reports a pruned start first. Ignoring a pending validator was rejected: it may be the only one that keeps the payments.
 
-**Limits.** A paused validator still costs the timeout.
+**Open.** A paused validator still costs the timeout: a first `runs` took 11 s with a timeout of 10 s, and later ones 0.7 s. A shorter wait would only move the
+pause that [hides kept history](client-brief-pause-hides-kept-history.md). The known failure is `pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent`.
 
 **Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned` asks for such a page.

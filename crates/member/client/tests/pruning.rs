@@ -9,9 +9,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, StatementQuery, paths};
-use silverbrook_client::{Client, ClientError, HistoryReader};
+use silverbrook_client::{Client, ClientError, HistoryReader, LaneReader};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
-use silverbrook_types::{AccountId, Epoch, Height, MemberIndex, Reference, ValidatorIndex};
+use silverbrook_types::{
+    AccountId, Epoch, Height, Lane, LaneStart, MemberIndex, Reference, ValidatorIndex,
+};
 use tokio::net::TcpListener;
 
 use self::Mock::*;
@@ -171,4 +173,17 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
     client.discard_verified_height(LAST_HEIGHT, Height(0));
     let query = StatementQuery { to_height: Some(Height(0)), ..StatementQuery::default() };
     assert_eq!(reader.read_statement(AccountId(1), query).await.unwrap().owner, MemberIndex(1));
+}
+
+// Known failure: the silent validator may be the last that keeps the lane, so the read waits for it.
+#[tokio::test]
+#[should_panic(expected = "the read waits for its timeout")]
+async fn pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent() {
+    let mut behaviours = [Behaviour::ClaimsPruned; 4];
+    behaviours[3] = Behaviour::Paused;
+    let (_ledger, client, _) = start_ledger(behaviours).await;
+    let reader = LaneReader::new(&client, MemberIndex(0), Lane::Keys).with_timeout(LONG_TIMEOUT);
+    let read = reader.read_page(LaneStart { after: Height(0), since_ms: 0 }, Duration::ZERO);
+    let result = tokio::time::timeout(Duration::from_secs(10), read).await;
+    assert!(matches!(result.expect("the read waits for its timeout"), Err(ClientError::Pruned(_))));
 }
