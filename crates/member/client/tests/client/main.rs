@@ -30,7 +30,9 @@ async fn faulty_validator_is_bypassed_with_the_same_bytes_and_then_avoided() {
     let lies = [AltersValue, ForgesCertificate, Replays, SendsHugeBody];
     let check_behaviour = async |behaviour: Behaviour| {
         let (ledger, client, signer) = start_ledger([Honest; 4]).await;
+        let start = std::time::Instant::now();
         submit_transfer(&client, &signer).await;
+        let max_skip_delay = start.elapsed() / 2;
         // A new route starts at validator 0 even if the first submission was slow.
         let client = client.prefer_validator(ValidatorIndex(0)).unwrap();
         ledger.records.lock().behaviours[0] = behaviour;
@@ -43,6 +45,10 @@ async fn faulty_validator_is_bypassed_with_the_same_bytes_and_then_avoided() {
         assert!(submissions.len() >= 2 && submissions[0].0 == 0, "{behaviour:?}");
         assert!(submissions.iter().all(|(_, _, body)| *body == submissions[0].2), "{behaviour:?}");
 
+        // The route leaves a silent validator half of the measured finality delay after the hedge.
+        if behaviour == Silent {
+            tokio::time::sleep(max_skip_delay).await;
+        }
         if behaviour == Silent || lies.contains(&behaviour) {
             submit_transfer(&client, &signer).await;
             assert_ne!(ledger.records.lock().submissions[0].0, 0, "{behaviour:?}");
