@@ -12,7 +12,8 @@ use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, Statement
 use silverbrook_client::{Client, ClientError, HistoryReader, LaneReader};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
 use silverbrook_types::{
-    AccountId, Epoch, Height, Lane, LaneStart, MemberIndex, Reference, ValidatorIndex,
+    AccountId, Call, Epoch, Height, KeyDigest, Lane, LaneStart, MemberIndex, Operation, Reference,
+    ValidatorIndex,
 };
 use tokio::net::TcpListener;
 
@@ -181,9 +182,15 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
 async fn pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent() {
     let mut behaviours = [Behaviour::ClaimsPruned; 4];
     behaviours[3] = Behaviour::Paused;
-    let (_ledger, client, _) = start_ledger(behaviours).await;
+    let (_ledger, client, signer) = start_ledger(behaviours).await;
+    let (key, operations) = (Some(KeyDigest::compute("test", &0)), vec![Operation::OpenAccount]);
+    let call = Call { key, operations, ..Call::default() };
+    let expiry_ms = client.compute_expiry_ms(Duration::from_secs(60));
+    let request = signer.sign_calls([call], Lane::Keys, Height(0), expiry_ms).unwrap();
+    client.submit_request(request, LONG_TIMEOUT).await;
     let reader = LaneReader::new(&client, MemberIndex(0), Lane::Keys).with_timeout(LONG_TIMEOUT);
     let read = reader.read_page(LaneStart { after: Height(0), since_ms: 0 }, Duration::ZERO);
     let result = tokio::time::timeout(Duration::from_secs(10), read).await;
-    assert!(matches!(result.expect("the read waits for its timeout"), Err(ClientError::Pruned(_))));
+    let error = result.expect("the read waits for its timeout").err();
+    assert!(matches!(error, Some(ClientError::Pruned(_))), "got {error:?}");
 }
