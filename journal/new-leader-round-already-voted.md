@@ -17,4 +17,7 @@
 | `junk-proofs` | 3 | 4,559 (4,372 to 4,864) | 4,527 (4,322 to 4,809) |
 | `colluding` | 6 | 3,498 (2,815 to 4,098) | 3,568 (2,859 to 4,113) |
 
+On one shared 32-core machine, 40 real validators carried 3,000 transfers a second for 50 s, once with 13 `colluding` and once with 13 `junk-proofs`.
+Both runs saved all 150,000 transfers and agreed with their replay. The slowest took 4.2 and 0.9 s. With four times its seeds, the simulator's suite has no new failure.
+
 **Test.** `l5_new_leader_proposes_in_a_round_without_earlier_votes` and `honest_successor_of_a_faulty_leader_keeps_its_term`. Two older tests of consensus expect the next round number.
