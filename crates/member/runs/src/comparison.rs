@@ -180,14 +180,23 @@ fn compare_equal_spellings(
     }
 }
 
+/// With another reference, that takes an equal amount and an id whose `_` may replace a letter.
 fn may_be_one_invoice(row: &PaymentRow, saved: &SavedTransfer) -> bool {
-    row.transfer.to == saved.transfer.to && !has_other_reference(row, saved)
+    let has_placeholder = row.id.as_deref().is_some_and(|id| {
+        id.split('_').skip(1).any(|suffix| !suffix.starts_with(|it: char| it.is_ascii_digit()))
+    });
+    row.transfer.to == saved.transfer.to
+        && (!has_other_reference(row, saved)
+            || has_placeholder && row.transfer.amount == saved.transfer.amount)
 }
 
-/// Whether the id of `saved` is exactly that of `row` without its accents, as `A-17` is of `Å-17`.
+/// Whether the id of `saved` is that of `row` without its accents, as `A-17` and `a-17` are of `Å-17`.
+/// Other punctuation does not count, because it may replace a combining accent.
 fn is_unaccented_id(row: &PaymentRow, saved: &SavedTransfer) -> bool {
-    let id = row.id.as_deref().map(|text| RowId::new(&remove_accents(text)));
-    id.zip(saved.key).and_then(|(id, key)| id.compare_text(key)) == Some(true)
+    row.id.as_deref().map(remove_accents).zip(saved.key).is_some_and(|(text, key)| {
+        let variants = [text.to_lowercase(), text.to_uppercase(), text];
+        variants.iter().any(|text| RowId::new(text).compare_text(key) == Some(true))
+    })
 }
 
 fn has_other_reference(row: &PaymentRow, saved: &SavedTransfer) -> bool {

@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Reference, Transfer};
+use silverbrook_types::{AccountId, Amount, Height, KeyDigest, Transfer};
 
 use crate::doubt::DoubtBuilder;
 use crate::error::Result;
@@ -20,7 +20,7 @@ use crate::payment::{Payment, compute_contents};
 use crate::record::SavedTransfer;
 use crate::run::RowRecord;
 use crate::similarity::{Findings, Identity, search_index, search_transfers};
-use crate::{Index, PaymentFile, RunError, RunName};
+use crate::{Index, PaymentFile, PaymentRow, RunError, RunName};
 
 /// What the flags say about a file.
 #[derive(Clone, Debug, Default)]
@@ -201,34 +201,45 @@ fn list_corrected<'a>(mut payments: Vec<&'a Payment>, rejected: &[SavedGroup]) -
     payments
 }
 
-/// Compares the corrections among `payments` with what their run had paid by its last rejection. A
-/// correction keeps two of the payee, amount and reference of a rejected row that `file` no longer has.
+/// Compares the possible corrections among `payments` with all that their run has paid. If `file` lacks a
+/// rejected row, any row that the run has not sent may be its correction, whatever their fields are.
 fn search_whole_file(
     file: &PaymentFile,
     mut payments: Vec<&Payment>,
     paid: &[SavedGroup],
     rejected: &[SavedGroup],
 ) -> Findings {
-    let Some(last) = rejected.last() else { return Findings::default() };
-    let list_field_pairs = |&Transfer { to, amount, .. }: &Transfer, reference: Reference| {
-        let (to, amount, reference) = (Some(to), Some(amount), Some(reference));
-        [(to, amount, None), (to, None, reference.clone()), (None, amount, reference)]
+    if rejected.is_empty() {
+        return Findings::default();
+    }
+    // The payer is omitted, because its correction adds no resemblance.
+    let get_fields = |row: &PaymentRow| (get_credit(&row.transfer), row.reference.clone());
+    let file_counts = file.rows.iter().counts_by(get_fields);
+    let get_saved_fields =
+        |saved: &SavedTransfer| (get_credit(&saved.transfer), saved.get_reference());
+    // The attempts of one row have the same key and contents.
+    let sent = (paid.iter().chain(rejected.iter().rev()).copied())
+        .unique_by(|group| (group[0].key, compute_group_contents(group)))
+        .flatten()
+        .into_group_map_by(|saved| get_saved_fields(saved));
+    if sent.iter().all(|(fields, rows)| file_counts.get(fields) >= Some(&rows.len())) {
+        return Findings::default();
+    }
+    // A rejection that precedes an equal payment may be that payment's earlier attempt.
+    let count_distinct_rows = |rows: &[&SavedTransfer]| {
+        let paid_rows = rows.iter().filter(|it| it.outcome.is_payment());
+        let last_height = paid_rows.map(|it| it.time.height).max();
+        rows.iter()
+            .filter(|it| it.outcome.is_payment() || Some(it.time.height) >= last_height)
+            .count()
     };
-    let contents: HashSet<_> = file.payments.iter().map(|payment| payment.contents).collect();
-    let replaced =
-        rejected.iter().filter(|group| !contents.contains(&compute_group_contents(group)));
-    let field_pairs: HashSet<_> = (replaced.copied().flatten())
-        .flat_map(|saved| list_field_pairs(&saved.transfer, saved.get_reference()))
-        .collect();
+    let sent_counts: HashMap<_, _> =
+        sent.into_iter().map(|(fields, rows)| (fields, count_distinct_rows(&rows))).collect();
     payments.retain(|payment| {
-        file.get_rows(payment).iter().any(|row| {
-            let pairs = list_field_pairs(&row.transfer, row.reference.clone());
-            // With all three, the first file already had the resemblance.
-            (1..pairs.len()).contains(&pairs.iter().filter(|it| field_pairs.contains(it)).count())
-        })
+        let mut fields = file.get_rows(payment).iter().map(get_fields);
+        fields.any(|fields| file_counts.get(&fields) > sent_counts.get(&fields))
     });
-    let earlier = paid.iter().copied().flatten().filter(|it| it.time.height <= last[0].time.height);
-    search_transfers(file, &payments, &earlier.collect_vec())
+    search_transfers(file, &payments, &paid.iter().copied().flatten().collect_vec())
 }
 
 /// The transfers of `missing` that no row in `findings` resembles.

@@ -109,7 +109,9 @@ pub(crate) fn differs_by_design(text: &str, key: KeyDigest) -> bool {
             .chars()
             .tuple_windows()
             .any(|(left, right)| !left.is_uppercase() && right.is_uppercase())
-        && text.contains(char::is_lowercase);
+        && text.contains(char::is_lowercase)
+        // Words with a final number, such as `RentMar27`, are no token.
+        && text.trim_end_matches(char::is_numeric).contains(char::is_numeric);
     let other_signs = text.match_indices(['+', '-']).take(MAX_SIGNS).map(|(index, sign)| {
         [&text[..index], if sign == "+" { "-" } else { "+" }, &text[index + 1..]].concat()
     });

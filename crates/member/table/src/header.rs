@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use crate::body::create_reader;
 use crate::error::quote_text;
-use crate::number::resembles_number;
+use crate::number::{is_date, may_be_mistyped_number, resembles_number};
 use crate::{Schema, TableError};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Bound on the lines above the header.
 const MAX_TITLE_LINES: usize = 20;
+/// A line above the header with this many numbers in required columns may be a row.
+const MIN_NUMERIC_VALUES: usize = 2;
 /// `ref` and `link` resemble `reference` and `linked`; `region` and `line` do not.
 const MIN_NAME_SIMILARITY: f64 = 0.84;
 /// Too many other names, such as `paid`, contain `id`.
@@ -97,18 +99,30 @@ impl Header {
                 && values.iter().filter(|value| !resembles_number(value)).count() <= 1
     }
 
-    /// A title such as `Run 12;09.01.2027;1700` differs from a row by a text in the place of an account. A
-    /// single wrong character is a typing error instead, if `line` has the fields of a row.
+    /// A title such as `Run 12;09.01.2027;1700` has a text in an account column, and is no mistyped row,
+    /// whether its quotes are parsed or ignored.
     fn may_be_title(&self, line: &str) -> bool {
-        let has_all_fields = line.split(char::from(self.delimiter)).count() >= self.names.len();
-        let is_text = |value: &str| {
-            let count =
-                value.trim().chars().filter(|character| !character.is_ascii_digit()).count();
-            !resembles_number(value) && (count > 1 || !has_all_fields)
-        };
+        let record = create_reader(line, self.delimiter).records().next().and_then(Result::ok);
         // The last required column is the amount, which has notations with text.
-        !self.matches_row(line)
-            || self.list_required_values(line).into_iter().rev().skip(1).any(is_text)
+        let mut accounts = self.list_required_values(line).into_iter().rev().skip(1);
+        !(self.matches_row(line) && accounts.all(resembles_number)
+            || self.matches_mistyped_row(record.iter().flatten())
+            || self.matches_mistyped_row(line.split(char::from(self.delimiter))))
+    }
+
+    /// Whether `fields` has the length of a row, and [`MIN_NUMERIC_VALUES`] required values that may be
+    /// numbers. A row that starts with a number may lack optional columns.
+    fn matches_mistyped_row<'a>(&self, fields: impl Iterator<Item = &'a str>) -> bool {
+        let fields: Vec<_> = fields.map(|field| field.trim().trim_matches('"').trim()).collect();
+        let Some(first) = fields.first() else { return false };
+        let min_field_count =
+            if resembles_number(first) { self.get_required_end() } else { self.names.len() };
+        let indexes = self.schema.required.iter().filter_map(|column| self.find_column(column));
+        let is_dated_title = is_date(first) && indexes.clone().any(|index| index == 0);
+        fields.len() >= min_field_count
+            && !is_dated_title
+            && indexes.filter(|&index| may_be_mistyped_number(fields[index])).count()
+                >= MIN_NUMERIC_VALUES
     }
 
     /// In the order of the schema, with the quotes of `line` ignored.

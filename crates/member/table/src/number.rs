@@ -43,6 +43,18 @@ pub(crate) fn resembles_number(field: &str) -> bool {
     text.split(THOUSANDS_SEPARATORS).all(is_digits) || parse_number(text).is_some()
 }
 
+/// Whether `text` is a number apart from typing errors or a unit, as `1OO`, `A12` and `500 EUR` are.
+pub(crate) fn may_be_mistyped_number(text: &str) -> bool {
+    let prefix = text.split_once(|it: char| it.is_ascii_digit()).map(|(prefix, _)| prefix);
+    prefix.is_some_and(|prefix| prefix.matches(char::is_alphabetic).count() <= 1) && !is_date(text)
+}
+
+/// Whether `text` has three groups of digits and is no number, as `09.01.2027`.
+pub(crate) fn is_date(text: &str) -> bool {
+    let has_three_groups = |separator| text.split(separator).map(is_digits).eq([true; 3]);
+    ['.', '-', '/'].into_iter().any(has_three_groups) && parse_number(text).is_none()
+}
+
 fn parse_scientific(mantissa: &str, exponent: usize) -> Option<Number> {
     let (integer, fraction) = mantissa.split_once(DECIMAL_MARKS).unwrap_or((mantissa, ""));
     let digits = Some(format!("{integer}{fraction}")).filter(|digits| is_digits(digits))?;

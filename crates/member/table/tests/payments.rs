@@ -77,6 +77,38 @@ fn row_with_a_mistyped_account_is_not_taken_for_a_title() {
 }
 
 #[test]
+fn quoted_or_repeatedly_mistyped_row_is_not_taken_for_a_title() {
+    for row in [
+        r#""0","1O","500","Fee""#,
+        r#"0,"1O",500,"Fee""#,
+        r#""0,1O,500,Fee"#,
+        "0,1OO,500,Fee",
+        "0,1O,5OO,Fee",
+        "O,1,500,Fee",
+        "0,,500,Fee",
+        "0,Acme,500,Fee",
+        "0,1,,Fee",
+        "0,1O,500",
+    ] {
+        let text = format!("{row}\nfrom,to,amount,reference\n0,1,7,Rent\n");
+        assert_refused(text, "line 1: no header above the data");
+    }
+    let text = "\"Fee, grid\",0,1,500\nreference,from,to,amount\nRent,0,1,7\n";
+    assert_refused(text, "line 1: no header above the data");
+}
+
+#[test]
+fn title_with_the_field_count_of_a_row_is_refused_only_if_ambiguous() {
+    let format_file = |title| format!("{title}\nfrom;to;amount\n0;1;1700\n");
+    for title in ["Run 12;09.01.2027;1700", "2027-01-09;1;1700", "Total;;1700", "Fees;2027;"] {
+        assert_eq!(parse_payments(format_file(title)).map(|rows| rows.len()), Ok(1), "{title}");
+    }
+    // Without its `Q`, this title is a valid row.
+    assert_eq!(parse_payments("from;to;amount\n1;2027;1.700,00").unwrap()[0].2, 1700);
+    assert_refused(format_file("Q1;2027;1.700,00"), "delete this line if it is a title");
+}
+
+#[test]
 fn amount_with_one_reading_is_read() {
     for text in [
         "1.000,00",

@@ -7,6 +7,8 @@
 //! - The advice of a refusal leads to exit code 0, and a dry run shows the amount that is then paid.
 
 mod commands;
+mod corrections;
+mod id_spellings;
 mod incidents;
 mod job;
 mod ledger;

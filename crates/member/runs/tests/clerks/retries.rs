@@ -13,13 +13,13 @@ use crate::office::{create_call, create_index};
 
 const HEADER: &str = "from,to,amount,reference,id,linked\n";
 
-struct Host {
+pub struct Host {
     ledger: MockLedger,
     index: Index,
 }
 
 impl Host {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { ledger: MockLedger::new(0, None), index: create_index() }
     }
 
@@ -68,7 +68,7 @@ impl Host {
     }
 
     /// An expected error is a part of the message.
-    async fn expect_rows(&self, command: &str, rows: &str, expected: Result<usize, &str>) {
+    pub async fn expect_rows(&self, command: &str, rows: &str, expected: Result<usize, &str>) {
         match (self.submit_file(command, &format_file(rows)).await, expected) {
             (Err(message), Err(expected)) => {
                 assert!(message.contains(expected), "{rows}: {message}")
