@@ -97,6 +97,13 @@ fn quoted_or_repeatedly_mistyped_row_is_not_taken_for_a_title() {
     assert_refused(text, "line 1: no header above the data");
 }
 
+// A known failure: the line has the form of the title `2027-01-09;1;1700`.
+#[test]
+#[should_panic(expected = "Ok([(0, 1, 7")]
+fn row_with_a_date_as_its_first_account_is_not_taken_for_a_title() {
+    assert_refused("1900-01-04,1,500\nfrom,to,amount\n0,1,7\n", "no header above the data");
+}
+
 #[test]
 fn title_with_the_field_count_of_a_row_is_refused_only_if_ambiguous() {
     let format_file = |title| format!("{title}\nfrom;to;amount\n0;1;1700\n");
