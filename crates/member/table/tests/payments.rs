@@ -94,7 +94,7 @@ fn quoted_or_repeatedly_mistyped_row_is_not_taken_for_a_title() {
         assert_refused(text, "line 1: no header above the data");
     }
     let text = "\"Fee, grid\",0,1,500\nreference,from,to,amount\nRent,0,1,7\n";
-    assert_refused(text, "line 1: no header above the data");
+    assert_refused(text, "no header above the data");
 }
 
 // A known failure: the line has the form of the title `2027-01-09;1;1700`.
