@@ -71,7 +71,7 @@ pub struct ApplyArguments {
     approvals: Vec<PathBuf>,
     #[command(flatten)]
     restart: RestartArguments,
-    /// For a restart: do not wait for these validators, and accept for all members the loss of any saved height that only they hold
+    /// For a restart: this validator does not wait for these validators, and its member accepts the loss of any saved height that only they hold. Each member that has lost its voting record gives it, for each restart
     #[arg(long, value_name = "INDEX", value_delimiter = ',', requires = "config")]
     without_validator: Vec<ValidatorIndex>,
     #[command(flatten)]

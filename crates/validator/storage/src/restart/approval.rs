@@ -218,18 +218,20 @@ impl Storage {
     }
 
     /// A validator that has lost the batches under its certificates cannot confirm a restart, even with
-    /// an intact record. So it gets a permit instead.
+    /// an intact record. So it gets a permit instead, as does one whose record is from an earlier permit.
     fn replace_record_without_history(&self, epochs: &EpochHistory) -> Result<()> {
         let (latest, mut log) = (epochs.get_latest(), self.store.voting_log.lock());
         if let Some(link) =
             latest.previous_seal.as_ref().filter(|_| latest.committee.follows_binding_restart())
-            && (log.state.safety.as_ref())
-                .is_some_and(|record| record.epoch < latest.epoch() && record.is_complete())
-            && !log.state.collect_evidence().has_ordered_batches(
-                link.seal.epoch,
-                link.header(),
-                None,
-            )
+            && let Some(record) = &log.state.safety
+            && record.epoch < latest.epoch()
+            && record.is_complete()
+            && (record.restart_permit.is_some()
+                || !log.state.collect_evidence().has_ordered_batches(
+                    link.seal.epoch,
+                    link.header(),
+                    None,
+                ))
         {
             log.state.replace_safety(Some(create_first_record(latest.epoch(), false)));
             log.write_checkpoint()?;

@@ -20,7 +20,8 @@ pub struct StoredLedger {
     /// The state from which a validator would start, without the voting log's part.
     pub recovered: Recovered,
     pub voting: VotingEvidence,
-    /// Whether the voting log has a safety record that shows all of its owner's votes.
+    /// Whether the voting log has a safety record that shows all of its owner's votes. A record
+    /// with a `restart_permit` lacks those before the restart, even once the permit is used.
     pub has_complete_record: bool,
     /// The identity key that the voting log names.
     pub owner: Option<Ed25519PublicKey>,
@@ -46,7 +47,8 @@ impl StoredLedger {
         Ok(Self {
             recovered,
             voting: log.collect_evidence(),
-            has_complete_record: log.safety.is_some_and(|record| record.is_complete()),
+            has_complete_record: (log.safety)
+                .is_some_and(|record| record.is_complete() && record.restart_permit.is_none()),
             owner: log.extension.owner,
             highest_height: find_highest_stored_height(&root)?,
             history,

@@ -118,6 +118,23 @@ fn approver_without_a_record_gets_one_permit_which_a_lost_log_does_not_renew() {
 }
 
 #[test]
+fn used_permit_yields_only_a_permit_in_a_later_restart() {
+    let ledger = Ledger::generate(2, 1);
+    for (is_approver, has_permit) in itertools::iproduct!([false, true], [false, true]) {
+        let (directory, (epochs, restart)) = (ledger.init(), create_restart(&ledger, 2));
+        let restart_permit = has_permit.then(RestartPermit::default);
+        let stored = SafetyRecord { restart_permit, ..SafetyRecord::default() };
+        ledger.open(directory.path()).0.append(&[Record::Safety(Box::new(stored))]).unwrap();
+        if is_approver {
+            approve_restart(&ledger, directory.path(), restart, Ok(())).unwrap();
+        }
+        let record = prepare_record(&ledger, directory.path(), &epochs).unwrap().1.unwrap();
+        let actual = (record.is_recovering, record.restart_permit.is_some());
+        assert_eq!(actual, (has_permit, has_permit), "is_approver: {is_approver}");
+    }
+}
+
+#[test]
 fn approver_votes_in_no_epoch_before_a_restart_and_recovers_under_another_one() {
     let ledger = Ledger::generate(2, 1);
     let (directory, (_, approved)) = (ledger.init(), create_restart(&ledger, 2));
