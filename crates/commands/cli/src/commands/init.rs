@@ -20,7 +20,9 @@ use crate::cluster_directory::{CONFIG_FILE, DATA_DIRECTORY};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{print_json, read_json, read_toml, write_file};
 use crate::genesis_directory::GenesisDirectory;
-use crate::keys::{KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, read_key_file};
+use crate::keys::{
+    KeyKind, TRANSFER_KEY_FILE, VALIDATOR_KEY_FILE, get_pending_key_path, read_key_file,
+};
 
 const HTTP_PORT: u16 = 80;
 /// The API's port behind a TLS proxy.
@@ -161,14 +163,18 @@ impl Arguments {
         );
         let declarations = self.verify_genesis(&genesis)?;
         let key_path = self.dir.join(VALIDATOR_KEY_FILE);
-        let identity_key = ValidatorKeys::from_seed(&read_key_file(&key_path, KeyKind::Validator)?)
+        // The replacement of a lost key is pending until a restart, whose approval needs node.toml.
+        let pending_path = get_pending_key_path(&key_path);
+        let is_key_pending = self.recover && !key_path.exists() && pending_path.exists();
+        let seed_path = if is_key_pending { &pending_path } else { &key_path };
+        let identity_key = ValidatorKeys::from_seed(&read_key_file(seed_path, KeyKind::Validator)?)
             .get_identity_key();
         let has_key = |declaration: &&Declaration| declaration.member.identity_key == identity_key;
         let index = declarations.iter().find(has_key).map(|declaration| declaration.index);
         let index = index.or(self.index).ok_or_else(|| {
             InputError(format!(
                 "no member in genesis has the key {}; give --index if it was rotated, or the member \
-                 joined later", key_path.display()))
+                 joined later", seed_path.display()))
         })?;
         let declaration = declarations.get(index.as_usize());
         let advertise = AdvertiseConfig {

@@ -8,7 +8,7 @@ use super::restart::{
 };
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::{CLUSTER, audit_ledger, create_profile, rotate_key, wait_until_voting};
-use crate::harness::{Workspace, lock_machine};
+use crate::harness::{Workspace, find_free_ports, lock_machine};
 
 fn delete_validator_key(workspace: &Workspace, index: usize) {
     fs::remove_file(workspace.get_path(&format!("net/validator-{index}/validator.key"))).unwrap();
@@ -85,4 +85,35 @@ fn member_that_erased_its_key_in_a_discarded_rotation_approves_the_restart() {
     let profile = create_profile(&workspace, &devnet, "other-host", 1);
     workspace
         .expect_json(0, &format!("transfer {profile} --from 1 --to 2 --amount 1 --timeout 300"));
+}
+
+#[test]
+fn member_that_lost_its_host_and_validator_key_restarts_with_a_pending_key() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (directory, port) = ("net/validator-0", find_free_ports(2).unwrap());
+    let url = format!("http://127.0.0.1:{port}");
+    let member =
+        format!("--index 0 --name first --api-url {url} --peer-address 127.0.0.1:{}", port + 1);
+    workspace.expect_json(0, &format!("genesis contribute --dir {directory} {member}"));
+    workspace.write_file("accounts.csv", "account,member,balance\n0,0,5\n1,0,5\n");
+    let assemble = "genesis assemble --accounts-file accounts.csv --output genesis";
+    let genesis = workspace.expect_json(0, &format!("{assemble} --contributions {directory}"));
+    let root = genesis["genesis_root"].as_str().unwrap();
+    let init = format!("init --dir {directory} --genesis genesis --genesis-root {root}");
+    workspace.expect_json(0, &init);
+
+    delete_validator_key(&workspace, 0);
+    fs::remove_file(workspace.get_path(directory).join("node.toml")).unwrap();
+    fs::remove_dir_all(workspace.get_path(directory).join("data")).unwrap();
+    let rotation = "rotate-key --member 0 --key validator --by-quorum --output key.json";
+    let files = format!("--profile {directory}/profile.toml --key-file {directory}/validator.key");
+    workspace.expect_json(0, &format!("{rotation} {files}"));
+    workspace.expect_error(2, &format!("{init} --first-start --index 0"), "validator.key");
+    workspace.expect_json(0, &format!("{init} --recover --index 0"));
+    workspace.expect_json(0, &format!("{} --replace-key key.json", format_proposal(0)));
+    workspace.expect_json(0, &format_approval(0));
+    let config = format!("--config {directory}/node.toml");
+    workspace.expect_json(0, &format!("change apply restart.json {config} --approvals 0.json"));
+    let _validator = workspace.start_command(&format!("node {config}"));
+    wait_until_voting(&workspace, &url);
 }
