@@ -104,6 +104,12 @@ impl Consensus {
         self.rejoin.intact_reporters.count_signers() + 1 >= self.committee.quorum()
     }
 
+    /// Like [`Self::needs_reports`], but after a restart of the ledger also until a quorum has voting
+    /// records. Rule D5: until then another restart can replace it, even if this validator may vote.
+    pub fn needs_reports_for_readiness(&self) -> bool {
+        self.needs_reports() || self.is_at_restart() && !self.has_reports_for_reads()
+    }
+
     /// Call it before [`Self::handle_report`], with the highest height of a verified certificate.
     pub fn observe_finalized_height(&mut self, height: Height) {
         self.rejoin.has_finalized_height |= height > self.committee.start_header().height;
@@ -148,7 +154,8 @@ impl Consensus {
 
     /// The nonce with which to query `peer`, if its report is still needed.
     pub fn get_query_nonce(&self, peer: ValidatorIndex) -> Option<u64> {
-        let is_needed = self.needs_reports() && !self.rejoin.intact_reporters.contains(peer);
+        let is_needed =
+            self.needs_reports_for_readiness() && !self.rejoin.intact_reporters.contains(peer);
         is_needed.then_some(self.rejoin.nonce)
     }
 

@@ -170,7 +170,7 @@ impl Gossip {
                 self.send_status(view, leader, StatusKind::Update, outbox);
             }
         }
-        if is_due && view.consensus.needs_reports() {
+        if is_due && view.consensus.needs_reports_for_readiness() {
             let peers = view.peers.usable().as_slice();
             peers.iter().for_each(|&peer| send_rejoin_query(view, peer, outbox));
         }

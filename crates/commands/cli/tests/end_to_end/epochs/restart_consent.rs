@@ -2,12 +2,13 @@
 
 use super::members::move_validator;
 use super::restart::{
-    format_approval, install_restart, install_restart_with, propose_restart, wait_for_height,
+    delete_data_directories, format_approval, format_config_path, install_restart,
+    install_restart_with, propose_restart, wait_for_height,
 };
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::voting_records::{check_ledger_waits, wait_for_status};
 use super::{apply_change, submit_transfer, wait_until_voting};
-use crate::harness::{Workspace, find_free_ports, lock_machine};
+use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine};
 
 fn approve_restored_height(workspace: &Workspace) {
     propose_restart(workspace, 0);
@@ -26,6 +27,85 @@ fn consent_of_some_members_does_not_count_for_another() {
         devnet.restart_validator(&workspace, index);
     }
     check_ledger_waits(&workspace, &devnet, 0);
+}
+
+/// Validator 0 is intact but behind, 1 and 2 have lost their disks, and only member 1 consents to a
+/// restart without 3. The three then install a second restart, with no consent.
+#[test]
+fn used_permit_does_not_count_as_an_intact_record_in_a_second_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    devnet.kill_validators(&[0]);
+    wait_for_height(&workspace, 3, submit_transfer(&workspace, 3, ""));
+    devnet.kill_validators(&[1, 2, 3]);
+    delete_data_directories(&devnet, &[1, 2]);
+    drop(start_with_one_consent(&workspace, &devnet));
+
+    approve_restored_height(&workspace);
+    let _validators = [0, 1, 2].map(|index| {
+        install_restart(&workspace, index);
+        devnet.start_validator(&workspace, index, &[])
+    });
+    check_ledger_waits(&workspace, &devnet, 2);
+}
+
+/// Members 0 to 2 restart the ledger. Returns their validators once 1 has used its permit.
+fn start_with_one_consent(workspace: &Workspace, devnet: &Devnet) -> [Process; 3] {
+    approve_restored_height(workspace);
+    for (index, flags) in ["", "--without-validator 3", ""].iter().enumerate() {
+        install_restart_with(workspace, index, flags);
+    }
+    let validators = [0, 1, 2].map(|index| devnet.start_validator(workspace, index, &[]));
+    wait_for_status(workspace, devnet, 1, r#""phase":"active""#);
+    validators
+}
+
+/// All members replace the restart after `first_height` with one from validator 3.
+fn restart_from_holder(workspace: &Workspace, devnet: &mut Devnet, first_height: u64) {
+    propose_restart(workspace, 3);
+    for approval in (0..3).map(format_approval) {
+        workspace.expect_json(0, &format!("{approval} --discard-through {first_height}"));
+    }
+    for index in 0..4 {
+        install_restart(workspace, index);
+        devnet.restart_validator(workspace, index);
+    }
+}
+
+#[test]
+fn consent_of_one_member_does_not_publish_an_unconfirmed_restart() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = submit_transfer(&workspace, 0, "");
+    let expected = wait_for_height(&workspace, 3, height);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2]);
+    let first_height = propose_restart(&workspace, 0);
+    let validators = start_with_one_consent(&workspace, &devnet);
+    let read = workspace.run_command("balance --cluster net --account 7 --validator 1 --timeout 5");
+    assert!(read.code == 1 && !read.stderr.contains("are lost"), "{}", read.stderr);
+    drop(validators);
+
+    restart_from_holder(&workspace, &mut devnet, first_height);
+    assert_eq!(wait_for_height(&workspace, 1, height)["balance"], expected["balance"]);
+}
+
+// Known failure: the backup keeps the seal of the unconfirmed restart.
+#[test]
+#[should_panic(expected = "holds heights that are not in the ledger's present history")]
+fn backup_from_the_wait_of_a_superseded_restart_is_updated() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[0, 1, 2]);
+    let first_height = propose_restart(&workspace, 0);
+    let validators = start_with_one_consent(&workspace, &devnet);
+    let update = format!("backup create --config {} --output old-backup", format_config_path(0));
+    assert_eq!(workspace.run_command(&update).code, 0, "the update during the wait failed");
+    drop(validators);
+
+    restart_from_holder(&workspace, &mut devnet, first_height);
+    wait_for_height(&workspace, 0, submit_transfer(&workspace, 0, ""));
+    let output = workspace.run_command(&update);
+    assert_eq!(output.code, 0, "{}", output.stderr);
 }
 
 #[test]
