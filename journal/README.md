@@ -214,6 +214,13 @@ time. The current rules and figures are in [docs/](../docs).
 - [A retry reported an earlier payment as concurrent](files2-false-concurrent-payment.md)
 - [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
 - [A title line was taken for a mistyped row](files2-title-line-refused.md)
+- [A new id with an accent was refused](files4-accented-id-refused.md)
+- [Two spellings of an id in flight were both paid](files4-concurrent-id-spellings-pay-twice.md)
+- [A gateway's large files starved commands](files4-gateway-files-starve-commands.md)
+- [A mistyped row above the header was dropped](files4-mistyped-row-above-header-dropped.md)
+- [A command reported a refusal and still paid](files4-old-validators-paid-but-exit-2.md)
+- [A retyped id of mixed case was paid again](files4-retyped-mixed-case-id-pays-again.md)
+- [`--skip-paid` dropped the next long invoice number](files4-skip-paid-drops-next-long-invoice.md)
 - [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
 - [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
 - [A confirmation that a key is unpaid could miss the newest height](gateway-confirmation-misses-height.md)
@@ -245,6 +252,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A quorum's pending rotation undid a revocation](keys-quorum-rotation-survives-revocation.md)
 - [A slightly fast clock gave a false `no_quorum`](keys2-fast-clock-false-no-quorum.md)
 - [A rotation installed a pending key that was stolen](keys2-rotation-installs-stolen-pending-key.md)
+- [Load during a large genesis proof stalled validators and exhausted memory](large-genesis-under-load.md)
 - [A command that started before a restarted ledger waited for a discarded height](late-restart-blocks-command.md)
 - [A new leader proposed in a round that already had votes](new-leader-round-already-voted.md)
 - [A new leader was silent while it caught up](new-leader-silent-while-catching-up.md)
@@ -259,6 +267,9 @@ time. The current rules and figures are in [docs/](../docs).
 - [An offline rotation left the retired key in its `--key-file`](operator3-key-file-rotation-never-installed.md)
 - [A repeated rotation failed and left the key in force in a side file](operator3-repeated-rotation-fails-with-key-set-aside.md)
 - [A restart replaced a saved height with a losing branch](operator3-restart-replaces-verified-height.md)
+- [Three kinds of id were misjudged](payments5-id-spellings-misjudged.md)
+- [A quoted, mistyped row above the header was dropped](payments5-quoted-row-above-header-dropped.md)
+- [A correction in the whole file was still paid twice](payments5-whole-file-correction-pays-twice.md)
 - [A prune broke a running validator of release 2](prune-beside-earlier-release.md)
 - [A prune made a read without a start fail](prune-overtakes-read-without-start.md)
 - [Complete archives were refused in three cases](reads-archive-reads-refused.md)
@@ -299,15 +310,23 @@ time. The current rules and figures are in [docs/](../docs).
 - [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
 - [A replaced host approved a restart a second time](restart2-lost-host-approves-again.md)
 - [A second restart of one epoch discarded the first without consent](restart2-second-restart-needs-no-consent.md)
+- [A payment command waited for a discarded height](restart4-early-submit-waits-for-discarded-height.md)
+- [Gaps in the wait for absent validators](restart4-unconfirmed-restart.md)
+- [A backup from the wait of a superseded restart is unusable](restart5-backup-during-wait-becomes-unusable.md)
+- [A member without its host and validator key could not approve a restart](restart5-lost-host-cannot-use-replace-key.md)
+- [One member's consent published an unconfirmed restart](restart5-one-waiver-publishes-unconfirmed-restart.md)
+- [A used permit counted as an intact record in a second restart](restart5-used-permit-counts-as-intact-in-second-restart.md)
 - [A client accepted the signatures of retired keys](retired-keys-sign-for-stale-client.md)
 - [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
 - [A row in flight in `submit` and under a key was paid twice](row-in-flight-in-two-lanes.md)
+- [A test of the client raced with its route](silent-validator-test-race.md)
 - [A damaged active segment shortened backups and exports](storage2-damaged-active-segment-shortens-backup.md)
 - [One member's import made another's validator unready](storage2-import-makes-peer-unready.md)
 - [A pruned validator did not resume after its repair](storage2-pruned-scattered-damage-halts.md)
 - [A restart from one pruned backup left the other validators unready](storage2-restart-from-one-pruned-backup-never-ready.md)
 - [A second restart at one height blocked the archives](storage2-second-restart-blocks-archives.md)
 - [A damaged active segment shortened the update of a backup](storage4-damaged-active-segment-shortens-update.md)
+- [After a long hang of its disk, a validator banned honest peers](storage4-hung-disk-backlog-bans-peers.md)
 - [A backup without an aggregate passed](store-backup-without-aggregate-ends-audits.md)
 - [A damaged aggregate was never repaired](store-damaged-aggregate-never-repaired.md)
 - [A damaged newest batch blocked every offline command](store-damaged-top-batch-blocks-backup.md)
