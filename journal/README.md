@@ -316,6 +316,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A member without its host and validator key could not approve a restart](restart5-lost-host-cannot-use-replace-key.md)
 - [One member's consent published an unconfirmed restart](restart5-one-waiver-publishes-unconfirmed-restart.md)
 - [A used permit counted as an intact record in a second restart](restart5-used-permit-counts-as-intact-in-second-restart.md)
+- [Retired keys redirect a client's confirmations](retired-keys-redirect-confirmations.md)
 - [A client accepted the signatures of retired keys](retired-keys-sign-for-stale-client.md)
 - [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
 - [A row in flight in `submit` and under a key was paid twice](row-in-flight-in-two-lanes.md)

@@ -11,10 +11,10 @@ hid their seal could sign a false `expired`, although a fourth had the seal.
 An expiry waits up to 2 s for the seals of all. Refusing when a command starts was rejected: it would miss gateways and the library, and stop the commands that repair a halted
 ledger. Requiring a quorum was rejected, because reads must continue without one.
 
-A model-made test of that fix found three faults. Retired keys also signed address records, so one host gave every confirmation: records are now taken only in a confirmed epoch.
+A model-made test of that fix found three faults. Retired keys also signed address records, so one host gave every confirmation: [that is open](retired-keys-redirect-confirmations.md).
 A host that lacked the rotation of its transfer key did not recognize its own validator, which is now looked up again after the refresh. Validators from before epochs never confirmed, and their 404 now counts in epoch 0.
 
-**Cost.** A profile whose URLs reach too few validators no longer learns the new ones. One call a minute to the own validator, or else to all. A client that reaches at most f validators, none its own, gets no read unless it trusts one. An expiry takes 2 s longer, once a
+**Cost.** One call a minute to the own validator, or else to all. A client that reaches at most f validators, none its own, gets no read unless it trusts one. An expiry takes 2 s longer, once a
 minute, while a validator is silent.
 
 **Open.** If all who answer hide the seal, the client gets the same bytes as on a ledger without it, where it must accept them. Only erasing retired keys prevents that,

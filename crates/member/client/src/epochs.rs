@@ -65,12 +65,7 @@ impl Client {
     pub async fn refresh_epochs(&self) -> bool {
         let last_refresh = &self.shared.last_epoch_refresh;
         let refresh = self.run_refresh(last_refresh, SAMPLE_SIZE, |count| count / 2 + 1).await;
-        let is_answered = refresh.answer_count >= refresh.required_count;
-        if is_answered {
-            // Addresses need a confirmed epoch, for which the sample of a large committee is too small.
-            _ = self.confirm_epochs(|validator| self.fetch_epochs(validator)).await;
-        }
-        is_answered
+        refresh.answer_count >= refresh.required_count
     }
 
     /// Whether most validators contradict a known seal, as after a restart that has discarded it. This
@@ -206,14 +201,12 @@ impl Client {
         endpoint: &Endpoint,
     ) -> Result<(), CallError> {
         let known_epoch = self.epochs().get_latest().epoch();
-        let records = endpoint.fetch_epochs(self.epochs()).await?;
+        self.merge_addresses(endpoint.fetch_epochs(self.epochs()).await?);
         if find_restart_height(self.epochs(), known_epoch).is_some() {
             // The store may hold a height that the restart has discarded.
             self.store_verified_state();
         }
         self.record_confirmation(validator);
-        // Retired keys could move every validator to one host, which would then give all confirmations.
-        self.merge_addresses(if self.has_recent_epochs() { records } else { Vec::new() });
         self.reload_retired_keys();
         Ok(())
     }
