@@ -2,12 +2,14 @@
 
 **Found by** a model-made reading of key rotation, and reproduced on a devnet of feae561.
 
-**Symptom.** `rotate-key --by-quorum` wrote a change and `transfer.key.new`, and the member then revoked its key. The change still applied. The revoked key stayed out, but a thief of that directory also had the new one.
+**Symptom.** `rotate-key --by-quorum` wrote a change and `transfer.key.new`, and the member then revoked or replaced its key. The change still applied, and a thief of that directory had its key. The same held for a validator key, and for a member's pending rotation after a quorum's.
 
-**Cause.** A revocation advances the member's sequence number, and not the quorum's.
+**Cause.** The member and the quorum have separate sequence numbers.
 
-**Fix.** The change first revokes the key that it replaces. Every release refuses to revoke a revoked key, so no rule or format changes. The holder of the admin key gains no veto, because it could revoke the new key at once anyway.
+**First attempt.** The change began by revoking the key, which fails for a revoked one. That needed no new format, but the change was valid again once the member had installed another key.
 
-**Open.** If the member installs another key by itself, the old change is valid again. An action that names the member's sequence number would exclude that, but no released client could verify the epochs after any such rotation.
+**Fix.** The action `use_sequence` makes the quorum's rotation take the member's next sequence number too. So of two pending key changes of a member, only the first applies, and voters check that. The replacement of an admin key lacks the action, because its thief could void it. Under notice or a freeze, that thief can void a rotation only once, by revoking the transfer key.
 
-**Test.** `quorum_rotation_that_was_proposed_before_a_revocation_does_not_apply`, and the known failure `quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation`.
+**Cost.** Earlier builds cannot verify the epochs after such a rotation. A member's change of any key voids it, as it voids the member's own pending changes. `--replace-key` drops the action, because a new host cannot read the sequence number of a halted ledger.
+
+**Tests.** `quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation`, `rotation_by_the_member_or_the_quorum_voids_a_pending_one_of_the_other`, `seal_omits_a_quorum_rotation_that_a_revocation_in_it_voids`.

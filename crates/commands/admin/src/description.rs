@@ -100,6 +100,10 @@ fn describe_action(
             )
         }
         Action::SetFrozen { is_frozen: false, .. } => format!("Unfreeze {member}."),
+        Action::UseSequence { sequence, .. } => format!(
+            "Void the other pending key changes of {member}. This fails if one of them takes its \
+             sequence number {sequence} first."
+        ),
         Action::SetQuota(QuotaChange { quota, .. }) => {
             format!("Let {member} open {quota} more accounts, in place of its remaining quota.")
         }

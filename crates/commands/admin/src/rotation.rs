@@ -88,11 +88,9 @@ impl RotateArguments {
             authority,
         };
         let mut actions = vec![self.key.create_action(&seed, member, purpose)];
-        // `revoke-key` does not advance the quorum's sequence, and the new key may be stolen with the old
-        // one. A key can be revoked only once, so this action makes the change fail after a revocation.
-        let is_revocable = record.admin_key.is_some() && record.transfer_key.is_some();
-        if self.by_quorum && self.key == KeyRole::Transfer && is_revocable {
-            actions.insert(0, Action::RevokeTransferKey { member });
+        // The thief of an admin key must not be able to void its replacement.
+        if self.by_quorum && self.key != KeyRole::Admin {
+            actions.push(Action::UseSequence { member, sequence: record.sequence });
         }
         let result = self.own.request_change(&session, &files, authority, actions).await;
         let is_unused =

@@ -9,11 +9,11 @@ use itertools::Itertools;
 use serde::Serialize;
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_cli_support::arguments::parse_seconds;
-use silverbrook_cli_support::error::{InputContext, ensure_input};
+use silverbrook_cli_support::error::InputContext;
 use silverbrook_client::{CallError, Client, Endpoint};
 use silverbrook_types::{
-    ApprovedChange, ChangeError, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, EpochState,
-    Height, ValidatorIndex, compute_quorum, encode,
+    ApprovedChange, ChangeProposal, Epoch, EpochDescriptor, EpochHistory, EpochState, Height,
+    ValidatorIndex, compute_quorum, encode,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -55,13 +55,7 @@ impl SubmissionArguments {
             client.get_timestamp_ms(),
             Instant::now() + self.timeout,
         );
-        let validity = latest.members.check_change(change, now_ms);
-        ensure_input!(
-            !matches!(validity, Err(ChangeError::NoTransferKey(_))),
-            "the transfer key was revoked after this change was proposed, so a new key in it may be \
-             stolen too; run `rotate-key` again, on a host that you trust"
-        );
-        validity
+        (latest.members.check_change(change, now_ms))
             .and_then(|_| client.epochs().check_new_proposal(&change.proposal))
             .with_input_context("the ledger would refuse this change")?;
         let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;

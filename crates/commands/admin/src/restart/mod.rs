@@ -327,7 +327,11 @@ fn create_records(
 fn read_key_replacement(path: &Path) -> Result<Action, InputError> {
     let ChangeFile { proposal, .. } = read_json(path)?;
     match (proposal.authority, &proposal.actions[..]) {
-        (Authority::Quorum, [action @ Action::SetValidatorKey { .. }]) => Ok(action.clone()),
+        (
+            Authority::Quorum,
+            [action @ Action::SetValidatorKey { .. }]
+            | [action @ Action::SetValidatorKey { .. }, Action::UseSequence { .. }],
+        ) => Ok(action.clone()),
         _ => Err(InputError(format!(
             "{}: expected the output of `rotate-key --key validator --by-quorum`",
             path.display()

@@ -116,6 +116,12 @@ pub enum Action {
         /// Lowest first.
         header_digests: Vec<Digest>,
     },
+    /// Counts a quorum's change as the change `sequence` of `member` too. A pending key may be stolen
+    /// with the key in force, so it must not take effect after a later revocation or rotation.
+    UseSequence {
+        member: MemberIndex,
+        sequence: u32,
+    },
 }
 
 /// Sets the number of accounts that `member` may still open.
@@ -238,6 +244,7 @@ impl Action {
             | Self::CancelAdminKey { member }
             | Self::RemoveMember { member }
             | Self::SetFrozen { member, .. }
+            | Self::UseSequence { member, .. }
             | Self::SetQuota(QuotaChange { member, .. }) => Some(member),
             Self::AddMember(_)
             | Self::SetSetting { .. }

@@ -47,7 +47,7 @@ pub struct MemberRecord {
     pub validator_key: Option<ValidatorPublicKey>,
     pub is_frozen: bool,
     pub admin_key_notice: Option<AdminKeyNotice>,
-    /// The number of changes that the member has approved alone.
+    /// The number of changes that the member has approved alone, or that have [`Action::UseSequence`].
     pub sequence: u32,
     /// The time at which the member has regained its whole burst of changes.
     rate_limit_reset_ms: u64,
@@ -268,6 +268,13 @@ impl EpochDescriptor {
             }
             Action::SetFrozen { member, is_frozen } => {
                 self.get_member_mut(member)?.is_frozen = is_frozen;
+            }
+            Action::UseSequence { member, sequence } => {
+                let record = self.get_member_mut(member)?;
+                if record.sequence != sequence {
+                    return Err(ChangeError::Superseded(member));
+                }
+                record.sequence += 1;
             }
             Action::SetQuota(change) => change.check(self.members.len())?,
             Action::SetSetting { setting, value } => {

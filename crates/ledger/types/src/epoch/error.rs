@@ -53,6 +53,11 @@ pub enum ChangeError {
     DuplicateKey(MemberIndex),
     #[error("a new key is a retired key of member {0}, and may be stolen; generate another")]
     RetiredKey(MemberIndex),
+    #[error(
+        "a key of member {0} was replaced or revoked after this change was proposed, so the new key in \
+         it may be stolen too; run `rotate-key` again, on a host that you trust"
+    )]
+    Superseded(MemberIndex),
     #[error("member {0} has no transfer key")]
     NoTransferKey(MemberIndex),
     #[error("member {0} has no admin key, so it needs its transfer key to approve changes")]
@@ -109,6 +114,7 @@ impl ChangeError {
             | Possession(_)
             | DuplicateKey(_)
             | RetiredKey(_)
+            | Superseded(_)
             | NoTransferKey(_)
             | NoAdminKey(_)
             | NoValidator(_)

@@ -77,6 +77,7 @@ impl Seal {
             | Action::AddMember(_)
             | Action::RemoveMember { .. }
             | Action::SetFrozen { .. }
+            | Action::UseSequence { .. }
             | Action::SetQuota(_) => true,
             Action::SetSetting { .. }
             | Action::SetRulesVersion { .. }

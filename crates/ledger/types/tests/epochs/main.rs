@@ -308,6 +308,24 @@ fn member_cannot_pause_the_ledger_often_but_can_always_revoke() {
 }
 
 #[test]
+fn seal_omits_a_quorum_rotation_that_a_revocation_in_it_voids() {
+    let chain = TestChain::new(4, true);
+    let actions = vec![
+        chain.create_rotation_by(Authority::Quorum, 0, "new"),
+        Action::UseSequence { member: FIRST, sequence: 0 },
+    ];
+    let changes = vec![
+        chain.approve_change(OWN, vec![Action::RevokeTransferKey { member: FIRST }], [0]),
+        chain.approve_change(Authority::Quorum, actions, 1..4),
+    ];
+    assert_eq!(chain.check_change(&changes[1]), Ok(()));
+    let members = &chain.epochs.get_latest().members;
+    let seal = members.build_seal(ValidatorIndex(0), &changes, chain.now_ms).unwrap();
+    assert_eq!(seal.changes, changes[..1]);
+    assert!(Batch::from_seal(Seal { changes, ..seal }).check(members, chain.now_ms).is_err());
+}
+
+#[test]
 fn committee_keeps_its_indexes_and_a_working_quorum() {
     let mut chain = TestChain::new(4, true);
     let remove = |index| Action::RemoveMember { member: MemberIndex(index) };

@@ -36,17 +36,44 @@ fn quorum_rotation_that_was_proposed_before_a_revocation_does_not_apply() {
     }
 }
 
-// Known failure: the quorum's change does not name the key that it replaces.
 #[test]
-#[should_panic(expected = "the earlier change applied")]
 fn quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let _devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    let apply = format!("change apply change.json {CLUSTER}");
+    let check_refusal =
+        || workspace.expect_error(2, &apply, "revoked after this change was proposed");
     workspace.expect_json(0, PROPOSE);
     workspace.expect_json(0, REVOKE);
     rotate_key(&workspace, 0, "transfer");
-    let output = workspace.run_command(&format!("change apply change.json {CLUSTER}"));
-    assert!(!output.stdout.contains("epoch"), "the earlier change applied");
+    check_refusal();
+
+    // The key is revoked both at the proposal and at its application.
+    workspace.expect_json(0, REVOKE);
+    workspace.expect_json(0, PROPOSE);
+    rotate_key(&workspace, 0, "transfer");
+    workspace.expect_json(0, REVOKE);
+    check_refusal();
+}
+
+#[test]
+fn rotation_by_the_member_or_the_quorum_voids_a_pending_one_of_the_other() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    for key in ["transfer", "validator"] {
+        for [applied, voided] in [["own", "quorum"], ["quorum", "own"]] {
+            let rotate = format!("rotate-key {CLUSTER} --member 0 --key {key}");
+            workspace.expect_json(0, &format!("{rotate} --output own.json"));
+            workspace.expect_json(0, &format!("{rotate} --by-quorum --output quorum.json"));
+            workspace.expect_json(0, &format!("change apply {applied}.json {CLUSTER}"));
+            workspace.expect_error(
+                2,
+                &format!("change apply {voided}.json {CLUSTER}"),
+                "was proposed",
+            );
+        }
+    }
+    submit_transfer(&workspace, 0, "");
 }
 
 #[test]
