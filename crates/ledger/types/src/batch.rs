@@ -139,6 +139,19 @@ impl Batch {
         }
         Ok(verify_signatures(&self.requests, members)?)
     }
+
+    /// [`Self::check`], and the limit on removals, which finalized seals of earlier releases may exceed.
+    pub fn check_for_vote(
+        &self,
+        members: &MemberRegistry,
+        timestamp_ms: u64,
+    ) -> Result<(), BatchError> {
+        self.check(members, timestamp_ms)?;
+        for change in self.seal.iter().flat_map(|seal| &seal.changes) {
+            members.scheme().check_removals(change).map_err(SealError::from)?;
+        }
+        Ok(())
+    }
 }
 
 impl BatchKeys {

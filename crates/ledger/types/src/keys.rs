@@ -249,4 +249,8 @@ impl RequestScheme for EpochKeys {
         };
         changes.iter().map(check_change).collect()
     }
+
+    fn check_removals(&self, change: &ApprovedChange) -> Result<(), ChangeError> {
+        self.descriptor.check_removals(&change.proposal)
+    }
 }

@@ -93,11 +93,12 @@ impl MemberRegistry {
 
     /// Checks that a seal with the timestamp `now_ms` could consist of `change`.
     pub fn check_change(&self, change: &ApprovedChange, now_ms: u64) -> Result<(), ChangeError> {
-        self.scheme.check_changes(std::slice::from_ref(change), now_ms).into_iter().collect()
+        let results = self.scheme.check_changes(std::slice::from_ref(change), now_ms);
+        results.into_iter().chain([self.scheme.check_removals(change)]).collect()
     }
 
     /// The seal of those `changes` that are valid together at `timestamp_ms`. Returns `None` if
-    /// there is none, or if it is too early for a seal.
+    /// there is none, or if it is too early for a seal. Each has passed [`Self::check_change`].
     pub fn build_seal(
         &self,
         leader: ValidatorIndex,

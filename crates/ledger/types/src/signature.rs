@@ -114,4 +114,6 @@ pub trait RequestScheme: Send + Sync {
         changes: &[ApprovedChange],
         now_ms: u64,
     ) -> Vec<Result<(), ChangeError>>;
+    /// The rule that finalized seals of earlier releases may break.
+    fn check_removals(&self, change: &ApprovedChange) -> Result<(), ChangeError>;
 }

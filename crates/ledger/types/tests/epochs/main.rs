@@ -326,6 +326,20 @@ fn seal_omits_a_quorum_rotation_that_a_revocation_in_it_voids() {
 }
 
 #[test]
+fn leader_and_voters_refuse_too_many_removals_but_a_finalized_seal_verifies() {
+    let mut chain = TestChain::new(4, true);
+    let removals = (1..4).map(|index| Action::RemoveMember { member: MemberIndex(index) });
+    let change = chain.approve_change(Authority::Quorum, removals.collect(), 0..3);
+    let expected = ChangeError::TooManyRemovals { removed_count: 3, max_count: 2 };
+    assert_eq!(chain.check_change(&change), Err(expected.clone()));
+    let members = &chain.epochs.get_latest().members;
+    let batch = Batch::from_seal(Seal { changes: vec![change.clone()], ..Seal::default() });
+    assert_eq!(batch.check_for_vote(members, chain.now_ms), Err(SealError::from(expected).into()));
+    assert_eq!(batch.check(members, chain.now_ms), Ok(()));
+    chain.seal_change(change);
+}
+
+#[test]
 fn committee_keeps_its_indexes_and_a_working_quorum() {
     let mut chain = TestChain::new(4, true);
     let remove = |index| Action::RemoveMember { member: MemberIndex(index) };

@@ -223,6 +223,10 @@ impl RequestScheme for MockSignatureScheme {
         vec![Ok(()); changes.len()]
     }
 
+    fn check_removals(&self, _: &ApprovedChange) -> Result<(), ChangeError> {
+        Ok(())
+    }
+
     fn verify_requests(&self, items: &[(MemberIndex, Digest, Ed25519Signature)]) -> bool {
         self.meter.charge(REQUEST_CHECK_US * items.len() as u64);
         items.iter().all(|(member, message, signature)| {
