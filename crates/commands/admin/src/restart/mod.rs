@@ -136,6 +136,18 @@ impl RestartStep<'_> {
             "--config is that of validator {holder}, but {} is the key of member {member}",
             key_path.display()
         );
+        for action in &change.proposal.actions {
+            if let Action::SetValidatorKey { member: owner, key } = action {
+                let key = key.identity_key.public_key;
+                ensure_input!(
+                    *owner != member || keys.as_ref().is_ok_and(|keys| keys.contains(&key)),
+                    "the restart gives validator {index} the identity key {key}, but {}.new does not \
+                     hold it. Copy that file from the host where the member generated it. Otherwise run \
+                     `rotate-key --key validator --by-quorum` here, and have the restart proposed again",
+                    config.key_file.display()
+                );
+            }
+        }
         let voter = load_validator_keys(&config, &restart.finalized_epochs);
         let votes = voter.map(|(_, keys)| restart.sign_votes(&keys)).unwrap_or_default();
 

@@ -68,6 +68,23 @@ fn restart_replaces_the_keys_of_half_of_the_validators() {
 }
 
 #[test]
+fn restart_that_installs_a_key_which_the_host_lacks_is_not_approved() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    propose_with_new_keys(&workspace, &[0]);
+    let [pending_path, moved_path] =
+        ["net/validator-0/validator.key.new", "moved.key"].map(|name| workspace.get_path(name));
+    fs::rename(&pending_path, &moved_path).unwrap();
+    workspace.expect_error(2, &format_approval(0), "validator.key.new does not hold it");
+    fs::rename(moved_path, pending_path).unwrap();
+    // This renames the proposal's key to `validator.key.new.HEX`.
+    let flags = "--member 0 --key validator --by-quorum --output unused.json";
+    workspace.expect_json(0, &format!("rotate-key {CLUSTER} {flags}"));
+    workspace.expect_json(0, &format_approval(0));
+}
+
+#[test]
 fn member_that_erased_its_key_in_a_discarded_rotation_approves_the_restart() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
