@@ -1,6 +1,6 @@
 # Gaps in the wait for absent validators
 
-Found by a model-made test of [that wait](restart-loses-height-of-non-approver.md), at 62b6738. One is open.
+Found by a model-made test of [that wait](restart-loses-height-of-non-approver.md), at 62b6738.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -10,6 +10,4 @@ Found by a model-made test of [that wait](restart-loses-height-of-non-approver.m
 | One member's `--without-validator` counted for the others | A validator that had used its permit reported an intact record | A report has a third state, which does not count towards `f` + 1 | `consent_of_some_members_does_not_count_for_another` |
 | By reading, a non-approver with its voting log but no history counted as intact | Only `approve` checked that | Its start checks it too, and gives it a permit | `non_approver_with_its_voting_log_but_no_history_does_not_count_as_intact` |
 
-**Open.** All four validators restored a backup from before a fifth joined, and resumed without it. No disk and no profile of theirs showed the change, so they
-cannot tell this from a ledger that nobody joined. Comparing the committee with `peers` in `node.toml` does not help, because that lists only genesis. The remaining option is to demand
-consent in every restart with at most `f` intact validators, even if all take part, which would make it routine. `restart_from_before_a_member_joined_waits_for_its_validator` is a known failure.
+The same test found that a restart [does not wait for a later member](restart-omits-later-member.md).

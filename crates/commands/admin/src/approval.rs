@@ -12,6 +12,7 @@ use silverbrook_types::{
     ValidatorSigner,
 };
 
+use crate::admission_log::AdmissionLog;
 use crate::change_file::ChangeFile;
 
 #[derive(Serialize, Deserialize)]
@@ -32,7 +33,9 @@ pub(crate) type FinalityVotes = BTreeMap<ValidatorIndex, Vec<BlsSignature>>;
 impl ApprovalFile {
     pub fn sign_with_admin_key(change: &ChangeFile, path: &Path) -> Result<Self, InputError> {
         let key = AdminKey::from_seed(&read_key_file(path, KeyKind::Admin)?);
-        Ok(Self::new(change, &key, |digest| ApprovalSignature::Admin(key.sign_digest(digest))))
+        Ok(Self::new(change, &key, path, |digest| {
+            ApprovalSignature::Admin(key.sign_digest(digest))
+        }))
     }
 
     pub fn sign_with_online_keys(
@@ -42,7 +45,7 @@ impl ApprovalFile {
     ) -> Result<Self, InputError> {
         let key = TransferKey::from_seed(&read_key_file(transfer_path, KeyKind::Transfer)?);
         let keys = ValidatorKeys::from_seed(&read_key_file(validator_path, KeyKind::Validator)?);
-        Ok(Self::new(change, &key, |digest| ApprovalSignature::OnlineKeys {
+        Ok(Self::new(change, &key, transfer_path, |digest| ApprovalSignature::OnlineKeys {
             transfer: key.sign_digest(digest),
             identity: keys.sign_identity(digest),
         }))
@@ -51,8 +54,10 @@ impl ApprovalFile {
     fn new(
         change: &ChangeFile,
         key: &AdminKey,
+        key_path: &Path,
         sign: impl FnOnce(Digest) -> ApprovalSignature,
     ) -> Self {
+        AdmissionLog::record_change(change, key_path);
         let (change_digest, public_key) = (change.compute_digest(), key.get_public_key());
         Self {
             format_version: FormatVersion,

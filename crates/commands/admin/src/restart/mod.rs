@@ -27,6 +27,7 @@ use silverbrook_types::{
 use self::proof::{RestartProof, VerifiedRestart};
 use self::time_repair::{check_time_repair, compute_restart_timestamp_ms, plan_time_repair};
 use self::validator::{MemberEvidence, StoppedValidator, load_config};
+use crate::admission_log::AdmissionLog;
 use crate::approval::{ApprovalFile, select_approvals, select_finality_votes};
 use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::submission::AppliedChange;
@@ -174,9 +175,14 @@ impl RestartStep<'_> {
         );
         let log = ApprovalLog::new(change.genesis_root, index, &[&config.key_file, key_path]);
         let mut restarts = log.read_restarts(&directory.list_approved_restarts(index)?)?;
+        let has_intact_record = validator.has_intact_record(index, &restart);
+        // An intact record itself shows whether this validator has voted for the admission's seal.
+        let may_omit_admission = !has_intact_record
+            && AdmissionLog::read(change.genesis_root, key_path)?.has_admission_after(&sealed);
         let evidence = MemberEvidence {
             index,
             profile,
+            may_omit_admission,
             peers: Some(&peers),
             approved_restarts: &restarts,
             discard_through,
@@ -215,7 +221,6 @@ impl RestartStep<'_> {
         let mut signed_headers = directory.list_signed_headers(index)?;
         signed_headers.retain(|signed| !restart.get_unfinalized_headers().contains(signed));
         signed_headers.extend(restart.get_unfinalized_headers());
-        let has_intact_record = validator.has_intact_record(index, &restart);
         let evidence = ApprovalEvidence { has_intact_record, signed_headers };
         directory.record_restart_approval(index, epochs, &restarts, evidence, || {
             log.write_restarts(&restarts)
@@ -274,6 +279,7 @@ impl RestartStep<'_> {
                 profile: profile.filter(|session| is_earlier(session.client.epochs())),
                 peers: Some(&peers).filter(|peers| is_earlier(&peers.epochs)),
                 approved_restarts,
+                may_omit_admission: false,
                 discard_through,
             };
             validator.check_restart(change, &restart, &evidence)?;

@@ -39,6 +39,8 @@ pub(super) struct MemberEvidence<'a> {
     pub peers: Option<&'a RunningPeers>,
     /// Oldest first.
     pub approved_restarts: &'a [ApprovedRestart],
+    /// Whether the member has approved a validator that may have joined after the restart's height.
+    pub may_omit_admission: bool,
     pub discard_through: Option<Height>,
 }
 
@@ -240,7 +242,11 @@ impl StoppedValidator {
             restart.proof.unfinalized.as_ref().map(|unfinalized| &unfinalized.branch),
         );
         let vote = (voted_height, "this validator has voted for a possibly saved batch at".into());
-        let losses = itertools::chain!([vote], heights, headers, seals);
+        let admission = (
+            evidence.may_omit_admission.then(|| height.next()),
+            "the member has approved a further validator, which, if it has joined, may alone hold the ledger from".into(),
+        );
+        let losses = itertools::chain!([vote, admission], heights, headers, seals);
         losses.filter_map(|(height, source)| Some((height?, source))).collect()
     }
 }

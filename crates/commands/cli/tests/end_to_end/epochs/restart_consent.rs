@@ -1,5 +1,7 @@
 //! A restarted ledger waits for an absent validator that may hold a later height.
 
+use serde_json::Value;
+
 use super::members::move_validator;
 use super::restart::{
     delete_data_directories, format_approval, format_config_path, install_restart,
@@ -9,6 +11,9 @@ use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backu
 use super::voting_records::{check_ledger_waits, wait_for_status};
 use super::{apply_change, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine};
+
+const START_NEWCOMER: &str = "node --config net/validator-4/node.toml";
+const ADMISSION_REFUSAL: &str = "the member has approved a further validator";
 
 fn approve_restored_height(workspace: &Workspace) {
     propose_restart(workspace, 0);
@@ -126,25 +131,71 @@ fn non_approver_with_its_voting_log_but_no_history_does_not_count_as_intact() {
     wait_for_status(&workspace, &devnet, 3, r#""phase":"recovering""#);
 }
 
+/// Generates the keys of a fifth member, and returns the flag that admits it.
+fn create_member(workspace: &Workspace, devnet: &Devnet) -> &'static str {
+    let flags = format!("--name Newcomer --genesis-root {}", devnet.get_genesis_root());
+    workspace.expect_json(0, &format!("change join --dir net/validator-4 {flags}"));
+    "--add-member net/validator-4/member.json"
+}
+
+/// A fifth member joins. The first four then restore a backup from before that, from which validator 0
+/// proposes a restart. Returns the last balance, which only validator 4 holds.
+fn lose_admission(workspace: &Workspace, devnet: &Devnet) -> Value {
+    apply_change(workspace, create_member(workspace, devnet));
+    let url = move_validator(workspace, 0, 4, find_free_ports(2).unwrap());
+    let newcomer = workspace.start_command(START_NEWCOMER);
+    wait_until_voting(workspace, &url);
+    let height = submit_transfer(workspace, 0, "");
+    let balance = wait_for_height(workspace, 4, height);
+    halt_ledger(workspace, devnet, height, &[0, 1, 2, 3]);
+    drop(newcomer);
+    propose_restart(workspace, 0);
+    balance
+}
+
 #[test]
-#[ignore = "known failure: no validator of the restart's epoch knows of the later member"]
 fn restart_from_before_a_member_joined_waits_for_its_validator() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
-    let flags = format!("--name Newcomer --genesis-root {}", devnet.get_genesis_root());
-    workspace.expect_json(0, &format!("change join --dir net/validator-4 {flags}"));
-    apply_change(&workspace, "--add-member net/validator-4/member.json");
-    let url = move_validator(&workspace, 0, 4, find_free_ports(2).unwrap());
-    let newcomer = workspace.start_command("node --config net/validator-4/node.toml");
-    wait_until_voting(&workspace, &url);
-    let height = submit_transfer(&workspace, 0, "");
-    wait_for_height(&workspace, 4, height);
-    drop(newcomer);
-    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
-    approve_restored_height(&workspace);
-    for index in 0..4 {
-        install_restart(&workspace, index);
-        devnet.restart_validator(&workspace, index);
+    let expected = lose_admission(&workspace, &devnet);
+    (0..4).for_each(|index| workspace.expect_error(2, &format_approval(index), ADMISSION_REFUSAL));
+
+    propose_restart(&workspace, 4);
+    (0..5).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    (0..5).for_each(|index| assert!(install_restart_with(&workspace, index, "3.json 4.json")));
+    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    let _newcomer = workspace.start_command(START_NEWCOMER);
+    let height = expected["height"].as_u64().unwrap();
+    assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
+    assert!(submit_transfer(&workspace, 0, "") > height);
+}
+
+// Known failure: nothing that the first four members hold differs from a ledger that nobody joined.
+#[test]
+#[should_panic(expected = "exit 0")]
+fn restart_from_before_a_member_joined_is_refused_without_the_list_of_admissions() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    lose_admission(&workspace, &devnet);
+    let path = format!("net/validator-0/approved-admissions-{:.16}", devnet.get_genesis_root());
+    std::fs::remove_file(workspace.get_path(&path)).unwrap();
+    workspace.expect_error(2, &format_approval(0), "--discard-through");
+}
+
+#[test]
+fn admission_that_was_never_applied_needs_consent_only_after_a_lost_disk() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let flag = create_member(&workspace, &devnet);
+    workspace.expect_json(0, &format!("change propose --cluster net --output change.json {flag}"));
+    for index in 0..2 {
+        let key = format!("--admin-key net/validator-{index}/admin.key");
+        workspace.expect_json(0, &format!("change approve change.json {key} --output unused.json"));
     }
-    check_ledger_waits(&workspace, &devnet, 0);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    delete_data_directories(&devnet, &[1]);
+    let consent = format!("--discard-through {}", propose_restart(&workspace, 0) + 1);
+    workspace.expect_json(0, &format_approval(0));
+    workspace.expect_error(2, &format_approval(1), &consent);
+    workspace.expect_json(0, &format!("{} {consent}", format_approval(1)));
 }
