@@ -2,12 +2,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use silverbrook_client::{Client, ClientError, Endpoint, HistoryReader, RequestSigner};
 use silverbrook_types::{
     AccountId, Epoch, EpochHistory, EpochState, FormatVersion, GenesisDescriptor, Height,
-    MemberIndex, TransferKey, ValidatorIndex,
+    MemberIndex, RESTART_WAIT_ADVICE, TransferKey, ValidatorIndex,
 };
 
 use crate::cluster_directory::{ClusterDirectory, ClusterManifest};
@@ -193,10 +193,7 @@ impl Session {
     /// Returns whether enough validators have answered. Only the first call asks them.
     pub fn refresh_epochs(&self) -> bool {
         *self.epoch_refresh.get_or_init(|| {
-            let is_answered = run_blocking(self.client.refresh_epochs());
-            // Only a new epoch may show whose key the profile has.
-            self.trust_own_validators();
-            self.state_guard.discard_height_above_restart();
+            let is_answered = self.query_epochs();
             if let Some(message) = self.describe_discarded_seal() {
                 tracing::error!("{message}");
             } else if !is_answered {
@@ -204,9 +201,23 @@ impl Session {
                     "too few validators answer, so the keys and members of epoch {} may be outdated",
                     self.client.epochs().get_latest().epoch()
                 );
+                if run_blocking(self.client.is_restart_pending()) {
+                    tracing::warn!(
+                        "a validator reports a restart after which the ledger has not resumed yet. \
+                         {RESTART_WAIT_ADVICE}"
+                    );
+                }
             }
             is_answered
         })
+    }
+
+    fn query_epochs(&self) -> bool {
+        let is_answered = run_blocking(self.client.refresh_epochs());
+        // Only a new epoch may show whose key the profile has.
+        self.trust_own_validators();
+        self.state_guard.discard_height_above_restart();
+        is_answered
     }
 
     /// The key that signs a token. It fails for a transfer key that the ledger has retired.
@@ -370,7 +381,28 @@ impl Session {
         Ok(signer)
     }
 
-    /// Like [`Self::load_signer`], but in a devnet the default is the owner of `from`.
+    /// Like [`Self::load_signer`]. Validators serve no epochs until a restart is confirmed, so this waits
+    /// up to `timeout` for that if the cached epochs lack the key.
+    pub fn wait_for_signer(
+        &self,
+        member: Option<MemberIndex>,
+        timeout: Duration,
+    ) -> anyhow::Result<RequestSigner> {
+        let started_at = Instant::now();
+        loop {
+            let result = self.load_signer(member);
+            let error = result.as_ref().err().and_then(|error| error.downcast_ref());
+            if !matches!(error, Some(ClientError::UnconfirmedEpoch { .. }))
+                || started_at.elapsed() >= timeout
+                || !run_blocking(self.client.is_restart_pending())
+            {
+                return result;
+            }
+            self.query_epochs();
+        }
+    }
+
+    /// Like [`Self::wait_for_signer`], but in a devnet the default is the owner of `from`.
     pub async fn load_debit_signer(
         &self,
         member: Option<MemberIndex>,
@@ -378,7 +410,7 @@ impl Session {
         timeout: Duration,
     ) -> anyhow::Result<RequestSigner> {
         let (KeySource::Cluster(directory), None) = (&self.keys, member) else {
-            return self.load_signer(member);
+            return self.wait_for_signer(member, timeout);
         };
         let account_count = self.client.genesis().account_count;
         let account = match directory.get_genesis_directory().read_account(from, account_count)? {
@@ -387,7 +419,7 @@ impl Session {
         };
         // Any member can sign a debit of an account that does not exist.
         let member = account.map_or(MemberIndex(0), |account| account.owner);
-        self.load_signer(Some(member))
+        self.wait_for_signer(Some(member), timeout)
     }
 
     /// A client that calls the signing member's own validator first.

@@ -4,11 +4,11 @@
 //! which may be one of the things that have changed.
 
 use std::future::ready;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use silverbrook_api::paths;
+use silverbrook_api::{ErrorCode, paths};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
     AddressBook, AddressRecord, Epoch, EpochHistory, EpochPage, SealError, Signed, ValidatorIndex,
@@ -36,6 +36,8 @@ pub(crate) struct Refresh {
     required_count: usize,
     /// The validators that have shown a valid seal which contradicts a known one.
     conflict_count: usize,
+    /// Whether a validator has withheld its chain, because a restart in it is not confirmed yet.
+    is_restart_pending: bool,
 }
 
 impl Endpoint {
@@ -125,8 +127,10 @@ impl Client {
         }
         let started_at = Instant::now();
         let sample = self.sample_validators(sample_size).into_iter();
-        let responses: FuturesUnordered<_> =
-            sample.map(|validator| self.fetch_epochs(validator)).collect();
+        let is_restart_pending = AtomicBool::new(false);
+        let responses: FuturesUnordered<_> = sample
+            .map(|validator| self.fetch_confirmed_epochs(validator, &is_restart_pending))
+            .collect();
         let required_count = count_required(responses.len());
         let conflict_count = AtomicUsize::new(0);
         let responses = responses.inspect(|result| {
@@ -145,7 +149,37 @@ impl Client {
             && std::mem::replace(&mut epoch, get_epoch()) != epoch
         {}
         let conflict_count = conflict_count.load(Ordering::Relaxed);
-        *last_refresh.insert(Refresh { started_at, answer_count, required_count, conflict_count })
+        let is_restart_pending = is_restart_pending.load(Ordering::Relaxed);
+        *last_refresh.insert(Refresh {
+            started_at,
+            answer_count,
+            required_count,
+            conflict_count,
+            is_restart_pending,
+        })
+    }
+
+    /// Repeats the query while `validator` waits for the confirmation of a restart.
+    async fn fetch_confirmed_epochs(
+        &self,
+        validator: ValidatorIndex,
+        is_restart_pending: &AtomicBool,
+    ) -> Result<(), CallError> {
+        loop {
+            match self.fetch_epochs(validator).await {
+                Err(CallError::Refused(problem)) if problem.code == ErrorCode::NotReady => {
+                    is_restart_pending.store(true, Ordering::Relaxed);
+                    tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Whether a validator has told the last [`Self::refresh_epochs`] that a restarted ledger has not
+    /// resumed yet.
+    pub async fn is_restart_pending(&self) -> bool {
+        self.shared.last_epoch_refresh.lock().await.is_some_and(|last| last.is_restart_pending)
     }
 
     /// Returns as soon as any validator has supplied the seals that lead to `epoch`.

@@ -5,8 +5,8 @@ use silverbrook_api::{
     Diagnosis, DiagnosisKind, Heights, HistoryGap, ImpairedValidator, NodeStatus, ValidatorFault,
     ValidatorHealth,
 };
-use silverbrook_types::ValidatorIndex;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
+use silverbrook_types::{RESTART_WAIT_ADVICE, ValidatorIndex};
 
 use crate::VotingPhase;
 use crate::assessment::Assessment;
@@ -176,9 +176,7 @@ impl<'a> Diagnoser<'a> {
             } else if self.assessment.observations.is_at_restart && self.count_recovering() > 0 {
                 summary = format!(
                     "No quorum: after the restart, the ledger resumes once all {count} validators run, \
-                     or a quorum of which {} kept their voting records, because another may hold a later \
-                     saved height. Start the missing ones. For one that is gone for good, repeat \
-                     `change apply` with `--without-validator INDEX`.",
+                     or a quorum of which {} kept their voting records. {RESTART_WAIT_ADVICE}.",
                     count - quorum + 1
                 );
             } else if self.is_recovery_impossible() {

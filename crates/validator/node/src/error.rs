@@ -36,7 +36,8 @@ pub enum NodeError {
     #[error(
         "a quorum has restarted the ledger after height {restart_height}, and so has discarded the seal \
          of epoch {epoch} in data_dir, which may alone hold the later transfers. If the ledger has not \
-         resumed yet, propose a restart from this validator. Otherwise move data_dir aside, and start again"
+         resumed yet, propose a restart from this validator. If it has, or if that proposal is not after a \
+         greater height, give up the seal and its changes: move data_dir aside, and start again"
     )]
     DiscardedSeal { epoch: Epoch, restart_height: Height },
     #[error("the unfinalized heights of the restart are invalid: {0}")]

@@ -10,7 +10,7 @@ use silverbrook_health::{Observations, ReportExchange, ReportedState, VotingPhas
 use silverbrook_network::Network;
 use silverbrook_replica::{Phase, Status};
 use silverbrook_storage::Storage;
-use silverbrook_types::{Height, Round, ValidatorIndex};
+use silverbrook_types::{Committee, Height, Round, ValidatorIndex};
 use tokio::sync::watch;
 
 use crate::NodeConfig;
@@ -58,6 +58,13 @@ pub(crate) struct ReplicaView {
 }
 
 impl ReplicaView {
+    /// Whether the epoch of `committee` begins with a restart, and no certificate of it is known.
+    pub fn is_at_restart(&self, committee: &Committee) -> bool {
+        committee.follows_binding_restart()
+            && self.status.round == Round(1)
+            && self.status.certified_height <= committee.start_header().height
+    }
+
     pub fn update(&mut self, status: Status) {
         let height = status.finalized_height;
         let ready_height = status.is_ready.then(|| self.ready_height.unwrap_or(height));
@@ -152,9 +159,7 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
     let muted = handles.network.list_muted_peers();
     Observations {
         is_awaiting_restart: view.is_awaiting_restart,
-        is_at_restart: latest.committee.follows_binding_restart()
-            && view.status.round == Round(1)
-            && view.status.certified_height <= latest.committee.start_header().height,
+        is_at_restart: view.is_at_restart(&latest.committee),
         now: get_time(handles.started_at),
         ledger_clock: latest.descriptor.clock.clone(),
         admin_key_notice: (latest.descriptor.get_member(handles.identity.index.into()).ok())

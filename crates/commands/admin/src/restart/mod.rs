@@ -21,7 +21,7 @@ use silverbrook_storage::{
 };
 use silverbrook_types::{
     Action, Authority, Epoch, EpochDescriptor, EpochState, FinalityCertificate, FinalizedBatch,
-    Height, Record, ValidatorIndex, encode,
+    Height, RESTART_WAIT_ADVICE, Record, ValidatorIndex, encode,
 };
 
 use self::proof::{RestartProof, VerifiedRestart};
@@ -304,20 +304,18 @@ impl RestartStep<'_> {
         let (_, record) = prepare_voting(&config, &storage, &identity, &epochs)?;
         storage.extend_restart_permit(absent_validators)?;
         let record = record.filter(|record| record.epoch >= applied.epoch);
-        if record.as_ref().is_some_and(|record| record.restart_permit.is_some()) {
-            tracing::info!(
-                "this validator has lost its voting record, so it votes once more than a third of the \
-                 validators run with theirs, or all run that --without-validator does not name"
-            );
-        } else if record.is_none_or(|record| record.is_recovering) {
+        if record.is_none_or(|record| record.is_recovering && record.restart_permit.is_none()) {
             tracing::warn!(
                 "this data_dir gets no new voting record: only one that approved the restart does, once. \
                  Without an intact record, the validator votes once a quorum of the others runs"
             );
         }
         tracing::info!(
-            "start the validator with `silverbrook node --config {}`",
-            self.config_path.display()
+            "start the validator with `silverbrook node --config {}`. The ledger resumes once a quorum \
+             runs in which {} validators have kept their voting records, or once all run that \
+             --without-validator does not name. {RESTART_WAIT_ADVICE}",
+            self.config_path.display(),
+            sealed.committee.max_faulty() + 1
         );
         Ok(applied)
     }

@@ -16,7 +16,7 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
-        let signer = session.load_signer(self.submission.member)?;
+        let signer = session.wait_for_signer(self.submission.member, self.submission.timeout)?;
         let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };
         self.submission.submit_call(&session, &signer, call).await
     }

@@ -26,7 +26,7 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let session = self.ledger.open_session()?;
-        let signer = session.load_signer(self.member)?;
+        let signer = session.wait_for_signer(self.member, self.timeout)?;
         let PaymentContext { ledger, index, .. } =
             PaymentContext::open(&session, &signer, self.timeout)?;
         let height = index.synchronize_payments(&ledger).await?.height;

@@ -1,6 +1,12 @@
 use crate::limits::{MAX_ACCOUNTS, MAX_CHANGE_ACTIONS, MAX_MEMBERS, MAX_NAME_BYTES, MIN_EPOCH_MS};
 use crate::{Authority, Epoch, Height, MemberIndex, Setting, VerificationError};
 
+/// The next step while a restarted ledger waits for absent validators (rule D5).
+pub const RESTART_WAIT_ADVICE: &str = "A missing validator may hold a later saved height, so start \
+    those that `silverbrook status` names. If one is gone for good, each member that has lost its \
+    voting record stops its validator, repeats `change apply` with `--without-validator INDEX`, and \
+    starts it again";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChangeError {
     #[error("the change has {0} actions, expected 1 to {MAX_CHANGE_ACTIONS}")]

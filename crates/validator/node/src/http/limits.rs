@@ -9,7 +9,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use silverbrook_api::{ErrorCode, ReadQuery, convert_wait};
 use silverbrook_http_server::{CallPermit, CallPermits, CallerId};
-use silverbrook_types::Height;
+use silverbrook_types::{Height, RESTART_WAIT_ADVICE};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::Instant;
 
@@ -95,7 +95,14 @@ pub(super) fn compute_deadline(wait_ms: Option<u64>) -> Instant {
 impl Api {
     /// Fails unless the replica is ready. Returns the lowest height that a read may have.
     pub fn get_ready_height(&self) -> Result<Height, ApiError> {
-        self.handles.replica_view.read().ready_height.ok_or_else(ApiError::new_not_ready)
+        let view = self.handles.replica_view.read();
+        view.ready_height.ok_or_else(|| {
+            if !view.is_at_restart(&self.handles.identity.epochs.get_latest().committee) {
+                return ApiError::new_not_ready();
+            }
+            let detail = format!("the restarted ledger has not resumed yet. {RESTART_WAIT_ADVICE}");
+            ApiError::new_retryable(ErrorCode::NotReady, detail)
+        })
     }
 
     /// Waits until `height` is at least `min_height`, and returns whether it is by `deadline`.

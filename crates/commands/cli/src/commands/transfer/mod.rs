@@ -80,7 +80,7 @@ pub struct SubmissionArguments {
     receipt: Option<PathBuf>,
     /// Report `unknown` after this long. The request expires after three quarters of it, or 60 s
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
-    timeout: Duration,
+    pub timeout: Duration,
     #[command(flatten)]
     retention: RetentionArguments,
     #[arg(skip)]

@@ -66,12 +66,15 @@ pub fn submit_transfer(workspace: &Workspace, from: u32, extra_arguments: &str) 
     result["height"].as_u64().unwrap()
 }
 
+/// After a restart, a validator may vote before it serves reads and epochs, so this waits for both.
 fn wait_until_voting(workspace: &Workspace, url: &str) {
     wait_until("the validator votes", || {
         let status = serde_json::from_str::<Value>(
             &workspace.run_command(&format!("status --url {url} --timeout 1")).stdout,
         );
-        status.is_ok_and(|status| status["can_vote"] == true && status["phase"] == "active")
+        status.is_ok_and(|status| {
+            status["can_vote"] == true && status["phase"] == "active" && status["is_ready"] == true
+        })
     });
 }
 

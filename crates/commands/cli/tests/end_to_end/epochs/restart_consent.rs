@@ -4,12 +4,12 @@ use serde_json::Value;
 
 use super::members::move_validator;
 use super::restart::{
-    delete_data_directories, format_approval, format_config_path, install_restart,
-    install_restart_with, propose_restart, wait_for_height,
+    delete_data_directories, format_approval, format_config_path, format_installation,
+    install_restart, install_restart_with, propose_restart, wait_for_height,
 };
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::voting_records::{check_ledger_waits, wait_for_status};
-use super::{apply_change, submit_transfer, wait_until_voting};
+use super::{apply_change, create_profile, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine};
 
 const START_NEWCOMER: &str = "node --config net/validator-4/node.toml";
@@ -32,6 +32,33 @@ fn consent_of_some_members_does_not_count_for_another() {
         devnet.restart_validator(&workspace, index);
     }
     check_ledger_waits(&workspace, &devnet, 0);
+}
+
+#[test]
+fn commands_explain_the_wait_for_an_absent_validator_and_outlast_it() {
+    const NEXT_STEP: &str = "repeats `change apply` with `--without-validator INDEX`";
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    rotate_key(&workspace, 1, "transfer");
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[]);
+    delete_data_directories(&devnet, &[1, 2]);
+    approve_restored_height(&workspace);
+    let logs = [0, 1, 2].map(|index| workspace.run_command(&format_installation(index)).stderr);
+    for index in 0..3 {
+        devnet.restart_validator(&workspace, index);
+        wait_for_status(&workspace, &devnet, index, "phase");
+    }
+    // Only the epochs that the validators withhold show the key of this profile.
+    let profile = create_profile(&workspace, &devnet, "other-host", 1);
+    let transfer = format!("transfer {profile} --from 1 --to 2 --amount 1 --timeout");
+    let mut waiting = workspace.start_command(&format!("{transfer} 300"));
+    let failed = workspace.run_command(&format!("{transfer} 5"));
+    devnet.restart_validator(&workspace, 3);
+    waiting.expect_json(0);
+    assert_eq!(failed.code, 1);
+    for log in logs.iter().chain([&failed.stderr]) {
+        assert!(log.contains(NEXT_STEP), "{log}");
+    }
 }
 
 /// Validator 0 is intact but behind, 1 and 2 have lost their disks, and only member 1 consents to a
@@ -65,9 +92,14 @@ fn start_with_one_consent(workspace: &Workspace, devnet: &Devnet) -> [Process; 3
     validators
 }
 
-/// All members replace the restart after `first_height` with one from validator 3.
-fn restart_from_holder(workspace: &Workspace, devnet: &mut Devnet, first_height: u64) {
-    propose_restart(workspace, 3);
+/// All members replace the restart after `first_height` with one from validator 3. Returns its
+/// height. The consent covers only the seal of the first restart.
+pub(super) fn restart_from_holder(
+    workspace: &Workspace,
+    devnet: &mut Devnet,
+    first_height: u64,
+) -> u64 {
+    let height = propose_restart(workspace, 3);
     for approval in (0..3).map(format_approval) {
         workspace.expect_json(0, &format!("{approval} --discard-through {first_height}"));
     }
@@ -75,6 +107,7 @@ fn restart_from_holder(workspace: &Workspace, devnet: &mut Devnet, first_height:
         install_restart(workspace, index);
         devnet.restart_validator(workspace, index);
     }
+    height
 }
 
 #[test]

@@ -181,19 +181,6 @@ fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
     complete_restart(&workspace, &mut devnet, &format!("--discard-through {seal_height}"));
 
     (0..3).for_each(|index| wait_until_voting(&workspace, devnet.get_field(index, "api_url")));
-    // A validator may vote before it serves the restart, and the command needs that from all three.
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    for index in 0..3 {
-        let endpoint =
-            silverbrook_client::Endpoint::new(devnet.get_field(index, "api_url")).unwrap();
-        let path = silverbrook_api::paths::format_epochs(silverbrook_types::Epoch(0));
-        wait_until("the validator serves its epochs", || {
-            use silverbrook_types::EpochPage;
-            let page: Result<EpochPage, _> =
-                runtime.block_on(endpoint.get_borsh(&path, EpochPage::MAX_BYTES));
-            page.is_ok()
-        });
-    }
     let cache = format!("net/epochs-{:.16}", devnet.get_genesis_root());
     workspace.expect_error(2, "change members --cluster net", &format!("delete {cache}"));
     for name in ["epochs", "verified-epoch", "verified-height"] {

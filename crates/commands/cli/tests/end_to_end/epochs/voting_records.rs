@@ -7,6 +7,7 @@ use super::restart::{
     approve_highest_restart, delete_data_directories, format_approval, install_restart,
     install_restart_with, propose_restart, wait_for_height,
 };
+use super::restart_consent::restart_from_holder;
 use super::restart_evidence::{halt_ledger, start_with_backup};
 use super::{create_profile, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
@@ -255,16 +256,10 @@ fn height_that_only_a_non_approver_holds_survives_a_restart_by_members_without_d
     workspace.expect_error(2, start, "propose a restart from this validator");
     drop(validators);
 
-    // The consent covers only the seal of the first restart.
-    assert!(propose_restart(&workspace, 3) >= height && first_height < height);
-    for index in 0..3 {
-        let approval = format!("{} --discard-through {first_height}", format_approval(index));
-        workspace.expect_json(0, &approval);
-    }
-    for index in 0..4 {
-        install_restart(&workspace, index);
-        devnet.restart_validator(&workspace, index);
-    }
+    assert!(
+        restart_from_holder(&workspace, &mut devnet, first_height) >= height
+            && first_height < height
+    );
     assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
     assert!(submit_transfer(&workspace, 0, "") > height);
 }
