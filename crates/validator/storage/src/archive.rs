@@ -135,7 +135,7 @@ impl ArchiveFile {
         })
     }
 
-    pub fn get_restart_order(&self) -> impl Ord + use<> {
+    pub fn get_restart_order(&self) -> RestartOrder {
         compute_restart_order(&self.seals)
     }
 
@@ -168,9 +168,12 @@ impl ArchiveFile {
     }
 }
 
+/// The time of the proposal and the expiry of each restart of a chain, latest first.
+pub(crate) type RestartOrder = Vec<(Option<u64>, u64)>;
+
 /// Of two chains, it is greater for the one with the latest restart that the other lacks. A restart
 /// of release 2 has no time, so its expiry stands for one.
-fn compute_restart_order(seals: &[CertifiedSeal]) -> Vec<(Option<u64>, u64)> {
+pub(crate) fn compute_restart_order(seals: &[CertifiedSeal]) -> RestartOrder {
     let proposals = seals.iter().filter(|link| is_restart(link)).flat_map(list_proposals);
     let times = proposals.map(|proposal| (proposal.find_restart_time_ms(), proposal.expiry_ms));
     times.sorted().rev().collect()

@@ -9,7 +9,9 @@ use rangemap::RangeSet;
 use serde::Serialize;
 use silverbrook_types::{EpochHistory, FinalizedBatch, Height};
 
-use crate::archive::{ArchiveFile, report_progress, write_archive};
+use crate::archive::{
+    ArchiveFile, RestartOrder, compute_restart_order, report_progress, write_archive,
+};
 use crate::backup::check_not_backup;
 use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name};
 use crate::frame::has_magic;
@@ -107,6 +109,7 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
     }
     // All restarts must be known before an archive of the heights that they discarded is read.
     files.sort();
+    check_restart_order(&files, epochs)?;
     let mut archives = Vec::new();
     for (_, path) in files {
         let heights = ArchiveFile::open(&path, epochs)?.adopt_seals(epochs)?;
@@ -116,6 +119,28 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
     }
     archives.sort_by_key(|(_, heights)| (heights.start, heights.end));
     Ok(archives)
+}
+
+/// Fails if only their expiries would decide between two restarts that exclude each other, because
+/// `--valid-hours` and a wrong ledger time can reverse those. `files` are sorted.
+fn check_restart_order(
+    files: &[(Reverse<RestartOrder>, PathBuf)],
+    epochs: &EpochHistory,
+) -> Result<()> {
+    let Some(((Reverse(latest), path), others)) = files.split_first() else { return Ok(()) };
+    let known = compute_restart_order(&epochs.list_restarts());
+    for (Reverse(order), other_path) in others {
+        if order.iter().any(|restart| !latest.contains(restart))
+            && let Some(deciding @ (None, _)) =
+                latest.iter().find(|restart| !order.contains(restart))
+            && !known.contains(deciding)
+            && known.iter().all(|(time_ms, _)| time_ms.is_none())
+        {
+            let (path, other_path) = (path.clone(), other_path.clone());
+            return Err(StorageError::UnorderedRestarts { path, other_path });
+        }
+    }
+    Ok(())
 }
 
 /// Returns the earliest batch of `archives` for which `select` gives a value, with that value. With

@@ -112,6 +112,11 @@ pub enum StorageError {
          profile, or omit the archives of the earlier one. Otherwise move this file away"
     )]
     OtherRestart { path: PathBuf, last_height: Height },
+    #[error(
+        "{path} and {other_path} follow different restarts of release 2, which do not show their order; \
+         move the archives of the discarded restart away"
+    )]
+    UnorderedRestarts { path: PathBuf, other_path: PathBuf },
     #[error("{path} holds an unfinished restore; repeat `backup restore`, or empty the directory")]
     UnfinishedRestore { path: PathBuf },
     #[error("{path} is a backup; copy it to an empty data directory with `backup restore`")]

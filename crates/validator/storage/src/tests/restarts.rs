@@ -9,11 +9,11 @@ use super::faults::run_with_fault;
 use super::fixture::*;
 use crate::disk::Directory;
 use crate::epochs::EPOCHS_NAME;
-use crate::frame::write_value;
+use crate::frame::{FrameWriter, write_value};
 use crate::voting_log::LOG_NAME;
 use crate::{
     ApprovalEvidence, ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError,
-    StoredLedger, VotingBan, VotingIdentity,
+    StoredLedger, VotingBan, VotingIdentity, list_archives,
 };
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
@@ -249,4 +249,29 @@ fn aggregate_above_a_restart_of_release_2_is_not_used() {
     let directory = create_release_2_directory(&ledger);
     let aggregate = ledger.open(directory.path()).0.read_aggregate().unwrap();
     assert!(aggregate.is_none(), "a discarded aggregate is in use");
+}
+
+#[test]
+fn expiry_does_not_choose_between_the_archives_of_two_restarts_of_release_2() {
+    let (ledger, directory) = (Ledger::generate(2, 1), tempfile::tempdir().unwrap());
+    let [_, kept] = [("discarded.archive", u64::MAX), ("kept.archive", u64::MAX - 1)].map(
+        |(name, expiry_ms)| {
+            let mut seals = create_restart(&ledger, 2).0.list_all_seals();
+            let proposal = &mut Arc::make_mut(&mut seals[0].seal).changes[0].proposal;
+            proposal.actions.truncate(1);
+            proposal.expiry_ms = expiry_ms;
+            let mut writer =
+                FrameWriter::create(&Directory::new(directory.path(), ledger.get_root())).unwrap();
+            writer.append_frame(&encode(&(3_u64, 4_u64, SealChain(seals.clone())))).unwrap();
+            writer.publish(name).unwrap();
+            seals
+        },
+    );
+    let epochs = ledger.epochs.copy_through(Epoch(0));
+    let result = list_archives(directory.path(), &epochs);
+    assert!(matches!(result, Err(StorageError::UnorderedRestarts { .. })), "{result:?}");
+
+    std::fs::remove_file(directory.path().join("discarded.archive")).unwrap();
+    epochs.append_trusted_seals(&kept).unwrap();
+    assert_eq!(list_archives(directory.path(), &epochs).unwrap().len(), 1);
 }
