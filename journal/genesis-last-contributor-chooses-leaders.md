@@ -6,6 +6,13 @@
 
 **Cause.** The order is a function of the genesis root.
 
-**Open.** No fix was built. Hashing other fields does not help, because the last member chooses its keys too. A commitment to each contribution adds a round to the ceremony. An order that changes with the chain lets leaders search in every epoch, and changes the protocol of running ledgers.
+**Open.** No fix keeps the ceremony's commands. Every member assembles the same genesis offline from the contributions and the accounts, so the last contributor can compute any order that follows from them.
+
+| Option | Verdict |
+| --- | --- |
+| Hash other fields of the contributions | The last member chooses its keys and name too |
+| Hash no contribution | The order is then known before the members choose their indices, so accomplices need no search |
+| Commit to each contribution first | Adds a round to the ceremony |
+| Change the order with the chain | Leaders can search in every epoch, and it changes the protocol of running ledgers |
 
 **Test.** The known failure `last_contributor_cannot_choose_the_first_leaders`.

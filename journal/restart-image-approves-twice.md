@@ -22,8 +22,14 @@ above round 2. Nobody votes in rounds 1 and 2 (rule S7), so no vote is forgotten
 **Cost.** Validators 0 to 2, of which two lost their disks, now wait for validator 3 or for `--without-validator 3`. They cannot tell that case from the fork above, so
 every fix has this cost or a second round. A restart takes one more timeout round. A safety record with a permit has a new tag.
 
-**Limit.** An image that includes `data_dir` is a rolled-back disk. If `f` + 1 validators are rolled back and the only witnesses are down, the rest see exactly what they
-would see had the witnesses crashed before the votes. The ledger has to continue in that case, so no protocol prevents this fork.
+**Open.** An image that includes `data_dir` is a rolled-back disk. Take two executions in which validator 2 has lost its disk, all four members approve a restart, and 1 to 3 install it and start while 0 is down:
+
+- In the first, nothing else has happened. A quorum runs, of which `f` + 1 are intact, so the ledger must resume.
+- In the second, validators 0 to 2 have already saved a height under that restart, and the hosts of 1 and 2 were then restored from images that were taken before their approvals.
+
+Validator 3 took no part in that height, and an image restores every file, including any list of approvals. Signatures are deterministic, and the approval of member 0 predates the height. So 1 to 3 have the same disks and inputs in both, and resume in the second too, which is a fork.
+
+Waiting for every approver does not help: if only 1 to 3 approve, validator 0 can still install the restart and vote. A second round of approvals does not help for the same reason. Only waiting for validator 0 does, which refuses the first execution, and so every restart with one validator down.
 `host_whose_image_has_its_old_voting_log_gets_no_second_vote` is a known failure.
 
 **Test.** `hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote`, and `ledger_resumes_under_one_restart_without_a_lost_height_or_a_second_vote`

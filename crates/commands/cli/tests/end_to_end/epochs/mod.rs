@@ -19,6 +19,9 @@ mod system_faults;
 mod voting_records;
 
 use serde_json::Value;
+use silverbrook_api::paths;
+use silverbrook_client::Endpoint;
+use silverbrook_types::{Epoch, EpochPage};
 
 use crate::harness::{Devnet, Process, Workspace, wait_until};
 
@@ -66,15 +69,18 @@ pub fn submit_transfer(workspace: &Workspace, from: u32, extra_arguments: &str) 
     result["height"].as_u64().unwrap()
 }
 
-/// After a restart, a validator may vote before it serves reads and epochs, so this waits for both.
+/// After a restart, a validator may vote before it serves its epochs, so this waits for both.
 fn wait_until_voting(workspace: &Workspace, url: &str) {
     wait_until("the validator votes", || {
         let status = serde_json::from_str::<Value>(
             &workspace.run_command(&format!("status --url {url} --timeout 1")).stdout,
         );
-        status.is_ok_and(|status| {
-            status["can_vote"] == true && status["phase"] == "active" && status["is_ready"] == true
-        })
+        status.is_ok_and(|status| status["can_vote"] == true && status["phase"] == "active")
+    });
+    let (endpoint, path) = (Endpoint::new(url).unwrap(), paths::format_epochs(Epoch(0)));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until("the validator serves its epochs", || {
+        runtime.block_on(endpoint.get_borsh::<EpochPage>(&path, EpochPage::MAX_BYTES)).is_ok()
     });
 }
 
