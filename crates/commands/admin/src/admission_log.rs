@@ -39,10 +39,11 @@ impl AdmissionLog {
     /// Only warns of a failure, because the key may be on a read-only medium.
     pub fn record_change(change: &ChangeFile, key_path: &Path) {
         let ChangeFile { genesis_root, ref proposal, .. } = *change;
-        let members = Vec::from_iter(proposal.actions.iter().filter_map(|action| {
+        let is_admission = |action: &&Action| {
             matches!(action, Action::AddMember(_) | Action::SetValidatorKey { .. })
-                .then(|| action.get_member())
-        }));
+        };
+        let members =
+            Vec::from_iter(proposal.actions.iter().filter(is_admission).map(Action::get_member));
         if members.is_empty()
             || proposal.authority != Authority::Quorum
             || proposal.find_restart().is_some()
