@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_atomic_file::replace_file;
+use silverbrook_client::KnownAddresses;
 use silverbrook_types::{
     AddressBook, BinaryFormat, CertifiedSeal, Digest, Epoch, EpochHistory, GenesisRoot,
 };
@@ -10,13 +12,13 @@ use silverbrook_types::{
 const FORMAT: BinaryFormat =
     BinaryFormat { name: "an epoch cache", magic: b"silverbrook epochs\n" };
 
-type Contents = (Vec<CertifiedSeal>, AddressBook);
+type Contents = (Vec<CertifiedSeal>, KnownAddresses);
 
 pub struct EpochCache {
     path: PathBuf,
     epochs: EpochHistory,
-    /// The latest epoch and the digest of the address book in the file.
-    stored: (Epoch, Digest),
+    /// The latest epoch and the digests of the address books in the file.
+    stored: (Epoch, [Digest; 2]),
 }
 
 impl EpochCache {
@@ -25,20 +27,20 @@ impl EpochCache {
     }
 
     /// Appends the seals that are cached in `directory` to `epochs`.
-    pub fn load(directory: &Path, epochs: &EpochHistory) -> (Self, AddressBook) {
+    pub fn load(directory: &Path, epochs: &EpochHistory) -> (Self, KnownAddresses) {
         let path = Self::get_path(directory, epochs);
         let read_addresses = || {
             let (seals, addresses) = read_contents(&path, epochs.genesis_root())?;
             epochs.append_trusted_seals(&seals).ok().map(|()| addresses)
         };
         let addresses = read_addresses().unwrap_or_default();
-        let stored = (epochs.get_latest().epoch(), addresses.compute_digest());
+        let stored = (epochs.get_latest().epoch(), compute_digests(&addresses));
         (Self { path, epochs: epochs.clone(), stored }, addresses)
     }
 
     /// Writes the file if anything is new. A command still works without it.
-    pub fn store(&mut self, addresses: AddressBook) {
-        let current = (self.epochs.get_latest().epoch(), addresses.compute_digest());
+    pub fn store(&mut self, addresses: KnownAddresses) {
+        let current = (self.epochs.get_latest().epoch(), compute_digests(&addresses));
         if std::mem::replace(&mut self.stored, current) != current {
             let contents = (self.epochs.list_all_seals(), addresses);
             // Another process may have stored later seals since this one started.
@@ -47,10 +49,10 @@ impl EpochCache {
             {
                 return;
             }
-            let checksum = compute_checksum(self.epochs.genesis_root(), &contents);
+            let bytes = encode_contents(self.epochs.genesis_root(), &contents);
             let write_cache = || {
                 self.path.parent().map(std::fs::create_dir_all).transpose()?;
-                replace_file(&self.path, &FORMAT.encode_file(&(checksum, contents)))
+                replace_file(&self.path, &bytes)
             };
             if let Err(error) = write_cache() {
                 tracing::warn!(
@@ -62,12 +64,41 @@ impl EpochCache {
     }
 }
 
-fn read_contents(path: &Path, genesis_root: GenesisRoot) -> Option<Contents> {
-    let (checksum, contents): (Digest, Contents) =
-        FORMAT.decode_file(&std::fs::read(path).ok()?).ok()?;
-    (checksum == compute_checksum(genesis_root, &contents)).then_some(contents)
+fn compute_digests(addresses: &KnownAddresses) -> [Digest; 2] {
+    [&addresses.confirmed, &addresses.latest].map(AddressBook::compute_digest)
 }
 
-fn compute_checksum(genesis_root: GenesisRoot, contents: &Contents) -> Digest {
-    Digest::compute("epoch cache", &(genesis_root, contents))
+/// The file has a second address book only while an address is unconfirmed.
+fn encode_contents(genesis_root: GenesisRoot, (seals, addresses): &Contents) -> Vec<u8> {
+    let [confirmed_digest, latest_digest] = compute_digests(addresses);
+    match confirmed_digest == latest_digest {
+        true => encode_checked(genesis_root, (seals, &addresses.confirmed)),
+        false => encode_checked(genesis_root, (seals, &addresses.confirmed, &addresses.latest)),
+    }
+}
+
+fn read_contents(path: &Path, genesis_root: GenesisRoot) -> Option<Contents> {
+    let bytes = std::fs::read(path).ok()?;
+    let (seals, confirmed, latest) = match decode_checked::<(_, AddressBook)>(genesis_root, &bytes)
+    {
+        Some((seals, confirmed)) => (seals, confirmed.clone(), confirmed),
+        None => decode_checked(genesis_root, &bytes)?,
+    };
+    Some((seals, KnownAddresses { confirmed, latest }))
+}
+
+fn encode_checked(genesis_root: GenesisRoot, fields: impl BorshSerialize) -> Vec<u8> {
+    FORMAT.encode_file(&(compute_checksum(genesis_root, &fields), fields))
+}
+
+fn decode_checked<T: BorshSerialize + BorshDeserialize>(
+    genesis_root: GenesisRoot,
+    bytes: &[u8],
+) -> Option<T> {
+    let (checksum, fields): (Digest, T) = FORMAT.decode_file(bytes).ok()?;
+    (checksum == compute_checksum(genesis_root, &fields)).then_some(fields)
+}
+
+fn compute_checksum(genesis_root: GenesisRoot, fields: &impl BorshSerialize) -> Digest {
+    Digest::compute("epoch cache", &(genesis_root, fields))
 }

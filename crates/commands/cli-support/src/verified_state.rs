@@ -114,7 +114,7 @@ impl StateFiles {
                 )
             });
         }
-        self.epoch_cache.store(client.get_addresses());
+        self.epoch_cache.store(client.get_known_addresses());
     }
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    AddressBook, Committee, EpochHistory, FinalityCertificate, FinalityHeader, GenesisDescriptor,
-    Height, ValidatorIndex,
+    Committee, EpochHistory, FinalityCertificate, FinalityHeader, GenesisDescriptor, Height,
+    ValidatorIndex,
 };
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
 use crate::routing::{CallableValidators, Route, Suspensions};
-use crate::{CallError, ClientError, Endpoint};
+use crate::{CallError, ClientError, Endpoint, KnownAddresses};
 
 /// Bound on expired requests that are being resolved at once. Each one calls every validator.
 const MAX_CONCURRENT_RESOLUTIONS: usize = 64;
@@ -38,7 +38,7 @@ type StateStore = Box<dyn Fn(&Client) + Send + Sync>;
 pub(crate) struct Shared {
     epochs: EpochHistory,
     pub(crate) keyring: RwLock<Keyring>,
-    pub(crate) addresses: Mutex<AddressBook>,
+    pub(crate) addresses: Mutex<KnownAddresses>,
     /// Whether no URL was left empty, so that a new validator is called too.
     pub(crate) calls_all_validators: bool,
     /// The last refresh of `epochs` from a sample, from a quorum, and from all. Held during one.

@@ -2,6 +2,8 @@
 //!
 //! Nobody guards retired keys, so one faulty validator may hold a quorum of them, and hide their seal.
 //! Nothing proves that an epoch is the latest, so a correct validator must have said so recently.
+//! Those keys may also have signed the addresses of hosts that say so. Answers from unconfirmed addresses
+//! therefore count only after every confirmed address has had time to show a seal.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +12,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
 use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_types::{Epoch, ValidatorIndex};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{CallError, Client};
 
@@ -19,6 +21,15 @@ pub(crate) const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
 /// How long the trusted validators are the only ones that are asked.
 const TRUSTED_DELAY: Duration = Duration::from_millis(100);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the confirmed addresses may be silent before the unconfirmed ones are asked.
+const MOVED_VALIDATOR_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// See [`crate::addresses`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AddressKind {
+    Confirmed,
+    Unconfirmed,
+}
 
 #[derive(Default)]
 pub(crate) struct Confirmations {
@@ -30,9 +41,21 @@ pub(crate) struct Confirmations {
 #[derive(Default)]
 struct State {
     trusted_validators: BTreeSet<ValidatorIndex>,
+    at_confirmed_addresses: Answers,
+    at_all_addresses: Answers,
+}
+
+#[derive(Default)]
+struct Answers {
     /// When each validator last supplied all its seals.
     answered_at: BTreeMap<ValidatorIndex, Instant>,
     confirmed_at: Option<Instant>,
+}
+
+impl Answers {
+    fn is_recent(&self) -> bool {
+        self.confirmed_at.is_some_and(|time| time.elapsed() < CONFIRMATION_LIFETIME)
+    }
 }
 
 impl Client {
@@ -40,87 +63,162 @@ impl Client {
     /// Give the caller's own. Otherwise a receipt or read is accepted only if f + 1 validators, or half
     /// of those with a URL, have confirmed that within a minute.
     pub fn trust_validator(&self, validator: ValidatorIndex) {
-        self.shared.confirmations.state.write().trusted_validators.insert(validator);
+        let mut state = self.shared.confirmations.state.write();
+        if state.trusted_validators.insert(validator)
+            && state.at_all_addresses.answered_at.contains_key(&validator)
+        {
+            self.count_confirmations(&mut state);
+            drop(state);
+            self.merge_addresses(Vec::new());
+        }
     }
 
-    /// `validator` has just supplied all its seals.
-    pub(crate) fn record_confirmation(&self, validator: ValidatorIndex) {
+    /// `validator` has just supplied all its seals, at an address of `kind`.
+    pub(crate) fn record_confirmation(&self, validator: ValidatorIndex, kind: AddressKind) {
+        let (mut state, now) = (self.shared.confirmations.state.write(), Instant::now());
+        state.at_all_addresses.answered_at.insert(validator, now);
+        if kind == AddressKind::Confirmed {
+            state.at_confirmed_addresses.answered_at.insert(validator, now);
+        }
+        self.count_confirmations(&mut state);
+    }
+
+    fn count_confirmations(&self, state: &mut State) {
         let validators = self.list_confirming_validators();
         let required_count = self.count_required_confirmations(validators.len());
-        let (mut state, now) = (self.shared.confirmations.state.write(), Instant::now());
-        state.answered_at.insert(validator, now);
-        let times = validators.iter().filter_map(|validator| state.answered_at.get(validator));
-        let mut times = Vec::from_iter(times.copied());
-        times.sort_unstable();
-        let confirmed_at = match state.trusted_validators.contains(&validator) {
-            true => Some(now),
-            false => times.into_iter().nth_back(required_count.saturating_sub(1)),
-        };
-        state.confirmed_at = state.confirmed_at.max(confirmed_at);
+        for answers in [&mut state.at_confirmed_addresses, &mut state.at_all_addresses] {
+            let get_time = |validator| answers.answered_at.get(validator).copied();
+            let mut times = Vec::from_iter(validators.iter().filter_map(get_time));
+            times.sort_unstable();
+            let by_others = times.into_iter().nth_back(required_count.saturating_sub(1));
+            let by_trusted = state.trusted_validators.iter().filter_map(get_time).max();
+            answers.confirmed_at = answers.confirmed_at.max(by_others).max(by_trusted);
+        }
     }
 
     /// Whether the client has the seals that a correct validator had recently.
     pub(crate) fn has_recent_epochs(&self) -> bool {
-        let confirmed_at = self.shared.confirmations.state.read().confirmed_at;
-        confirmed_at.is_some_and(|time| time.elapsed() < CONFIRMATION_LIFETIME)
+        self.shared.confirmations.state.read().at_all_addresses.is_recent()
+    }
+
+    /// `Unconfirmed` if the last confirmation of the epoch needed an answer from such an address.
+    pub(crate) fn get_confirming_address_kind(&self) -> AddressKind {
+        let State { at_confirmed_addresses: confirmed, at_all_addresses: all, .. } =
+            &*self.shared.confirmations.state.read();
+        match confirmed.is_recent() || confirmed.confirmed_at == all.confirmed_at {
+            true => AddressKind::Confirmed,
+            false => AddressKind::Unconfirmed,
+        }
     }
 
     /// Asks the validators if needed, and then fails unless [`Self::has_recent_epochs`] holds.
     pub(crate) async fn require_recent_epochs(&self) -> Result<(), CallError> {
-        // With a token, so that anonymous callers cannot use up the limit of this call.
-        self.confirm_epochs(|validator| {
-            self.fetch_epochs_from(validator, self.get_endpoint(validator))
-        })
-        .await
-    }
-
-    pub(crate) async fn confirm_epochs<F: Future<Output = Result<(), CallError>>>(
-        &self,
-        fetch_epochs: impl Fn(ValidatorIndex) -> F,
-    ) -> Result<(), CallError> {
-        let Confirmations { state, query_lock } = &self.shared.confirmations;
-        let is_confirmed = || self.has_recent_epochs();
-        if is_confirmed() {
+        if self.has_recent_epochs() || self.confirm_epochs(true).await {
             return Ok(());
         }
-        let ask_validator = async |validator| {
-            let is_delayed = {
-                let trusted = &state.read().trusted_validators;
-                !trusted.is_empty() && !trusted.contains(&validator)
-            };
-            if is_delayed {
-                sleep(TRUSTED_DELAY).await;
+        Err(CallError::Transport(format!(
+            "too few validators answer: your own or {} others must confirm that the keys of epoch {} \
+             are not retired",
+            self.count_required_confirmations(self.list_confirming_validators().len()),
+            self.epochs().get_latest().epoch()
+        )))
+    }
+
+    /// Confirms the epoch if an address depends on that. Returns whether one did.
+    pub(crate) async fn confirm_addresses(&self) -> bool {
+        let is_needed = self.has_unconfirmed_addresses();
+        if is_needed {
+            self.confirm_epochs(false).await;
+        }
+        is_needed
+    }
+
+    fn has_unconfirmed_addresses(&self) -> bool {
+        self.endpoints().iter().any(|endpoint| endpoint.get_url(AddressKind::Unconfirmed).is_some())
+    }
+
+    /// Returns [`Self::has_recent_epochs`]. With `sends_token`, anonymous callers cannot use up the limit
+    /// of these calls. Without it, they leave no connection behind.
+    async fn confirm_epochs(&self, sends_token: bool) -> bool {
+        let ask_all = async {
+            let _guard = self.shared.confirmations.query_lock.lock().await;
+            let is_refused = self.ask_validators(AddressKind::Confirmed, sends_token).await;
+            if !self.has_recent_epochs() && !is_refused {
+                self.ask_validators(AddressKind::Unconfirmed, sends_token).await;
+                if self.has_recent_epochs()
+                    && self.get_confirming_address_kind() == AddressKind::Unconfirmed
+                {
+                    tracing::warn!(
+                        "too few validators answer at their known URLs, so this client relies on \
+                         addresses that retired keys could have signed; ask the members for their \
+                         URLs, and update validator_urls in the profile"
+                    );
+                }
             }
-            let result = fetch_epochs(validator).await;
-            // A build without this route has no seal.
-            if matches!(result, Err(CallError::Refused(Problem { code: ErrorCode::NotFound, .. })))
-                && self.epochs().get_latest().epoch() == Epoch(0)
+        };
+        _ = timeout(CONFIRMATION_TIMEOUT, ask_all).await;
+        self.has_recent_epochs()
+    }
+
+    /// Asks the addresses of `kind` until the epoch is confirmed. Returns whether a validator has refused
+    /// for now, so that it may yet show a seal.
+    async fn ask_validators(&self, kind: AddressKind, sends_token: bool) -> bool {
+        use ErrorCode::{NotReady, Overloaded, RateLimited};
+        let mut responses: FuturesUnordered<_> = (self.committee().validators())
+            .map(|validator| self.ask_validator(validator, kind, sends_token))
+            .collect();
+        let (deadline, mut is_refused) = (Instant::now() + MOVED_VALIDATOR_TIMEOUT, false);
+        while !self.has_recent_epochs() {
+            let response = match kind == AddressKind::Confirmed && self.has_unconfirmed_addresses()
             {
-                self.record_confirmation(validator);
-            }
+                true => timeout_at(deadline, responses.next()).await.unwrap_or_default(),
+                false => responses.next().await,
+            };
+            let Some(result) = response else { break };
+            is_refused |= matches!(
+                result,
+                Err(CallError::Refused(Problem { code: NotReady | Overloaded | RateLimited, .. }))
+            );
+        }
+        is_refused
+    }
+
+    async fn ask_validator(
+        &self,
+        validator: ValidatorIndex,
+        kind: AddressKind,
+        sends_token: bool,
+    ) -> Result<(), CallError> {
+        let endpoint = self.get_endpoint(validator);
+        let Some(url) = endpoint.get_url(kind) else { return Ok(()) };
+        let is_delayed = {
+            let trusted = &self.shared.confirmations.state.read().trusted_validators;
+            !trusted.is_empty() && !trusted.contains(&validator)
         };
-        let validators = self.list_confirming_validators();
-        let ask_validators = async {
-            let _guard = query_lock.lock().await;
-            if !is_confirmed() {
-                let mut responses: FuturesUnordered<_> =
-                    validators.iter().map(|&validator| ask_validator(validator)).collect();
-                while responses.next().await.is_some() && !is_confirmed() {}
-            }
+        if is_delayed {
+            sleep(TRUSTED_DELAY).await;
+        }
+        let result = match sends_token && endpoint.url() == url {
+            true => self.fetch_epochs_from(validator, endpoint).await,
+            false => self.fetch_epochs_at(validator, &url).await,
         };
-        _ = timeout(CONFIRMATION_TIMEOUT, ask_validators).await;
-        is_confirmed().then_some(()).ok_or_else(|| {
-            CallError::Transport(format!(
-                "too few validators answer: your own or {} others must confirm that the keys of epoch \
-                 {} are not retired",
-                self.count_required_confirmations(validators.len()),
-                self.epochs().get_latest().epoch()
-            ))
-        })
+        match result {
+            // A build without this route has no seal.
+            Err(CallError::Refused(Problem { code: ErrorCode::NotFound, .. }))
+                if self.epochs().get_latest().epoch() == Epoch(0) => {}
+            Ok(()) if kind == AddressKind::Unconfirmed => {}
+            result => return result,
+        }
+        self.record_confirmation(validator, kind);
+        self.merge_addresses(Vec::new());
+        Ok(())
     }
 
     fn list_confirming_validators(&self) -> Vec<ValidatorIndex> {
-        let has_url = |&validator: &_| self.get_endpoint(validator).has_url();
+        let has_url = |&validator: &_| {
+            let endpoint = self.get_endpoint(validator);
+            endpoint.has_url() || endpoint.get_url(AddressKind::Unconfirmed).is_some()
+        };
         self.committee().validators().filter(has_url).collect()
     }
 

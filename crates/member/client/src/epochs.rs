@@ -11,13 +11,13 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use silverbrook_api::{ErrorCode, paths};
 use silverbrook_types::limits::MAX_MEMBERS;
 use silverbrook_types::{
-    AddressBook, AddressRecord, Epoch, EpochHistory, EpochPage, SealError, Signed, ValidatorIndex,
+    AddressRecord, Epoch, EpochHistory, EpochPage, SealError, Signed, ValidatorIndex,
     compute_quorum,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::confirmation::CONFIRMATION_LIFETIME;
+use crate::confirmation::{AddressKind, CONFIRMATION_LIFETIME};
 use crate::restart::find_restart_height;
 use crate::{CallError, Client, ClientError, Endpoint, ProofError};
 
@@ -126,6 +126,7 @@ impl Client {
             None => {}
         }
         let started_at = Instant::now();
+        let had_unconfirmed_addresses = self.confirm_addresses().await;
         let sample = self.sample_validators(sample_size).into_iter();
         let is_restart_pending = AtomicBool::new(false);
         let responses: FuturesUnordered<_> = sample
@@ -148,6 +149,9 @@ impl Client {
             .is_err()
             && std::mem::replace(&mut epoch, get_epoch()) != epoch
         {}
+        if !had_unconfirmed_addresses {
+            self.confirm_addresses().await;
+        }
         let conflict_count = conflict_count.load(Ordering::Relaxed);
         let is_restart_pending = is_restart_pending.load(Ordering::Relaxed);
         *last_refresh.insert(Refresh {
@@ -203,16 +207,6 @@ impl Client {
             .map_err(|error| CallError::Transport(error.to_string()))
     }
 
-    pub fn get_addresses(&self) -> AddressBook {
-        self.shared.addresses.lock().clone()
-    }
-
-    /// Takes an address book that an earlier client of this ledger has verified.
-    pub fn restore_addresses(&self, addresses: AddressBook) {
-        *self.shared.addresses.lock() = addresses;
-        self.merge_addresses(Vec::new());
-    }
-
     /// An unreachable validator may have a new key or address, and one that is behind a restart.
     pub(crate) fn refresh_epochs_in_background(&self) {
         let mut due_at = self.shared.background_refresh_due_at.lock();
@@ -224,8 +218,16 @@ impl Client {
     }
 
     pub(crate) async fn fetch_epochs(&self, validator: ValidatorIndex) -> Result<(), CallError> {
-        let endpoint = Endpoint::new(&self.get_endpoint(validator).url());
-        let endpoint = endpoint.map_err(|error| CallError::Transport(error.to_string()))?;
+        self.fetch_epochs_at(validator, &self.get_endpoint(validator).url()).await
+    }
+
+    pub(crate) async fn fetch_epochs_at(
+        &self,
+        validator: ValidatorIndex,
+        url: &str,
+    ) -> Result<(), CallError> {
+        let endpoint =
+            Endpoint::new(url).map_err(|error| CallError::Transport(error.to_string()))?;
         self.fetch_epochs_from(validator, &endpoint).await
     }
 
@@ -235,12 +237,16 @@ impl Client {
         endpoint: &Endpoint,
     ) -> Result<(), CallError> {
         let known_epoch = self.epochs().get_latest().epoch();
-        self.merge_addresses(endpoint.fetch_epochs(self.epochs()).await?);
+        let kind = self.get_endpoint(validator).classify_url(&endpoint.url());
+        let records = endpoint.fetch_epochs(self.epochs()).await?;
         if find_restart_height(self.epochs(), known_epoch).is_some() {
             // The store may hold a height that the restart has discarded.
             self.store_verified_state();
         }
-        self.record_confirmation(validator);
+        if kind == AddressKind::Confirmed {
+            self.record_confirmation(validator, kind);
+        }
+        self.merge_addresses(records);
         self.reload_retired_keys();
         Ok(())
     }
@@ -251,19 +257,5 @@ impl Client {
         let callable = (self.committee().validators().chain(later))
             .filter(|&validator| self.get_endpoint(validator).has_url());
         rand::seq::IteratorRandom::sample(callable, &mut rand::rng(), count)
-    }
-
-    fn merge_addresses(&self, records: Vec<Signed<AddressRecord>>) {
-        let mut addresses = self.shared.addresses.lock();
-        addresses.merge_records(&self.epochs().get_latest(), records);
-        for Signed { value, signer, .. } in addresses.list_records() {
-            let endpoint = self.get_endpoint(signer);
-            if (endpoint.has_url() || self.shared.calls_all_validators)
-                && let Err(error) = endpoint.set_url(value.api_url.as_deref())
-            {
-                tracing::debug!(validator = %signer, %error, "ignoring a published address");
-            }
-        }
-        self.shared.callable.add_endpoints(self.endpoints());
     }
 }

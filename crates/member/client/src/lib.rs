@@ -39,6 +39,7 @@
 //! reported as final; a read returns a height of at least every height verified before it started;
 //! queues, caches and response bodies are bounded.
 
+mod addresses;
 mod backlog;
 mod batcher;
 mod certificates;
@@ -64,6 +65,7 @@ mod submit;
 mod transport;
 mod window;
 
+pub use addresses::KnownAddresses;
 pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
 pub use error::{CallError, ClientError, ProofError};

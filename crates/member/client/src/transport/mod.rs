@@ -20,13 +20,16 @@ use serde::de::DeserializeOwned;
 use silverbrook_access::{AccessKey, ExpectedServer, KeyDirectory};
 use silverbrook_api::{BORSH_CONTENT_TYPE, Problem};
 use silverbrook_types::limits::MAX_MEMBERS;
-use silverbrook_types::{Ed25519PublicKey, Epoch, EpochHistory, EpochState, ValidatorIndex};
+use silverbrook_types::{
+    AddressRecord, Ed25519PublicKey, Epoch, EpochHistory, EpochState, ValidatorIndex,
+};
 use tokio::time::Instant;
 
 use self::credentials::Credentials;
 use self::pool::ConnectionPool;
 use self::url::upgrade_url;
 pub use self::url::{is_proxy_url, parse_api_url};
+use crate::confirmation::AddressKind;
 use crate::{CallError, Client, ClientError, ProofError, get_unix_time_ms};
 
 /// Bound on a receipt, an account proof or a problem. A receipt of 1,024 outcomes has under 7 kB.
@@ -41,8 +44,7 @@ const MAX_DETAIL_CHARACTERS: usize = 400;
 pub struct Endpoint(Arc<EndpointState>);
 
 struct EndpointState {
-    /// `None` if the client has no URL for the validator.
-    url: Mutex<Option<Url>>,
+    urls: Mutex<Urls>,
     /// Applies while the validator publishes no URL.
     configured_url: Option<Url>,
     /// `None` for an anonymous endpoint.
@@ -50,6 +52,13 @@ struct EndpointState {
     /// Created on first use, and again when the identity key that it checks is replaced.
     pool: Mutex<Option<(ExpectedServer, Arc<ConnectionPool>)>>,
     last_received_at: Mutex<Instant>,
+}
+
+/// Each is `None` if the client has no such URL for the validator.
+struct Urls {
+    called: Option<Url>,
+    confirmed: Option<Url>,
+    unconfirmed: Option<Url>,
 }
 
 impl Client {
@@ -105,7 +114,11 @@ impl Endpoint {
 
     fn from_parts(url: Option<Url>, identity: Option<(ValidatorIndex, Arc<Credentials>)>) -> Self {
         Self(Arc::new(EndpointState {
-            url: Mutex::new(url.clone()),
+            urls: Mutex::new(Urls {
+                called: url.clone(),
+                confirmed: url.clone(),
+                unconfirmed: None,
+            }),
             configured_url: url,
             identity,
             pool: Mutex::default(),
@@ -115,25 +128,57 @@ impl Endpoint {
 
     /// The URL that is called, without a trailing slash.
     pub fn url(&self) -> String {
-        self.0.url.lock().as_ref().map(format_base_url).unwrap_or_default()
+        self.0.urls.lock().called.as_ref().map(format_base_url).unwrap_or_default()
     }
 
-    /// Takes the URL of the validator's published record. Only TLS shows that the server there is its own.
-    pub(crate) fn set_url(&self, url: Option<&str>) -> Result<(), ClientError> {
-        let Some(url) = url else {
-            let mut current = self.0.url.lock();
-            *current = self.0.configured_url.clone().or(current.take());
-            return Ok(());
+    pub(crate) fn get_url(&self, kind: AddressKind) -> Option<String> {
+        let urls = self.0.urls.lock();
+        match kind {
+            AddressKind::Confirmed => urls.confirmed.as_ref().map(format_base_url),
+            AddressKind::Unconfirmed => urls.unconfirmed.as_ref().map(format_base_url),
+        }
+    }
+
+    /// The scheme makes no difference, because a published URL is always called over TLS.
+    pub(crate) fn classify_url(&self, url: &str) -> AddressKind {
+        let is_equal = |known: &Url| {
+            let get_address = |url: &str| url.split_once(':').map(|(_, rest)| rest.to_owned());
+            get_address(&format_base_url(known)) == get_address(url)
         };
-        let mut url = parse_api_url(url)?;
+        match self.0.urls.lock().confirmed.iter().chain(&self.0.configured_url).any(is_equal) {
+            true => AddressKind::Confirmed,
+            false => AddressKind::Unconfirmed,
+        }
+    }
+
+    /// Takes the URLs of the validator's published records, and calls that of `called_kind`.
+    pub(crate) fn set_urls(
+        &self,
+        confirmed: Option<&AddressRecord>,
+        latest: Option<&AddressRecord>,
+        called_kind: AddressKind,
+    ) {
+        let mut urls = self.0.urls.lock();
+        let [confirmed, latest] = [confirmed, latest].map(|record| self.resolve_url(record?));
+        let confirmed = confirmed.or(urls.confirmed.take());
+        let unconfirmed = latest.filter(|url| Some(url) != confirmed.as_ref());
+        let called = unconfirmed.clone().filter(|_| called_kind == AddressKind::Unconfirmed);
+        *urls = Urls { called: called.or(confirmed.clone()), confirmed, unconfirmed };
+    }
+
+    /// Only TLS shows that the server at a published URL is the validator's own.
+    fn resolve_url(&self, record: &AddressRecord) -> Option<Url> {
+        let Some(url) = &record.api_url else { return self.0.configured_url.clone() };
+        let mut url = parse_api_url(url)
+            .inspect_err(|error| tracing::debug!(%error, "ignoring a published address"))
+            .ok()?;
         let port = url.port_or_known_default();
         url.set_scheme("https").and_then(|()| url.set_port(port)).expect("the URL has a host");
-        *self.0.url.lock() = Some(url);
-        Ok(())
+        Some(url)
     }
 
     pub fn has_url(&self) -> bool {
-        self.0.url.lock().is_some()
+        self.0.urls.lock().called.is_some()
     }
 
     /// `path` may include a query.
@@ -235,7 +280,7 @@ impl Endpoint {
     }
 
     fn get_pool(&self, identity_key: Option<Ed25519PublicKey>) -> Arc<ConnectionPool> {
-        let is_proxy = self.0.url.lock().as_ref().is_some_and(is_proxy_url);
+        let is_proxy = self.0.urls.lock().called.as_ref().is_some_and(is_proxy_url);
         let server = match identity_key {
             Some(key) if is_proxy => ExpectedServer::ValidatorOrProxy(key),
             Some(key) => ExpectedServer::Validator(key),

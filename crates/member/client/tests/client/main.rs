@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use silverbrook_api::{ErrorCode, Problem, paths};
 use silverbrook_client::*;
 use silverbrook_mock_ledger::Behaviour::{self, *};
 use silverbrook_mock_ledger::{INITIAL_BALANCE, RETRY_DELAY, create_transfer, start_ledger};
@@ -181,6 +185,24 @@ async fn check_expiry_by_retired_quorum(has_all_urls: bool, timeout: Duration) {
         !matches!(completion, Completion::Expired),
         "an executed request is reported as expired"
     );
+}
+
+#[tokio::test]
+async fn validators_without_the_route_of_epochs_confirm_only_epoch_0() {
+    let (ledger, honest, _) = start_ledger([Honest; 4]).await;
+    let certificate = honest.endpoints()[0].get_bytes(paths::CERTIFICATE, 1 << 20).await.unwrap();
+    let refusal = (StatusCode::NOT_FOUND, Json(Problem::new(ErrorCode::NotFound, "no such route")));
+    let router = Router::new().route(paths::CERTIFICATE, get(certificate)).fallback(refusal);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = vec![format!("http://{}", listener.local_addr().unwrap()); 4];
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let [client, later_client] =
+        [(); 2].map(|()| Client::new(ledger.genesis.clone(), &urls).unwrap());
+    client.get_certificate(Height(0), TIMEOUT).await.unwrap();
+
+    later_client.epochs().append_seals(&[ledger.retire_keys([0, 1])]).unwrap();
+    let error = later_client.get_certificate(Height(0), Duration::from_secs(5)).await.unwrap_err();
+    assert!(error.to_string().contains("the keys of epoch 1 are not retired"), "{error}");
 }
 
 #[tokio::test]

@@ -55,7 +55,6 @@ fn one_validator_with_retired_keys_does_not_forge_a_balance_while_the_others_are
 }
 
 #[test]
-#[ignore = "known failure: a retired key's address record makes one host count as two validators"]
 fn retired_keys_do_not_move_a_validator_to_a_forging_host() {
     check_forgery_with_retired_keys(true);
 }

@@ -1,5 +1,6 @@
 //! Reads and audits give a true and complete answer, or fail.
 
+mod addresses;
 mod archives;
 mod audits;
 mod forgeries;
