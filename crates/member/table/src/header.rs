@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::body::create_reader;
 use crate::error::quote_text;
-use crate::number::{is_date, may_be_mistyped_number, resembles_number};
+use crate::number::{is_date, is_label, may_be_mistyped_number, resembles_number};
 use crate::{Schema, TableError};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -33,9 +33,9 @@ pub(crate) struct Header {
 pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), TableError> {
     let (mut body_offset, expected) = (0, schema.required.join(","));
     let mut closest: Option<(usize, Vec<&str>)> = None;
+    let is_data = |line| DELIMITERS.iter().any(|&it| resembles_row(line, it, schema));
     for (line_number, line) in (1..).zip(text.split_inclusive('\n').take(MAX_TITLE_LINES + 1)) {
         body_offset += line.len();
-        let mut is_data = false;
         for delimiter in DELIMITERS {
             let record = create_reader(line, delimiter).records().next().and_then(Result::ok);
             let mut names: Vec<_> = record.iter().flatten().map(normalize_name).collect();
@@ -49,9 +49,8 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
                 header
                     .check_names()
                     .map_err(|cause| TableError::InvalidHeader { line_number, cause })?;
-                if let Some(index) =
-                    text.lines().take(line_number - 1).position(|it| !header.may_be_title(it))
-                {
+                let mut titles = text.lines().take(line_number - 1);
+                if let Some(index) = titles.position(|it| is_data(it) || !header.may_be_title(it)) {
                     let cause = format!(
                         "no header above the data; move line {line_number} to the top, or delete this \
                          line if it is a title"
@@ -65,10 +64,6 @@ pub(crate) fn find_header(text: &str, schema: Schema) -> Result<(Header, &str), 
             if missing.len() < fewest_missing {
                 closest = Some((line_number, missing));
             }
-            is_data |= resembles_row(line, delimiter, schema);
-        }
-        if is_data {
-            break;
         }
     }
     let Some((line_number, missing)) = closest else {
@@ -110,19 +105,23 @@ impl Header {
             || self.matches_mistyped_row(line.split(char::from(self.delimiter))))
     }
 
-    /// Whether `fields` has the length of a row, and [`MIN_NUMERIC_VALUES`] required values that may be
-    /// numbers. A row that starts with a number may lack optional columns.
+    /// Whether [`MIN_NUMERIC_VALUES`] required values of `fields` may be numbers. The first or the last
+    /// suffices if the line fills the required columns and a further one. A line that starts with a label
+    /// must have the length of a row.
     fn matches_mistyped_row<'a>(&self, fields: impl Iterator<Item = &'a str>) -> bool {
         let fields: Vec<_> = fields.map(|field| field.trim().trim_matches('"').trim()).collect();
-        let Some(first) = fields.first() else { return false };
-        let min_field_count =
-            if resembles_number(first) { self.get_required_end() } else { self.names.len() };
+        if fields.len() < self.names.len() && fields.first().is_none_or(|first| is_label(first)) {
+            return false;
+        }
         let indexes = self.schema.required.iter().filter_map(|column| self.find_column(column));
-        let is_dated_title = is_date(first) && indexes.clone().any(|index| index == 0);
-        fields.len() >= min_field_count
-            && !is_dated_title
-            && indexes.filter(|&index| may_be_mistyped_number(fields[index])).count()
-                >= MIN_NUMERIC_VALUES
+        let values: Vec<_> =
+            indexes.map(|it| fields.get(it).copied().unwrap_or_default()).collect();
+        let is_filled = values.iter().all(|value| !(value.is_empty() || is_date(value)))
+            && fields.iter().take(self.names.len()).filter(|it| !it.is_empty()).count()
+                > values.len();
+        values.iter().filter(|value| may_be_mistyped_number(value)).count() >= MIN_NUMERIC_VALUES
+            || is_filled
+                && values.first().into_iter().chain(values.last()).any(|it| resembles_number(it))
     }
 
     /// In the order of the schema, with the quotes of `line` ignored.

@@ -4,6 +4,7 @@ const DECIMAL_MARKS: [char; 2] = ['.', ','];
 /// The spaces are the ordinary, no-break, thin and narrow no-break ones.
 const THOUSANDS_SEPARATORS: [char; 8] =
     ['.', ',', '\'', '\u{2019}', ' ', '\u{a0}', '\u{2009}', '\u{202f}'];
+const DIGIT_HOMOGLYPHS: [char; 4] = ['O', 'o', 'I', 'l'];
 
 #[derive(Clone, Copy)]
 pub(crate) enum Number {
@@ -43,16 +44,28 @@ pub(crate) fn resembles_number(field: &str) -> bool {
     text.split(THOUSANDS_SEPARATORS).all(is_digits) || parse_number(text).is_some()
 }
 
-/// Whether `text` is a number apart from typing errors or a unit, as `1OO`, `A12` and `500 EUR` are.
+/// Whether `text` is a number apart from typing errors or a unit, as `O`, `A12` and `500 EUR` are.
 pub(crate) fn may_be_mistyped_number(text: &str) -> bool {
-    let prefix = text.split_once(|it: char| it.is_ascii_digit()).map(|(prefix, _)| prefix);
-    prefix.is_some_and(|prefix| prefix.matches(char::is_alphabetic).count() <= 1) && !is_date(text)
+    match text.split_once(|it: char| it.is_ascii_digit()) {
+        Some((prefix, _)) => prefix.matches(char::is_alphabetic).count() <= 1 && !is_date(text),
+        None => text.contains(DIGIT_HOMOGLYPHS) && !is_label(text),
+    }
 }
 
-/// Whether `text` has three groups of digits and is no number, as `09.01.2027`.
+/// Whether `text` is a date, or has a letter that resembles no digit.
+pub(crate) fn is_label(text: &str) -> bool {
+    is_date(text) || text.contains(|it: char| it.is_alphabetic() && !DIGIT_HOMOGLYPHS.contains(&it))
+}
+
+/// Whether `text` has the groups of digits of a date or a time, as `09.01.2027`, `2027-01` and `1 May 27`.
 pub(crate) fn is_date(text: &str) -> bool {
-    let has_three_groups = |separator| text.split(separator).map(is_digits).eq([true; 3]);
-    ['.', '-', '/'].into_iter().any(has_three_groups) && parse_number(text).is_none()
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_date_separator = |separator: &str| {
+        matches!(separator, "-" | "/" | ":") || separator.matches(char::is_alphabetic).count() >= 3
+    };
+    (text.split('.').map(is_digits).eq([true; 3])
+        || text.trim_matches(|it| !is_digit(it)).split(is_digit).any(is_date_separator))
+        && parse_number(text).is_none()
 }
 
 fn parse_scientific(mantissa: &str, exponent: usize) -> Option<Number> {

@@ -94,20 +94,44 @@ fn quoted_or_repeatedly_mistyped_row_is_not_taken_for_a_title() {
         assert_refused(text, "line 1: no header above the data");
     }
     let text = "\"Fee, grid\",0,1,500\nreference,from,to,amount\nRent,0,1,7\n";
-    assert_refused(text, "no header above the data");
+    assert_refused(text, "line 1: no header above the data");
 }
 
-// A known failure: the line has the form of the title `2027-01-09;1;1700`.
 #[test]
-#[should_panic(expected = "Ok([(0, 1, 7")]
 fn row_with_a_date_as_its_first_account_is_not_taken_for_a_title() {
     assert_refused("1900-01-04,1,500\nfrom,to,amount\n0,1,7\n", "no header above the data");
 }
 
 #[test]
+fn row_with_two_errors_is_not_taken_for_a_title() {
+    for row in ["Main,Acme,500,Fee", "0,Acme,five,Fee", "O,l,500,", "O,1,500", "#0,12,500", "0,1"] {
+        let text = format!("{row}\nfrom,to,amount,reference\n0,1,7,Rent\n");
+        assert_refused(text, "line 1: no header above the data");
+    }
+}
+
+#[test]
+fn padded_title_is_skipped() {
+    for title in [
+        "Period;1 January 2027;31 January 2027;",
+        "Period;01-Jan-2027;31-Jan-2027;",
+        "Period;1. März 2027;31. März 2027;",
+        "Period;2027-01-01 00:00;2027-01-31 23:59;",
+        "Period;2027-01;2027-03;",
+        "From;2027-01-01;until;2027-01-31",
+        "Run;12;Total;1700",
+        "Payments;January;2027;",
+        "2027;;;",
+    ] {
+        let text = format!("{title}\nfrom;to;amount;reference\n0;1;7;Rent\n");
+        assert_eq!(parse_payments(text).map(|rows| rows.len()), Ok(1), "{title}");
+    }
+}
+
+#[test]
 fn title_with_the_field_count_of_a_row_is_refused_only_if_ambiguous() {
     let format_file = |title| format!("{title}\nfrom;to;amount\n0;1;1700\n");
-    for title in ["Run 12;09.01.2027;1700", "2027-01-09;1;1700", "Total;;1700", "Fees;2027;"] {
+    for title in ["Run 12;09.01.2027;1700", "Total;;1700", "Fees;2027;"] {
         assert_eq!(parse_payments(format_file(title)).map(|rows| rows.len()), Ok(1), "{title}");
     }
     // Without its `Q`, this title is a valid row.
