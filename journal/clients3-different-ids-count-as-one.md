@@ -8,6 +8,7 @@
 differ too, and the ids differ in a sign or in the case of a token's last letters. Accepting every respelled id with another reference was tried first, and then
 every token of mixed case. Both paid a retyped id again, such as `PayRun17` after `PayRun-17`.
 
-**Open.** `OUT-18` still needs `--repeat` after `OUT-17` with the same payee and amount and no reference: a Portuguese spreadsheet reads both as dates, so either may be a rewritten id.
+A Portuguese spreadsheet reads `OUT-17` as a date, but writes no month in capitals. So ids with one such prefix form a series, whose members are different payments.
+Counting them as stable instead would pay `43009`, the serial number of `OUT-17`, again.
 
-**Test:** `retries::ids_of_every_row_and_script_decide_before_contents`. `next_id_with_the_prefix_of_a_month_is_paid` is a known failure.
+**Test:** `retries::ids_of_every_row_and_script_decide_before_contents` and `next_id_with_the_prefix_of_a_month_is_paid`.

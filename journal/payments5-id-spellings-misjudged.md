@@ -4,9 +4,10 @@
 
 **Cause.** Another reference ruled out a lost letter. Words of mixed case counted as a generated token. The id without accents had to match exactly.
 
-**Fix.** With an equal amount, an `_` that precedes no digit may be a lost letter. A token needs a digit before a letter. The id without accents also matches in lower or upper case.
+**Fix.** With an equal payee and amount, such ids refuse the row unless a variant of its id shows that they differ by design. The ledger holds only digests,
+so the variants are hashed: a letter after a number (`rent-flat-20Б`), or another case in a token of which one form has no word (`5gXyZaA`).
+The id without accents also matches in lower or upper case. A first fix, for `_` alone, still paid `Z-hler-7` and `2027RentMAR`.
 
-**Open.** `Z-hler-7` after `Zähler-7`, and `2027RentMAR` after `2027RentMar`, are still paid with another reference. Refusing every equal amount was considered and not built:
-it would refuse the new ids `rent-flat-20` after `rent-flat-20Б`, and `5gXyZaa` after `5gXyZaA`. The ledger holds only digests of a paid id.
+**Cost.** `rent-flat-20` needs `--repeat` after `rent-flat-20-май` with its payee and amount. So do tokens that differ only in case, if both spell a word by chance.
 
-**Test:** the clerk tests in `id_spellings.rs`, where the open cases are known failures.
+**Test:** the clerk tests in `id_spellings.rs`.

@@ -18,7 +18,7 @@ use crate::record::Header;
 use crate::sender::{RequestEnd, Sender};
 use crate::similarity::{Identity, search_index};
 use crate::{
-    Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, PaymentRow, RunError, SavedCall,
+    Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, PaymentRow, RunError, RunName, SavedCall,
 };
 
 #[derive(Clone, Debug)]
@@ -66,7 +66,7 @@ pub async fn pay_call(
         |request: &KeyedRequest| request.calls.iter().any(|call| guard_keys.contains(&call.key));
     loop {
         let checked = index.synchronize_runs(ledger).await?;
-        let earlier = find_payment(ledger, index, call, Identity::None, checked, &options.intent);
+        let earlier = find_payment(ledger, index, call, false, checked, &options.intent);
         match earlier.await {
             Ok(Some(saved)) => return Ok(CallEnd::SavedEarlier(saved)),
             Ok(None) => {}
@@ -141,30 +141,34 @@ pub async fn check_keyed_call(
         let key = compute_call_key(call);
         return index.mark_call_reported(key, index.find_call(key)?.as_ref()).map(|()| None);
     }
-    find_payment(ledger, index, call, Identity::Key, checked, intent).await
+    find_payment(ledger, index, call, true, checked, intent).await
 }
 
 async fn find_payment(
     ledger: &impl Ledger,
     index: &Index,
     call: &Call,
-    identity: Identity<'_>,
+    has_key: bool,
     checked: LedgerTime,
-    &Intent { skips_paid, earliest_payment_ms, .. }: &Intent,
+    &Intent { ref name, skips_paid, earliest_payment_ms, .. }: &Intent,
 ) -> Result<Option<SavedCall>> {
     let (key, file) = (compute_call_key(call), convert_to_file(call));
     let attempt = index.find_attempt(key)?;
     // Another host's equal command matters only to a payment that has no key of its own.
-    let includes_other_hosts = file.is_some() && matches!(identity, Identity::None);
-    if let Some(last) = index.find_call(key)?
-        && !index.is_reported(&last.request_id.0)?
-        && (includes_other_hosts || attempt.is_some_and(|time| time.height < last.time.height))
-    {
-        return if skips_paid {
-            Ok(Some(last))
-        } else {
-            Err(Doubt::from_unreported_call(&last, call).into())
-        };
+    let includes_other_hosts = file.is_some() && !has_key;
+    let digest =
+        KeyDigest::compute("command", &(key, name.as_ref().map(RunName::compute_second_id)));
+    if let Some(last) = index.find_call(key)? {
+        let is_unreported = !index.is_reported(&last.request_id.0)?;
+        let is_in_doubt = is_unreported
+            && (includes_other_hosts || attempt.is_some_and(|time| time.height < last.time.height));
+        let was_skipped = !is_unreported && index.may_be_retried(last.request_id, digest)?;
+        if skips_paid && (is_in_doubt || includes_other_hosts || was_skipped) {
+            index.mark_skipped(last.request_id, digest)?;
+            return Ok(Some(last));
+        } else if is_in_doubt || has_key && was_skipped {
+            return Err(Doubt::from_unreported_call(&last, call).into());
+        }
     }
     let gap = index.read_progress()?.gap;
     if let Some(attempt) = attempt.filter(|time| time.height < gap.height) {
@@ -173,7 +177,8 @@ async fn find_payment(
 
     let Some(file) = file.filter(has_reference) else { return Ok(None) };
     index.synchronize_feed(ledger, checked.height).await?;
-    index.read_snapshot(|| {
+    let earlier = index.read_snapshot(|| {
+        let identity = Identity::Call { has_key, digest };
         let findings = search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
         if !(findings.is_empty() || skips_paid && findings.is_paired()) {
             return Err(Doubt::from_similar_call(index, &findings)?.into());
@@ -189,7 +194,9 @@ async fn find_payment(
             request_id: first.request_id,
             outcomes: findings.pairs.iter().map(|(_, saved)| saved.outcome).collect(),
         }))
-    })
+    })?;
+    earlier.iter().try_for_each(|saved| index.mark_skipped(saved.request_id, digest))?;
+    Ok(earlier)
 }
 
 pub(crate) fn has_reference(call: &PaymentFile) -> bool {

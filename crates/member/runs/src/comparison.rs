@@ -2,19 +2,20 @@
 //!
 //! A row's queries select the candidates, and [`compare_row`] judges each.
 
-use silverbrook_types::{Height, Reference};
+use silverbrook_types::{Height, KeyDigest, Reference};
 
 use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
+use crate::id_variants::{IdSeries, differs_by_design, has_letter_suffix};
 use crate::payment::Payment;
 use crate::record::SavedTransfer;
 use crate::reference::{
     Match, compare_references, is_rewritten_reference, list_reference_fingerprints,
 };
-use crate::row_id::{IdKind, RowId, differs_by_design, is_integer};
+use crate::row_id::{IdKind, RowId, is_integer};
 use crate::spelling::{
     Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters, remove_accents,
 };
-use crate::spreadsheet::is_stable_text;
+use crate::spreadsheet::{compute_date_series, is_stable_text};
 use crate::{PaymentFile, PaymentRow};
 
 /// A search, which all rows with the same parameters share.
@@ -24,6 +25,10 @@ pub(crate) struct Query {
     pub omission: Omission,
     /// A transfer with a stable id is a different payment.
     pub excludes_stable_ids: bool,
+    /// So is one with an id of this series.
+    pub excluded_id_series: Option<IdSeries>,
+    /// So is one with a reference of this series of dates.
+    pub excluded_date_series: Option<KeyDigest>,
     /// The user has already decided about the transfers through this height.
     pub after: Height,
 }
@@ -40,6 +45,11 @@ pub(crate) enum Omission {
 impl Query {
     /// Whether `saved`, which has the fingerprint, is a result apart from its id and height.
     pub fn accepts_reference(&self, saved: &SavedTransfer) -> bool {
+        if self.excluded_date_series.is_some()
+            && self.excluded_date_series == compute_date_series(&saved.get_reference().to_string())
+        {
+            return false;
+        }
         match self.omission {
             Omission::NonAsciiLetters => {
                 !Charset::classify_text(&saved.get_reference().to_string()).has_intact_letters()
@@ -49,6 +59,12 @@ impl Query {
             }
             Omission::None | Omission::WholeReference => true,
         }
+    }
+
+    /// Whether the id of `saved` declares it a different payment.
+    pub fn excludes_id(&self, saved: &SavedTransfer) -> bool {
+        self.excludes_stable_ids && saved.has_stable_id()
+            || self.excluded_id_series.zip(saved.key).is_some_and(|(it, key)| it.contains_key(key))
     }
 
     /// The samples of a pruned run that stand for a result, as [`Self::accepts_reference`] selects those.
@@ -84,11 +100,25 @@ pub(crate) fn iterate_queries(
                 (Fingerprint::from_amount(&row.transfer, class), omission)
             })
         });
+        let id_series = row.id.as_deref().and_then(IdSeries::new);
+        let reference = row.reference.to_string();
+        // The query of its own spelling finds an equal reference of the series.
+        let date_series = compute_date_series(&reference)
+            .map(|it| (it, Fingerprint::from_reference(&row.transfer, &Spelling::new(&reference))));
         by_id.chain(by_reference).chain(list_encoding_searches(row)).chain(by_amount).map(
             move |(fingerprint, omission)| {
-                let excludes_stable_ids = own_id.is_some_and(|id| id.recorded.is_stable)
-                    && fingerprint.kind() != FingerprintKind::Id;
-                (row_index, Query { fingerprint, omission, excludes_stable_ids, after })
+                let is_by_contents = fingerprint.kind() != FingerprintKind::Id;
+                let query = Query {
+                    fingerprint,
+                    omission,
+                    excludes_stable_ids: is_by_contents
+                        && own_id.is_some_and(|id| id.recorded.is_stable),
+                    excluded_id_series: id_series.filter(|_| is_by_contents),
+                    excluded_date_series: date_series
+                        .and_then(|(series, own)| (fingerprint != own).then_some(series)),
+                    after,
+                };
+                (row_index, query)
             },
         )
     })
@@ -180,14 +210,12 @@ fn compare_equal_spellings(
     }
 }
 
-/// With another reference, that takes an equal amount and an id whose `_` may replace a letter.
+/// With another reference, that takes an equal amount, and a paid id that is not the row's with a suffix.
 fn may_be_one_invoice(row: &PaymentRow, saved: &SavedTransfer) -> bool {
-    let has_placeholder = row.id.as_deref().is_some_and(|id| {
-        id.split('_').skip(1).any(|suffix| !suffix.starts_with(|it: char| it.is_ascii_digit()))
-    });
     row.transfer.to == saved.transfer.to
         && (!has_other_reference(row, saved)
-            || has_placeholder && row.transfer.amount == saved.transfer.amount)
+            || row.transfer.amount == saved.transfer.amount
+                && !row.id.as_deref().is_some_and(|text| has_letter_suffix(text, saved)))
 }
 
 /// Whether the id of `saved` is that of `row` without its accents, as `A-17` and `a-17` are of `Å-17`.

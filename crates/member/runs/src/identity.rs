@@ -72,7 +72,14 @@ impl Plan {
             unmatched.retain(|group| {
                 let contents = group[0].key.and_then(|key| originals.get(&key));
                 let payment = contents.and_then(|contents| unpaid.get_mut(contents)?.pop());
-                payment.map(|payment| result.add_edit(file, payment, group)).is_none()
+                match payment {
+                    Some(payment) if payment.contents == compute_group_contents(group) => {
+                        self.set_records(file, payment, group);
+                    }
+                    Some(payment) => result.add_edit(file, payment, group),
+                    None => {}
+                }
+                payment.is_none()
             });
         }
         result.missing.extend(unmatched.into_iter().flatten());

@@ -18,6 +18,7 @@ mod error;
 mod file;
 mod fingerprint;
 mod guard;
+mod id_variants;
 mod identity;
 mod index;
 mod key_monitor;

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount};
 
 use crate::PaymentFile;
-use crate::comparison::{Query, compare_row, has_related_reference, iterate_queries};
+use crate::comparison::{Query, compare_row, has_other_id, has_related_reference, iterate_queries};
 use crate::fingerprint::FingerprintKind;
 use crate::payment::Payment;
 use crate::record::SavedTransfer;
@@ -129,7 +129,11 @@ impl Pairing<'_> {
         let transfers = self.by_credit.get_mut(&key).filter(|_| best_evidence <= evidence)?;
         let is_paired = |saved: &SavedTransfer| self.paired.contains_key(&saved.get_position());
         while transfers.pop_if(|saved| is_paired(saved)).is_some() {}
-        let unpaired = transfers.iter().enumerate().rev().filter(|(_, saved)| !is_paired(saved));
+        // The id of a linked group's first row also finds the group's other rows.
+        let unpaired = transfers.iter().enumerate().rev().filter(|(_, saved)| {
+            !(is_paired(saved)
+                || kind == FingerprintKind::Id && has_other_id(payment, row_index, saved))
+        });
         let (index, _) =
             unpaired.take(MAX_PAIRING_ATTEMPTS).find(|(_, saved)| {
                 match compare_row(self.file, payment, row_index, kind, saved) {

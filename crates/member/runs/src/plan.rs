@@ -25,7 +25,7 @@ use crate::{Index, PaymentFile, PaymentRow, RunError, RunName};
 /// What the flags say about a file.
 #[derive(Clone, Debug, Default)]
 pub struct Intent {
-    /// Without one, the file starts a run with a generated name.
+    /// The value of `--key`. Without one, a file starts a run with a generated name.
     pub name: Option<RunName>,
     /// The rows differ from every payment outside the run.
     pub is_repeat: bool,
@@ -212,11 +212,12 @@ fn search_whole_file(
     if rejected.is_empty() {
         return Findings::default();
     }
-    // The payer is omitted, because its correction adds no resemblance.
-    let get_fields = |row: &PaymentRow| (get_credit(&row.transfer), row.reference.clone());
+    let get_fields =
+        |row: &PaymentRow| (row.transfer.from, get_credit(&row.transfer), row.reference.clone());
     let file_counts = file.rows.iter().counts_by(get_fields);
-    let get_saved_fields =
-        |saved: &SavedTransfer| (get_credit(&saved.transfer), saved.get_reference());
+    let get_saved_fields = |saved: &SavedTransfer| {
+        (saved.transfer.from, get_credit(&saved.transfer), saved.get_reference())
+    };
     // The attempts of one row have the same key and contents.
     let sent = (paid.iter().chain(rejected.iter().rev()).copied())
         .unique_by(|group| (group[0].key, compute_group_contents(group)))

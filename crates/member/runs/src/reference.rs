@@ -5,7 +5,9 @@ use silverbrook_types::{Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
-use crate::spreadsheet::list_cell_values;
+use crate::spreadsheet::{
+    compute_date_series, is_whole_value, list_cell_values, list_separators, parse_decimal,
+};
 
 /// How closely a row resembles a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +68,19 @@ impl ReferenceForms {
             )
     }
 
+    /// `2027.01` and `2027.1` have one spelling, but the second may be what a spreadsheet left of `2027.10`.
+    fn is_other_number(&self, other: &Self) -> bool {
+        parse_decimal(&self.text)
+            .zip(parse_decimal(&other.text))
+            .is_some_and(|(left, right)| left != right)
+    }
+
     /// Whether a spreadsheet may store both as one number or date.
     fn has_common_value(&self, other: &Self) -> bool {
+        let series = compute_date_series(&self.text);
+        if series.is_some() && series == compute_date_series(&other.text) {
+            return false;
+        }
         let (values, other_values) = (self.list_values(), other.list_values());
         other_values.contains(&self.spelling)
             || values.iter().any(|value| *value == other.spelling || other_values.contains(value))
@@ -81,7 +94,7 @@ pub(crate) fn compare_references(
     is_amount_equal: bool,
 ) -> Option<Match> {
     let (left, right) = (ReferenceForms::new(left)?, ReferenceForms::new(right)?);
-    if left.spelling == right.spelling {
+    let found = if left.spelling == right.spelling {
         Some(Match::Close)
     } else if left.joined == right.joined {
         left.compare_separators(&right, is_amount_equal)
@@ -93,14 +106,18 @@ pub(crate) fn compare_references(
         (left.may_differ_by_encoding(&right)
             || is_amount_equal && (left.has_common_value(&right) || is_misread()))
         .then_some(Match::Loose)
-    }
+    };
+    found.map(|found| if left.is_other_number(&right) { Match::Loose } else { found })
 }
 
-/// Whether a spreadsheet may have made one reference of the other. Two that each have several values, as
-/// `1/2/27` and `2/1/27` do, are in one notation, and so differ.
+/// Whether a spreadsheet has clearly made one reference of the other: both are one whole value, in two
+/// notations. `2027.1` and `2027.10` are in one, as are two that each have several values.
 pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> bool {
     ReferenceForms::new(left).zip(ReferenceForms::new(right)).is_some_and(|(left, right)| {
         left.has_common_value(&right)
+            && !left.is_other_number(&right)
+            && list_separators(&left.text) != list_separators(&right.text)
+            && [&left, &right].iter().all(|it| is_whole_value(&it.text))
             && [&left, &right].iter().any(|it| it.list_values().len() <= 1)
     })
 }

@@ -15,10 +15,6 @@ use crate::spreadsheet::is_stable_text;
 /// Flags in the two bits that the fingerprint of an id leaves zero.
 const PRESENT_BIT: i64 = 1;
 const STABLE_BIT: i64 = 2;
-/// Bounds the variants of a long id that are hashed.
-const MAX_SIGNS: usize = 8;
-/// Consecutive tokens differ within this many last characters.
-const TOKEN_COUNTER_LENGTH: usize = 4;
 /// A keyed call records this many bytes of an id's key: 8 of its spelling, and the others of its exact text.
 pub(crate) const SHORT_KEY_BYTES: usize = 10;
 
@@ -49,10 +45,8 @@ pub(crate) enum IdKind {
 impl RowId {
     pub fn new(text: &str) -> Self {
         let prefix = Spelling::from_ascii_characters(text).compute_digest(());
-        let (key, charset) = (
-            join_digests(prefix, KeyDigest::compute("row id", &text)),
-            Charset::classify_text(text),
-        );
+        let (key, charset) =
+            (join_digests(prefix, compute_text_digest(text)), Charset::classify_text(text));
         let fingerprint = match charset {
             Charset::Damaged => compute_damaged_fingerprint(key),
             _ if text.is_ascii() => Fingerprint::from_id(key),
@@ -96,35 +90,17 @@ impl RowId {
     }
 }
 
-pub(crate) fn is_integer(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
+/// A quick test without false negatives for whether `key` is that of the id `text`.
+pub(crate) fn may_have_key(text: &str, key: KeyDigest) -> bool {
+    join_digests(key, compute_text_digest(text)).0.starts_with(&key.0[..SHORT_KEY_BYTES])
 }
 
-/// Whether no retyping makes `text` of the other id with `key`, which has its spelling. That holds for a
-/// sign, as in `FCR+15` and `FCR-15`, and for the case of a token's last letters, as in `5gXyZaA` and `5gXyZaa`.
-pub(crate) fn differs_by_design(text: &str, key: KeyDigest) -> bool {
-    let has_key = |text: &String| RowId::new(text).compare_text(key) == Some(true);
-    let is_token = text.bytes().all(|byte| byte.is_ascii_alphanumeric())
-        && text
-            .chars()
-            .tuple_windows()
-            .any(|(left, right)| !left.is_uppercase() && right.is_uppercase())
-        && text.contains(char::is_lowercase)
-        // Words with a final number, such as `RentMar27`, are no token.
-        && text.trim_end_matches(char::is_numeric).contains(char::is_numeric);
-    let other_signs = text.match_indices(['+', '-']).take(MAX_SIGNS).map(|(index, sign)| {
-        [&text[..index], if sign == "+" { "-" } else { "+" }, &text[index + 1..]].concat()
-    });
-    let other_cases = is_token.then(|| {
-        let (head, tail) = text.split_at(text.len().saturating_sub(TOKEN_COUNTER_LENGTH));
-        let cases = tail.chars().map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]);
-        let variants =
-            cases.multi_cartesian_product().map(|tail| head.chars().chain(tail).collect());
-        variants.filter(|it: &String| {
-            it.contains(char::is_lowercase) && it[1..].contains(char::is_uppercase)
-        })
-    });
-    other_signs.chain(other_cases.into_iter().flatten()).any(|text| has_key(&text))
+fn compute_text_digest(text: &str) -> KeyDigest {
+    KeyDigest::compute("row id", &text)
+}
+
+pub(crate) fn is_integer(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// The keys of the calls that record `ids`, after the call with `key`. Each holds two values of 8

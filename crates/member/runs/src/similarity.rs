@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use itertools::Itertools;
-use silverbrook_types::{Height, Transfer};
+use silverbrook_types::{Height, KeyDigest, Transfer};
 
 use crate::comparison::{Omission, Query, iterate_queries};
 use crate::error::Result;
@@ -35,8 +35,11 @@ pub(crate) struct Findings {
 /// What identifies the payments of a command.
 #[derive(Clone, Copy)]
 pub(crate) enum Identity<'a> {
-    None,
-    Key,
+    /// A single call, with or without an idempotency key. `digest` is equal for each repeat of its command.
+    Call {
+        has_key: bool,
+        digest: KeyDigest,
+    },
     Run(RunId),
     /// A file that is paid as one keyed call, with the transfers that its caller may know of.
     KeyedFile(&'a dyn Fn(&Transfer) -> bool),
@@ -95,9 +98,10 @@ pub(crate) fn search_transfers(
     });
     let by_fingerprint = entries.into_group_map();
     let candidates = count_queries(file, payments).filter_map(|(_, query)| {
-        let found = by_fingerprint.get(&query.fingerprint)?.iter().filter(|saved| {
-            !(query.excludes_stable_ids && saved.has_stable_id()) && query.accepts_reference(saved)
-        });
+        let found = by_fingerprint
+            .get(&query.fingerprint)?
+            .iter()
+            .filter(|saved| !query.excludes_id(saved) && query.accepts_reference(saved));
         Some((query, found.cloned().collect()))
     });
     pair_payments(file, payments, &candidates.collect())
@@ -137,12 +141,12 @@ pub(crate) fn search_index(
             pruned_runs.insert(query, run.clone());
         }
     }
-    // A payment resembles nothing only if each of its queries was read to the end.
+    // A row resembles nothing only if each of its queries was read to the end.
     let mut findings = loop {
         let findings = pair_payments(file, payments, &candidates);
         let found_rows = findings.collect_row_indices();
         let is_unmatched = |payment: &&Payment| {
-            !limits.is_empty() && !payment.rows.clone().any(|index| found_rows.contains(&index))
+            !limits.is_empty() && !payment.rows.clone().all(|index| found_rows.contains(&index))
         };
         let unmatched = payments.iter().copied().filter(is_unmatched).collect_vec();
         let queries = count_queries(file, &unmatched);
@@ -188,13 +192,11 @@ fn list_candidates(
 ) -> Result<Vec<Rc<SavedTransfer>>> {
     let kind = query.fingerprint.kind();
     let is_by_amount_alone = query.omission == Omission::WholeReference;
-    let (reads_stable_ids, reads_keys) = match identity {
-        Identity::None | Identity::Run(_) => (!query.excludes_stable_ids, true),
-        Identity::Key => (!query.excludes_stable_ids, false),
+    let (compares_ids, reads_keys) = match identity {
+        Identity::Run(_) => (true, true),
+        Identity::Call { has_key, .. } => (true, !has_key),
         // Earlier releases recorded no id of such a file, so an id does not declare its reference new.
-        Identity::KeyedFile(_) => {
-            (!query.excludes_stable_ids || kind == FingerprintKind::Reference, !is_by_amount_alone)
-        }
+        Identity::KeyedFile(_) => (kind != FingerprintKind::Reference, !is_by_amount_alone),
     };
     let is_candidate = |saved: &SavedTransfer| match identity {
         Identity::Run(id) => Ok(saved.get_run() != Some(id)),
@@ -203,14 +205,14 @@ fn list_candidates(
             Ok(is_visible(&saved.transfer) && (!is_by_amount_alone || saved.get_run().is_some()))
         }
         // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
-        Identity::None | Identity::Key if kind == FingerprintKind::Amount => {
-            index.is_reported(&saved.request_id.0).map(|is_reported| !is_reported)
+        Identity::Call { digest, .. } if kind == FingerprintKind::Amount => {
+            index.may_be_retried(saved.request_id, digest)
         }
-        Identity::None | Identity::Key => Ok(true),
+        Identity::Call { .. } => Ok(true),
     };
     let namespaces = [
         Some(Namespace::Anonymous),
-        reads_stable_ids.then_some(Namespace::StableId),
+        (!(compares_ids && query.excludes_stable_ids)).then_some(Namespace::StableId),
         reads_keys.then_some(Namespace::IdempotencyKey),
     ];
     let mut found = Vec::new();
@@ -220,7 +222,10 @@ fn list_candidates(
             if found.len() == max_count {
                 return Ok(ControlFlow::Break(()));
             }
-            if query.accepts_reference(&saved) && is_candidate(&saved)? {
+            if query.accepts_reference(&saved)
+                && !(compares_ids && query.excludes_id(&saved))
+                && is_candidate(&saved)?
+            {
                 found.push(Rc::new(saved));
             }
             Ok(ControlFlow::Continue(()))
@@ -283,7 +288,21 @@ mod tests {
     /// Whether a row with the reference and id in `cells` resembles the pruned `run`.
     fn resembles_pruned_run(cells: &str, run: &RunSummary) -> bool {
         let (file, index) = (parse_row(cells), Index::from_pruned_run(run.clone()));
-        !search_index(&index, &file, &[&file.payments[0]], Identity::None).unwrap().is_empty()
+        !search_index(&index, &file, &[&file.payments[0]], Identity::Run(RunId([0; 8])))
+            .unwrap()
+            .is_empty()
+    }
+
+    #[test]
+    fn queries_of_a_dated_reference_omit_its_series() {
+        let (file, saved) =
+            (parse_row("2027-01-09-002,"), create_payment(&parse_row("2027-01-09-001,"), None));
+        let shared = iterate_queries(&file, &file.payments[0])
+            .filter(|(_, query)| saved.list_fingerprints().contains(&query.fingerprint));
+        assert_eq!(
+            shared.map(|(_, query)| query.accepts_reference(&saved)).collect_vec(),
+            [false; 2]
+        );
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use itertools::Itertools;
 use jiff::civil::{Date, date};
+use silverbrook_types::KeyDigest;
 
 use crate::spelling::Spelling;
 
@@ -65,10 +66,46 @@ pub(crate) fn list_cell_values(text: &str) -> Vec<String> {
     if is_stable_text(text) {
         return Vec::new();
     }
-    let number = text.trim().replace(',', ".").parse::<f64>().ok();
-    let number = number.filter(|number| number.abs() < 10f64.powi(SPREADSHEET_DIGITS as i32));
+    let number =
+        parse_decimal(text).filter(|number| number.abs() < 10f64.powi(SPREADSHEET_DIGITS as i32));
     let serials = list_dates(text).into_iter().map(|date| (date - SERIAL_EPOCH).get_days().into());
     number.into_iter().chain(serials).map(|value| value.to_string()).collect()
+}
+
+pub(crate) fn parse_decimal(text: &str) -> Option<f64> {
+    text.trim().replace(',', ".").parse().ok().filter(|number: &f64| number.is_finite())
+}
+
+/// Whether the values of [`list_cell_values`] omit nothing of `text`, such as a time of day or a suffix.
+pub(crate) fn is_whole_value(text: &str) -> bool {
+    let spelling = Spelling::new(text);
+    parse_decimal(text).is_some()
+        || spelling.iterate_words().all(|word| find_month(word).is_some())
+            && spelling.iterate_numbers().skip(count_date_numbers(&spelling)).all(|it| it == "0")
+}
+
+/// The characters of `text` between its numbers. A spreadsheet's rewriting of a date changes them.
+pub(crate) fn list_separators(text: &str) -> Vec<&str> {
+    text.split(|it: char| it.is_ascii_digit()).filter(|part| !part.is_empty()).collect()
+}
+
+/// Equal for dates in one notation that have further numbers, as `2027-01-09-001` and `2027-01-10-002` do.
+/// No spreadsheet makes one of the other. If day and month may be swapped, the date must be equal too.
+pub(crate) fn compute_date_series(text: &str) -> Option<KeyDigest> {
+    if is_stable_text(text) || list_dates(text).is_empty() {
+        return None;
+    }
+    let numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
+    let (numbers, count) = (numbers.collect_vec(), count_date_numbers(&Spelling::new(text)));
+    let (date, _) = numbers.split_at_checked(count).filter(|(_, further)| !further.is_empty())?;
+    let lengths = date.iter().map(|number| number.len()).collect_vec();
+    let ambiguous_date = (lengths.len() == 3 && lengths[0] != 4).then_some(date);
+    Some(KeyDigest::compute("date series", &(list_separators(text), lengths, ambiguous_date)))
+}
+
+/// How many numbers a date has if it is written as in `spelling`.
+fn count_date_numbers(spelling: &Spelling) -> usize {
+    if spelling.iterate_words().any(|word| find_month(word).is_some()) { 2 } else { 3 }
 }
 
 /// Each reading of `text` as a date. A month stands for its first day.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, ErrorCode, Params, Transaction, TransactionBehavior};
-use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex};
+use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex, RequestId};
 
 use self::integrity::{decode_value, encode_value};
 use crate::error::Result;
@@ -111,6 +111,17 @@ impl Index {
 
     pub(crate) fn is_reported(&self, id: &[u8]) -> Result<bool> {
         self.has_row("SELECT 1 FROM reported WHERE id = ?", [id])
+    }
+
+    /// Records that `--skip-paid` has counted the request `id` as the payment of the command with `digest`.
+    pub(crate) fn mark_skipped(&self, id: RequestId, digest: KeyDigest) -> Result<()> {
+        self.mark_reported(&[id.0, digest.0].concat())
+    }
+
+    /// Whether the command with `digest` may be a retry of the request `id`: this host has not reported that
+    /// request, or has reported it as this command's.
+    pub(crate) fn may_be_retried(&self, id: RequestId, digest: KeyDigest) -> Result<bool> {
+        Ok(!self.is_reported(&id.0)? || self.is_reported(&[id.0, digest.0].concat())?)
     }
 
     /// Records that a call with `key` may execute above `time`.

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use crate::retries::Host;
+use crate::retries::{Host, format_file};
 
 #[tokio::test(start_paused = true)]
 async fn correction_is_compared_with_a_row_of_a_later_request() {
@@ -21,8 +21,7 @@ async fn correction_of_any_fields_is_compared_with_its_run() {
         ("0,99,50,Other", "0,3,5,INV-18", resembles),
         ("0,99,5,INV-18\n0,99,5,INV-18", "0,99,5,INV-18\n0,3,5,INV-18", resembles),
         ("0,99,50,Other", "0,3,5,INV-19", Ok(1)),
-        // The first file already had both rows, and only the payer changes.
-        ("2,3,5,INV-18", "0,3,5,INV-18", Ok(1)),
+        ("2,3,5,INV-18", "0,3,5,INV-18", resembles),
     ] {
         let (host, command) = (Host::new(), "a --allow-partial");
         for paid_count in [1, 0] {
@@ -47,4 +46,17 @@ async fn correction_is_compared_with_a_row_whose_payer_was_corrected() {
     host.expect_rows(command, "0,4,1,Fee\n2,3,5,INV-18\n0,99,5,INV-18", Ok(1)).await;
     host.expect_rows(command, "0,4,1,Fee\n0,3,5,INV-18\n0,99,5,INV-18", Ok(1)).await;
     host.expect_rows(command, "0,4,1,Fee\n0,3,5,INV-18\n0,3,5,INV-18", Err("rows resemble")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_of_rejected_rows_with_an_added_row_is_retried() {
+    let (host, text) = (Host::new(), format_file("0,4,1,Fee\n0,99,5,INV-18"));
+    let (_, rejected) = host.submit_file("a --allow-partial", &text).await.unwrap();
+    let last_line = rejected.lines().last().unwrap().replace("0,99,5", "1,3,2");
+    let added =
+        last_line.split(',').map(|it| if it.starts_with("row-") { "" } else { it }).join(",");
+    let corrected = format!("{}{added}\n", rejected.replace("0,99,5", "0,3,3"));
+    for expected in [2, 0] {
+        assert_eq!(host.submit_file("", &corrected).await.unwrap().0, expected);
+    }
 }

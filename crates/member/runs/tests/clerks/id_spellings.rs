@@ -25,23 +25,22 @@ async fn accented_id_is_paid_after_an_unaccented_one_in_another_case() {
     expect_second_row("Rent,a-19", "Other,Å-19", Ok(1)).await;
 }
 
-// A known failure: the ledger's digests do not tell this from `rent-flat-20` after `rent-flat-20Б`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: Ok(1)")]
 async fn id_with_a_hyphen_for_a_letter_is_refused_with_another_reference() {
     expect_second_row("INV-1,Zähler-7", "Meter fee,Z-hler-7", Err("resemble")).await;
 }
 
-// A known failure: words after a digit count as a generated token.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: Ok(1)")]
 async fn id_of_a_number_and_words_in_another_case_is_refused_with_another_reference() {
     expect_second_row("INV-1,2027RentMar", "Rent,2027RentMAR", Err("resemble")).await;
 }
 
-// A known failure: `out` abbreviates a Portuguese month, so both ids count as rewritable dates.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "resemble earlier payments")]
 async fn next_id_with_the_prefix_of_a_month_is_paid() {
     expect_second_row(",OUT-17", ",OUT-18", Ok(1)).await;
+    expect_second_row("Rent,SET0017", "Rent,SET2018", Ok(1)).await;
+    for rewritten in [",OUT-17", ",17/out", ",out-27", ",43009"] {
+        expect_second_row(",OUT-17", rewritten, Err("resemble")).await;
+        expect_second_row(rewritten, ",OUT-17", Err("resemble")).await;
+    }
 }

@@ -13,6 +13,7 @@ mod incidents;
 mod job;
 mod ledger;
 mod office;
+mod resemblance;
 mod retries;
 mod scenarios;
 

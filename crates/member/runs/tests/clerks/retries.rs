@@ -14,8 +14,8 @@ use crate::office::{create_call, create_index};
 const HEADER: &str = "from,to,amount,reference,id,linked\n";
 
 pub struct Host {
-    ledger: MockLedger,
-    index: Index,
+    pub ledger: MockLedger,
+    pub index: Index,
 }
 
 impl Host {
@@ -50,7 +50,7 @@ impl Host {
     }
 
     /// Returns the number of rows that the command paid, and its file of rejected rows.
-    async fn submit_file(&self, command: &str, text: &str) -> Result<(usize, String), String> {
+    pub async fn submit_file(&self, command: &str, text: &str) -> Result<(usize, String), String> {
         let (file, result) = self.send_file(command, text).await?;
         index_run(&self.ledger, &self.index, &result).await.unwrap();
         if let Some(found) =
@@ -86,7 +86,7 @@ impl Host {
 }
 
 /// A row of `rows` may omit its last cells.
-fn format_file(rows: &str) -> String {
+pub fn format_file(rows: &str) -> String {
     let pad_row = |row: &str| row.split(',').pad_using(6, |_| "").join(",") + "\n";
     HEADER.to_owned() + &rows.lines().map(pad_row).join("")
 }

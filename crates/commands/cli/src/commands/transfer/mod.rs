@@ -307,7 +307,7 @@ impl SubmissionArguments {
         let key_time_ms = self.key.as_ref().and_then(IdempotencyKey::get_time_ms);
         let created_ms = key_time_ms.filter(|&time_ms| time_ms <= get_unix_time_ms()).unwrap_or(0);
         Intent {
-            name: None,
+            name: self.key.as_ref().and_then(|key| key.as_str().parse().ok()),
             is_repeat: self.repeat,
             skips_paid: self.skip_paid,
             earliest_payment_ms: if self.retention.ignore_pruned_keys {

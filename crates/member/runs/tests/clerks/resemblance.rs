@@ -1,0 +1,123 @@
+//! Which earlier payments refuse a row, and which of them `--skip-paid` counts as that row.
+
+use itertools::Itertools;
+use silverbrook_runs::*;
+use silverbrook_types::Call;
+use tokio::time::Instant;
+
+use crate::job::Row;
+use crate::ledger::DAY;
+use crate::office::create_call;
+use crate::retries::{Host, format_file};
+
+const RESEMBLES: Result<usize, &str> = Err("resemble earlier payments");
+
+/// Pays 5 to account 3.
+pub fn create_transfer(reference: &str) -> Call {
+    create_call(&Row { credit: (3, 5), reference: reference.to_owned(), ..Row::default() })
+}
+
+/// Each of `cells` is the reference and id of a row. Either is paid first, and the other then has `--skip-paid`.
+async fn expect_in_both_orders(cells: [&str; 2], expected: Result<usize, &str>) {
+    for [first, second] in [cells, [cells[1], cells[0]]] {
+        let host = Host::new();
+        host.expect_rows("a", &format!("0,3,5,{first}"), Ok(1)).await;
+        host.expect_rows("b --skip-paid", &format!("0,3,5,{second}"), expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn references_that_share_a_part_of_their_value_are_not_skipped() {
+    for (references, expected) in [
+        (["2027-01-09-001", "2027-01-09-003"], Ok(1)),
+        (["2027-01-09-9", "2027-01-10-10"], Ok(1)),
+        (["2027-01-09T15:15Z", "2027-01-09T15:30Z"], Ok(1)),
+        (["9 Jan 2027 15:15", "9 Jan 2027 15:30"], Ok(1)),
+        (["1/13/27 15:15", "1/13/27 15:30"], Ok(1)),
+        (["2027-01-09-001", "2027-01-09-1"], Ok(0)),
+        (["2027-01-09", "09.01.2027 00:00"], Ok(0)),
+        (["2027-01-09", "2027-01-09-2"], RESEMBLES),
+        (["2027-01-09-E", "2027-01-09-T"], RESEMBLES),
+        (["2027-01-09 15:30:45", "09.01.2027 15:30"], RESEMBLES),
+        (["2027-01-09 15:30:45", "2027-01-09 15:30"], RESEMBLES),
+        (["1/13/27 15:30", "13/1/27 15:30"], RESEMBLES),
+        (["1/13/27 3:30 AM", "1/13/27 3:30 PM"], RESEMBLES),
+        (["2027.1", "2027.10"], RESEMBLES),
+        (["2027.002", "2027.020"], RESEMBLES),
+        (["2027.002", "2027,020"], RESEMBLES),
+        (["2027.01", "2027.1"], RESEMBLES),
+    ] {
+        expect_in_both_orders(references, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_row_of_a_paid_linked_group_is_recognized() {
+    for row_count in [5, 100] {
+        let format_row = |number| format!("0,3,5,INV-{number},id-{number},{}", number < row_count);
+        let (host, group) = (Host::new(), (1..=row_count).map(format_row).join("\n"));
+        host.expect_rows("a", &group, Ok(row_count)).await;
+        let rows = format!("{group}\n0,4,1,Fee");
+        host.expect_rows("b", &rows, Err(&format!("{row_count} of {}", row_count + 1))).await;
+        host.expect_rows("b --skip-paid", &rows, Ok(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_id_is_paid_after_a_row_of_a_gateway() {
+    let (host, row) = (Host::new(), "0,3,5,Grid fee,fee-2027-01");
+    let file = PaymentFile::parse(format_file(row).as_bytes(), None).unwrap();
+    let guard = create_file_guard(&file, Some(Default::default()));
+    host.ledger.execute_guarded_call(create_transfer("Grid fee"), &guard);
+    host.expect_rows("a", row, RESEMBLES).await;
+    host.expect_rows("a", "0,3,5,Grid fee,fee-2027-02", Ok(1)).await;
+}
+
+/// Whether `transfer --skip-paid` pays, or with `key` would pay.
+async fn retry_transfer(Host { ledger, index }: &Host, call: &Call, key: Option<&str>) -> bool {
+    let name = key.map(|key| key.parse().unwrap());
+    let intent = Intent { name, skips_paid: true, ..Intent::default() };
+    let end = if key.is_some() {
+        let earlier = check_keyed_call(ledger, index, call, &intent).await.unwrap();
+        let Some(earlier) = earlier else { return true };
+        CallEnd::SavedEarlier(earlier)
+    } else {
+        ledger
+            .run_beside(pay_call(ledger, index, call, create_options(intent), drop))
+            .await
+            .unwrap()
+    };
+    finish_call(index, call, &end).unwrap();
+    matches!(end, CallEnd::Saved(_))
+}
+
+pub fn create_options(intent: Intent) -> CallOptions {
+    let expiry = std::time::Duration::from_secs(45);
+    CallOptions { intent, refuses_once: false, expiry, deadline: Instant::now() + DAY }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_transfer_with_skip_paid_pays_once() {
+    let (host, call) = (Host::new(), create_transfer(""));
+    for expected in [true, false, false] {
+        assert_eq!(retry_transfer(&host, &call, None).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_that_was_skipped_is_skipped_again() {
+    for (reference, key) in ["", "INV-17"].into_iter().cartesian_product([None, Some("key")]) {
+        let (host, call) = (Host::new(), create_transfer(reference));
+        if reference.is_empty() {
+            let options = create_options(Intent::default());
+            let interrupted = pay_call(&host.ledger, &host.index, &call, options, drop);
+            host.ledger.run_beside(interrupted).await.unwrap();
+        } else {
+            host.expect_rows("a", "0,3,5", Ok(1)).await;
+        }
+        for _ in 0..2 {
+            assert!(!retry_transfer(&host, &call, key).await, "{reference:?} with {key:?}");
+        }
+        assert!(retry_transfer(&host, &call, Some("next")).await, "{reference:?} with {key:?}");
+    }
+}
