@@ -13,7 +13,8 @@ An authenticated connection also displaces one of an address that has more. [Cha
 **Cost.** One member has half of each limit, and so one export of the accounts at a time on each validator. At 17,300 transfers a second on 4 validators,
 in three alternate runs on an idle 32-core AMD EPYC, p99 was 209 to 218 ms against 208 to 220 before.
 
-**Open.** Two members can hold both of `max_account_exports`, since each export takes the memory of a whole table.
+**Exports.** Two members could still hold both of `max_account_exports`, which is too small for a reserve. Callers now queue for them, each with
+at most its share of entries. A client whose validator has two unread exports therefore waits for one, or for its hedge of up to 15 s, instead of failing over at once.
 
 **Test.** `waiting_calls_of_one_member_leave_permits_for_another`, `third_of_400_callers_leaves_a_permit_for_another`, `authenticated_connections_of_one_address_leave_room_for_another`,
-and the known failure `two_callers_leave_an_account_export_for_another`.
+and `two_callers_leave_an_account_export_for_another`.

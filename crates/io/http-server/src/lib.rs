@@ -26,6 +26,7 @@ pub use limits::{ServerLimits, fit_connection_limit};
 pub use permits::{CallPermit, CallPermits, CallerId};
 pub use server::{Server, ServerUsage};
 use silverbrook_api::Problem;
+pub use silverbrook_tcp::get_address_prefix;
 pub use tls::{Encryption, TlsIdentity};
 
 /// What a server does around its routes. As axum layers, these steps would be boxed and cloned for
@@ -63,14 +64,4 @@ pub struct Peer {
 pub fn get_bearer_token(head: &Parts) -> Option<&str> {
     let (scheme, token) = head.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
-}
-
-/// The key of a limit for each address. One IPv6 host usually controls a whole /64 prefix.
-pub fn get_address_prefix(address: IpAddr) -> IpAddr {
-    match address {
-        IpAddr::V6(address) if !address.is_loopback() => {
-            IpAddr::V6((address.to_bits() >> 64 << 64).into())
-        }
-        _ => address,
-    }
 }

@@ -102,15 +102,6 @@ impl Drop for CallPermit {
 mod tests {
     use super::*;
 
-    // Known failure: the default of `max_account_exports` is too small for a reserve.
-    #[test]
-    #[should_panic(expected = "all are in use")]
-    fn two_callers_leave_an_account_export_for_another() {
-        let permits = CallPermits::new("max_account_exports", 2);
-        let _held =
-            [0, 1, 2].map(|id| permits.try_acquire(Some(CallerId::Key([id; 32])), 1).unwrap());
-    }
-
     #[test]
     fn third_of_400_callers_leaves_a_permit_for_another() {
         for max_count in [1_024, 8_192, 65_536] {

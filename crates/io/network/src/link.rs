@@ -3,13 +3,15 @@
 //! Both sides dial, so that a restarted validator does not wait for its peers' backoff. The side
 //! with the lower index selects the connection, by writing one byte on it.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_tcp::connect_to_host;
+use itertools::Itertools;
+use silverbrook_tcp::{connect_to_host, get_address_prefix};
 use silverbrook_types::ValidatorIndex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -31,7 +33,8 @@ const SECOND_DIALER_DELAY: Duration = Duration::from_millis(150);
 /// A connection offered this soon after the current one is a simultaneous dial, not a restart.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Over this, the oldest is aborted, so that idle connections cannot exclude a validator.
+/// Over this, the oldest of the address prefix that has most is aborted, so that idle connections and
+/// queued queries cannot exclude a validator.
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 /// Bounds the CPU time of unauthenticated handshakes to about a quarter of a core.
 const MAX_ACCEPTS_PER_SECOND: usize = 1024;
@@ -39,7 +42,7 @@ const MAX_ACCEPTS_PER_SECOND: usize = 1024;
 pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
     let mut rate_limiter = RateLimiter::new(MAX_ACCEPTS_PER_SECOND);
     let mut tasks = JoinSet::new();
-    let mut handshakes = VecDeque::<AbortHandle>::new();
+    let mut handshakes = VecDeque::<(IpAddr, AbortHandle)>::new();
     loop {
         rate_limiter.acquire(1).await;
         let (mut socket, address) = match listener.accept().await {
@@ -51,16 +54,16 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
             }
         };
         while tasks.try_join_next().is_some() {}
-        handshakes.retain(|handshake| !handshake.is_finished());
+        handshakes.retain(|(_, handshake)| !handshake.is_finished());
         if handshakes.len() >= MAX_INBOUND_HANDSHAKES
-            && let Some(oldest) = handshakes.pop_front()
+            && let Some(oldest) = evict_handshake(&mut handshakes)
         {
             oldest.abort();
             mesh.counters.failed_handshakes.add(1);
         }
-        let mesh = mesh.clone();
-        handshakes.push_back(tasks.spawn(async move {
-            let result = match mesh.public_server.try_serve(&mut socket).await {
+        let (mesh, prefix) = (mesh.clone(), get_address_prefix(address.ip().to_canonical()));
+        let handshake = tasks.spawn(async move {
+            let result = match mesh.public_server.try_serve(&mut socket, prefix).await {
                 Ok(true) => return,
                 Ok(false) => perform_handshake(&mesh, socket, None).await,
                 Err(error) => Err(error),
@@ -73,8 +76,15 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
                     mesh.counters.failed_handshakes.add(1);
                 }
             }
-        }));
+        });
+        handshakes.push_back((prefix, handshake));
     }
+}
+
+fn evict_handshake(handshakes: &mut VecDeque<(IpAddr, AbortHandle)>) -> Option<AbortHandle> {
+    let counts = handshakes.iter().counts_by(|&(prefix, _)| prefix);
+    let index = handshakes.iter().position_min_by_key(|(prefix, _)| Reverse(counts[prefix]))?;
+    handshakes.remove(index).map(|(_, handshake)| handshake)
 }
 
 /// Keeps a link for as long as `peer` has one key, and then starts over.

@@ -4,9 +4,11 @@
 //! here.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use silverbrook_fair_semaphore::FairSemaphore;
 use silverbrook_tcp::connect_to_host;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -26,6 +28,8 @@ pub type PublicHandler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
 
 pub(crate) struct PublicServer {
     handler: PublicHandler,
+    /// Address prefixes get `rate_limiter` in turn.
+    queue: FairSemaphore<IpAddr>,
     rate_limiter: Mutex<RateLimiter>,
 }
 
@@ -46,11 +50,12 @@ pub async fn call_public_handler(
 
 impl PublicServer {
     pub fn new(handler: PublicHandler) -> Self {
-        Self { handler, rate_limiter: Mutex::new(RateLimiter::new(MAX_SERVED_BYTES_PER_SECOND)) }
+        let rate_limiter = Mutex::new(RateLimiter::new(MAX_SERVED_BYTES_PER_SECOND));
+        Self { handler, queue: FairSemaphore::new(1), rate_limiter }
     }
 
     /// Returns false, with nothing read, if `socket` does not start with a public request.
-    pub async fn try_serve(&self, socket: &mut TcpStream) -> io::Result<bool> {
+    pub async fn try_serve(&self, socket: &mut TcpStream, prefix: IpAddr) -> io::Result<bool> {
         let serve = async {
             let mut marker = [0];
             socket.peek(&mut marker).await?;
@@ -59,12 +64,13 @@ impl PublicServer {
             }
             socket.read_u8().await?;
             let request = read_limited(socket, MAX_REQUEST_BYTES).await?;
+            let permit = self.queue.acquire(prefix).await;
             let mut rate_limiter = self.rate_limiter.lock().await;
             // A caller that was aborted has not waited for its overdraft.
             rate_limiter.acquire(0).await;
             let response = (self.handler)(&request);
             rate_limiter.acquire(response.len()).await;
-            drop(rate_limiter);
+            drop((rate_limiter, permit));
             socket.write_all(&response).await.map(|()| true)
         };
         timeout(EXCHANGE_TIMEOUT, serve).await?

@@ -362,3 +362,26 @@ async fn public_handler_answers_a_caller_without_a_key() {
     let response = silverbrook_network::call_public_handler(&address, b"abc", 5).await;
     assert_eq!(response.unwrap(), b"abcab");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn queued_queries_of_one_address_do_not_exclude_another() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let mut configs = create_configs(1).await;
+    configs[0].0.public_handler = std::sync::Arc::new(|_| vec![0; 1 << 20]);
+    let address = configs[0].1.local_addr().unwrap();
+    let nodes = start_nodes(configs);
+    let mut oldest = tokio::net::TcpStream::connect(address).await.unwrap();
+    let mut queries = Vec::new();
+    for _ in 0..300 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut query = socket.connect(address).await.unwrap();
+        query.write_all(b"S").await.and(query.shutdown().await).ok();
+        queries.push(query);
+    }
+    wait_until(|| nodes[0].0.get_counters().failed_handshakes > 0).await;
+    oldest.write_all(b"S").await.and(oldest.shutdown().await).unwrap();
+    assert_eq!(oldest.read_to_end(&mut Vec::new()).await.unwrap(), 1 << 20);
+}

@@ -4,7 +4,7 @@
 //! it by at most one second, even if they drop packets or reach another server (RFC 8305).
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
@@ -43,6 +43,16 @@ pub async fn connect_to_host<T, F: Future<Output = io::Result<T>>>(
         lookup.map_err(|_| create_timeout_error("the name server", LOOKUP_TIMEOUT))??;
     let connect = |address| connect_to_address(address).and_then(&perform_handshake);
     race_attempts(addresses.collect(), connect).await
+}
+
+/// The key of a limit for each address. One IPv6 host usually controls a whole /64 prefix.
+pub fn get_address_prefix(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V6(address) if !address.is_loopback() => {
+            IpAddr::V6((address.to_bits() >> 64 << 64).into())
+        }
+        _ => address,
+    }
 }
 
 /// Starts an attempt whenever one fails or an interval elapses, alternating address families.

@@ -8,7 +8,6 @@
 mod bodies;
 mod call_log;
 mod data_directory;
-mod fair_lock;
 mod keys;
 mod late_results;
 mod monitoring;

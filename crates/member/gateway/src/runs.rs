@@ -287,7 +287,7 @@ impl Run {
     /// The balances include every keyed call that was saved before the look-up of the key.
     async fn predict_outcomes(&self) -> Result<Vec<Outcome>> {
         let Self { gateway, file, .. } = self;
-        let _lock = timeout(READ_TIMEOUT, gateway.prediction_lock.lock(self.caller.token.owner))
+        let _lock = timeout(READ_TIMEOUT, gateway.prediction_lock.acquire(self.caller.token.owner))
             .await
             .map_err(|_| {
                 let detail = "other runs are being checked; this call changed nothing";

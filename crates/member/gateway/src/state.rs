@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_client::{Client, HistoryReader, RequestSigner};
-use silverbrook_submitter::{Submitter, SubmitterHooks};
+use silverbrook_fair_semaphore::FairSemaphore;
+use silverbrook_submitter::{Owner, Submitter, SubmitterHooks};
 use silverbrook_types::{MemberIndex, ValidatorIndex};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::call_log::CallLog;
 use crate::data_directory::{DataDirectory, PERMISSIONS_FILE};
-use crate::fair_lock::FairLock;
 use crate::late_results::{LateResults, log_result_later};
 use crate::monitoring::Metrics;
 use crate::open_calls::MemoryBudget;
@@ -39,7 +39,7 @@ pub struct GatewayState {
     pub history: HistoryReader,
     pub account_list: AccountListCache,
     /// Held during a run's prediction, which may download the table of all accounts.
-    pub prediction_lock: FairLock,
+    pub prediction_lock: FairSemaphore<Owner>,
     pub paid_rows: PaidRowFinder,
     pub open_runs: OpenRuns,
     /// The time from accepting a call to its expiry.
@@ -85,7 +85,7 @@ impl GatewayState {
             metrics: Metrics::new(),
             history: HistoryReader::new(&client, Some(ValidatorIndex(member.0)), READ_TIMEOUT),
             account_list: AccountListCache::default(),
-            prediction_lock: FairLock::default(),
+            prediction_lock: FairSemaphore::new(1),
             paid_rows,
             open_runs: OpenRuns::default(),
             expiry: config.submitter.expiry,

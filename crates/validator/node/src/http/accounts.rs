@@ -136,7 +136,7 @@ impl Api {
 
     /// The accounts at `height`, which the read store has reached, or else at its own height.
     async fn export_accounts(&self, height: Option<Height>) -> Result<Response, ApiError> {
-        let permit = self.limits.account_exports.try_acquire()?;
+        let permit = self.acquire_export_permit().await?;
         let (caller, _is_waiting) = oneshot::channel::<()>();
         let export = self.run_blocking(move |handles| {
             let past = height.map(|height| read_certificate(handles, height)).transpose()?;

@@ -11,14 +11,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
-use silverbrook_http_server::CallPermit;
+use silverbrook_fair_semaphore::FairPermit;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
 /// Each frame is a copy, so that a connection's write queue does not keep the content allocated.
 const FRAME_BYTES: usize = 64 << 10;
 
-type Content = (Vec<u8>, CallPermit);
+type Content = (Vec<u8>, FairPermit);
 
 pub(super) struct ExportBody {
     /// `None` after the deadline.
@@ -27,12 +27,12 @@ pub(super) struct ExportBody {
 }
 
 impl ExportBody {
-    pub fn new(bytes: Vec<u8>, permit: CallPermit) -> Self {
+    pub fn new(bytes: Vec<u8>, permit: FairPermit) -> Self {
         let transfer_time = Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
         Self::with_timeout(bytes, permit, BASE_TIMEOUT + transfer_time)
     }
 
-    fn with_timeout(bytes: Vec<u8>, permit: CallPermit, timeout: Duration) -> Self {
+    fn with_timeout(bytes: Vec<u8>, permit: FairPermit, timeout: Duration) -> Self {
         let remaining_bytes = bytes.len();
         let content = Arc::new(Mutex::new(Some((bytes, permit))));
         let weak_content = Arc::downgrade(&content);
@@ -74,29 +74,29 @@ impl Body for ExportBody {
 #[cfg(test)]
 mod tests {
     use http_body_util::BodyExt;
-    use silverbrook_http_server::CallPermits;
+    use silverbrook_fair_semaphore::FairSemaphore;
 
     use super::*;
 
     #[tokio::test]
     async fn body_read_before_the_deadline_is_complete_and_returns_its_permit() {
-        let permits = CallPermits::new("exports", 1);
+        let permits = FairSemaphore::new(1);
         let expected: Vec<_> = (0..2 * FRAME_BYTES + 7).map(|index| (index % 251) as u8).collect();
-        let permit = permits.try_acquire(None, 1).unwrap();
+        let permit = permits.acquire(()).await;
         let body = ExportBody::with_timeout(expected.clone(), permit, Duration::from_secs(3600));
-        assert_eq!(permits.count_in_use(), 1);
+        assert!(permits.is_share_in_use(&()));
         assert_eq!(body.collect().await.unwrap().to_bytes(), expected);
-        assert_eq!(permits.count_in_use(), 0);
+        assert!(!permits.is_share_in_use(&()));
     }
 
     #[tokio::test]
     async fn unread_body_returns_its_permit_at_the_deadline_and_then_fails() {
-        let permits = CallPermits::new("exports", 1);
-        let permit = permits.try_acquire(None, 1).unwrap();
+        let permits = FairSemaphore::new(1);
+        let permit = permits.acquire(()).await;
         let mut body = ExportBody::with_timeout(vec![0; 2 * FRAME_BYTES], permit, Duration::ZERO);
         let _queued_frame = body.take_frame().unwrap();
         let release = async {
-            while permits.count_in_use() > 0 {
+            while permits.is_share_in_use(&()) {
                 tokio::task::yield_now().await;
             }
         };

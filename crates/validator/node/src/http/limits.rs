@@ -8,6 +8,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use silverbrook_api::{ErrorCode, ReadQuery, convert_wait};
+use silverbrook_fair_semaphore::{FairPermit, FairSemaphore};
 use silverbrook_http_server::{CallPermit, CallPermits, CallerId};
 use silverbrook_types::{Height, RESTART_WAIT_ADVICE};
 use tokio::sync::{Mutex, Semaphore, watch};
@@ -21,6 +22,8 @@ use crate::read_store::CertifiedState;
 
 /// A read of a height that is already saved waits at least this long for the read store.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than an unread export of 2 million accounts holds its permit.
+const EXPORT_QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Lane pages that are built at once. Each takes up to about 20 MB.
 const MAX_LANE_READS: usize = 8;
 
@@ -36,7 +39,7 @@ pub(super) struct Limits {
     pub waiters: Capacity,
     pub waiting_reads: Capacity,
     pub history_reads: Capacity,
-    pub account_exports: Capacity,
+    pub account_exports: FairSemaphore<CallerId>,
     /// Further calls queue.
     pub lane_reads: Arc<Semaphore>,
 }
@@ -51,6 +54,10 @@ tokio::task_local! {
 /// Middleware that names the caller for each [`Capacity`] that its handler uses.
 pub(super) async fn run_as_caller(request: Request, next: Next) -> Response {
     CALLER_ID.scope(request.extensions().get().copied(), next.run(request)).await
+}
+
+fn get_caller_id() -> Option<CallerId> {
+    CALLER_ID.try_with(|&id| id).unwrap_or_default()
 }
 
 impl Limits {
@@ -68,7 +75,7 @@ impl Limits {
             waiters: Capacity::new("max_waiters", config.max_waiters.get()),
             waiting_reads: Capacity::new("max_waiting_reads", config.max_waiting_reads.get()),
             history_reads: Capacity::new("max_history_reads", config.max_history_reads.get()),
-            account_exports: Capacity::new("max_account_exports", config.max_account_exports.get()),
+            account_exports: FairSemaphore::new(config.max_account_exports.get() as usize),
             lane_reads: Arc::new(Semaphore::new(MAX_LANE_READS)),
         }
     }
@@ -80,7 +87,7 @@ impl Capacity {
     }
 
     pub fn try_acquire(&self) -> Result<CallPermit, ApiError> {
-        self.0.try_acquire(CALLER_ID.try_with(|&id| id).unwrap_or_default(), 1).map_err(ApiError)
+        self.0.try_acquire(get_caller_id(), 1).map_err(ApiError)
     }
 
     pub fn count_in_use(&self) -> usize {
@@ -140,6 +147,28 @@ impl Api {
         }
         let detail = format!("the validator is at height {}, below {min_height}", *height.borrow());
         Err(ApiError::new_retryable(ErrorCode::HeightNotReached, detail))
+    }
+
+    /// Waits for the caller's turn. `max_account_exports` is too small for a [`Capacity`]'s reserve.
+    pub async fn acquire_export_permit(&self) -> Result<FairPermit, ApiError> {
+        let (exports, caller) = (&self.limits.account_exports, get_caller_id());
+        if caller.is_some_and(|caller| exports.is_share_in_use(&caller)) {
+            let detail = "this caller's share of max_account_exports is in use";
+            return Err(ApiError::new_retryable(ErrorCode::Overloaded, detail));
+        }
+        let _waiting_permit = self.limits.waiting_reads.try_acquire()?;
+        let wait = tokio::time::timeout(EXPORT_QUEUE_TIMEOUT, async {
+            match caller {
+                Some(caller) => exports.acquire(caller).await,
+                None => exports.acquire_without_share().await,
+            }
+        });
+        let outcome = self.handles.supervisor.run_until_stop(wait).await;
+        outcome.ok_or_else(ApiError::new_not_ready)?.map_err(|_| {
+            let detail =
+                format!("all of max_account_exports were in use for {EXPORT_QUEUE_TIMEOUT:?}");
+            ApiError::new_retryable(ErrorCode::Overloaded, detail)
+        })
     }
 
     /// Runs `read`, which may block on the disk or compute for milliseconds, off the runtime.

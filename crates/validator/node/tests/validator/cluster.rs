@@ -50,10 +50,14 @@ impl Cluster {
 
     /// Writes the files of all validators, and starts none.
     pub fn create(validator_count: u8) -> Self {
+        Self::create_with_accounts(validator_count, ACCOUNT_COUNT)
+    }
+
+    pub fn create_with_accounts(validator_count: u8, account_count: u32) -> Self {
         tracing_subscriber::fmt().with_test_writer().try_init().ok();
         let directory = TempDir::new().unwrap();
         let path = |name: &str| directory.path().join(name);
-        let (genesis, accounts) = create_genesis(validator_count);
+        let (genesis, accounts) = create_genesis(validator_count, account_count);
         std::fs::write(path("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
         std::fs::write(path("accounts.bin"), encode_accounts_file(&accounts)).unwrap();
         let reserved_ports: Vec<_> = (0..validator_count).map(|_| reserve_port()).collect();
@@ -229,16 +233,16 @@ pub fn create_transfer_key(member: u8) -> TransferKey {
     TransferKey::from_seed(&[100 + member; 32])
 }
 
-fn create_genesis(validator_count: u8) -> (GenesisDescriptor, Vec<Account>) {
+fn create_genesis(validator_count: u8, account_count: u32) -> (GenesisDescriptor, Vec<Account>) {
     let create_account = |id| Account {
         owner: MemberIndex((id % u32::from(validator_count)) as u16),
-        balance: Amount(GENESIS_BALANCE),
+        balance: Amount(if id < ACCOUNT_COUNT { GENESIS_BALANCE } else { 0 }),
     };
     let create_member = |index| {
         let keys = ValidatorKeys::from_seed(&[index; 32]);
         Member::new(format!("<b>Utility {index}</b>"), 1, &keys, &create_transfer_key(index))
     };
-    let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+    let accounts: Vec<_> = (0..account_count).map(create_account).collect();
     let state = State::new(accounts.clone(), vec![1; validator_count.into()]).unwrap();
     let members = (0..validator_count).map(create_member).collect();
     let genesis = state

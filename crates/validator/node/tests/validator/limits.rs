@@ -80,11 +80,8 @@ fn waiting_calls_of_one_member_leave_permits_for_another() {
         config.access.trust_loopback = false;
     });
     (2..4).for_each(|index| cluster.stop_node(index));
-    let genesis: GenesisDescriptor = parse_json(cluster.get(0, paths::GENESIS));
-    let (genesis_root, identity_key) = (genesis.compute_root(), genesis.members[0].identity_key);
     let prepare_calls = |member, wait_ms| {
-        let (key, expiry_ms) = (create_transfer_key(member), get_unix_ms() + 3_600_000);
-        let token = AccessToken::sign(&key, Audience { genesis_root, identity_key }, expiry_ms);
+        let token = sign_token(&cluster, member);
         let request = cluster.sign_request(member, 1, vec![create_transfer(member.into(), 2, 5)]);
         let path = format!("{}?wait_ms={wait_ms}", paths::format_receipt(request.request.key));
         [
@@ -103,4 +100,33 @@ fn waiting_calls_of_one_member_leave_permits_for_another() {
         let status = other_call.send().unwrap().status();
         assert!([200, 404].contains(&status.as_u16()), "another member gets {status}");
     }
+}
+
+#[test]
+fn two_callers_leave_an_account_export_for_another() {
+    let mut cluster = Cluster::create_with_accounts(3, 100_000);
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready(0);
+    let tokens = [0, 1, 2].map(|member| sign_token(&cluster, member));
+    let url = cluster.get_url(0, paths::ACCOUNTS);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        // With this window, an unread response keeps its permit until its deadline.
+        let builder = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+        let http = builder.http2_initial_stream_window_size(1024).build().unwrap();
+        let start_export = |member: usize| http.get(&url).bearer_auth(tokens[member]).send();
+        let mut unread_responses = Vec::new();
+        for member in 0..3 {
+            let response = start_export(member).await.unwrap();
+            assert_eq!(response.status(), 200, "member {member}");
+            unread_responses.push(response);
+        }
+    });
+}
+
+/// For validator 0.
+fn sign_token(cluster: &Cluster, member: u8) -> AccessToken {
+    let genesis: GenesisDescriptor = parse_json(cluster.get(0, paths::GENESIS));
+    let (genesis_root, identity_key) = (genesis.compute_root(), genesis.members[0].identity_key);
+    let (key, expiry_ms) = (create_transfer_key(member), get_unix_ms() + 3_600_000);
+    AccessToken::sign(&key, Audience { genesis_root, identity_key }, expiry_ms)
 }
