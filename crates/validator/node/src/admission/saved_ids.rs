@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use silverbrook_storage::{RequestLookup, Storage};
+use silverbrook_storage::{RequestLookup, Storage, StorageError};
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{EpochHistory, Request, RequestKey};
 
@@ -23,13 +23,16 @@ pub(crate) struct StoredRequestIds {
 }
 
 impl StoredRequestIds {
-    /// Whether `key` was saved in the conflict window before `time_ms`, or later.
+    /// Whether `key` was saved in the conflict window before `time_ms`, or later. The filter decides
+    /// while the history is unreadable.
     fn is_saved(&self, key: RequestKey, time_ms: u64) -> bool {
         let since_ms = time_ms.saturating_sub(CONFLICT_WINDOW_MS);
-        matches!(
-            self.storage.find_request(key, since_ms, |_| true),
-            Ok(RequestLookup::Found { .. })
-        )
+        match self.storage.find_request(key, since_ms, |_| true) {
+            Ok(lookup) => matches!(lookup, RequestLookup::Found { .. }),
+            // Every leader may have pruned, and false positives would then replace one after another.
+            Err(StorageError::Pruned { .. }) => false,
+            Err(_) => self.request_filter.read().may_contain(key),
+        }
     }
 
     pub fn is_reused(&self, request: &Request) -> bool {

@@ -1,5 +1,7 @@
 //! Requests that only a member's own client signs: reused ids and keys, and numbers as text.
 
+use std::os::unix::fs::FileExt;
+
 use rustix::process::Signal;
 use silverbrook_api::{ErrorCode, Problem, RequestStatus};
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
@@ -104,6 +106,22 @@ fn reused_id_does_not_execute_after_a_restart_of_the_leader() {
         let others = Vec::from_iter((0..4).filter(|&index| index != paused));
         devnet.kill_validators(&others);
         others.iter().for_each(|&index| devnet.restart_validator(workspace, index));
+    });
+}
+
+#[test]
+fn reused_id_does_not_execute_under_a_leader_whose_copy_of_its_first_use_is_damaged() {
+    check_reused_id(|workspace, devnet, paused| {
+        let eviction_ms = get_unix_time_ms() + 11_000;
+        wait_until("the replica's id retention has elapsed", || get_unix_time_ms() > eviction_ms);
+        let url = format!("{}/v1/status", devnet.get_field((paused + 1) % 4, "api_url"));
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let body = http.get(url).send().unwrap().bytes().unwrap();
+        let leader = &serde_json::from_slice::<serde_json::Value>(&body).unwrap()["leader"];
+        let path = workspace.get_path(&format!("net/validator-{leader}/data/history/active.log"));
+        let offset = std::fs::read(&path).unwrap().windows(4).position(|bytes| bytes == b"ONCE");
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"LOST", offset.unwrap() as u64).unwrap();
     });
 }
 
