@@ -8,6 +8,8 @@ pub struct FairQueue<Flow, Item> {
     flows: BTreeMap<Flow, (usize, u64)>,
     /// The highest finish tag that has been served.
     virtual_time: u64,
+    /// The lowest finish tag that a new item can get.
+    min_finish_tag: u64,
     next_sequence: u64,
 }
 
@@ -21,7 +23,7 @@ pub struct Position {
 impl<Flow, Item> Default for FairQueue<Flow, Item> {
     fn default() -> Self {
         let (items, flows) = Default::default();
-        Self { items, flows, virtual_time: 0, next_sequence: 0 }
+        Self { items, flows, virtual_time: 0, min_finish_tag: 0, next_sequence: 0 }
     }
 }
 
@@ -30,11 +32,22 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     pub fn push(&mut self, flow: Flow, cost: usize, item: Item) -> Position {
         let (item_count, last_tag) = self.flows.entry(flow).or_default();
         *item_count += 1;
-        *last_tag = self.virtual_time.max(*last_tag) + cost as u64;
+        *last_tag = (self.virtual_time.max(*last_tag) + cost as u64).max(self.min_finish_tag);
         let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
         self.next_sequence += 1;
         self.items.insert(position, (flow, item));
         position
+    }
+
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// Lets no new item pass the first of those that arrived before `end_sequence`.
+    pub fn pin_front(&mut self, end_sequence: u64) {
+        if let Some(front) = self.items.keys().find(|position| position.sequence < end_sequence) {
+            self.min_finish_tag = self.min_finish_tag.max(front.finish_tag);
+        }
     }
 
     pub fn get(&self, position: Position) -> Option<&Item> {

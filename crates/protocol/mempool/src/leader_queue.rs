@@ -28,6 +28,8 @@ pub struct LeaderQueue {
     pending: FairQueue<Flow, Delivery<SignedRequest>>,
     /// The keys in the flows of members. A report is served as it is, whatever else has its keys.
     pending_keys: HashMap<RequestKey, Position>,
+    /// The requests of `pending` with a lower sequence arrived before the last selection.
+    selection_end_sequence: u64,
     operation_count: usize,
     /// The finalized timestamp at which `pending` was last searched for finalized ids.
     searched_at_ms: u64,
@@ -94,6 +96,7 @@ impl LeaderQueue {
             check_count: 0,
             pending: FairQueue::default(),
             pending_keys: HashMap::new(),
+            selection_end_sequence: 0,
             operation_count: 0,
             searched_at_ms: 0,
         }
@@ -258,11 +261,15 @@ impl LeaderQueue {
             selected.push(Selected { position, signed: signed.clone() });
         }
         excluded.into_iter().for_each(|position| self.remove_pending(now, position, false));
+        self.selection_end_sequence = self.pending.next_sequence();
         selected
     }
 
+    /// The first request that `selected` leaves out stays ahead of later ones. Otherwise a trickle of
+    /// small requests keeps a large one from the front, where alone a batch may have room for it.
     pub fn remove_selected(&mut self, now: Time, selected: &[Selected]) {
         selected.iter().for_each(|selected| self.remove_pending(now, selected.position, true));
+        self.pending.pin_front(self.selection_end_sequence);
     }
 
     /// For a validator that does not lead. Senders forward their requests to each new leader.

@@ -64,6 +64,27 @@ fn r2_light_member_is_in_the_next_check_and_the_next_batch() {
 }
 
 #[test]
+fn r2_large_request_that_was_cut_off_leads_one_of_the_next_two_batches() {
+    let mut queue = create_queue();
+    forward_requests(&mut queue, 0, 0..1, 1000);
+    let add_small_request = |queue: &mut LeaderQueue, id| {
+        forward_requests(queue, 1, id..id + 1, 5);
+        check_requests(queue);
+    };
+    // Each batch has room for the large request only as its first. Small ones also arrive during a cut.
+    let first_ids = [10, 20, 30].map(|id| {
+        add_small_request(&mut queue, id);
+        let selected = queue.select_requests(NOW, &create_history(), 10, usize::MAX);
+        let ids = list_ids(selected.iter().map(|selected| &selected.signed));
+        let length = ids.iter().position(|&id| id == 0).unwrap_or(ids.len()).max(1);
+        add_small_request(&mut queue, id + 1);
+        queue.remove_selected(NOW, &selected[..length]);
+        ids[0]
+    });
+    assert_eq!(first_ids, [10, 11, 0]);
+}
+
+#[test]
 fn r2_repeated_and_ordered_requests_are_dropped() {
     let (mut queue, mut history) = (create_queue(), create_history());
     forward_requests(&mut queue, 0, 0..3, 10);
