@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use silverbrook_http_server::fit_connection_limit;
 use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig, PeerConfig};
-use silverbrook_storage::Storage;
+use silverbrook_storage::{LockedDirectory, Storage};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -60,7 +60,7 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
     // Before the start, which can take seconds, because the default action ends the process.
     let hangup = runtime.block_on(async { signal(SignalKind::hangup()) });
     let mut hangup = hangup.map_err(describe_error)?;
-    let mut node = Node::start(config)?;
+    let mut node = start_node(&config)?;
     crate::memory::configure_allocator();
     warn_about_slow_start();
     // With a handler, a write past the file size limit returns an error that names the file.
@@ -86,13 +86,34 @@ pub fn run_node(mut config: NodeConfig, config_path: &Path) -> Result<(), NodeEr
         });
         signal_name.inspect(|name| tracing::info!("stopping on {name}"));
         let is_outdated = !node.identity.can_sign_in(&node.identity.epochs.get_latest());
-        node.stop()?;
-        if signal_name.is_some() || !is_outdated {
+        let error = node.stop().err();
+        let needs_start = is_outdated || error.is_some();
+        error.map_or(Ok(()), |error| resolve_superseded_restart(&config, error))?;
+        if signal_name.is_some() || !needs_start {
             return Ok(());
         }
         config = NodeConfig::load(config_path)?;
-        node = Node::start(config)?;
+        node = start_node(&config)?;
     }
+}
+
+fn start_node(config: &NodeConfig) -> Result<Node, NodeError> {
+    Node::start(config.clone()).or_else(|error| {
+        resolve_superseded_restart(config, error)?;
+        Node::start(config.clone())
+    })
+}
+
+/// Returns `error`, unless its cause is a superseded restart that `data_dir` has only copied, as from a
+/// backup. That restart is moved out of use.
+fn resolve_superseded_restart(config: &NodeConfig, error: NodeError) -> Result<(), NodeError> {
+    let NodeError::DiscardedSeal { epoch, restart_height } = error else { return Err(error) };
+    let directory = LockedDirectory::open(&config.data_dir, read_genesis(config)?.genesis_root())?;
+    if !directory.move_superseded_restart(epoch, restart_height)? {
+        return Err(error);
+    }
+    tracing::warn!(%epoch, "moved a superseded restart to data_dir/discarded-*; starting again");
+    Ok(())
 }
 
 impl Node {
@@ -118,6 +139,10 @@ impl Node {
             Identity::find_removed(&circuits, &keys)
                 .filter(|_| !api_runtime.block_on(membership.is_epoch_shared(&config)))
         });
+        if identity.is_none() {
+            // A discarded seal hides the epochs that have the key.
+            api_runtime.block_on(membership.check_peer_chains(&config))?;
+        }
         let identity = Arc::new(identity.ok_or_else(|| NodeError::NotValidator {
             key_file: config.key_file.clone(),
             epoch: epochs.get_latest().epoch(),

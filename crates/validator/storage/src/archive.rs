@@ -179,11 +179,11 @@ pub(crate) fn compute_restart_order(seals: &[CertifiedSeal]) -> RestartOrder {
     times.sorted().rev().collect()
 }
 
-fn get_unchanged_height(link: &CertifiedSeal) -> Height {
+pub(crate) fn get_unchanged_height(link: &CertifiedSeal) -> Height {
     link.seal.find_unchanged_height().unwrap_or(link.header().height)
 }
 
-fn is_restart(link: &CertifiedSeal) -> bool {
+pub(crate) fn is_restart(link: &CertifiedSeal) -> bool {
     link.seal.find_restart().is_some()
 }
 

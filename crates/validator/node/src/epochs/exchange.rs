@@ -159,6 +159,25 @@ impl Membership {
         answers.len() > self.epochs.get_latest().committee.max_faulty()
     }
 
+    /// Fails if a quorum of the peers contradicts the chain.
+    pub(crate) async fn check_peer_chains(
+        self: &Arc<Self>,
+        config: &NodeConfig,
+    ) -> Result<(), NodeError> {
+        let addresses = self.list_peers(config).into_iter().filter_map(|peer| peer?.address);
+        let answers = self.query_peers(addresses).await;
+        let conflicts: Vec<_> = answers.iter().filter_map(|answer| answer.conflict).collect();
+        if let Some(&(epoch, restart_height)) = conflicts.iter().min()
+            && let Ok(sealed) = self.epochs.get_epoch(epoch)
+        {
+            if conflicts.len() >= count_required_peers(&sealed.committee) {
+                return Err(NodeError::DiscardedSeal { epoch, restart_height });
+            }
+            tracing::error!(%epoch, peer_count = conflicts.len(), "peers follow another history");
+        }
+        Ok(())
+    }
+
     /// Returns the answers that arrive in time.
     async fn query_peers(self: &Arc<Self>, addresses: impl Iterator<Item = String>) -> Vec<Answer> {
         let queries: JoinSet<_> = addresses
@@ -217,17 +236,7 @@ pub(super) async fn check_conflicts(handles: Arc<Handles>) -> Result<(), NodeErr
     let Handles { config, membership, .. } = &*handles;
     loop {
         membership.conflict_found.notified().await;
-        let addresses = membership.list_peers(config).into_iter().filter_map(|peer| peer?.address);
-        let answers = membership.query_peers(addresses).await;
-        let conflicts: Vec<_> = answers.iter().filter_map(|answer| answer.conflict).collect();
-        if let Some(&(epoch, restart_height)) = conflicts.iter().min()
-            && let Ok(sealed) = membership.epochs.get_epoch(epoch)
-        {
-            if conflicts.len() >= count_required_peers(&sealed.committee) {
-                return Err(NodeError::DiscardedSeal { epoch, restart_height });
-            }
-            tracing::error!(%epoch, peer_count = conflicts.len(), "peers follow another history");
-        }
+        membership.check_peer_chains(config).await?;
         sleep(CONFLICT_CHECK_INTERVAL).await;
     }
 }

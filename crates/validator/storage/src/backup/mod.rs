@@ -29,6 +29,7 @@ use crate::error::tolerate_loss;
 use crate::frame::{has_magic, read_value, write_value};
 use crate::history::{History, get_last_height};
 use crate::pruning::defer_pruning;
+use crate::restart::remove_superseded_restart;
 use crate::storage::{MARKER_NAME, check_unused};
 use crate::{Progress, Result, StorageError, voting_log};
 
@@ -140,7 +141,10 @@ fn start_restore(source: &Directory, target: &Directory, epochs: &EpochHistory) 
 /// Undoes the incomplete part of an interrupted copy, and fails if `target` has another history.
 fn prepare_update(source: &History, target: &Directory, epochs: &EpochHistory) -> Result<()> {
     let previous = History::open_without_marker(target)?;
-    remove_state_above(target, get_last_height(&list_held_heights(&previous)?))?;
+    let last_height = get_last_height(&list_held_heights(&previous)?);
+    remove_state_above(target, last_height)?;
+    source.load_epochs(epochs)?;
+    remove_superseded_restart(source, epochs, &previous, last_height)?;
     check_same_history(source, &previous, epochs)
 }
 
@@ -202,11 +206,12 @@ fn list_expected_heights(history: &History) -> Result<RangeSet<u64>> {
     })
 }
 
-/// Fails unless one history continues the other. Appends the seals of both to `epochs`.
+/// Fails unless one history continues the other. `epochs` has the seals of `source`, and gets those of
+/// `backup`.
 fn check_same_history(source: &History, backup: &History, epochs: &EpochHistory) -> Result<()> {
     let reject =
         |history: &History| Err(StorageError::OtherHistory { path: history.root.path.clone() });
-    match source.load_epochs(epochs).and_then(|()| backup.load_epochs(epochs)) {
+    match backup.load_epochs(epochs) {
         Err(StorageError::EpochChain(SealError::Conflict(_))) => return reject(backup),
         result => result?,
     }

@@ -4,6 +4,7 @@ mod approval;
 mod approval_log;
 mod discard;
 mod stored_ledger;
+mod superseded;
 
 use std::fs::File;
 use std::path::Path;
@@ -18,6 +19,7 @@ pub(crate) use self::discard::{
     move_batches_above_unbound_restarts, remove_index_above_unbound_restart,
 };
 pub use self::stored_ledger::StoredLedger;
+pub(crate) use self::superseded::remove_superseded_restart;
 use crate::Result;
 use crate::backup::check_not_backup;
 use crate::disk::Directory;

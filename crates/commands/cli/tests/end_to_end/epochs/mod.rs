@@ -9,6 +9,7 @@ mod keys;
 pub mod members;
 mod removal;
 pub mod restart;
+mod restart_backups;
 mod restart_consent;
 mod restart_evidence;
 mod restart_keys;

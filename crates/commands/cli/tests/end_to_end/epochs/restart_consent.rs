@@ -82,7 +82,7 @@ fn used_permit_does_not_count_as_an_intact_record_in_a_second_restart() {
 }
 
 /// Members 0 to 2 restart the ledger. Returns their validators once 1 has used its permit.
-fn start_with_one_consent(workspace: &Workspace, devnet: &Devnet) -> [Process; 3] {
+pub(super) fn start_with_one_consent(workspace: &Workspace, devnet: &Devnet) -> [Process; 3] {
     approve_restored_height(workspace);
     for (index, flags) in ["", "--without-validator 3", ""].iter().enumerate() {
         install_restart_with(workspace, index, flags);
@@ -125,25 +125,6 @@ fn consent_of_one_member_does_not_publish_an_unconfirmed_restart() {
 
     restart_from_holder(&workspace, &mut devnet, first_height);
     assert_eq!(wait_for_height(&workspace, 1, height)["balance"], expected["balance"]);
-}
-
-// Known failure: the backup keeps the seal of the unconfirmed restart.
-#[test]
-#[should_panic(expected = "holds heights that are not in the ledger's present history")]
-fn backup_from_the_wait_of_a_superseded_restart_is_updated() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (mut devnet, _) = start_with_backup(&workspace);
-    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[0, 1, 2]);
-    let first_height = propose_restart(&workspace, 0);
-    let validators = start_with_one_consent(&workspace, &devnet);
-    let update = format!("backup create --config {} --output old-backup", format_config_path(0));
-    assert_eq!(workspace.run_command(&update).code, 0, "the update during the wait failed");
-    drop(validators);
-
-    restart_from_holder(&workspace, &mut devnet, first_height);
-    wait_for_height(&workspace, 0, submit_transfer(&workspace, 0, ""));
-    let output = workspace.run_command(&update);
-    assert_eq!(output.code, 0, "{}", output.stderr);
 }
 
 #[test]

@@ -185,8 +185,12 @@ impl Process {
         self.child.id()
     }
 
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
     pub fn send_signal(&mut self, signal: Signal) {
-        if self.child.try_wait().unwrap().is_none() {
+        if self.is_running() {
             kill_process(Pid::from_child(&self.child), signal).unwrap();
         }
     }
@@ -267,7 +271,6 @@ impl Devnet {
     }
 
     /// Stops the validator that was restarted last, and returns its output.
-    #[cfg(feature = "adversary")]
     pub fn stop_restarted_validator(&mut self) -> String {
         self.restarted.pop().unwrap().read_log()
     }
