@@ -92,7 +92,7 @@ struct Driver<'a> {
     needs_rebuild: bool,
     /// The ordered height that the status shows.
     published_ordered_height: Height,
-    /// The highest height that storage held above a damaged one when this replica started. Receipts
+    /// The highest height that storage had finalized, or held above a damaged one, at the start. Receipts
     /// for it may have left, so the validator is not ready below it.
     stored_height: Height,
 }
@@ -127,7 +127,7 @@ impl<'a> Driver<'a> {
             seal_known_since,
             needs_rebuild,
             published_ordered_height: Height(0),
-            stored_height: Height(0),
+            stored_height: handles.storage.get_watermark(),
         }
     }
 
@@ -223,7 +223,7 @@ impl<'a> Driver<'a> {
     /// Peers that start later learn the height from this replica's reports, and wait for it too.
     fn announce_stored_height(&mut self) -> Result<(), NodeError> {
         if let Some(certificate) = self.handles.storage.read_top_certificate()? {
-            self.stored_height = certificate.statement.height;
+            self.stored_height = self.stored_height.max(certificate.statement.height);
             if certificate.clone().verify(&self.context.committee).is_ok() {
                 let message = Message::FinalityCertificate(certificate);
                 let now = self.get_time();

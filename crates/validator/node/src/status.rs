@@ -182,7 +182,8 @@ fn read_disk_usage(handles: &Handles) -> DiskUsage {
 }
 
 fn find_history_gap(handles: &Handles) -> Option<HistoryGap> {
-    let gaps = handles.storage.list_gaps();
+    let mut gaps = handles.storage.list_gaps();
+    gaps.extend(handles.storage.find_lost_tail());
     let height_count = gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum();
     Some(HistoryGap { first: gaps.first()?.start, last: gaps.last()?.end.previous(), height_count })
 }

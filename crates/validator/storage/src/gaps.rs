@@ -38,6 +38,19 @@ impl Storage {
         Ok(top.filter(|top| top.statement.height > self.get_finalized_height()))
     }
 
+    /// The highest height that this directory had finalized before it was opened. It exceeds the
+    /// finalized height while the end of the history is lost or damaged.
+    pub fn get_watermark(&self) -> Height {
+        self.store.history.log.watermark
+    }
+
+    /// The heights through [`Self::get_watermark`] that follow all stored ones. They are no gap for a
+    /// backfill, because the replica fetches them with their proofs.
+    pub fn find_lost_tail(&self) -> Option<Range<Height>> {
+        let start = Height(self.store.history.get_retained_through_stored().end);
+        Some(start..self.get_watermark().next()).filter(|heights| !heights.is_empty())
+    }
+
     /// The height after the last that this validator, or its peers before it had a copy, pruned.
     pub fn find_first_unpruned(&self) -> Height {
         self.store.history.find_first_unpruned()

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use rangemap::{RangeMap, RangeSet};
+use silverbrook_types::Height;
 
 use crate::disk::{Directory, format_range_name, parse_range_name};
 use crate::error::tolerate_loss;
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter};
 use crate::segment::{self, EXTENSION, Layout, SegmentWriter};
+use crate::watermark::read_watermark;
 use crate::{Result, StorageError};
 
 pub(crate) const ACTIVE_NAME: &str = "active.log";
@@ -22,6 +24,8 @@ const DAMAGED_ACTIVE_NAME: &str = "active.damaged";
 
 pub(crate) struct HeightLog {
     pub directory: Directory,
+    /// The directory's watermark when the log was opened. Only a validator's history has one.
+    pub watermark: Height,
     segment_bytes: u64,
     writer: Mutex<Option<SegmentWriter>>,
     /// Never held during I/O.
@@ -67,7 +71,8 @@ impl HeightLog {
 
     /// Opens a log that another process may be writing.
     pub fn open_read_only(directory: Directory) -> Result<Self> {
-        let mut table = Table::default();
+        // The watermark precedes the segments, so that it is not ahead of them.
+        let (watermark, mut table) = (read_watermark(&directory)?, Table::default());
         // The active segment comes first: if it is sealed meanwhile, the listing has it.
         let active = scan_active(&directory)?;
         let has_damaged_tail = match &active {
@@ -87,7 +92,13 @@ impl HeightLog {
         segments.for_each(|heights| table.add_sealed(heights));
         let sealed_end = table.stored.last().map_or(1, |heights| heights.end);
         table.damaged_tail = has_damaged_tail.then_some(active_end.unwrap_or(sealed_end));
-        Ok(Self { directory, segment_bytes: 0, writer: Mutex::new(None), table: table.into() })
+        Ok(Self {
+            directory,
+            watermark,
+            segment_bytes: 0,
+            writer: Mutex::new(None),
+            table: table.into(),
+        })
     }
 
     /// Makes `entries` durable with one fsync, unless a segment fills up.
@@ -119,11 +130,11 @@ impl HeightLog {
         Ok(())
     }
 
-    /// Replaces an active segment that has a damaged file header or entry with a sealed copy, once
-    /// all its heights are readable. Only the open file is readable without that header.
+    /// Replaces an active segment that was deleted, or has a damaged file header or entry, with a sealed
+    /// copy, once all its heights are readable. Only the open file is readable without that header.
     pub fn repair_active(&self) -> Result<()> {
         let header = FrameReader::open(&self.directory, ACTIVE_NAME);
-        if !matches!(header, Err(StorageError::Damaged { .. }))
+        if !header.is_err_and(|error| error.is_data_loss())
             && self.table.read().active_damage.is_empty()
         {
             return Ok(());
@@ -183,13 +194,16 @@ impl HeightLog {
         self.table.read().stored.clone()
     }
 
-    /// The heights of all segments, damaged or not.
+    /// The heights of all segments, damaged or not, and the later ones through the watermark.
     pub fn list_held(&self) -> RangeSet<u64> {
         let table = self.table.read();
         let active = table.active.iter().map(|(_, layout)| layout.get_heights());
         let sealed = table.sealed.keys().map(|&(start, end)| start..end);
         let tail = table.damaged_tail.map(|height| height..height + 1);
-        sealed.chain(active).chain(tail).filter(|heights| !heights.is_empty()).collect()
+        let segments = sealed.chain(active).chain(tail);
+        let end = segments.clone().map(|heights| heights.end).max().unwrap_or(1);
+        let lost = std::iter::once(end..self.watermark.next().0);
+        segments.chain(lost).filter(|heights| !heights.is_empty()).collect()
     }
 
     /// Fails if the end of the active segment is damaged, which hides any number of heights.

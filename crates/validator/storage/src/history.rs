@@ -166,7 +166,7 @@ impl History {
         accounted.gaps(&(self.get_first_height().0..end)).collect()
     }
 
-    /// The heights of all segments, damaged or not.
+    /// See [`HeightLog::list_held`].
     pub fn list_held(&self) -> RangeSet<u64> {
         self.log.list_held()
     }

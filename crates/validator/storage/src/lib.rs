@@ -41,6 +41,7 @@ mod storage;
 mod tests;
 mod verification;
 mod voting_log;
+mod watermark;
 mod workers;
 
 pub use archive::{

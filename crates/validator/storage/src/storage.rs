@@ -26,6 +26,7 @@ use crate::recovery::recover_history;
 use crate::restart::{move_batches_above_unbound_restarts, remove_index_above_unbound_restart};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::voting_log::{self, VotingLog};
+use crate::watermark::HistoryWatermark;
 use crate::workers::Workers;
 use crate::{Recovered, Result, Snapshot, SnapshotChunk, StorageError};
 
@@ -83,7 +84,7 @@ pub(crate) struct Store {
     /// Held while the epoch chain is written.
     pub writing_epochs: Mutex<()>,
     /// Held while the finalized height changes.
-    finalizing: Mutex<()>,
+    finalizing: Mutex<HistoryWatermark>,
     /// Whether history was installed since the last search for a resumable height.
     pub has_new_history: AtomicBool,
     is_poisoned: AtomicBool,
@@ -145,6 +146,7 @@ impl Storage {
             move_batches_above_unbound_restarts(&root)?;
         }
         let batches = HeightLog::open(root.get_child(HISTORY_NAME), options.history_segment_bytes)?;
+        let watermark = HistoryWatermark::create(&batches.directory, batches.watermark)?;
         let store = Arc::new(Store {
             history: History::new(&root, batches)?,
             proofs: HeightLog::open(root.get_child(PROOFS_NAME), options.proof_segment_bytes)?,
@@ -155,7 +157,7 @@ impl Storage {
             aggregate: AggregateCache::load(&root)?,
             voting_log: Mutex::new(voting_log),
             writing_epochs: Mutex::new(()),
-            finalizing: Mutex::new(()),
+            finalizing: Mutex::new(watermark),
             has_new_history: AtomicBool::new(false),
             is_poisoned: AtomicBool::new(false),
             root,
@@ -175,7 +177,7 @@ impl Storage {
     /// the finalized height to the end of the installed history.
     pub fn recover(&self) -> Result<Recovered> {
         let store = &*self.store;
-        let _finalizing = store.finalizing.lock();
+        let mut watermark = store.finalizing.lock();
         self.check_poison()?;
         let read_snapshot = |height| store.snapshots.read(height);
         let recover = || recover_history(&store.history, store.snapshots.list()?, read_snapshot);
@@ -187,6 +189,7 @@ impl Storage {
         }
         let finalized = recovered.state.finalized.as_ref().map(|last| last.statement);
         store.history.set_finalized(finalized);
+        watermark.raise_height(self.get_finalized_height())?;
         let mut log = store.voting_log.lock();
         if log.state.evict_finalized(finalized) {
             self.run_or_poison(|| log.write_checkpoint())?;
@@ -246,8 +249,8 @@ impl Storage {
             self.run_or_poison(|| log.append(&voting, self.store.history.get_finalized()))?;
         }
         if !finalized.is_empty() {
-            let _finalizing = self.store.finalizing.lock();
-            self.run_or_poison(|| self.append_finalized(finalized))?;
+            let mut watermark = self.store.finalizing.lock();
+            self.run_or_poison(|| self.append_finalized(finalized, &mut watermark))?;
         }
         Ok(())
     }
@@ -346,7 +349,11 @@ impl Storage {
         Ok(usage)
     }
 
-    fn append_finalized(&self, mut records: Vec<(&FinalizedBatch, &SignedProof)>) -> Result<()> {
+    fn append_finalized(
+        &self,
+        mut records: Vec<(&FinalizedBatch, &SignedProof)>,
+        watermark: &mut HistoryWatermark,
+    ) -> Result<()> {
         let finalized = self.get_finalized_height();
         records.retain(|(batch, _)| batch.header().height > finalized);
         let Some((last, _)) = records.last() else { return Ok(()) };
@@ -366,6 +373,7 @@ impl Storage {
         let proofs = records.iter().map(|(batch, proof)| (batch.header().height.0, encode(proof)));
         self.store.proofs.append(proofs)?;
         self.store.history.log.append(batches.into_iter())?;
+        watermark.raise_height(last.header().height)?;
         self.store.history.set_finalized(Some(*last.header()));
         Ok(())
     }

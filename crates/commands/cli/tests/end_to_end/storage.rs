@@ -143,3 +143,54 @@ fn archive_verifies_offline_and_a_restored_validator_serves_again() {
     let result = workspace.expect_json(0, &format!("{balance} --timeout 300"));
     assert_eq!(result["balance"], "1000000005");
 }
+
+#[test]
+fn validator_names_the_lost_end_of_its_history_until_its_peers_supply_it() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let height = workspace.expect_json(0, TRANSFER)["height"].as_u64().unwrap();
+    let balance = "balance --cluster net --account 1 --validator 0 --timeout 300";
+    workspace.expect_json(0, &format!("{balance} --min-height {height}"));
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    std::fs::remove_file(workspace.get_path("net/validator-0/data/history/active.log")).unwrap();
+    let create = "backup create --config net/validator-0/node.toml --output backup";
+    workspace.expect_error(1, create, "are missing or damaged");
+
+    devnet.restart_validator(&workspace, 0);
+    let command = format!("status --url {} --timeout 1", devnet.get_field(0, "api_url"));
+    let read_status = || workspace.run_command(&command).stdout.parse::<serde_json::Value>();
+    wait_until("the status names the lost heights", || {
+        read_status().is_ok_and(|status| status["history_gap"]["last"].as_u64() >= Some(height))
+    });
+    (1..4).for_each(|index| devnet.restart_validator(&workspace, index));
+    wait_until("the peers have supplied them", || {
+        read_status().is_ok_and(|status| status["history_gap"].is_null())
+    });
+    assert!(workspace.expect_json(0, create)["height"].as_u64() >= Some(height));
+}
+
+#[test]
+fn only_validator_serves_no_read_below_a_saved_height_that_it_has_lost() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    workspace.expect_json(0, TRANSFER);
+    devnet.kill_validators(&[0]);
+    // A start seals the segment, and drops the finalized batches from the voting log.
+    let validator = devnet.start_validator(&workspace, 0, &[]);
+    wait_until("the validator starts", || validator.read_log().contains("started"));
+    drop(validator);
+    for entry in std::fs::read_dir(workspace.get_path("net/validator-0/data/history")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "log") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    devnet.restart_validator(&workspace, 0);
+    let url = devnet.get_field(0, "api_url");
+    wait_until("the validator votes", || {
+        let status = workspace.run_command(&format!("status --url {url} --timeout 1"));
+        status.stdout.contains(r#""can_vote":true"#)
+    });
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    assert_eq!(http.get(format!("{url}/v1/accounts/1")).send().unwrap().status(), 503);
+}

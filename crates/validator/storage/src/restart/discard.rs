@@ -19,6 +19,7 @@ use crate::segment::{EXTENSION, SegmentWriter, open_sealed, read_sealed_entry};
 use crate::snapshot::SNAPSHOTS_NAME;
 use crate::storage::PROOFS_NAME;
 use crate::voting_log::{LOG_NAME, VotingLog};
+use crate::watermark::{HistoryWatermark, read_watermark};
 use crate::{Result, Storage, StorageError};
 
 const LOG_NAMES: [&str; 2] = [HISTORY_NAME, PROOFS_NAME];
@@ -86,6 +87,10 @@ impl LockedDirectory {
         }
         for name in LOG_NAMES {
             truncate_log(root.get_child(name), &target.get_child(name), height)?;
+        }
+        let history = root.get_child(HISTORY_NAME);
+        if read_watermark(&history)? > height {
+            HistoryWatermark::create(&history, height)?;
         }
         let mut log = VotingLog::open(root, 0)?;
         let has_later_record =
@@ -165,7 +170,7 @@ pub(crate) fn move_batches_above_unbound_restarts(root: &Directory) -> Result<()
     Ok(())
 }
 
-/// The greatest height of any batch, proof, snapshot, index file or aggregate.
+/// The greatest height of any batch, proof, snapshot, index file, aggregate or watermark.
 pub(super) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
     let mut heights = Vec::from_iter(read_aggregate_height(root)?);
     for name in DERIVED_NAMES {
@@ -177,6 +182,7 @@ pub(super) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
         let last = log.get_stored().last().map_or(0, |heights| heights.end - 1);
         // The active segment is created for the height after the sealed ones.
         heights.push(Height(last + u64::from(has_unreadable_segment(&log.directory)?)));
+        heights.push(log.watermark);
     }
     Ok(heights.into_iter().max().unwrap_or_default())
 }

@@ -111,7 +111,8 @@ fn each_group_is_synced_before_it_is_acknowledged() {
     assert_eq!(
         list_operations(&[ledger.create_finalized(2), ledger.create_finalized(3)]),
         "write proofs/active.log, write proofs/active.log, sync proofs/active.log, \
-         write history/active.log, write history/active.log, sync history/active.log"
+         write history/active.log, write history/active.log, sync history/active.log, \
+         write history/watermark"
     );
 }
 

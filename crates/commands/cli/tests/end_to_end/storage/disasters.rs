@@ -46,6 +46,9 @@ pub fn run_with_file_limit(workspace: &Workspace, command: &str, block_count: u3
 fn damage_batch(devnet: &Devnet, index: usize, height: u64) {
     for entry in fs::read_dir(format!("{}/history", devnet.get_field(index, "data_dir"))).unwrap() {
         let path = entry.unwrap().path();
+        if path.ends_with("watermark") {
+            continue;
+        }
         let (mut bytes, mut end) = (fs::read(&path).unwrap(), 58);
         while let Some(length) = bytes.get(end..end + 4) {
             end += 12 + u32::from_le_bytes(length.try_into().unwrap()) as usize;

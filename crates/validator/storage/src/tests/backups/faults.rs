@@ -257,6 +257,8 @@ fn damaged_active_segment_fails_the_update_of_copies_that_have_its_first_heights
     let whole = archives.path().join("whole");
     export_archive(data, epochs, (None, None), &whole, IGNORE_PROGRESS).unwrap();
     drop(storage);
+    // Release 2 has no watermark, which would show the number of lost heights.
+    fs::remove_file(data.join("history/watermark")).unwrap();
     edit_file(&data.join("history/active.log"), |bytes| bytes[48] ^= 1);
     for error in update_copies() {
         assert!(matches!(error, Some(StorageError::DamagedTail { height: 1, .. })), "{error:?}");
@@ -265,4 +267,50 @@ fn damaged_active_segment_fails_the_update_of_copies_that_have_its_first_heights
     drop(ledger.open(data));
     assert!(matches!(update_copies(), [None, None]));
     assert_eq!(restore_heights(&ledger, backup.path()).0, 3);
+}
+
+#[test]
+fn lost_end_of_the_history_fails_backups_and_exports_also_after_a_start() {
+    let ledger = Ledger::generate(2, 1);
+    for (damage_kind, is_started) in itertools::iproduct!(0..4, [false, true]) {
+        let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 1..2, 1);
+        let (data, backup) = (directory.path(), TempDir::new().unwrap());
+        let path = data.join("history/active.log");
+        let boundary = get_length(&path);
+        ledger.finalize(&storage, 2..=2);
+        drop(storage);
+        match damage_kind {
+            0 => edit_file(&path, |bytes| bytes.truncate(boundary)),
+            1 => edit_file(&path, |bytes| bytes[boundary..].fill(0)),
+            2 => fs::remove_file(path).unwrap(),
+            _ => {
+                drop(ledger.open(data));
+                fs::remove_file(data.join("history/0000000000001-0000000000002.log")).unwrap();
+            }
+        }
+        if is_started {
+            drop(ledger.open(data));
+        }
+        let export = || extend_archives(data, &ledger.epochs, archives.path(), IGNORE_PROGRESS);
+        let message = create_backup(data, &ledger.epochs, backup.path()).unwrap_err().to_string();
+        assert!(message.contains("to 2 are missing"), "{message}");
+        assert!(matches!(export(), Err(StorageError::Missing { .. })));
+        verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap_err();
+
+        ledger.finalize(&ledger.open(data).0, 1..=2);
+        assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(2));
+        export().unwrap();
+    }
+}
+
+#[test]
+fn running_validator_writes_a_deleted_active_segment_again() {
+    let ledger = Ledger::generate(3, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
+    for name in ["history/active.log", "proofs/active.log"] {
+        fs::remove_file(source.directory.path().join(name)).unwrap();
+    }
+    source.storage.scan_files(|_| std::ops::ControlFlow::Continue(())).unwrap();
+    ledger.finalize(&source.storage, 3..=3);
+    assert_eq!(update_backup(&ledger, &source, backup.path()).unwrap().height, Height(3));
 }

@@ -1,0 +1,39 @@
+//! The highest height that a data directory has finalized. A history that has lost its end is otherwise
+//! indistinguishable from a shorter one.
+//!
+//! The file is overwritten after the batches are synced, and is not synced itself, so it may lag after a
+//! power loss but is never ahead. Only a restart of the ledger lowers it.
+
+use silverbrook_types::{Height, encode};
+
+use crate::Result;
+use crate::disk::Directory;
+use crate::error::tolerate_loss;
+use crate::frame::{FrameWriter, read_value, write_value};
+
+const WATERMARK_NAME: &str = "watermark";
+
+pub(crate) struct HistoryWatermark {
+    file: FrameWriter,
+    height: Height,
+}
+
+impl HistoryWatermark {
+    /// Atomically replaces the file in `directory`, which holds the history's segments.
+    pub fn create(directory: &Directory, height: Height) -> Result<Self> {
+        Ok(Self { file: write_value(directory, WATERMARK_NAME, &height)?, height })
+    }
+
+    pub fn raise_height(&mut self, height: Height) -> Result<()> {
+        if height > self.height {
+            self.file.overwrite_first_frame(&encode(&height))?;
+            self.height = height;
+        }
+        Ok(())
+    }
+}
+
+/// Returns 0 if the file is absent or damaged.
+pub(crate) fn read_watermark(directory: &Directory) -> Result<Height> {
+    Ok(tolerate_loss(read_value(directory, WATERMARK_NAME))?.unwrap_or_default())
+}
