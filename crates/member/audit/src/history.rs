@@ -22,9 +22,11 @@ pub struct HistoryVerifier {
     parent: Option<FinalityHeader>,
     first_header: Option<FinalityHeader>,
     ordered_requests: OrderedRequests,
-    /// For the lanes `keys` and `rows`. Heights from before format version 4 ignore row guards, and no
-    /// header tells them apart.
-    key_windows: [KeyWindow; 2],
+    key_window: KeyWindow,
+    /// For the lanes `keys` and `rows`. Earlier releases apply the key rules only within a lane.
+    lane_windows: [KeyWindow; 2],
+    /// `None` unless a [`RuleViolation::UncheckedKey`] is only counted.
+    unchecked_key_count: Option<u64>,
     replay: Option<Replay>,
 }
 
@@ -54,6 +56,12 @@ pub enum RuleViolation {
     Batch(#[from] BatchError),
     #[error("request {} of member {} repeats a key or has a stale checked_height", .0.id, .0.member)]
     IdempotencyKey(RequestKey),
+    /// Earlier releases order such a request, and no header shows which release has certified it.
+    #[error(
+        "request {} of member {} has a key that a row guard excludes, or a checked_height above the batch's parent",
+        .0.id, .0.member
+    )]
+    UncheckedKey(RequestKey),
     #[error(transparent)]
     Lanes(#[from] LaneError),
     #[error(transparent)]
@@ -88,9 +96,20 @@ impl HistoryVerifier {
             parent: None,
             first_header: None,
             ordered_requests: OrderedRequests::new(rand::random()),
-            key_windows: Default::default(),
+            key_window: KeyWindow::default(),
+            lane_windows: Default::default(),
+            unchecked_key_count: None,
             replay: None,
         }
+    }
+
+    /// Counts each [`RuleViolation::UncheckedKey`] instead of failing.
+    pub fn allow_unchecked_keys(self) -> Self {
+        Self { unchecked_key_count: Some(0), ..self }
+    }
+
+    pub fn count_unchecked_keys(&self) -> u64 {
+        self.unchecked_key_count.unwrap_or(0)
     }
 
     /// Returns the verifier for the next height.
@@ -137,7 +156,7 @@ impl HistoryVerifier {
                 .parent
                 .is_some_and(|parent| parent.timestamp_ms - first.timestamp_ms > KEY_WINDOW_MS);
         let keys = BatchKeys::new(header.height, header.timestamp_ms, batch);
-        for (window, lane) in self.key_windows.iter_mut().zip([Lane::Keys, Lane::Rows]) {
+        for (window, lane) in self.lane_windows.iter_mut().zip([Lane::Keys, Lane::Rows]) {
             let mut selection = window.start_selection();
             let mut requests = (batch.requests.iter().map(|signed| &signed.request))
                 .filter(|request| request.get_key_lane() == Some((request.key.member, lane)));
@@ -148,6 +167,17 @@ impl HistoryVerifier {
             window.append_batch(BatchKeys { keys: lane_keys.collect(), ..keys });
             window.finalize_height(header.height);
         }
+        let mut selection = self.key_window.start_selection();
+        for request in batch.requests.iter().map(|signed| &signed.request) {
+            if has_whole_window
+                && (self.key_window.is_premature(request) || !selection.try_add(request))
+            {
+                let count = self.unchecked_key_count.as_mut();
+                *count.ok_or(RuleViolation::UncheckedKey(request.key))? += 1;
+            }
+        }
+        self.key_window.append_batch(keys);
+        self.key_window.finalize_height(header.height);
         Ok(())
     }
 

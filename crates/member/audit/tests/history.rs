@@ -7,10 +7,10 @@ use silverbrook_executor::compute_outcomes;
 use silverbrook_state::State;
 use silverbrook_types::limits::{KEY_WINDOW_MS, MAX_EXPIRY_MS};
 use silverbrook_types::{
-    Account, AccountId, AccountOwners, Amount, Batch, BatchError, CallHeader, Committee, Digest,
-    EpochHistory, FinalityCertificate, FinalizedBatch, HeaderVersion, Height, KeyDigest, Lane,
-    LaneError, LaneState, LaneTable, Member, MemberIndex, Operation, Outcome, ProvedBatch, Request,
-    RequestError, RequestExtension, RequestId, RequestKey, Salt, SignedRequest, StateRoot,
+    Account, AccountId, AccountOwners, Amount, Batch, BatchError, Call, CallHeader, Committee,
+    Digest, EpochHistory, FinalityCertificate, FinalizedBatch, HeaderVersion, Height, KeyDigest,
+    Lane, LaneError, LaneState, LaneTable, Member, MemberIndex, Operation, Outcome, ProvedBatch,
+    Request, RequestError, RequestExtension, RequestId, RequestKey, Salt, SignedRequest, StateRoot,
     Transfer, TransferKey, ValidatorKeys,
 };
 
@@ -247,4 +247,38 @@ fn lane_table_that_omits_a_payment_is_detected() {
     let previous_root = history.batches[0].header().get_lane_root();
     history.batches[1].certificate.statement.lanes.as_mut().unwrap().root = previous_root;
     history.expect_violation(2, LaneError::Root(Height(2)));
+}
+
+/// Member 0's request `id`, with the key of one row or with its row guard.
+fn sign_row_key(history: &History, id: u8, lane: Lane, checked_height: u64) -> SignedRequest {
+    let Request { key, operations, .. } = history.sign_transfer(id, 1, EXPIRY_MS).request;
+    let row_key = KeyDigest::default();
+    let mut calls = vec![Call { operations, ..Call::default() }];
+    match lane {
+        Lane::Keys => calls.push(Call::create_row_guard(row_key)),
+        Lane::Rows => calls[0].key = Some(row_key),
+    }
+    Request::from_calls(key, EXPIRY_MS, lane, Height(checked_height), Salt::default(), calls)
+        .sign(history.committee.genesis_root(), &create_key(0))
+}
+
+#[test]
+fn row_that_ignores_a_row_guard_is_detected_or_counted() {
+    let (guard, row) = (Lane::Keys, Lane::Rows);
+    for (lanes, checked_height, is_valid) in [
+        ([guard, row], 0, false),
+        ([row, guard], 0, false),
+        ([row, guard], 1, true),
+        ([row, guard], 2, false),
+        ([guard, guard], 0, true),
+    ] {
+        let mut history = History::new();
+        history.append_batch(100, vec![sign_row_key(&history, 1, lanes[0], 0)]);
+        history.append_batch(200, vec![sign_row_key(&history, 2, lanes[1], checked_height)]);
+        let failed_height = history.verify_batches().err().map(|error| error.height);
+        assert_eq!(failed_height, (!is_valid).then_some(Height(2)), "{lanes:?}");
+        let verifier = HistoryVerifier::without_replay(history.epochs).allow_unchecked_keys();
+        let verifier = history.batches.iter().try_fold(verifier, HistoryVerifier::verify_batch);
+        assert_eq!(verifier.unwrap().count_unchecked_keys(), u64::from(!is_valid));
+    }
 }

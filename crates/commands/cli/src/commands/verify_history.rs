@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use serde::Serialize;
 use silverbrook_api::create_csv_writer;
-use silverbrook_audit::HistoryVerifier;
+use silverbrook_audit::{HistoryError, HistoryVerifier, RuleViolation};
 use silverbrook_cli_support::genesis_directory::ACCOUNTS_FILE;
 use silverbrook_cli_support::output_guard::has_header;
 use silverbrook_state::State;
@@ -44,7 +44,7 @@ pub struct Arguments {
     /// Check no outcome and no state root. It needs neither the genesis accounts nor height 1
     #[arg(long, conflicts_with = "genesis_accounts")]
     no_replay: bool,
-    /// Only count the idempotency keys and request ids that took effect twice, instead of failing
+    /// Only count the idempotency keys and request ids that took effect twice, and the ignored row guards, instead of failing
     #[arg(long)]
     allow_repeated_keys: bool,
 }
@@ -119,10 +119,13 @@ impl Arguments {
             }
             let current = match verifier.take() {
                 Some(current) => current,
+                None if self.allow_repeated_keys => {
+                    self.create_verifier(&epochs, height)?.allow_unchecked_keys()
+                }
                 None => self.create_verifier(&epochs, height)?,
             };
             check_adjacent(&current, height)?;
-            verifier = Some(current.verify_batch(batch)?);
+            verifier = Some(current.verify_batch(batch).map_err(explain_violation)?);
             key_log.append_batch(batch).context(KEY_LOG_ERROR)?;
             report.first_height.get_or_insert(height);
             report.last_height = Some(height);
@@ -144,7 +147,9 @@ impl Arguments {
             report.bytes += summary?.bytes;
         }
         progress.finish_and_clear();
-        report.repeated_key_count = self.check_repeated_keys(key_log)?;
+        let unchecked_count = verifier.as_ref().map_or(0, HistoryVerifier::count_unchecked_keys);
+        report.repeated_key_count =
+            self.check_repeated_keys(key_log)?.map(|count| count + unchecked_count);
         if let Some(writer) = writer {
             let output = writer.into_inner().map_err(|error| error.into_error());
             output.context("cannot write --transfers")?.commit()?;
@@ -199,6 +204,16 @@ impl Arguments {
         HistoryVerifier::with_replay(epochs.clone(), state).ok_or_else(|| {
             InputError(format!("{} holds the accounts of another genesis", path.display()))
         })
+    }
+}
+
+fn explain_violation(error: HistoryError) -> anyhow::Error {
+    match error.violation {
+        RuleViolation::UncheckedKey(_) => anyhow!(
+            "{error}, so it may have paid twice. If validators of an earlier release certified that \
+             height, they are not at fault, and --allow-repeated-keys accepts this"
+        ),
+        _ => error.into(),
     }
 }
 
