@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use silverbrook_audit::{AuditError, Bundle};
 use silverbrook_http_server::fit_connection_limit;
 use silverbrook_network::{DEFAULT_SILENCE_TIMEOUT, Inboxes, Network, NetworkConfig, PeerConfig};
 use silverbrook_storage::{LockedDirectory, Storage};
@@ -149,6 +150,13 @@ impl Node {
             is_final: is_confirmed || keys.iter().all(|keys| is_retired(&epochs, keys)),
         })?);
         storage.write_epochs(&epochs)?;
+        storage.move_discarded_aggregate(|bytes, certificate| {
+            borsh::from_slice(bytes).is_ok_and(|aggregate| {
+                let result =
+                    Bundle::new(&epochs, aggregate, Some(certificate)).verify_with(&epochs);
+                result.is_err_and(|error| !matches!(error, AuditError::Thread(_)))
+            })
+        })?;
         let voting_ban;
         (voting_ban, recovered.state.safety) =
             prepare_voting(&config, &storage, &identity.get_voting_identity(), &epochs)?;

@@ -33,6 +33,11 @@ impl AggregateCache {
         Ok(Self { value: value.into(), height: height.into() })
     }
 
+    pub fn clear(&self) {
+        *self.value.lock() = None;
+        self.height.store(0, Ordering::Relaxed);
+    }
+
     /// 0 without an aggregate. It waits for no write.
     pub fn get_height(&self) -> Height {
         Height(self.height.load(Ordering::Relaxed))

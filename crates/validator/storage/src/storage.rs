@@ -23,7 +23,7 @@ use crate::history::{HISTORY_NAME, History, encode_batch};
 use crate::index::{INDEX_NAME, Index};
 use crate::lanes::TableCache;
 use crate::recovery::recover_history;
-use crate::restart::{move_batches_above_unbound_restarts, remove_index_above_unbound_restart};
+use crate::restart::move_data_above_unbound_restarts;
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::voting_log::{self, VotingLog};
 use crate::watermark::HistoryWatermark;
@@ -142,8 +142,7 @@ impl Storage {
         let voting_log = VotingLog::open(&root, options.voting_log_bytes)?;
         // Every start of a later release than release 2 names the owner.
         if voting_log.state.extension.owner.is_none() {
-            remove_index_above_unbound_restart(&root)?;
-            move_batches_above_unbound_restarts(&root)?;
+            move_data_above_unbound_restarts(&root)?;
         }
         let batches = HeightLog::open(root.get_child(HISTORY_NAME), options.history_segment_bytes)?;
         let watermark = HistoryWatermark::create(&batches.directory, batches.watermark)?;

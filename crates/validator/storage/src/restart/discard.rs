@@ -7,7 +7,6 @@ use silverbrook_types::{Digest, Epoch, EpochHistory, Height, VerificationError};
 
 use super::LockedDirectory;
 use crate::blobs::{AGGREGATE_NAME, read_aggregate_height};
-use crate::codec::decode_certificate;
 use crate::disk::{Directory, format_range_name, mutate};
 use crate::epochs::{EPOCHS_NAME, read_seals};
 use crate::error::tolerate_loss;
@@ -15,7 +14,7 @@ use crate::frame::{FrameReader, write_value};
 use crate::height_log::{ACTIVE_NAME, HeightLog};
 use crate::history::HISTORY_NAME;
 use crate::index::INDEX_NAME;
-use crate::segment::{EXTENSION, SegmentWriter, open_sealed, read_sealed_entry};
+use crate::segment::{EXTENSION, SegmentWriter};
 use crate::snapshot::SNAPSHOTS_NAME;
 use crate::storage::PROOFS_NAME;
 use crate::voting_log::{LOG_NAME, VotingLog};
@@ -73,7 +72,7 @@ impl LockedDirectory {
         restart_digest: Digest,
     ) -> Result<Option<PathBuf>> {
         let root = &self.root;
-        let target = root.get_child(&format!("discarded-{:.16}", restart_digest.to_string()));
+        let target = get_discard_directory(root, restart_digest);
         for name in DERIVED_NAMES {
             let directory = root.get_child(name);
             for file_name in directory.list()? {
@@ -114,60 +113,8 @@ impl LockedDirectory {
     }
 }
 
-/// Release 2 kept the index of the heights that its restarts discarded. Removes each file that may
-/// be of those, so that it is rebuilt.
-pub(crate) fn remove_index_above_unbound_restart(root: &Directory) -> Result<()> {
-    let mut seals = read_seals(root)?;
-    seals.retain(|link| link.seal.find_binding_restart().is_none());
-    let Some((height, _)) = seals.iter().find_map(|link| link.seal.find_restart()) else {
-        return Ok(());
-    };
-    let directory = root.get_child(INDEX_NAME);
-    for name in directory.list()?.iter().filter(|name| parse_last_height(name) > Some(height)) {
-        directory.remove(name)?;
-    }
-    directory.sync()
-}
-
-/// Release 2 could keep or import batches that its restarts had discarded. Moves each segment with
-/// such a batch out of use, after it has copied the others.
-pub(crate) fn move_batches_above_unbound_restarts(root: &Directory) -> Result<()> {
-    for link in read_seals(root)?.iter().filter(|link| link.seal.find_binding_restart().is_none()) {
-        let Some((restart_height, digest)) = link.seal.find_restart() else { continue };
-        let target = root.get_child(&format!("discarded-{:.16}", digest.to_string()));
-        let (log, end) =
-            (HeightLog::open(root.get_child(HISTORY_NAME), 0)?, restart_height.next().0);
-        for heights in log.list_segments().into_iter().filter(|heights| heights.end > end) {
-            // Another segment may have the present batches of the same heights.
-            let Some(reader) = tolerate_loss(open_sealed(&log.directory, &heights))? else {
-                continue;
-            };
-            let read_entry = |height| tolerate_loss(read_sealed_entry(&reader, &heights, height));
-            let is_discarded = |payload: &[u8]| {
-                let header = decode_certificate(payload).map(|certificate| certificate.statement);
-                header.is_some_and(|header| {
-                    header.height > restart_height && header.epoch <= link.seal.epoch
-                })
-            };
-            if !read_entry(heights.start.max(end))?.is_some_and(|first| is_discarded(&first)) {
-                continue;
-            }
-            let mut copier = log.start_copy();
-            for height in heights.clone() {
-                if let Some(payload) = read_entry(height)?.filter(|payload| !is_discarded(payload))
-                {
-                    copier.append(height, &payload)?;
-                }
-            }
-            copier.finish()?;
-            move_file(
-                &log.directory,
-                &target.get_child(HISTORY_NAME),
-                &format_range_name(&heights, EXTENSION),
-            )?;
-        }
-    }
-    Ok(())
+pub(super) fn get_discard_directory(root: &Directory, restart_digest: Digest) -> Directory {
+    root.get_child(&format!("discarded-{:.16}", restart_digest.to_string()))
 }
 
 /// The greatest height of any batch, proof, snapshot, index file, aggregate or watermark.
@@ -188,7 +135,7 @@ pub(super) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
 }
 
 /// Parses `HEIGHT.*` and `FIRST-LAST.*`.
-fn parse_last_height(file_name: &str) -> Option<Height> {
+pub(super) fn parse_last_height(file_name: &str) -> Option<Height> {
     file_name.split_once('.')?.0.rsplit('-').next()?.parse().ok()
 }
 
@@ -219,7 +166,7 @@ fn truncate_log(directory: Directory, target: &Directory, height: Height) -> Res
     names.try_for_each(|name| move_file(&log.directory, target, &name))
 }
 
-fn move_file(source: &Directory, target: &Directory, name: &str) -> Result<()> {
+pub(super) fn move_file(source: &Directory, target: &Directory, name: &str) -> Result<()> {
     target.create()?;
     let path = source.path.join(name);
     mutate("rename", &path, || std::fs::rename(&path, target.path.join(name)))?;

@@ -5,6 +5,7 @@ mod approval_log;
 mod discard;
 mod stored_ledger;
 mod superseded;
+mod unbound;
 
 use std::fs::File;
 use std::path::Path;
@@ -15,11 +16,9 @@ pub use self::approval::{
     ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingBan, VotingIdentity,
 };
 pub use self::approval_log::ApprovalLog;
-pub(crate) use self::discard::{
-    move_batches_above_unbound_restarts, remove_index_above_unbound_restart,
-};
 pub use self::stored_ledger::StoredLedger;
 pub(crate) use self::superseded::remove_superseded_restart;
+pub(crate) use self::unbound::move_data_above_unbound_restarts;
 use crate::Result;
 use crate::backup::check_not_backup;
 use crate::disk::Directory;

@@ -7,6 +7,7 @@ use silverbrook_types::*;
 
 use super::faults::run_with_fault;
 use super::fixture::*;
+use super::scan::repair::damage_height;
 use crate::disk::Directory;
 use crate::epochs::EPOCHS_NAME;
 use crate::frame::{FrameWriter, write_value};
@@ -218,12 +219,16 @@ fn create_release_2_directory(ledger: &Ledger) -> tempfile::TempDir {
     storage.write_aggregate(Height(25), b"discarded").unwrap();
     finish_maintenance(&storage);
     drop(storage);
-    let mut seals = create_restart(ledger, 17).0.list_all_seals();
-    Arc::make_mut(&mut seals[0].seal).changes[0].proposal.actions.truncate(1);
-    write_value(&Directory::new(directory.path(), ledger.get_root()), EPOCHS_NAME, &seals).unwrap();
-    std::fs::remove_file(directory.path().join(LOG_NAME)).unwrap();
+    install_release_2_restart(ledger, directory.path());
     std::fs::remove_dir_all(directory.path().join("history")).unwrap();
     directory
+}
+
+fn install_release_2_restart(ledger: &Ledger, directory: &Path) {
+    let mut seals = create_restart(ledger, 17).0.list_all_seals();
+    Arc::make_mut(&mut seals[0].seal).changes[0].proposal.actions.truncate(1);
+    write_value(&Directory::new(directory, ledger.get_root()), EPOCHS_NAME, &seals).unwrap();
+    std::fs::remove_file(directory.join(LOG_NAME)).unwrap();
 }
 
 #[test]
@@ -241,9 +246,7 @@ fn index_above_a_restart_of_release_2_is_not_used() {
     assert!(!has_later_index());
 }
 
-// Known failure: storage cannot tell this aggregate from one whose history is damaged.
 #[test]
-#[should_panic(expected = "a discarded aggregate is in use")]
 fn aggregate_above_a_restart_of_release_2_is_not_used() {
     let ledger = Ledger::generate(30, 20);
     let directory = create_release_2_directory(&ledger);
@@ -274,4 +277,32 @@ fn expiry_does_not_choose_between_the_archives_of_two_restarts_of_release_2() {
     std::fs::remove_file(directory.path().join("discarded.archive")).unwrap();
     epochs.append_trusted_seals(&kept).unwrap();
     assert_eq!(list_archives(directory.path(), &epochs).unwrap().len(), 1);
+}
+
+#[test]
+fn files_above_a_restart_of_release_2_are_kept_only_for_the_present_history() {
+    let mut ledger = Ledger::generate(30, 20);
+    for batch in &mut ledger.batches[17..] {
+        Arc::make_mut(batch).certificate.statement.epoch = Epoch(1);
+    }
+    let directory = ledger.init();
+    let (storage, _) = ledger.open(directory.path());
+    ledger.finalize(&storage, 1..=22);
+    for height in [19, 23] {
+        storage.install_proof(Height(height), &ledger.create_proof(30)).unwrap();
+        storage.write_snapshot(Height(height), &QUOTAS, ledger.states[30].iter().copied()).unwrap();
+    }
+    ledger.write_snapshot(&storage, 18).unwrap();
+    storage.write_aggregate(Height(22), b"present").unwrap();
+    drop(storage);
+    damage_height(directory.path(), &ledger, 22);
+    install_release_2_restart(&ledger, directory.path());
+
+    let (storage, _) = ledger.open(directory.path());
+    assert_eq!(storage.list_snapshots().unwrap(), [Height(18)]);
+    for height in 18..=23 {
+        let expected = (height < 23).then(|| ledger.create_proof(height));
+        assert_eq!(storage.read_proof(Height(height)).unwrap(), expected);
+    }
+    assert_eq!(storage.read_aggregate().unwrap(), Some((Height(22), b"present".to_vec())));
 }

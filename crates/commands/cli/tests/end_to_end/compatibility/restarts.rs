@@ -118,17 +118,37 @@ fn approved_restart_with_an_unfinalized_height_is_installed() {
 }
 
 /// Release 2 left the aggregate of discarded heights in a data directory.
-#[test]
-fn backup_with_an_aggregate_of_other_heights_is_defective() {
-    let Fixtures { workspace, .. } = Fixtures::copy_version("3-restarted");
-    let open = || open_storage(&workspace, Options::default()).1;
+fn copy_ledger_with_discarded_aggregate() -> Fixtures {
+    let fixtures = Fixtures::copy_version("3-restarted");
+    let workspace = &fixtures.workspace;
+    let open = || open_storage(workspace, Options::default()).1;
     let (height, aggregate) = open().read_aggregate().unwrap().unwrap();
-    fs::remove_file(workspace.get_path("net/validator-0/data/aggregate")).unwrap();
+    // In the fixture, only validator 0 has the aggregate.
+    let [from, to] =
+        [0, 1].map(|index| workspace.get_path(&format!("net/validator-{index}/data/aggregate")));
+    fs::rename(from, to).unwrap();
     let other = Fixtures::copy_version(3).workspace;
     let (_, other_aggregate) =
         open_storage(&other, Options::default()).1.read_aggregate().unwrap().unwrap();
     assert_ne!(aggregate, other_aggregate);
     open().write_aggregate(height, &other_aggregate).unwrap();
+    fixtures
+}
+
+#[test]
+fn validator_replaces_an_aggregate_of_other_heights() {
+    let (_machine, fixtures) = (lock_machine(), copy_ledger_with_discarded_aggregate());
+    let Fixtures { workspace, genesis_root, .. } = &fixtures;
+    let devnet = workspace.start_devnet("--accounts 8");
+    assert!(workspace.read_file("net/validator-0/node.log").contains("a discarded aggregate"));
+    let url = devnet.get_field(0, "api_url");
+    let audit = format!("audit --genesis-root {genesis_root} --url {url} --min-height 1");
+    workspace.expect_json(0, &format!("{audit} --timeout 300"));
+}
+
+#[test]
+fn backup_with_an_aggregate_of_other_heights_is_defective() {
+    let Fixtures { workspace, .. } = copy_ledger_with_discarded_aggregate();
     let expected = "does not prove its height";
     workspace.expect_error(1, &format!("backup create {CONFIG} --output new"), expected);
     fs::remove_dir_all(workspace.get_path("net/validator-0/data")).unwrap();

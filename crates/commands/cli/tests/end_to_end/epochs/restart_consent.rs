@@ -4,8 +4,8 @@ use serde_json::Value;
 
 use super::members::move_validator;
 use super::restart::{
-    delete_data_directories, format_approval, format_config_path, format_installation,
-    install_restart, install_restart_with, propose_restart, wait_for_height,
+    delete_data_directories, format_approval, format_installation, install_restart,
+    install_restart_with, propose_restart, wait_for_height,
 };
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::voting_records::{check_ledger_waits, wait_for_status};
