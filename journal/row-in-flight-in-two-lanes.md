@@ -21,8 +21,7 @@ a conflict between lanes as final only once a validator has refused its request.
 planned again 5 times and took 7.7 s.
 
 **Cost.** Validators look up each key of the lane `rows` twice. A command reads the lane `keys` with each poll. With all changes since 9e58f39, 50,000 rows with ids and
-two-word references took 8.9, 6.3 and 5.2 s, alternating with 4.8, 3.4 and 4.2 s, on 4 cores at a load average above 100: such a row takes four calls in place of two. `history verify` does not check the new rule,
-because no header says from which height it holds.
+two-word references took 8.9, 6.3 and 5.2 s, alternating with 4.8, 3.4 and 4.2 s, on 4 cores at a load average above 100: such a row takes four calls in place of two.
 
 **Open.** A row that resembles the other payment only by its amount shares no key with it, nor does one beyond the first 256 reference keys
 of its linked group. Keys for amounts were not built: they would halve the rows of a request without references, and make equal amounts to one payee take turns.
