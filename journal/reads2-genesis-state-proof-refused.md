@@ -1,4 +1,4 @@
-# A balance proof of the genesis state needs a token for its path
+# A balance proof of the genesis state needed a token for its path
 
 Found by a model-made test of the fixes to reads, at 1c2dfb4.
 
@@ -8,7 +8,9 @@ Found by a model-made test of the fixes to reads, at 1c2dfb4.
 
 **Fix.** `verify` asked for a path even at the bundle's own height, whose header the bundle holds. It no longer does.
 
-**Open.** Below that height it needs `--profile`, which the error says. The file consists of public data, so whatever it obtains, anyone obtains, and the
-path would reveal the refund. Accepting it without a path would let a quorum certify the balances of genesis at any height.
+Below that height it sends the two children of the account root instead. The genesis descriptor publishes that root, but not its children, which take all balances or a balance proof, as the
+evidence for any other state does. Accepting the file without a path would let a quorum certify the balances of genesis at any height.
 
-**Test.** `balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key`. Its `earlier_` variant is a known failure.
+**Cost.** `HeightEvidence` has a fourth variant. A validator of an earlier build refuses it, and still needs `--profile`.
+
+**Test.** `balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key` and its `earlier_` variant.

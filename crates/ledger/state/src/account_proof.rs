@@ -7,7 +7,9 @@ use silverbrook_stark::hash::{decode_state_root, encode_state_root};
 use silverbrook_types::limits::MAX_ACCOUNTS;
 use silverbrook_types::{Account, AccountId, StateRoot};
 
-use crate::layout::{SLOTS_PER_LEAF, STATE_ROOT_LEVEL, Slot, encode_leaf, hash_pair};
+use crate::layout::{
+    ACCOUNT_ROOT_LEVEL, SLOTS_PER_LEAF, STATE_ROOT_LEVEL, Slot, encode_leaf, hash_pair,
+};
 use crate::{AccountProofError, State};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,7 +19,8 @@ pub struct AccountProof {
     siblings: [[u8; 32]; STATE_ROOT_LEVEL],
 }
 
-/// The two children of a state root. Every account proof yields them, and they show no account.
+/// The two children of a state root or account root. Every account proof yields them, and they show no
+/// account.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RootPreimage([StateRoot; 2]);
 
@@ -50,10 +53,25 @@ impl AccountProof {
     }
 
     pub fn compute_root_preimage(&self, id: AccountId) -> Result<RootPreimage, AccountProofError> {
+        self.compute_preimage(id, STATE_ROOT_LEVEL)
+    }
+
+    pub fn compute_account_root_preimage(
+        &self,
+        id: AccountId,
+    ) -> Result<RootPreimage, AccountProofError> {
+        self.compute_preimage(id, ACCOUNT_ROOT_LEVEL)
+    }
+
+    fn compute_preimage(
+        &self,
+        id: AccountId,
+        root_level: usize,
+    ) -> Result<RootPreimage, AccountProofError> {
         let leaf_index = get_leaf_index(id);
         let slots = self.leaf.map(|account| account.map(Slot::from_account).unwrap_or_default());
         let mut children = None;
-        for (level, &sibling) in self.siblings.iter().enumerate() {
+        for (level, &sibling) in self.siblings[..root_level].iter().enumerate() {
             let node = children.map_or_else(|| encode_leaf(slots), hash_pair);
             let sibling = decode_state_root(&StateRoot(sibling))?;
             let is_left = leaf_index >> level & 1 == 0;

@@ -25,7 +25,8 @@ use crate::session::LedgerArguments;
 /// What a receipt or balance proof says about its height.
 pub struct CertifiedHeight {
     pub header: FinalityHeader,
-    pub evidence: HeightEvidence,
+    /// Tried in order, until the validator accepts one.
+    pub evidence: Vec<HeightEvidence>,
 }
 
 #[derive(clap::Args)]
@@ -128,9 +129,9 @@ impl InclusionArguments {
         certified: Option<&CertifiedHeight>,
     ) -> anyhow::Result<Vec<u8>> {
         let query = format!("?height={height}&audited_height={audited_height}");
-        let is_unauthorized = |result: &anyhow::Result<_>| {
+        let has_code = |result: &anyhow::Result<_>, code| {
             let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
-            matches!(error, Some(CallError::Refused(problem)) if problem.code == ErrorCode::Unauthorized)
+            matches!(error, Some(CallError::Refused(problem)) if problem.code == code)
         };
         let get_path = async |endpoint: &Endpoint| {
             let path = format!("{}{query}", paths::HISTORY_PATH);
@@ -138,16 +139,22 @@ impl InclusionArguments {
         };
         block_on(async {
             let mut result = get_path(endpoint).await;
-            if is_unauthorized(&result)
-                && let Some(certified) = certified.filter(|own| own.header.height == height)
+            let certified = certified.filter(|own| own.header.height == height);
+            let mut remaining = certified.into_iter().flat_map(|own| &own.evidence);
+            while has_code(&result, ErrorCode::Unauthorized)
+                && let Some(evidence) = remaining.next()
             {
                 let path = format!("{}{query}", paths::EVIDENCE_PATH);
                 let post_evidence =
-                    async || endpoint.post_bytes(&path, encode(&certified.evidence).into()).await;
-                result = retry_call(self.timeout, post_evidence).await;
+                    async || endpoint.post_bytes(&path, encode(evidence).into()).await;
+                let response = retry_call(self.timeout, post_evidence).await;
+                // An earlier build cannot decode `GenesisAccounts`, but accepts a token.
+                if !has_code(&response, ErrorCode::Malformed) {
+                    result = response;
+                }
             }
             let has_profile = self.ledger.profile.is_some() || self.ledger.cluster.is_some();
-            if is_unauthorized(&result) && has_profile {
+            if has_code(&result, ErrorCode::Unauthorized) && has_profile {
                 result = get_path(&self.find_profile_endpoint(endpoint)?).await;
             }
             result

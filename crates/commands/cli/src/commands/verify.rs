@@ -80,15 +80,19 @@ impl Arguments {
     }
 }
 
-fn extract_evidence(claim: &VerifiedClaim) -> anyhow::Result<HeightEvidence> {
+fn extract_evidence(claim: &VerifiedClaim) -> anyhow::Result<Vec<HeightEvidence>> {
     Ok(match claim {
-        VerifiedClaim::Receipt(receipt) => HeightEvidence::Request(receipt.receipt().clone()),
-        VerifiedClaim::Call(call) => HeightEvidence::Call {
+        VerifiedClaim::Receipt(receipt) => vec![HeightEvidence::Request(receipt.receipt().clone())],
+        VerifiedClaim::Call(call) => vec![HeightEvidence::Call {
             leaf_digest: call.receipt().leaf.compute_digest(),
             path: call.receipt().path.clone(),
-        },
+        }],
         VerifiedClaim::Account(account) => {
-            HeightEvidence::State(account.get_proof().compute_root_preimage(account.id())?)
+            let (proof, id) = (account.get_proof(), account.id());
+            vec![
+                HeightEvidence::State(proof.compute_root_preimage(id)?),
+                HeightEvidence::GenesisAccounts(proof.compute_account_root_preimage(id)?),
+            ]
         }
     })
 }

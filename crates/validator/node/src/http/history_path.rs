@@ -56,14 +56,13 @@ pub(super) async fn get_evidence_path(
     let evidence: HeightEvidence = decode_body(body, "HeightEvidence")?;
     api.get_ready_height()?;
     let check = api.run_blocking(move |handles| {
-        let genesis_state_root = read_certificate(handles, Height(0))?.statement.state_root;
         let header = read_certificate(handles, query.height)?.statement;
-        Ok(evidence.matches_header(&header, genesis_state_root))
+        Ok(evidence.matches_header(&header, handles.identity.epochs.genesis()))
     });
     if !check.await? {
         let detail = format!(
-            "this validator has no such receipt or state at height {}, or that state equals the public \
-             one of genesis; send a token, which `verify` does with --profile",
+            "this validator has no such receipt or state at height {}; send a token, which \
+             `verify` does with --profile",
             query.height
         );
         return Err(ApiError::new(ErrorCode::Unauthorized, detail));

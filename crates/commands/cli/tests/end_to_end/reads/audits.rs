@@ -1,6 +1,7 @@
 //! What an auditor without a token can check, and what it cannot read.
 
 use silverbrook_audit::{HeightEvidence, decode_path};
+use silverbrook_client::{ProofFile, VerifiedClaim};
 use silverbrook_types::merkle::MerklePath;
 use silverbrook_types::{FinalityHeader, encode};
 
@@ -70,9 +71,7 @@ fn balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key() {
     check_proof_of_genesis_balances(false);
 }
 
-// Known failure: anyone can assemble this file, so it does not obtain the path that a later bundle needs.
 #[test]
-#[should_panic(expected = "the true proof is refused without a key")]
 fn earlier_balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_key() {
     check_proof_of_genesis_balances(true);
 }
@@ -80,7 +79,7 @@ fn earlier_balance_proof_of_a_state_that_equals_genesis_is_verified_without_a_ke
 fn check_proof_of_genesis_balances(has_later_bundle: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8 --set access.trust_loopback=false");
-    submit_transfer(&workspace, 0, "");
+    let payment_height = submit_transfer(&workspace, 0, "");
     let refund = workspace.expect_json(0, "transfer --cluster net --from 7 --to 0 --amount 1");
     let read = "balance --cluster net --account 0 --proof balance.proof --min-height";
     workspace.expect_json(0, &format!("{read} {}", refund["height"]));
@@ -92,6 +91,28 @@ fn check_proof_of_genesis_balances(has_later_bundle: bool) {
     let verify = format!("verify balance.proof --genesis-root {root} --url {url} --timeout 300");
     workspace.expect_json(0, &format!("{verify} --cluster net"));
     assert_eq!(workspace.run_command(&verify).code, 0, "the true proof is refused without a key");
+
+    // The genesis descriptor yields the first preimage. The second is no evidence of another state.
+    let file = ProofFile::decode(&std::fs::read(workspace.get_path("balance.proof")).unwrap());
+    let Ok(VerifiedClaim::Account(account)) = file.unwrap().verify(root.parse().unwrap()) else {
+        panic!("balance.proof is not a balance proof")
+    };
+    let (proof, id) = (account.get_proof(), account.id());
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    for (height, evidence) in [
+        (
+            account.header().height.0,
+            HeightEvidence::State(proof.compute_root_preimage(id).unwrap()),
+        ),
+        (
+            payment_height,
+            HeightEvidence::GenesisAccounts(proof.compute_account_root_preimage(id).unwrap()),
+        ),
+    ] {
+        let query = format!("?height={height}&audited_height={height}");
+        let call = http.post(format!("{url}/v1/history-path/by-evidence{query}"));
+        assert_eq!(call.body(encode(&evidence)).send().unwrap().status(), 401);
+    }
 }
 
 #[test]
