@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_state::State;
 use silverbrook_types::{
-    Account, AccountId, Amount, CertifiedSeal, EpochHistory, FinalityHeader, FinalizedBatch,
-    Height, MemberIndex, Outcome, StateRoot,
+    Account, AccountId, Amount, CertifiedSeal, Digest, EpochHistory, FinalityHeader,
+    FinalizedBatch, Height, MemberIndex, Outcome, StateRoot,
 };
 
+use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::{read_value, write_value};
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
@@ -18,7 +19,7 @@ use crate::{Result, Snapshot, Storage};
 /// Each costs one hash of all quotas.
 const MAX_QUOTA_CANDIDATES: usize = 100_000;
 
-const QUOTAS_NAME: &str = "quotas";
+pub(crate) const QUOTAS_NAME: &str = "quotas";
 
 /// The state before a seal that sets quotas. Once older history is pruned, no batch tells these values.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -44,6 +45,13 @@ impl QuotaGrant {
     fn restore_quota(&self, quotas: &mut [u32], first_id: usize) {
         quotas[self.member.as_usize()] = self.quota - self.count_opened(first_id);
     }
+}
+
+/// Omits the temporary files of a running validator.
+pub(crate) fn list_quota_files(directory: &Directory) -> Result<Vec<String>> {
+    let mut names = directory.list()?;
+    names.retain(|name| name.parse::<Digest>().is_ok());
+    Ok(names)
 }
 
 impl Storage {

@@ -22,6 +22,7 @@ use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, get_last_height};
 use crate::retention::write_pruned_heights;
+use crate::rewind::{QUOTAS_NAME, list_quota_files};
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
 
@@ -39,13 +40,15 @@ pub(super) fn merge_state(
     epochs: &EpochHistory,
     open_history: fn(&Directory) -> Result<History>,
 ) -> Result<MergeResult> {
-    for name in [".", SNAPSHOTS_NAME, EVIDENCE_NAME] {
+    for name in [".", SNAPSHOTS_NAME, EVIDENCE_NAME, QUOTAS_NAME] {
         target.get_child(name).prepare()?;
     }
     if !is_value_intact(target, MARKER_NAME)? {
         write_value(target, MARKER_NAME, &())?;
     }
-    let mut copied_bytes = merge_evidence(source, target)? + merge_snapshots(source, target)?;
+    let mut copied_bytes = merge_files(source, target, EVIDENCE_NAME, list_evidence_files)?
+        + merge_files(source, target, QUOTAS_NAME, list_quota_files)?
+        + merge_snapshots(source, target)?;
     if is_value_intact(source, ADDRESSES_NAME)? {
         copied_bytes += copy_file(source, target, ADDRESSES_NAME)?;
     } else if !is_value_intact(target, ADDRESSES_NAME)? {
@@ -119,10 +122,16 @@ fn merge_snapshots(source: &Directory, target: &Directory) -> Result<u64> {
     Ok(copied_bytes)
 }
 
-fn merge_evidence(source: &Directory, target: &Directory) -> Result<u64> {
-    let [source, target] = [source, target].map(|root| root.get_child(EVIDENCE_NAME));
+/// Merges a subdirectory whose files never change.
+fn merge_files(
+    source: &Directory,
+    target: &Directory,
+    directory_name: &str,
+    list_files: fn(&Directory) -> Result<Vec<String>>,
+) -> Result<u64> {
+    let [source, target] = [source, target].map(|root| root.get_child(directory_name));
     let mut copied_bytes = 0;
-    for name in list_evidence_files(&source)? {
+    for name in list_files(&source)? {
         if !is_value_intact(&target, &name)? && is_value_intact(&source, &name)? {
             copied_bytes += copy_file(&source, &target, &name)?;
         }

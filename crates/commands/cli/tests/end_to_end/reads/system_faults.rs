@@ -1,5 +1,6 @@
 //! Reads after the clocks have advanced far enough for pruning.
 
+use rustix::process::Signal;
 use serde_json::Value;
 use silverbrook_types::{Call, MemberIndex, Operation};
 
@@ -86,7 +87,13 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
 fn past_balances_are_read_after_many_openings_before_two_pruned_grants() {
-    check_balances_after_many_openings(true);
+    check_balances_after_many_openings(ReplacedQuotas::Kept);
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn past_balances_are_read_after_many_openings_and_a_restore() {
+    check_balances_after_many_openings(ReplacedQuotas::Restored);
 }
 
 // Known failure: the true counts are at about the 160,000th candidate, and the search ends at 100,000.
@@ -94,10 +101,17 @@ fn past_balances_are_read_after_many_openings_before_two_pruned_grants() {
 #[ignore = "needs the Debian package libfaketime"]
 #[should_panic(expected = "the balances of a kept height are reported as pruned")]
 fn past_balances_are_read_after_many_openings_without_the_replaced_quotas() {
-    check_balances_after_many_openings(false);
+    check_balances_after_many_openings(ReplacedQuotas::Lost);
 }
 
-fn check_balances_after_many_openings(has_replaced_quotas: bool) {
+/// What happens to `quotas/` of the validator that is read.
+enum ReplacedQuotas {
+    Kept,
+    Restored,
+    Lost,
+}
+
+fn check_balances_after_many_openings(replaced_quotas: ReplacedQuotas) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_pruning_devnet(&workspace);
     apply_wrapped_change(&workspace, "env", "--set-quota 2=500 --set-quota 3=500");
@@ -112,14 +126,43 @@ fn check_balances_after_many_openings(has_replaced_quotas: bool) {
     open_wrapped_account(&workspace, "env", 0, "next");
     open_wrapped_account(&workspace, "env", 0, "last");
 
-    let _validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
+    let mut validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
     let height = open_wrapped_account(&workspace, LATER, 2, "kept");
     open_wrapped_account(&workspace, LATER, 3, "undone");
     apply_wrapped_change(&workspace, LATER, "--set-quota 2=100 --set-quota 3=100");
     wait_until_pruned(&devnet, 0, &pruned_height);
-    if !has_replaced_quotas {
-        run_wrapped(&workspace, LATER, &format!("balance {CLUSTER} --validator 0 --account 0"));
-        std::fs::remove_dir_all(format!("{}/quotas", devnet.get_field(0, "data_dir"))).unwrap();
+    let data_directory = devnet.get_field(0, "data_dir");
+    let read = format!("balance {CLUSTER} --validator 0 --account 0");
+    match replaced_quotas {
+        ReplacedQuotas::Kept => {}
+        ReplacedQuotas::Restored => {
+            // Otherwise the restored validator fetches the pruned heights from a peer.
+            (1..4).for_each(|index| wait_until_pruned(&devnet, index, &pruned_height));
+            // A validator that starts from an earlier snapshot applies the seal again.
+            let later_height = open_wrapped_account(&workspace, LATER, 1, "later").as_u64();
+            wait_until("validator 0 has a snapshot above the seal", || {
+                let mut files = std::fs::read_dir(format!("{data_directory}/snapshots")).unwrap();
+                files.any(|file| {
+                    let path = file.unwrap().path();
+                    path.file_stem().unwrap().to_string_lossy().parse().ok() >= later_height
+                })
+            });
+            validators[0].send_signal(Signal::TERM);
+            validators[0].wait_for_exit();
+            let config = "--config net/validator-0/node.toml";
+            run_wrapped(&workspace, LATER, &format!("backup create {config} --output backup"));
+            std::fs::remove_dir_all(data_directory).unwrap();
+            run_wrapped(&workspace, LATER, &format!("backup restore {config} --backup backup"));
+            // The backup has the whole last segment, whose pruning this file would defer.
+            std::fs::remove_file(format!("{data_directory}/imported")).unwrap();
+            validators[0] =
+                devnet.start_validator(&workspace, 0, &Vec::from_iter(LATER.split(' ')));
+            wait_until_pruned(&devnet, 0, &pruned_height);
+        }
+        ReplacedQuotas::Lost => {
+            run_wrapped(&workspace, LATER, &read);
+            std::fs::remove_dir_all(format!("{data_directory}/quotas")).unwrap();
+        }
     }
     let balances = format!(
         "{LATER} {} balances {CLUSTER} --validator 0 --at-height {height} --output all.csv",
