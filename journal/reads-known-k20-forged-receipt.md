@@ -19,6 +19,9 @@ receipt root the archive reader has checked. One height from any source suffices
 - The header's digest in the saved path. It would pass the test, but a forger writes that file too.
 - The headers up to the audited one in the saved path. That is hundreds of megabytes for each day of a busy ledger.
 
+No other check exists under these circuits. A quorum signs whatever the proof does not cover, so only the proved leaf can contradict a receipt. That leaf is the same for two batches that
+differ in a reference, key, request id or time. Accounts and amounts enter it through the state roots and the operations digest, and opening either shows a neighbour's balance or transfer, which no receipt may show.
+
 It takes a circuit with salted leaves, or with the receipt root as a public value. The forgery needs a dishonest quorum, which could also execute the transfer.
 
 **A minted state.** No audit can fail because of one. A quorum signs it offline, and every byte that an auditor gets is the same as without it.

@@ -11,4 +11,7 @@ Found by a model-made test of the fixes to reads, at 1c2dfb4.
 **Open.** A paused validator still costs the timeout: a first `runs` took 11 s with a timeout of 10 s, and later ones 0.7 s. A shorter wait would only move the
 pause that [hides kept history](client-brief-pause-hides-kept-history.md). The known failure is `pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent`.
 
+No client avoids both. Until it resumes, a paused validator that has pruned sends the same as one that alone keeps the lane: nothing. A client that reports pruning after a time T in the first case does so
+in the second, and refuses a payment that it could have checked within its timeout. `lane_that_only_a_paused_validator_keeps_is_read_once_it_resumes` is that second case. A delay is the lesser fault, so the wait stays.
+
 **Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned` asks for such a page.

@@ -9,13 +9,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use silverbrook_api::{Cursor, ErrorCode, FeedPage, FeedQuery, Problem, StatementQuery, paths};
-use silverbrook_client::{Client, ClientError, HistoryReader, LaneReader};
+use silverbrook_client::{Client, ClientError, Endpoint, HistoryReader, LaneReader, VerifiedPage};
 use silverbrook_mock_ledger::{Behaviour, start_ledger};
 use silverbrook_types::{
     AccountId, Call, Epoch, Height, KeyDigest, Lane, LaneStart, MemberIndex, Operation, Reference,
     ValidatorIndex,
 };
-use tokio::net::TcpListener;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use self::Mock::*;
 
@@ -180,17 +181,44 @@ async fn trusted_validator_that_is_behind_does_not_make_an_account_unknown() {
 #[tokio::test]
 #[should_panic(expected = "the read waits for its timeout")]
 async fn pruned_lane_is_reported_before_the_timeout_while_a_validator_is_silent() {
+    let client = start_pruned_ledger(Behaviour::Paused).await;
+    let result = tokio::time::timeout(Duration::from_secs(10), read_lane(&client)).await;
+    let error = result.expect("the read waits for its timeout").err();
+    assert!(matches!(error, Some(ClientError::Pruned(_))), "got {error:?}");
+}
+
+#[tokio::test]
+async fn lane_that_only_a_paused_validator_keeps_is_read_once_it_resumes() {
+    let client = start_pruned_ledger(Behaviour::Honest).await;
+    let mut urls = Vec::from_iter(client.endpoints().iter().map(Endpoint::url));
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = std::mem::replace(&mut urls[3], format!("http://{}", proxy.local_addr().unwrap()));
+    tokio::spawn(async move {
+        // The pause ends well before the connection's ping would time out.
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        while let Ok((mut caller, _)) = proxy.accept().await {
+            let mut server = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut caller, &mut server).await });
+        }
+    });
+    let client = Client::new(client.genesis().clone(), &urls).unwrap();
+    assert_eq!(read_lane(&client).await.unwrap().page.links.len(), 1);
+}
+
+/// The lane has one link, which validators 0 to 2 have pruned.
+async fn start_pruned_ledger(last_behaviour: Behaviour) -> Client {
     let mut behaviours = [Behaviour::ClaimsPruned; 4];
-    behaviours[3] = Behaviour::Paused;
+    behaviours[3] = last_behaviour;
     let (_ledger, client, signer) = start_ledger(behaviours).await;
     let (key, operations) = (Some(KeyDigest::compute("test", &0)), vec![Operation::OpenAccount]);
     let call = Call { key, operations, ..Call::default() };
     let expiry_ms = client.compute_expiry_ms(Duration::from_secs(60));
     let request = signer.sign_calls([call], Lane::Keys, Height(0), expiry_ms).unwrap();
     client.submit_request(request, LONG_TIMEOUT).await;
-    let reader = LaneReader::new(&client, MemberIndex(0), Lane::Keys).with_timeout(LONG_TIMEOUT);
-    let read = reader.read_page(LaneStart { after: Height(0), since_ms: 0 }, Duration::ZERO);
-    let result = tokio::time::timeout(Duration::from_secs(10), read).await;
-    let error = result.expect("the read waits for its timeout").err();
-    assert!(matches!(error, Some(ClientError::Pruned(_))), "got {error:?}");
+    client
+}
+
+async fn read_lane(client: &Client) -> Result<VerifiedPage, ClientError> {
+    let reader = LaneReader::new(client, MemberIndex(0), Lane::Keys).with_timeout(LONG_TIMEOUT);
+    reader.read_page(LaneStart { after: Height(0), since_ms: 0 }, Duration::ZERO).await
 }

@@ -36,7 +36,8 @@ async fn faulty_validator_is_bypassed_with_the_same_bytes_and_then_avoided() {
         let (ledger, client, signer) = start_ledger([Honest; 4]).await;
         let start = std::time::Instant::now();
         submit_transfer(&client, &signer).await;
-        let max_skip_delay = start.elapsed() / 2;
+        // After 750 ms, a suspension would hide that the route has not moved.
+        let max_skip_delay = (start.elapsed() / 2).min(Duration::from_millis(300));
         // A new route starts at validator 0 even if the first submission was slow.
         let client = client.prefer_validator(ValidatorIndex(0)).unwrap();
         ledger.records.lock().behaviours[0] = behaviour;
@@ -185,6 +186,7 @@ async fn check_expiry_by_retired_quorum(has_all_urls: bool, timeout: Duration) {
         !matches!(completion, Completion::Expired),
         "an executed request is reported as expired"
     );
+    assert_eq!(new_client.epochs().get_latest().epoch(), Epoch(1), "the client lacks the seal");
 }
 
 #[tokio::test]

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use silverbrook_finality::{
-    CatchUp, CatchUpAction, HistoryResponse, VerifiedHistory, VerifiedProof,
+    CatchUp, CatchUpAction, HistoryResponse, Output, VerifiedHistory, VerifiedProof,
 };
 use silverbrook_types::limits::{MAX_UNFINALIZED_BATCHES, RETRY_INTERVAL_MS};
-use silverbrook_types::{AvailablePeers, Height, Signed, Time, ValidatorIndex};
+use silverbrook_types::{AvailablePeers, Height, Record, Signed, Time, ValidatorIndex};
 
-use crate::{create_committee, create_header, create_proof_system, create_response, create_signer};
+use crate::{
+    create_committee, create_finality, create_header, create_proof_system, create_response,
+    create_signer, create_store,
+};
 
 const PEER_COUNT: u16 = 30;
 
@@ -169,5 +172,11 @@ fn finalized_height_verifies_with_a_proof_that_a_later_key_has_signed() {
         &create_signer(9),
     ));
     assert!(VerifiedProof::verify(&committee, &system, &finalized.batch, proof.clone()).is_err());
-    assert!(VerifiedHistory::verify(&committee, &system, &finalized, proof).is_ok());
+    let history = VerifiedHistory::verify(&committee, &system, &finalized, proof).unwrap();
+    let mut finality = create_finality();
+    finality.apply_history(&mut create_store(), ValidatorIndex(1), history).unwrap();
+    let Some(Output::Store(Record::Finalized { proof, .. })) = finality.poll_output() else {
+        panic!("the height is not stored")
+    };
+    assert!(!committee.contains(proof.signer), "the stored proof names an unverified signer");
 }

@@ -102,12 +102,22 @@ fn fetch_first_heights(source: &Source, storage: &Storage) {
 #[test]
 fn heights_are_gaps_while_their_only_holder_supplies_them() {
     let source = Source::generate(250, None);
-    // The holder is absent from the first round.
-    for first_peers in [&[PRUNED; 2][..], &[PRUNED, PRUNED, SILENT]] {
+    // The holder is absent from the first round, or that round has marked its heights as pruned. No peer
+    // can turn those into gaps again.
+    let gap = Height(11)..PRUNED_END;
+    for (first_peers, expected_gap) in [
+        (&[PRUNED; 2][..], Some(gap.clone())),
+        (&[PRUNED, PRUNED, SILENT], Some(gap.clone())),
+        (&[PRUNED; 3], None),
+    ] {
         let (_directory, storage) = sync_storage(&source);
         run_backfill(&source, &storage, first_peers);
         fetch_first_heights(&source, &storage);
-        assert_eq!(storage.list_gaps(), [Height(11)..PRUNED_END]);
+        assert_eq!(storage.list_gaps(), expected_gap.as_slice());
+        let error = storage.read_batch(gap.start).unwrap_err();
+        assert_eq!(matches!(error, StorageError::Pruned { .. }), expected_gap.is_none(), "{error}");
+        run_backfill(&source, &storage, &[PRUNED, PRUNED, HONEST]);
+        assert_eq!((storage.list_absent(), storage.find_first_unpruned()), (vec![], Height(1)));
     }
 }
 
