@@ -15,7 +15,7 @@ use silverbrook_types::{
 
 use crate::codec::decode_certificate;
 use crate::disk::Directory;
-use crate::error::IoContext;
+use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter, has_magic};
 use crate::history::{History, get_last_height};
 use crate::{Result, StorageError, decode_certified_batch};
@@ -164,7 +164,34 @@ impl ArchiveFile {
         }
         let kept_count = self.seals.partition_point(|link| link.header().height <= last_height);
         epochs.append_seals(&self.seals[..kept_count.min(known.seal.epoch.as_usize())])?;
+        let last_height = self.find_certified_height(known)?.unwrap_or(last_height);
         Ok(self.heights.start..self.heights.end.min(last_height.next().0))
+    }
+
+    /// The last of its heights whose header `link` has certified as a restart. That header commits to all
+    /// earlier ones, so they are in the present history.
+    fn find_certified_height(&self, link: &CertifiedSeal) -> Result<Option<Height>> {
+        let candidates = get_unchanged_height(link).next().0.max(self.heights.start)
+            ..link.header().height.next().0.min(self.heights.end);
+        let Some(restart) = link.seal.find_binding_restart().filter(|_| !candidates.is_empty())
+        else {
+            return Ok(None);
+        };
+        let skipped = (self.heights.start..candidates.start)
+            .try_fold(self.first_frame_offset, |offset, _| self.frames.skip_frame(offset));
+        let Some(mut offset) = tolerate_loss(skipped)? else { return Ok(None) };
+        let mut last_height = None;
+        for height in candidates.map(Height) {
+            let Some((payload, end)) = tolerate_loss(self.frames.read_frame(offset))? else {
+                break;
+            };
+            let digest = decode_certificate(&payload).map(|found| found.statement.compute_digest());
+            if !restart.keeps_header(height, digest) {
+                break;
+            }
+            (last_height, offset) = (Some(height), end);
+        }
+        Ok(last_height)
     }
 }
 

@@ -86,14 +86,17 @@ impl FrameReader {
 
     /// Returns the payload of the frame at `offset`, and the offset of the next frame.
     pub fn read_frame(&self, offset: u64) -> Result<(Vec<u8>, u64)> {
-        let header = self.read_bytes(offset, FRAME_HEADER_BYTES as usize)?;
-        let (length, checksum) =
-            self.parse_frame_header(&header, offset).ok_or_else(|| self.report_damage(offset))?;
+        let (length, checksum) = self.read_frame_header(offset)?;
         let payload = self.read_bytes(offset + FRAME_HEADER_BYTES, length as usize)?;
         if crc32fast::hash(&payload) != checksum {
             return Err(self.report_damage(offset));
         }
         Ok((payload, offset + FRAME_HEADER_BYTES + u64::from(length)))
+    }
+
+    /// Returns the offset of the frame after that at `offset`, without reading a payload.
+    pub fn skip_frame(&self, offset: u64) -> Result<u64> {
+        Ok(offset + FRAME_HEADER_BYTES + u64::from(self.read_frame_header(offset)?.0))
     }
 
     /// Like [`Self::read_frame`] for a payload in Borsh.
@@ -193,6 +196,11 @@ impl FrameReader {
 
     pub fn report_damage(&self, offset: u64) -> StorageError {
         StorageError::Damaged { path: self.path.clone(), offset }
+    }
+
+    fn read_frame_header(&self, offset: u64) -> Result<(u32, u32)> {
+        let header = self.read_bytes(offset, FRAME_HEADER_BYTES as usize)?;
+        self.parse_frame_header(&header, offset).ok_or_else(|| self.report_damage(offset))
     }
 
     /// Returns the payload's length and checksum.

@@ -8,13 +8,14 @@ use silverbrook_types::*;
 use super::faults::run_with_fault;
 use super::fixture::*;
 use super::scan::repair::damage_height;
+use super::validator::Validator;
 use crate::disk::Directory;
 use crate::epochs::EPOCHS_NAME;
 use crate::frame::{FrameWriter, write_value};
 use crate::voting_log::LOG_NAME;
 use crate::{
     ApprovalEvidence, ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError,
-    StoredLedger, VotingBan, VotingIdentity, list_archives,
+    StoredLedger, VotingBan, VotingIdentity, extend_archives, list_archives, verify_archive,
 };
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
@@ -305,4 +306,26 @@ fn files_above_a_restart_of_release_2_are_kept_only_for_the_present_history() {
         assert_eq!(storage.read_proof(Height(height)).unwrap(), expected);
     }
     assert_eq!(storage.read_aggregate().unwrap(), Some((Height(22), b"present".to_vec())));
+}
+
+#[test]
+fn archive_keeps_exactly_the_heights_whose_headers_a_restart_has_certified() {
+    let (ledger, other) = (Ledger::generate(6, 1), Ledger::generate(6, 2));
+    for (certified, expected_height) in [(&ledger, 5), (&other, 3)] {
+        let mut seals = create_restart(certified, 5).0.list_all_seals();
+        let header_digests =
+            [4, 5].map(|height| certified.get_batch(height).header().compute_digest()).into();
+        let actions = &mut Arc::make_mut(&mut seals[0].seal).changes[0].proposal.actions;
+        actions.push(Action::CertifyHeights { header_digests });
+        let epochs = ledger.epochs.copy_through(Epoch(0));
+        epochs.append_trusted_seals(&seals).unwrap();
+        for last_height in 3..=6 {
+            let source = Validator::new(&ledger, 1..last_height + 1, 1);
+            let (data, archives) = (source.directory.path(), source.archives.path());
+            extend_archives(data, &ledger.epochs, archives, IGNORE_PROGRESS).unwrap();
+            let (path, heights) = list_archives(archives, &epochs).unwrap().remove(0);
+            assert_eq!(heights.end.previous(), Height(last_height.min(expected_height)));
+            verify_archive(&path, &epochs, |_| {}).unwrap();
+        }
+    }
 }
