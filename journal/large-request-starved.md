@@ -5,7 +5,7 @@
 **Cause.** The leader cuts a batch to a smaller size class if that holds most of the operations, and keeps only whole requests. A request that is cut off
 gets in only as the first. Every new small request had an earlier finish tag, until the virtual time had advanced by the large one's cost at the pace of the light members.
 
-**Fix.** After each batch, the fair queue lets no new request pass the first one that was left out, whichever limit left it out. Requests that
-arrived while the batch was being cut do not count as left out, or they would keep the large one from being pinned.
+**Fix.** The first request for which a batch had no room leads the next selection, whichever limit left it out. A first version pinned the front of the queue by its tag.
+A model-made test of that found that a skipped duplicate took the pin, so the selection now records its candidates.
 
-**Test:** `r2_large_request_that_was_cut_off_leads_one_of_the_next_two_batches`.
+**Test:** `r2_large_request_that_was_cut_off_leads_the_next_batch`.

@@ -8,8 +8,7 @@ pub struct FairQueue<Flow, Item> {
     flows: BTreeMap<Flow, (usize, u64)>,
     /// The highest finish tag that has been served.
     virtual_time: u64,
-    /// The lowest finish tag that a new item can get.
-    min_finish_tag: u64,
+    pinned: Option<Position>,
     next_sequence: u64,
 }
 
@@ -23,7 +22,7 @@ pub struct Position {
 impl<Flow, Item> Default for FairQueue<Flow, Item> {
     fn default() -> Self {
         let (items, flows) = Default::default();
-        Self { items, flows, virtual_time: 0, min_finish_tag: 0, next_sequence: 0 }
+        Self { items, flows, virtual_time: 0, pinned: None, next_sequence: 0 }
     }
 }
 
@@ -32,22 +31,16 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     pub fn push(&mut self, flow: Flow, cost: usize, item: Item) -> Position {
         let (item_count, last_tag) = self.flows.entry(flow).or_default();
         *item_count += 1;
-        *last_tag = (self.virtual_time.max(*last_tag) + cost as u64).max(self.min_finish_tag);
+        *last_tag = self.virtual_time.max(*last_tag) + cost as u64;
         let position = Position { finish_tag: *last_tag, sequence: self.next_sequence };
         self.next_sequence += 1;
         self.items.insert(position, (flow, item));
         position
     }
 
-    pub fn next_sequence(&self) -> u64 {
-        self.next_sequence
-    }
-
-    /// Lets no new item pass the first of those that arrived before `end_sequence`.
-    pub fn pin_front(&mut self, end_sequence: u64) {
-        if let Some(front) = self.items.keys().find(|position| position.sequence < end_sequence) {
-            self.min_finish_tag = self.min_finish_tag.max(front.finish_tag);
-        }
+    /// Serves the item at `position` next, whatever arrives later.
+    pub fn pin_item(&mut self, position: Position) {
+        self.pinned = Some(position);
     }
 
     pub fn get(&self, position: Position) -> Option<&Item> {
@@ -55,7 +48,8 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
     }
 
     pub fn pop(&mut self) -> Option<Item> {
-        self.remove(*self.items.first_key_value()?.0)
+        let (position, _) = self.iter().next()?;
+        self.remove(position)
     }
 
     /// Serves the item at `position`, which must be near the front.
@@ -78,6 +72,8 @@ impl<Flow: Copy + Ord, Item> FairQueue<Flow, Item> {
 
     /// In the order of service.
     pub fn iter(&self) -> impl Iterator<Item = (Position, &Item)> {
-        self.items.iter().map(|(&position, (_, item))| (position, item))
+        let pinned = self.pinned.and_then(|position| self.items.get_key_value(&position));
+        let others = self.items.iter().filter(|&(&position, _)| Some(position) != self.pinned);
+        pinned.into_iter().chain(others).map(|(&position, (_, item))| (position, item))
     }
 }

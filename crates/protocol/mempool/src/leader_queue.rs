@@ -28,8 +28,8 @@ pub struct LeaderQueue {
     pending: FairQueue<Flow, Delivery<SignedRequest>>,
     /// The keys in the flows of members. A report is served as it is, whatever else has its keys.
     pending_keys: HashMap<RequestKey, Position>,
-    /// The requests of `pending` with a lower sequence arrived before the last selection.
-    selection_end_sequence: u64,
+    /// The last selection in its order, and then the request that exceeded its limits.
+    candidates: Vec<Position>,
     operation_count: usize,
     /// The finalized timestamp at which `pending` was last searched for finalized ids.
     searched_at_ms: u64,
@@ -96,7 +96,7 @@ impl LeaderQueue {
             check_count: 0,
             pending: FairQueue::default(),
             pending_keys: HashMap::new(),
-            selection_end_sequence: 0,
+            candidates: Vec::new(),
             operation_count: 0,
             searched_at_ms: 0,
         }
@@ -242,6 +242,7 @@ impl LeaderQueue {
         let (mut selected, mut excluded) = (Vec::new(), Vec::new());
         let (mut operation_count, mut extension_bytes) = (0, 0);
         let (mut try_add, mut keys) = (history.start_selection(timestamp_ms), HashSet::new());
+        self.candidates.clear();
         for (position, Delivery { request: signed, .. }) in self.pending.iter() {
             let request = &signed.request;
             let is_obsolete = request.check_expiry(timestamp_ms).is_err()
@@ -253,6 +254,7 @@ impl LeaderQueue {
                 }
                 continue;
             }
+            self.candidates.push(position);
             operation_count += signed.request.operations.len();
             extension_bytes += signed.request.count_extension_bytes();
             if operation_count > operation_limit || extension_bytes > MAX_BATCH_EXTENSION_BYTES {
@@ -261,15 +263,17 @@ impl LeaderQueue {
             selected.push(Selected { position, signed: signed.clone() });
         }
         excluded.into_iter().for_each(|position| self.remove_pending(now, position, false));
-        self.selection_end_sequence = self.pending.next_sequence();
         selected
     }
 
-    /// The first request that `selected` leaves out stays ahead of later ones. Otherwise a trickle of
+    /// The first request that `selected` leaves out leads the next batch. Otherwise a trickle of
     /// small requests keeps a large one from the front, where alone a batch may have room for it.
     pub fn remove_selected(&mut self, now: Time, selected: &[Selected]) {
         selected.iter().for_each(|selected| self.remove_pending(now, selected.position, true));
-        self.pending.pin_front(self.selection_end_sequence);
+        let is_queued = |&position: &Position| self.pending.get(position).is_some();
+        if let Some(position) = self.candidates.drain(..).find(is_queued) {
+            self.pending.pin_item(position);
+        }
     }
 
     /// For a validator that does not lead. Senders forward their requests to each new leader.

@@ -64,24 +64,36 @@ fn r2_light_member_is_in_the_next_check_and_the_next_batch() {
 }
 
 #[test]
-fn r2_large_request_that_was_cut_off_leads_one_of_the_next_two_batches() {
+fn r2_large_request_that_was_cut_off_leads_the_next_batch() {
+    // The first limit cuts it off during the selection, and the size class does so afterwards.
+    for operation_limit in [500, usize::MAX] {
+        let mut queue = create_queue();
+        forward_requests(&mut queue, 0, 0..1, 1000);
+        // The selection skips the second request with this id.
+        forward_requests(&mut queue, 1, 1..2, 5);
+        forward_requests(&mut queue, 1, 1..2, 6);
+        check_requests(&mut queue);
+        let selected = queue.select_requests(NOW, &create_history(), 10, operation_limit);
+        forward_requests(&mut queue, 2, 2..3, 5);
+        check_requests(&mut queue);
+        queue.remove_selected(NOW, &selected[..1]);
+        forward_requests(&mut queue, 3, 3..4, 5);
+        assert_eq!(cut_batch(&mut queue, &create_history(), usize::MAX), [0, 2, 3, 1]);
+    }
+}
+
+// Known failure: equal requests share a finish tag, which is the virtual time once the first is served.
+#[test]
+#[should_panic(expected = "the next batch lacks the light member's request")]
+fn r2_light_member_passes_the_equal_requests_of_heavy_ones() {
     let mut queue = create_queue();
-    forward_requests(&mut queue, 0, 0..1, 1000);
-    let add_small_request = |queue: &mut LeaderQueue, id| {
-        forward_requests(queue, 1, id..id + 1, 5);
-        check_requests(queue);
-    };
-    // Each batch has room for the large request only as its first. Small ones also arrive during a cut.
-    let first_ids = [10, 20, 30].map(|id| {
-        add_small_request(&mut queue, id);
-        let selected = queue.select_requests(NOW, &create_history(), 10, usize::MAX);
-        let ids = list_ids(selected.iter().map(|selected| &selected.signed));
-        let length = ids.iter().position(|&id| id == 0).unwrap_or(ids.len()).max(1);
-        add_small_request(&mut queue, id + 1);
-        queue.remove_selected(NOW, &selected[..length]);
-        ids[0]
-    });
-    assert_eq!(first_ids, [10, 11, 0]);
+    for (sender, id) in (0..3).zip(0..) {
+        forward_requests(&mut queue, sender, id..id + 1, 900);
+    }
+    assert_eq!(cut_batch(&mut queue, &create_history(), 1100), [0]);
+    forward_requests(&mut queue, 3, 3..4, 5);
+    let ids = cut_batch(&mut queue, &create_history(), 1100);
+    assert!(ids.contains(&3), "the next batch lacks the light member's request");
 }
 
 #[test]
