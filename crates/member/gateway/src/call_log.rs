@@ -13,6 +13,7 @@ use silverbrook_client::get_unix_time_ms;
 
 use crate::GatewayError;
 use crate::bodies::{SavedSubmission, TransferBody};
+use crate::log_space::{DiskUsage, LogSpace};
 
 pub struct CallLog {
     path: PathBuf,
@@ -27,6 +28,7 @@ struct LogWriter {
     error: Option<io::Error>,
     /// Whether the path no longer opens.
     is_rotated: bool,
+    space: LogSpace,
 }
 
 #[derive(Serialize)]
@@ -51,8 +53,13 @@ impl CallLog {
     pub fn open(path: PathBuf) -> Result<Self, GatewayError> {
         let file = open_file(&path)
             .map_err(|error| GatewayError::Io(format!("cannot write {}", path.display()), error))?;
-        let mut writer =
-            LogWriter { file, backlog: VecDeque::new(), error: None, is_rotated: false };
+        let mut writer = LogWriter {
+            file,
+            backlog: VecDeque::new(),
+            error: None,
+            is_rotated: false,
+            space: LogSpace::default(),
+        };
         // A power loss may have cut the last line.
         if read_last_byte(&path).is_some_and(|byte| byte != b'\n') {
             writer.append_line(vec![b'\n']);
@@ -69,6 +76,9 @@ impl CallLog {
     ) -> Result<(), GatewayError> {
         // While writes fail, only calls that are in flight add to the backlog.
         self.check_writable()?;
+        if self.writer.lock().space.iterate_refused_tokens().any(|name| name == token) {
+            return Err(GatewayError::CallLogShare(self.path.clone()));
+        }
         self.append_event(token, key, event);
         self.check_writable().inspect_err(|error| {
             let problem = Problem::new(ErrorCode::NotReady, error);
@@ -81,7 +91,14 @@ impl CallLog {
         let line = Line { time_ms: get_unix_time_ms(), token, key, event };
         let mut bytes = serde_json::to_vec(&line).expect("a line has only string keys");
         bytes.push(b'\n');
-        self.writer.lock().append_line(bytes);
+        let mut writer = self.writer.lock();
+        writer.space.record_write(token, bytes.len() as u64);
+        writer.append_line(bytes);
+    }
+
+    pub fn is_refusing_calls(&self) -> bool {
+        let writer = self.writer.lock();
+        writer.error.is_some() || writer.space.iterate_refused_tokens().next().is_some()
     }
 
     pub fn check_writable(&self) -> Result<(), GatewayError> {
@@ -90,10 +107,12 @@ impl CallLog {
     }
 
     /// Follows a rotation of the file, and writes the backlog. Until a new file can be opened, lines
-    /// go to the renamed one.
-    pub fn reopen_file(&self) {
+    /// go to the renamed one. The free space is divided only if the log `is_shared` by several tokens.
+    pub fn reopen_file(&self, is_shared: bool) {
         let opened = open_file(&self.path);
+        let usage = opened.as_ref().ok().filter(|_| is_shared).and_then(DiskUsage::from_file);
         let mut writer = self.writer.lock();
+        writer.space.set_usage(usage);
         let was_rotated = std::mem::replace(&mut writer.is_rotated, opened.is_err());
         match opened {
             Ok(file) => writer.file = file,
@@ -166,4 +185,35 @@ fn read_last_byte(path: &Path) -> Option<u8> {
 
 fn open_file(path: &Path) -> io::Result<File> {
     File::options().append(true).create(true).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paying_token_leaves_space_in_the_call_log_for_another() {
+        const DISK_BYTES: u64 = 100_000;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = CallLog::open(file.path().to_owned()).unwrap();
+        let set_disk_size = |disk_bytes: u64| {
+            let usage = DiskUsage::from_file(file.as_file()).unwrap();
+            let free_bytes = disk_bytes.checked_sub(usage.file_bytes).expect("the disk is full");
+            log.writer.lock().space.set_usage(Some(DiskUsage { free_bytes, ..usage }));
+        };
+        let is_logged = |token| log.append_call(token, "key", CallEvent::OpenAccount).is_ok();
+        let exhaust_share = || {
+            while is_logged("busy") {
+                set_disk_size(DISK_BYTES);
+            }
+            assert!(is_logged("other") && log.is_refusing_calls());
+        };
+        exhaust_share();
+        file.as_file().set_len(0).unwrap();
+        set_disk_size(DISK_BYTES);
+        assert!(is_logged("busy"), "the log was rotated");
+        exhaust_share();
+        set_disk_size(1 << 30);
+        assert!(is_logged("busy") && !log.is_refusing_calls());
+    }
 }

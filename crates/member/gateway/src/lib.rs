@@ -10,6 +10,7 @@ mod call_log;
 mod data_directory;
 mod keys;
 mod late_results;
+mod log_space;
 mod monitoring;
 mod open_calls;
 mod open_runs;
@@ -53,6 +54,8 @@ pub enum GatewayError {
     TokenFile(PathBuf, String),
     #[error("cannot write the call log {path}, so no call is sent: {1}", path = .0.display())]
     CallLog(PathBuf, String),
+    #[error("the disk of the call log {} is almost full, and this token has used its share of the rest; this call changed nothing. Free space there, or use another gateway", .0.display())]
+    CallLogShare(PathBuf),
     /// Callers without a token see this, so it does not quote the file.
     #[error(
         "the file of named tokens is invalid, so no named token is accepted; the gateway's log has the cause"
@@ -92,7 +95,9 @@ impl From<GatewayError> for Problem {
             GatewayError::Submitter(SubmitterError::Client(error)) => {
                 return reads::describe_client_error(error);
             }
-            GatewayError::Submitter(SubmitterError::Overloaded) => ErrorCode::Overloaded,
+            GatewayError::Submitter(SubmitterError::Overloaded) | GatewayError::CallLogShare(_) => {
+                ErrorCode::Overloaded
+            }
             GatewayError::Submitter(
                 SubmitterError::NotReady(_)
                 | SubmitterError::CatchingUp(_)

@@ -66,10 +66,10 @@ pub async fn get_metrics(
             ConstGauge::new(expiry.as_second()),
         );
     }
-    let is_log_failed = gateway.call_log.iter().any(|log| log.check_writable().is_err());
+    let is_log_failed = gateway.call_log.iter().any(|log| log.is_refusing_calls());
     for (name, help, value) in [
         ("ready", "1 if the gateway can pay", i64::from(gateway.check_readiness().is_ok())),
-        ("call_log_failed", "1 if the call log cannot be written", is_log_failed.into()),
+        ("call_log_failed", "1 if the call log refuses a token's calls", is_log_failed.into()),
         ("height", "Height through which the key cache is complete", status.height.0 as i64),
         ("pending_calls", "Calls that wait for the ledger", status.pending_call_count as i64),
         (

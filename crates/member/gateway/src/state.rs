@@ -120,7 +120,8 @@ impl GatewayState {
                 sleep(RELOAD_INTERVAL).await;
                 block_in_place(|| {
                     self.tokens.reload_file();
-                    self.call_log.iter().for_each(CallLog::reopen_file);
+                    let is_shared = self.tokens.count_paying_names() > 1;
+                    self.call_log.iter().for_each(|log| log.reopen_file(is_shared));
                     certificate.into_iter().for_each(CertificateLoader::reload_files);
                 });
                 let readiness = self.check_readiness();

@@ -155,6 +155,12 @@ impl TokenTable {
         }
     }
 
+    pub fn count_paying_names(&self) -> usize {
+        let named = self.named.read();
+        let tokens = named.iter().flat_map(HashMap::values).chain(&self.unrestricted);
+        tokens.filter(|token| !token.is_read_only()).map(|token| token.owner).unique().count()
+    }
+
     /// Of each name, only the token that expires last counts.
     pub fn find_next_expiry(&self) -> Option<Timestamp> {
         let named = self.named.read();

@@ -1,0 +1,62 @@
+//! Shares the last free space of the call log's file system among tokens, because a full log stops them all.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+
+/// With this much free space, no token has a limit.
+const RESERVE_BYTES: u64 = 256 << 20;
+
+#[derive(Default)]
+pub struct LogSpace {
+    /// `None` while it is unknown, or the reserve is free.
+    usage: Option<DiskUsage>,
+    /// What each token's name has written of the reserve since the last rotation.
+    written_bytes: HashMap<String, u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct DiskUsage {
+    pub inode: u64,
+    pub file_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl DiskUsage {
+    /// `None` for a pipe, a device, or a file system that reports no size.
+    pub fn from_file(file: &File) -> Option<Self> {
+        let metadata = file.metadata().ok().filter(|metadata| metadata.is_file())?;
+        let statistics =
+            rustix::fs::fstatvfs(file).ok().filter(|statistics| statistics.f_blocks > 0)?;
+        let is_root = rustix::process::geteuid().is_root();
+        let block_count = if is_root { statistics.f_bfree } else { statistics.f_bavail };
+        let free_bytes = block_count.saturating_mul(statistics.f_frsize);
+        Some(Self { inode: metadata.ino(), file_bytes: metadata.len(), free_bytes })
+    }
+}
+
+impl LogSpace {
+    pub fn set_usage(&mut self, usage: Option<DiskUsage>) {
+        let usage = usage.filter(|usage| usage.free_bytes < RESERVE_BYTES);
+        let is_same_file = (self.usage.zip(usage))
+            .is_some_and(|(old, new)| old.inode == new.inode && old.file_bytes <= new.file_bytes);
+        if !is_same_file {
+            self.written_bytes.clear();
+        }
+        self.usage = usage;
+    }
+
+    pub fn record_write(&mut self, token: &str, byte_count: u64) {
+        if let Some(usage) = &mut self.usage {
+            usage.free_bytes = usage.free_bytes.saturating_sub(byte_count);
+            *self.written_bytes.entry(token.to_owned()).or_default() += byte_count;
+        }
+    }
+
+    /// The names that have written more of the reserve than is left of it.
+    pub fn iterate_refused_tokens(&self) -> impl Iterator<Item = &String> {
+        let free_bytes = self.usage.map_or(u64::MAX, |usage| usage.free_bytes);
+        let entries = self.written_bytes.iter();
+        entries.filter_map(move |(name, &byte_count)| (byte_count > free_bytes).then_some(name))
+    }
+}
