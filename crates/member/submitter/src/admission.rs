@@ -103,6 +103,7 @@ impl State {
             Some(Resolution::Saved(record.into()))
         } else if self.is_key_pruned(
             submission.key_time_ms,
+            submission.extension.may_be_hash,
             Some(&submission.call),
             Some(accepted_ms),
         )? {

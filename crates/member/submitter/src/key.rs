@@ -106,6 +106,11 @@ impl IdempotencyKey {
         Uuid::try_parse(self.get_canonical_text()).is_ok()
     }
 
+    /// Whether the key has the length of a UUID without hyphens, so that its time may be a coincidence.
+    pub(crate) fn may_be_hash(&self) -> bool {
+        self.get_canonical_text().len() == uuid::fmt::Simple::LENGTH
+    }
+
     /// The key under which `owner` pays if another owner has used this one first.
     #[must_use]
     pub fn with_namespace(&self, owner: Owner) -> Self {

@@ -54,7 +54,7 @@ pub use self::record::{
 pub use self::release1::{Release1Database, convert_to_release1};
 
 pub const DEFAULT_KEY_RETENTION_DAYS: u16 = 30;
-/// The report that a call is pending waits this long for the disk. It is true without the write too.
+/// The report that a call is pending or saved waits this long for the disk. It is true without the write too.
 const CALL_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Result<T> = std::result::Result<T, SubmitterError>;
@@ -281,6 +281,18 @@ impl Submitter {
             results = async { tokio::join!(sending, resolving) } => results,
             error = self.wait_for_failure() => return Err(error),
         };
+        if let Some(Resolution::Saved(record)) = &resolution {
+            // A command exits next, and its cache may stay closed until the key is pruned.
+            let store_key = async {
+                self.state.wait_for_height(record.height).await;
+                self.state.run_blocking(|state| state.cache.sync_database()).await
+            };
+            if !matches!(tokio::time::timeout(CALL_STORE_TIMEOUT, store_key).await, Ok(Ok(()))) {
+                tracing::warn!(
+                    "the call is saved, but the key cache lacks it; repeat its key to store it"
+                );
+            }
+        }
         sent.unwrap_or(Ok(())).map(|()| (resolution, request_ids))
     }
 
@@ -315,7 +327,12 @@ impl Submitter {
             let timestamp_ms = state.view.borrow().cursor.timestamp_ms;
             let accepted = state.cache.read_accepted_call(digest)?;
             let accepted_ms = accepted.as_ref().map(|call| call.accepted_ms);
-            found = match state.is_key_pruned(key.get_time_ms(), call, accepted_ms)? {
+            found = match state.is_key_pruned(
+                key.get_time_ms(),
+                key.may_be_hash(),
+                call,
+                accepted_ms,
+            )? {
                 true => Some(CallState::Resolved(Resolution::Pruned)),
                 false => accepted
                     .filter(|call| timestamp_ms > call.get_latest_expiry_ms())

@@ -39,6 +39,8 @@ pub(crate) struct SubmissionExtension {
     origin: Option<CallOrigin>,
     pub guard: CallGuard,
     pub related: Option<RelatedDigest>,
+    /// See [`IdempotencyKey::may_be_hash`].
+    pub may_be_hash: bool,
 }
 
 /// Who submitted a call. It is stored with a pending call, and not sent to the ledger.
@@ -109,6 +111,7 @@ impl Submission {
         let extension = SubmissionExtension {
             alias: key.compute_alias_digest(),
             related: key.compute_related_digest(),
+            may_be_hash: key.may_be_hash(),
             ..Default::default()
         };
         let (key, key_time_ms) = (key.compute_digest(), key.get_time_ms());

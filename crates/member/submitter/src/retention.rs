@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{Call, KeyDigest};
+use silverbrook_types::{Call, Height, KeyDigest};
 use tokio::time::sleep;
 
 use crate::key::{RelatedDigest, derive_owned_key};
@@ -16,11 +16,13 @@ use crate::{Budget, CallRecord, Result, State, Submission, release1};
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 /// A key whose time is further ahead shows no creation time.
 const MAX_KEY_LEAD_MS: u64 = 3_600_000;
-/// A new key is refused if its time is ahead by a duration in this range, which starts at the key
-/// retention if that is shorter. Validators keep more history than the retention, so when a key's time
-/// comes, they still have any earlier use of it. Some generators follow a draft of UUIDv7 whose times
-/// read as centuries ahead, and so never come.
-const REFUSED_KEY_LEADS_MS: Range<u64> = 60 * DAY_MS..10 * 365 * DAY_MS;
+/// A new key is refused if its time is ahead by a duration in this range, which starts at the shortest key
+/// retention. Validators keep more history than that, so when a key's time comes, they still have any
+/// earlier use of it. Some generators follow a draft of UUIDv7 whose times read as centuries ahead, and
+/// so never come.
+const REFUSED_KEY_LEADS_MS: Range<u64> = DAY_MS..10 * 365 * DAY_MS;
+/// Earlier releases paid keys with any lead. A cache with a gap allows for leads up to this one.
+const MAX_LEGACY_KEY_LEAD_MS: u64 = 60 * DAY_MS;
 /// A younger key has no use in pruned history, if that ended a day before the key retention began.
 const MAX_TRUSTED_KEY_AGE_MS: u64 = DAY_MS;
 
@@ -40,19 +42,18 @@ impl State {
     pub(crate) fn is_key_pruned(
         &self,
         key_time_ms: Option<u64>,
+        may_be_hash: bool,
         call: Option<&Call>,
         accepted_ms: Option<u64>,
     ) -> Result<bool> {
         let end_ms = self.get_gap_end_ms().max(release1::find_last_use_ms(self, call)?);
-        let horizon_ms = self.cache.get_horizon_ms().max(self.get_cutoff_ms());
         let now_ms = get_unix_time_ms();
         let lead_ms = key_time_ms.unwrap_or(0).saturating_sub(now_ms);
-        let Range { start, end } = REFUSED_KEY_LEADS_MS;
-        let refused_leads_ms = start.min(self.config.key_retention.as_millis() as u64)..end;
         Ok(match key_time_ms.filter(|_| lead_ms < MAX_KEY_LEAD_MS) {
-            None if refused_leads_ms.contains(&lead_ms) => true,
+            None if REFUSED_KEY_LEADS_MS.contains(&lead_ms) => true,
             Some(time_ms) => {
-                time_ms < horizon_ms.max(self.compute_postdating_horizon_ms(now_ms))
+                self.is_past_retention(time_ms, may_be_hash)
+                    || time_ms < self.compute_postdating_horizon_ms(now_ms)
                     || end_ms.is_some_and(|end_ms| time_ms < end_ms + MAX_CLOCK_DRIFT_MS)
             }
             None => end_ms.is_some_and(|end_ms| {
@@ -62,11 +63,19 @@ impl State {
         })
     }
 
+    /// A key that may be a hash is refused for its age only if the cache may have deleted its record.
+    fn is_past_retention(&self, time_ms: u64, may_be_hash: bool) -> bool {
+        if may_be_hash && self.view.borrow().cursor.legacy_height == Height(0) {
+            return self.cache.get_deleted_times_ms().contains(&time_ms);
+        }
+        time_ms < self.cache.get_horizon_ms().max(self.get_cutoff_ms())
+    }
+
     /// A key with an earlier time may have been paid within the gap, before that time.
     fn compute_postdating_horizon_ms(&self, now_ms: u64) -> u64 {
         let end_ms = self.get_gap_end_ms().filter(|_| !self.config.ignores_pruned_keys);
         let horizon_ms =
-            end_ms.map_or(0, |end_ms| end_ms + REFUSED_KEY_LEADS_MS.start + MAX_KEY_LEAD_MS);
+            end_ms.map_or(0, |end_ms| end_ms + MAX_LEGACY_KEY_LEAD_MS + MAX_KEY_LEAD_MS);
         horizon_ms.min(now_ms.saturating_sub(MAX_TRUSTED_KEY_AGE_MS))
     }
 
@@ -125,7 +134,6 @@ pub(crate) async fn prune_keys(state: Arc<State>) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use silverbrook_mock_ledger::{Behaviour, start_ledger};
-    use silverbrook_types::Height;
 
     use super::*;
     use crate::cache::Gap;
@@ -146,13 +154,13 @@ mod tests {
         let gap = history_days.map(|days| Gap { after: Height(0), end_ms: now_ms - days * DAY_MS });
         submitter.state.view.send_modify(|view| view.cursor.gap = gap);
         let key_time_ms = now_ms.checked_add_signed(lead_days * DAY_MS as i64);
-        submitter.state.is_key_pruned(key_time_ms, None, None).unwrap()
+        submitter.state.is_key_pruned(key_time_ms, false, None, None).unwrap()
     }
 
     #[tokio::test]
     async fn key_that_was_paid_before_its_date_is_refused_after_the_default_pruning() {
         for lead_days in [0, 36, 50, 59] {
-            assert!(!is_key_refused(64, None, lead_days).await);
+            assert_eq!(is_key_refused(64, None, lead_days).await, lead_days > 0);
             assert!(is_key_refused(30, Some(65), lead_days - 65).await, "{lead_days}");
         }
         assert!(is_key_refused(64, None, 61).await);
@@ -160,9 +168,14 @@ mod tests {
         assert!(!is_key_refused(30, Some(1), 0).await);
     }
 
-    /// Known failure: the first payer is a command with the default retention, or an earlier build.
+    /// Known failure: release 2 has paid the key 10 days before its date, and that history is pruned.
     #[tokio::test]
     #[should_panic(expected = "paid twice")]
+    async fn postdated_key_of_an_earlier_release_is_refused_after_pruning() {
+        assert!(is_key_refused(7, Some(8), 0).await, "paid twice");
+    }
+
+    #[tokio::test]
     async fn postdated_key_of_a_payer_with_a_longer_retention_is_refused_after_pruning() {
         let is_retry_refused = is_key_refused(7, Some(8), 0).await;
         assert!(is_key_refused(30, None, 10).await || is_retry_refused, "paid twice");
@@ -175,7 +188,7 @@ mod tests {
             let is_retry_refused = is_key_refused(retention_days, Some(history_days), 0).await;
             let is_first_refused = is_key_refused(retention_days, None, lead_days).await;
             assert!(is_first_refused || is_retry_refused, "paid twice with {history_days} days");
-            assert!(!is_key_refused(retention_days, None, retention_days as i64 - 1).await);
+            assert!(!is_key_refused(retention_days, None, 0).await);
         }
     }
 }

@@ -173,6 +173,39 @@ async fn rebuilt_cache_honours_a_key_of_any_age_or_refuses_it() {
 }
 
 #[tokio::test]
+async fn hash_that_reads_as_an_old_uuid_is_paid() {
+    let (ledger, ..) = start_ledger([Honest; 4]).await;
+    let [first, second, third] = [(); 3].map(|()| tempdir().unwrap());
+    let (submitter, hash) =
+        (start_submitter(&ledger, first.path(), false), "0190c5d41b2e7f03a9d86894a57f9324");
+    assert!(submitter.find_call(&hash.parse().unwrap(), TIMEOUT).await.unwrap().is_none());
+    let expected = submit_key(&submitter, hash).await;
+    assert!(matches!(expected, Resolution::Saved(_)), "{expected:?}");
+    assert_eq!(submit_key(&submitter, &create_uuid(0x0190_c5d4_1b2e)).await, Resolution::Pruned);
+    assert_eq!(submit_key(&start_submitter(&ledger, second.path(), false), hash).await, expected);
+    ledger.records.lock().pruned_before_ms = get_unix_time_ms() + 1;
+    let rebuilt = start_submitter(&ledger, third.path(), true);
+    assert_eq!(submit_key(&rebuilt, hash).await, Resolution::Pruned);
+    assert_eq!(ledger.records.lock().executed.len(), 1);
+}
+
+#[tokio::test]
+async fn key_of_a_command_is_in_its_cache_when_it_exits() {
+    let (ledger, ..) = start_ledger([Honest; 4]).await;
+    let directory = tempdir().unwrap();
+    for key in ["first", "second", "third", "first"] {
+        let submitter = start_submitter(&ledger, directory.path(), false);
+        submitter.synchronize_cache(TIMEOUT).await.unwrap();
+        let (resolution, _) =
+            submitter.submit_request(create_submission(key, 1), TIMEOUT).await.unwrap();
+        assert!(matches!(resolution, Some(Resolution::Saved(_))), "{key}: {resolution:?}");
+        stop_submitter(submitter, directory.path()).await;
+        ledger.records.lock().pruned_before_ms = get_unix_time_ms() + 1;
+    }
+    assert_eq!(ledger.records.lock().executed.len(), 3);
+}
+
+#[tokio::test]
 async fn call_that_only_unsaved_calls_put_over_the_limit_is_not_refused() {
     let (ledger, ..) = start_ledger([Halted, Honest, Honest, Honest]).await;
     let [first, second] = [(); 2].map(|()| tempdir().unwrap());

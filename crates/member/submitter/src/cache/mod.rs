@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::fs::{File, TryLockError};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +22,7 @@ use silverbrook_types::{Amount, Height, KeyDigest, Operation, encode};
 pub(crate) use self::cursor::{Gap, LaneCursor};
 use self::cursor::{Update, encode_cursor_key};
 use super::key::{decode_time_prefix, encode_time_prefix};
+use super::record::DAY_MS;
 use super::{Budget, CallRecord, Submission, SubmitterError};
 
 /// The cache has up to four shards per core, and a shard under 1 MB cannot hold the filter blocks
@@ -38,6 +40,8 @@ const MAX_DELETIONS_PER_BATCH: usize = 256;
 /// A timestamped key is examined once, this long after its own time has left the retention. It stays
 /// for good if its use was later still.
 const PRUNING_DELAY_MS: u64 = 3_600_000;
+/// A key that was used this long after its time is probably a hash, and stays for good.
+const MAX_UUID_USE_DELAY_MS: u64 = 30 * DAY_MS;
 
 type Result<T> = std::result::Result<T, SubmitterError>;
 
@@ -46,6 +50,8 @@ pub struct KeyCache {
     /// One keyspace, so that no flush makes the cursor durable before its keys.
     entries: Keyspace,
     horizon_ms: AtomicU64,
+    /// No key with an earlier time was deleted.
+    first_deleted_ms: AtomicU64,
     /// Outside the database, whose journal is busy with a height's keys just when its results wait.
     height_file: File,
     /// Exists once a read has found damage.
@@ -65,6 +71,7 @@ enum Table {
     Totals,
     /// Sequence number to [`LaneCursor`].
     Cursors,
+    /// `horizon_ms` and, since format version 4, `first_deleted_ms`.
     Horizon,
     /// One entry that is written as a table. If a manifest is missing, fjall drops all tables and
     /// still replays the journal.
@@ -168,12 +175,15 @@ impl KeyCache {
             database,
             entries,
             horizon_ms: AtomicU64::new(0),
+            first_deleted_ms: AtomicU64::new(0),
             height_file,
             marker_path: marker_path.to_owned(),
             _lock_file: lock_file.try_clone().map_err(fjall::Error::from)?,
         };
         cache.recover_cursor()?;
-        let horizon_ms = cache.read_value(Table::Horizon, &[])?.unwrap_or_default();
+        let (horizon_ms, first_deleted_ms) =
+            cache.read_entry(Table::Horizon, &[], decode_extended_value)?.unwrap_or((0, u64::MAX));
+        cache.first_deleted_ms.store(first_deleted_ms, Ordering::SeqCst);
         cache.horizon_ms.store(horizon_ms, Ordering::SeqCst);
         Ok(cache)
     }
@@ -191,16 +201,22 @@ impl KeyCache {
         self.horizon_ms.load(Ordering::SeqCst)
     }
 
+    /// The times of the timestamped keys that may have been deleted. Call this after the look-up.
+    pub(super) fn get_deleted_times_ms(&self) -> Range<u64> {
+        self.first_deleted_ms.load(Ordering::SeqCst)..self.get_horizon_ms()
+    }
+
     /// Adds `records`, which are in ledger order, and stores `cursor`.
     pub(super) fn append_records(
         &self,
         records: &[(KeyDigest, CallRecord)],
         cursor: &mut LaneCursor,
     ) -> Result<()> {
-        let horizon_ms = self.get_horizon_ms();
+        let deleted_ms = self.get_deleted_times_ms();
         let retained = select_latest_records(records).into_iter().filter(|(key, record)| {
             // Pruning never returns to a key below the horizon.
-            decode_time_prefix(&key.0) >= horizon_ms || record.timestamp_ms >= horizon_ms
+            !deleted_ms.contains(&decode_time_prefix(&key.0))
+                || record.timestamp_ms >= deleted_ms.end
         });
         let updates = retained
             .map(|(key, record)| (Table::Records.encode_key(&key.0), Some(encode(record))))
@@ -286,8 +302,11 @@ impl KeyCache {
         let mut batch = self.database.batch();
         for entry in self.entries.range(start..end) {
             let (key, value) = self.mark_damage(entry.into_inner().map_err(Into::into))?;
-            self.horizon_ms.fetch_max(decode_time_prefix(&key[1..]) + 1, Ordering::SeqCst);
-            if decode_value::<CallRecord>(&value)?.timestamp_ms < cutoff_ms {
+            let time_ms = decode_time_prefix(&key[1..]);
+            self.horizon_ms.fetch_max(time_ms + 1, Ordering::SeqCst);
+            let used_ms = decode_value::<CallRecord>(&value)?.timestamp_ms;
+            if used_ms < cutoff_ms.min(time_ms + MAX_UUID_USE_DELAY_MS) {
+                self.first_deleted_ms.fetch_min(time_ms, Ordering::SeqCst);
                 batch.remove(&self.entries, key);
             }
             if batch.len() == MAX_DELETIONS_PER_BATCH {
@@ -297,7 +316,8 @@ impl KeyCache {
         if batch.is_empty() && self.get_horizon_ms() == horizon_ms {
             return Ok(false);
         }
-        batch.insert(&self.entries, Table::Horizon.encode_key(&[]), encode(&self.get_horizon_ms()));
+        let Range { start, end } = self.get_deleted_times_ms();
+        batch.insert(&self.entries, Table::Horizon.encode_key(&[]), encode(&(end, start)));
         batch.commit()?;
         Ok(true)
     }

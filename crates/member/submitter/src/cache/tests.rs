@@ -179,5 +179,11 @@ fn pruning_keeps_recent_and_opaque_keys_and_stores_the_horizon() {
     drop(cache);
     let cache = KeyCache::open(directory.path()).unwrap();
     assert_eq!(cache.get_horizon_ms(), START_MS + 900);
+    assert_eq!(cache.get_deleted_times_ms(), START_MS + 1..START_MS + 900);
     assert_eq!(count_records(&cache).unwrap(), 1101);
+
+    // Earlier builds stored only the horizon.
+    cache.entries.insert(Table::Horizon.encode_key(&[]), encode(&START_MS)).unwrap();
+    drop(cache);
+    assert_eq!(KeyCache::open(directory.path()).unwrap().get_deleted_times_ms(), 0..START_MS);
 }
