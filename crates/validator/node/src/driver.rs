@@ -2,6 +2,7 @@
 
 mod epochs;
 mod poll_limiter;
+mod reused_ids;
 #[cfg(test)]
 mod tests;
 
@@ -95,6 +96,7 @@ struct Driver<'a> {
     /// The highest height that storage had finalized, or held above a damaged one, at the start. Receipts
     /// for it may have left, so the validator is not ready below it.
     stored_height: Height,
+    id_check: Option<reused_ids::IdCheck>,
 }
 
 impl<'a> Driver<'a> {
@@ -128,6 +130,7 @@ impl<'a> Driver<'a> {
             needs_rebuild,
             published_ordered_height: Height(0),
             stored_height: handles.storage.get_watermark(),
+            id_check: None,
         }
     }
 
@@ -181,6 +184,7 @@ impl<'a> Driver<'a> {
             }
             self.replica.set_min_batch_interval_ms(handles.aggregation.get_min_batch_interval_ms());
             self.replica.set_prover_warm(self.workers.prover.is_warm());
+            self.check_pending_ids();
             self.replica.handle_tick(self.get_time());
             self.stage_timer.handle_progress(self.replica.get_progress(), &self.handles.metrics);
             self.route_outputs()?;
@@ -254,6 +258,9 @@ impl<'a> Driver<'a> {
                     });
                 }
             }
+            Input::ReusedIds(keys) => {
+                keys.into_iter().for_each(|key| self.replica.handle_reused_id(key))
+            }
             Input::Change(epoch, change) if epoch == self.replica.epoch() => {
                 self.replica.handle_change(now, change)
             }
@@ -319,7 +326,7 @@ impl<'a> Driver<'a> {
                         let (name, start) = (job.get_name(), Instant::now());
                         let result = Box::new(job.run_with_ids(
                             &context,
-                            |request| handles.saved_ids.is_reused(request),
+                            |request| handles.saved_ids.is_reused(request.key),
                             |request| handles.saved_ids.may_be_reused(request),
                         ));
                         handles.metrics.record_job(name, start.elapsed());

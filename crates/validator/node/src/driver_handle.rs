@@ -8,7 +8,7 @@ use crossbeam_channel::{Receiver, Sender};
 use silverbrook_peers::PeerTable;
 use silverbrook_replica::JobResult;
 use silverbrook_types::{
-    ApprovedChange, BatchProof, Epoch, Height, MemberRegistry, ValidatorIndex,
+    ApprovedChange, BatchProof, Epoch, Height, MemberRegistry, RequestKey, ValidatorIndex,
 };
 use tokio::sync::watch;
 
@@ -18,6 +18,8 @@ use crate::submission::Submission;
 pub(crate) enum Input {
     /// With the members under whose keys they were verified.
     Requests(MemberRegistry, Vec<Submission>),
+    /// Of pending requests.
+    ReusedIds(Vec<RequestKey>),
     /// A change that is valid in this epoch.
     Change(Epoch, Arc<ApprovedChange>),
     JobResult {

@@ -3,7 +3,7 @@
 use silverbrook_mempool::{KeyError, Overloaded, ReportId};
 use silverbrook_types::limits::RETRY_INTERVAL_MS;
 use silverbrook_types::{
-    Recipients, RequestError, SignedRequest, Term, Time, ValidatorIndex, Verified,
+    Recipients, RequestError, RequestKey, SignedRequest, Term, Time, ValidatorIndex, Verified,
 };
 
 use super::Replica;
@@ -42,6 +42,17 @@ impl Replica {
         history.check_keys(&request.request)?;
         (self.forwarder.insert_request(now, request, history, deadlines))
             .map_err(|Overloaded| SubmitError::Overloaded { retry_after_ms: 2 * RETRY_INTERVAL_MS })
+    }
+
+    /// The keys of the clients' requests that are not in the chain, oldest first.
+    pub fn iterate_unordered_keys(&self) -> impl Iterator<Item = RequestKey> {
+        let unordered = self.forwarder.iterate_held().filter(|held| !held.is_ordered);
+        unordered.map(|held| held.signed.request.key)
+    }
+
+    /// Drops the client's request with `key`, which storage shows as saved. No leader would order it.
+    pub fn handle_reused_id(&mut self, key: RequestKey) {
+        self.forwarder.remove_request(key);
     }
 
     /// Has an idle chain finalize an empty batch, which advances its timestamp and its round.

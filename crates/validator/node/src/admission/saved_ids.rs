@@ -35,11 +35,11 @@ impl StoredRequestIds {
         }
     }
 
-    pub fn is_reused(&self, request: &Request) -> bool {
+    pub fn is_reused(&self, key: RequestKey) -> bool {
         let now_ms = get_timestamp_ms(&self.epochs);
         let since_ms = now_ms.saturating_sub(CONFLICT_WINDOW_MS);
-        let is_absent = self.request_filter.read().is_absent(request.key, since_ms);
-        !is_absent && self.is_saved(request.key, now_ms)
+        let is_absent = self.request_filter.read().is_absent(key, since_ms);
+        !is_absent && self.is_saved(key, now_ms)
     }
 
     pub fn may_be_reused(&self, request: &Request) -> bool {

@@ -27,19 +27,26 @@ impl<'a> RequestSender<'a> {
         }
     }
 
+    fn post_request(&self, validator: usize, request: &Request, wait_ms: u64) -> Vec<u8> {
+        let signed =
+            request.clone().sign(self.devnet.get_genesis_root().parse().unwrap(), &self.key);
+        let url = format!(
+            "{}/v1/requests?wait_ms={wait_ms}",
+            self.devnet.get_field(validator, "api_url")
+        );
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        http.post(url).body(encode(&signed)).send().unwrap().bytes().unwrap().to_vec()
+    }
+
     /// Repeats the call until its result is final. Returns the height, or `None` after the expiry.
     pub fn send_request(
         &self,
         validator: usize,
         request: &Request,
     ) -> Result<Option<u64>, ErrorCode> {
-        let signed =
-            request.clone().sign(self.devnet.get_genesis_root().parse().unwrap(), &self.key);
-        let url = format!("{}/v1/requests", self.devnet.get_field(validator, "api_url"));
-        let (http, mut result) =
-            (reqwest::blocking::Client::builder().no_proxy().build().unwrap(), None);
+        let mut result = None;
         wait_until("the request has a result", || {
-            let body = http.post(&url).body(encode(&signed)).send().unwrap().bytes().unwrap();
+            let body = self.post_request(validator, request, 10_000);
             result = match serde_json::from_slice::<Problem>(&body) {
                 Ok(problem) => problem.retry_after_ms.is_none().then_some(Err(problem.code)),
                 Err(_) => match borsh::from_slice(&body).unwrap() {
@@ -114,15 +121,61 @@ fn reused_id_does_not_execute_under_a_leader_whose_copy_of_its_first_use_is_dama
     check_reused_id(|workspace, devnet, paused| {
         let eviction_ms = get_unix_time_ms() + 11_000;
         wait_until("the replica's id retention has elapsed", || get_unix_time_ms() > eviction_ms);
-        let url = format!("{}/v1/status", devnet.get_field((paused + 1) % 4, "api_url"));
-        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-        let body = http.get(url).send().unwrap().bytes().unwrap();
-        let leader = &serde_json::from_slice::<serde_json::Value>(&body).unwrap()["leader"];
+        let leader = &fetch_status(devnet, (paused + 1) % 4)["leader"];
         let path = workspace.get_path(&format!("net/validator-{leader}/data/history/active.log"));
         let offset = std::fs::read(&path).unwrap().windows(4).position(|bytes| bytes == b"ONCE");
         let file = std::fs::File::options().write(true).open(path).unwrap();
         file.write_all_at(b"LOST", offset.unwrap() as u64).unwrap();
     });
+}
+
+#[test]
+fn reused_id_does_not_stay_pending_on_a_validator_whose_disk_hung_during_its_first_use() {
+    const SHIM_SOURCE: &str = r#"
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fdatasync(int fd) {
+            while (access("hung-disk", F_OK) == 0) usleep(10000);
+            return syscall(SYS_fdatasync, fd);
+        }"#;
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    workspace.write_file("shim.c", SHIM_SOURCE);
+    let mut compiler = workspace.start_process("cc -shared -fPIC -o shim.so shim.c".split(' '));
+    assert_eq!(compiler.wait_for_exit(), Some(0));
+    let devnet = workspace.start_devnet("--accounts 8");
+    let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
+    let (sender, follower) = (RequestSender::new(&workspace, &devnet, 0), (leader + 2) % 4);
+    devnet.kill_validators(&[follower]);
+    let _follower = devnet.start_validator(&workspace, follower, &["env", "LD_PRELOAD=./shim.so"]);
+    let status = format!("status {CLUSTER} --validator {follower}");
+    wait_until("the follower is ready", || workspace.run_command(&status).code == 0);
+    sender
+        .send_request(follower, &create_request(create_payment(None, "READY"), 0, 110_000))
+        .unwrap();
+
+    workspace.write_file("hung-disk", "");
+    let first = save_expired_request(&sender, leader);
+    submit_transfer(&workspace, leader as u32, "");
+    let second = Request { expiry_ms: get_unix_time_ms() + 110_000, ..first };
+    let is_pending = || fetch_status(&devnet, follower)["pending_operations"] != 0;
+    wait_until("the follower holds the reused id", || {
+        sender.post_request(follower, &second, 300);
+        is_pending()
+    });
+    std::fs::remove_file(workspace.get_path("hung-disk")).unwrap();
+    wait_until("the follower drops the reused id", || !is_pending());
+    assert!(get_unix_time_ms() < second.expiry_ms, "the reused id was pending until its expiry");
+    assert_eq!(sender.send_request(follower, &second), Err(ErrorCode::RequestConflict));
+}
+
+/// Saves a request, and waits for its expiry.
+fn save_expired_request(sender: &RequestSender, validator: usize) -> Request {
+    let mut attempts =
+        (1..).map(|count| create_request(create_payment(None, "ONCE"), 0, count * 2_000));
+    let first = attempts.find(|request| sender.send_request(validator, request).unwrap().is_some());
+    let first = first.unwrap();
+    wait_until("the first request has expired", || get_unix_time_ms() > first.expiry_ms);
+    first
 }
 
 /// Calls `inject_fault` between the id's two uses, with the index of the validator that missed the first.
@@ -136,11 +189,7 @@ fn check_reused_id(inject_fault: impl FnOnce(&Workspace, &mut Devnet, usize)) {
     for _ in 0..30 {
         submit_transfer(&workspace, leader as u32, "");
     }
-    let mut attempts =
-        (1..).map(|count| create_request(create_payment(None, "ONCE"), 0, count * 2_000));
-    let first = attempts.find(|request| sender.send_request(leader, request).unwrap().is_some());
-    let first = first.unwrap();
-    wait_until("the first request has expired", || get_unix_time_ms() > first.expiry_ms);
+    let first = save_expired_request(&sender, leader);
     inject_fault(&workspace, &mut devnet, paused);
     let sender = RequestSender::new(&workspace, &devnet, 0);
     submit_transfer(&workspace, leader as u32, "");
@@ -153,6 +202,12 @@ fn check_reused_id(inject_fault: impl FnOnce(&Workspace, &mut Devnet, usize)) {
     workspace.expect_json(0, &format!("balance {CLUSTER} --account 0 --min-height {height}"));
     let feed = workspace.run_command(&format!("feed {CLUSTER} --member 0")).stdout;
     assert_eq!(feed.matches("ONCE").count(), 1, "{feed}");
+}
+
+fn fetch_status(devnet: &Devnet, validator: usize) -> serde_json::Value {
+    let url = format!("{}/v1/status", devnet.get_field(validator, "api_url"));
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    serde_json::from_slice(&http.get(url).send().unwrap().bytes().unwrap()).unwrap()
 }
 
 #[test]
