@@ -15,10 +15,14 @@ That still missed an id after the leader's restart, which empties its filter. Th
 heights of the window, and a background thread inserts those heights, newest first. Searching alone was rejected: at 0.3 ms a request it
 would slow a restarted leader for 10 minutes.
 
-**Cost and limits.** One filter look-up for each request at the leader. After a start or state sync, a validator reads up to 10 minutes of batches in the
-background, and as a leader searches for each request until then. Neither was timed. If the admitting validator lacks the first batch, and the leader lacks
-it too or is faulty, only the ledger's rule holds, until the first expiry. Voters cannot enforce more, because validity must depend only on history
-that each of them is sure to have.
+A model-made test at 8d311ee then flipped a bit in the leader's copy of the batch: a failed search counted as absence. The leader's filter now decides in that case.
+A false positive drops a new request, so watchers may replace a leader with damaged history. Pruned history is exempt, because every leader may have it.
 
-**Test.** `reused_id_does_not_execute_through_a_validator_that_missed_its_first_use`, `reused_id_does_not_execute_after_a_restart_of_the_leader`
-and `skipped_heights_need_no_look_up_once_they_are_inserted`.
+**Cost and limits.** One filter look-up for each request at the leader. After a start or state sync, a validator reads up to 10 minutes of batches in the
+background, and as a leader searches for each request until then. Neither was timed. If the admitting validator lacks the first batch, and the leader has pruned it, has lacked
+it since its start, or is faulty, only the ledger's rule holds, until the first expiry. Voters cannot enforce more, because validity must depend only on history
+that each of them is sure to have. A leader that refused all requests during a gap would stop a ledger whose validators share that gap for up to 10 minutes.
+
+**Test.** `reused_id_does_not_execute_through_a_validator_that_missed_its_first_use`, `reused_id_does_not_execute_after_a_restart_of_the_leader`,
+`reused_id_does_not_execute_under_a_leader_whose_copy_of_its_first_use_is_damaged`, `skipped_heights_need_no_look_up_once_they_are_inserted`,
+and the known failure `reused_id_does_not_execute_under_a_leader_that_lost_its_first_use`.

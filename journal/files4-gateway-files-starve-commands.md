@@ -6,4 +6,4 @@
 
 **Fix.** Before it signs such a file, a gateway pauses for 400 ms in every third second of the ledger's time. The commands then took 0.1 to 2.3 s.
 
-**Test:** none in the project. The delay was measured on a devnet.
+**Test:** `consecutive_calls_with_many_row_keys_leave_commands_a_turn` checks the pause. The delay was measured on a devnet.

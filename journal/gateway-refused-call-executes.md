@@ -17,6 +17,11 @@ then missed a limit that was raised and restored. And a faulty validator could k
 height after the repair has left the validators' key window, and has an idle ledger finalize empty batches for that. The same wait at every start would cover both
 cases, but would delay the refusals of each new gateway.
 
+**Open.** A gateway may know nothing of the limits under which another has signed: `held_request_of_an_unknown_writer_does_not_execute_after_a_refusal`.
+A limit that is raised and restored by hand leaves the same tokens file, so no reading of that file is enough. Nor is asking the validators, since a faulty one may hide the request.
+Short of replacing the member's key, only time or a later use of the idempotency key excludes that request. Waiting would turn every ordinary 403 into a 504 first.
+Using the key needs an operation in the member's statement, and every other gateway would then answer a corrected call with 409. Both break ordinary use, so neither was built.
+
 **Cost.** For 130 s after limits are narrowed, such a call waits for its `wait_ms` and gets 504 instead of 403. After a repair, the first refusal takes about 20 s.
 
 **Test.** `gateway_that_missed_a_raised_limit_does_not_refuse_a_call_under_it`,

@@ -11,5 +11,7 @@
 **Cost.** Such a key gets 504 until 10 s after its request's expiry.
 
 **Open.** A validator with `trust_loopback` still accepts requests from release 1. It cannot refuse them without refusing other keyless programs. A gateway could only wait for 2 minutes before every call that release 1 may have made.
+Until the first request executes, its retry and a new payment look the same to the gateway. Afterwards, that request and a new keyless payment look the same to the validators.
+So any rule that stops the second payment also delays or refuses one of those. Refusing release 1 by its HTTP headers would miss the requests that a validator already holds.
 
 **Test.** `unsent_request_does_not_execute_after_the_upgrade`, and the known failure `retry_that_overtakes_a_request_of_release_1_pays_once`.
