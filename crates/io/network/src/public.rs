@@ -19,7 +19,8 @@ use crate::rate_limiter::RateLimiter;
 
 /// No TLS record starts with this byte.
 const REQUEST_MARKER: u8 = b'S';
-const MAX_REQUEST_BYTES: usize = 1024;
+/// A longer request is cut.
+pub const MAX_PUBLIC_REQUEST_BYTES: usize = 32 << 10;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SERVED_BYTES_PER_SECOND: usize = 8 << 20;
 
@@ -63,7 +64,7 @@ impl PublicServer {
                 return Ok(false);
             }
             socket.read_u8().await?;
-            let request = read_limited(socket, MAX_REQUEST_BYTES).await?;
+            let request = read_limited(socket, MAX_PUBLIC_REQUEST_BYTES).await?;
             let permit = self.queue.acquire(prefix).await;
             let mut rate_limiter = self.rate_limiter.lock().await;
             // A caller that was aborted has not waited for its overdraft.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use rand::seq::SliceRandom;
-use silverbrook_network::call_public_handler;
+use silverbrook_network::{MAX_PUBLIC_REQUEST_BYTES, call_public_handler};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
     AddressRecord, Committee, Digest, Epoch, EpochHistory, EpochPage, FinalityCertificate,
-    FinalityHeader, Height, SealError, Signed, ValidatorIndex, deserialize_or_default, encode,
+    FinalityHeader, Height, SealChain, SealError, Signed, ValidatorIndex, deserialize_or_default,
+    encode,
 };
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +33,8 @@ const STARTUP_QUERY_INTERVAL: Duration = Duration::from_millis(25);
 const CONFLICT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Asks for the certificate of the last finalized height. It is shorter than any [`Query`].
 const CERTIFICATE_QUERY: &[u8] = b"C";
+/// Precedes the seals that a caller offers. No [`Query`] has this `known_epoch`.
+const OFFER_PREFIX: &[u8] = &[0xff; 4];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Query {
@@ -71,6 +74,10 @@ impl Membership {
     pub fn answer_query(&self, storage: &Storage, bytes: &[u8]) -> Vec<u8> {
         if bytes == CERTIFICATE_QUERY {
             return self.read_last_certificate(storage).as_ref().map(encode).unwrap_or_default();
+        }
+        if let Some(seals) = bytes.strip_prefix(OFFER_PREFIX) {
+            *self.offered_seals.lock() = seals.to_vec();
+            return Vec::new();
         }
         let Ok(query) = borsh::from_slice::<Query>(bytes) else { return Vec::new() };
         query.own_record.into_iter().for_each(|record| self.merge_addresses([record]));
@@ -143,6 +150,34 @@ impl Membership {
         }
     }
 
+    /// Also offers seals to a peer that lacks them. It may know no present address of any validator, and
+    /// accepts none that a later key has signed.
+    async fn poll_peer(self: Arc<Self>, address: String, own_index: ValidatorIndex) {
+        let Some(answer) = self.clone().query_peer(address.clone(), Some(own_index)).await else {
+            return;
+        };
+        let mut offer = OFFER_PREFIX.to_vec();
+        for seal in self.epochs.get_seal_page(answer.latest_epoch).iter().map(encode) {
+            if offer.len() + seal.len() > MAX_PUBLIC_REQUEST_BYTES {
+                break;
+            }
+            offer.extend(seal);
+        }
+        if offer != OFFER_PREFIX {
+            _ = call_public_handler(&address, &offer, 0).await;
+        }
+    }
+
+    fn append_offered_seals(&self) {
+        let bytes = std::mem::take(&mut *self.offered_seals.lock());
+        if let Ok(SealChain(seals)) = SealChain::decode_all(&bytes)
+            && !seals.is_empty()
+            && let Err(error) = self.append_seals(&seals)
+        {
+            tracing::debug!(%error, "a caller offered an invalid epoch chain");
+        }
+    }
+
     /// Returns once an honest validator has the latest epoch. Until then this one may alone hold
     /// the certificate of the seal, which the others may be unable to form again without it.
     pub(super) async fn wait_until_epoch_is_shared(self: &Arc<Self>, config: &NodeConfig) {
@@ -203,6 +238,7 @@ pub(super) async fn poll_peers(handles: Arc<Handles>) -> Result<(), NodeError> {
     let Handles { config, identity, network, membership, .. } = &*handles;
     let (mut suggestions, mut queries) = (membership.suggested_peer.subscribe(), JoinSet::new());
     let (mut has_quorum, mut suggested_peer) = (false, None);
+    let mut offer_checked_at = Instant::now();
     loop {
         let addresses = membership.shuffle_addresses(config).into_iter();
         // A random peer is always asked too, so false suggestions cannot hide a seal. With a quorum of
@@ -218,12 +254,17 @@ pub(super) async fn poll_peers(handles: Arc<Handles>) -> Result<(), NodeError> {
         for (_, address) in
             addresses.filter(|(peer, _)| Some(*peer) == suggested_peer).chain(random)
         {
-            queries.spawn(membership.clone().query_peer(address, Some(identity.index)));
+            queries.spawn(membership.clone().poll_peer(address, identity.index));
         }
         while queries.try_join_next().is_some() {}
         sleep(MIN_POLL_INTERVAL).await;
         has_quorum = network.list_connected_peers().len() + 1
             >= identity.epochs.get_latest().committee.quorum();
+        // Anyone can make an offer, so its verification has a rate limit.
+        if !has_quorum && offer_checked_at.elapsed() >= POLL_INTERVAL {
+            block_in_place(|| membership.append_offered_seals());
+            offer_checked_at = Instant::now();
+        }
         let delay = if has_quorum { POLL_INTERVAL } else { Duration::ZERO };
         let is_suggested = timeout(delay, suggestions.changed()).await.is_ok();
         suggested_peer = suggestions.borrow().filter(|_| is_suggested);

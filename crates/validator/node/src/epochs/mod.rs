@@ -57,6 +57,8 @@ pub(crate) struct Membership {
     conflict_found: Notify,
     /// The last peer that claimed to be in an unknown epoch.
     suggested_peer: watch::Sender<Option<ValidatorIndex>>,
+    /// The unverified encoding of the seals that a caller offered last.
+    offered_seals: Mutex<Vec<u8>>,
     /// The finalized height at the last query for its certificate, and the answer.
     last_certificate: Mutex<(Height, Option<FinalityCertificate>)>,
 }
@@ -76,6 +78,7 @@ impl Membership {
             changed: Notify::new(),
             conflict_found: Notify::new(),
             suggested_peer: watch::Sender::new(None),
+            offered_seals: Mutex::default(),
             last_certificate: Mutex::default(),
             epochs,
         }

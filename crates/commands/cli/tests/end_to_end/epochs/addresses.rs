@@ -163,3 +163,20 @@ fn validators_that_all_move_while_stopped_meet_at_their_configured_addresses() {
         }
     }
 }
+
+#[test]
+fn wiped_validator_rejoins_peers_that_have_all_moved_and_rotated_their_keys() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    for index in 0..3 {
+        devnet.kill_validators(&[index]);
+        let url = move_validator(&workspace, index, index, find_free_ports(2).unwrap());
+        devnet.restart_validator(&workspace, index);
+        wait_until_voting(&workspace, &url);
+        rotate_key(&workspace, index, "validator");
+    }
+    devnet.kill_validators(&[3]);
+    std::fs::remove_dir_all(devnet.get_field(3, "data_dir")).unwrap();
+    devnet.restart_validator(&workspace, 3);
+    wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
+}
