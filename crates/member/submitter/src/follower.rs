@@ -125,6 +125,7 @@ impl Follower {
                 };
                 deduct_rejected_amounts(&self.state, &mut records, latest_ms).await?;
                 self.cursor.epoch = EpochId::from_header(client.epochs(), &header);
+                self.cursor.last_header = Some((header.height, header.compute_digest()));
                 self.records.append(&mut records);
                 (self.cursor.height, self.cursor.timestamp_ms) =
                     (header.height, header.timestamp_ms);

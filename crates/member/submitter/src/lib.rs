@@ -35,7 +35,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use silverbrook_client::{Client, ClientError, DEFAULT_EXPIRY, RequestSigner, SendWindow};
 use silverbrook_types::limits::MAX_CLOCK_DRIFT_MS;
-use silverbrook_types::{Amount, Call, Epoch, Height, KeyDigest, Operation, RequestId};
+use silverbrook_types::{Amount, Call, Digest, Epoch, Height, KeyDigest, Operation, RequestId};
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -159,8 +159,9 @@ struct State {
     /// Ends the follower's long poll.
     poll_requested: Notify,
     quorum: QuorumMonitor,
-    /// The client had verified this height, and knew no later epoch, at the last `check_history`.
-    checked_history: Mutex<(Epoch, Height)>,
+    /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
+    /// digest is that of the height's header.
+    checked_history: Mutex<(Epoch, Height, Option<Digest>)>,
     window: SendWindow,
     checkpoints: Checkpoints,
     /// Why the last read of the lane failed.
@@ -217,9 +218,10 @@ impl Submitter {
         let (cursor, stored_height) = restart::recover_cache(&cache, client.epochs())?;
         client.raise_verified_height(stored_height.max(cursor.height).max(cursor.legacy_height));
         let epoch = client.epochs().get_latest().epoch().max(cursor.get_epoch_number());
+        let height = client.get_verified_height();
         let state = Arc::new(State {
             window: SendWindow::new(&client),
-            checked_history: Mutex::new((epoch, client.get_verified_height())),
+            checked_history: Mutex::new((epoch, height, cursor.find_header_digest(height))),
             client,
             signer,
             config,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_client::{EpochId, find_fork_height, find_restart_height};
-use silverbrook_types::{Epoch, EpochHistory, Height};
+use silverbrook_client::{EpochId, find_fork_height};
+use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
 use crate::cache::LaneCursor;
@@ -19,6 +19,10 @@ const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 impl LaneCursor {
     pub(crate) fn get_epoch_number(&self) -> Epoch {
         self.epoch.map_or(Epoch(0), |epoch| epoch.number)
+    }
+
+    pub(crate) fn find_header_digest(&self, height: Height) -> Option<Digest> {
+        self.last_header.filter(|last| last.0 == height).map(|last| last.1)
     }
 }
 
@@ -72,21 +76,32 @@ impl State {
     /// client then holds certificates of the discarded heights, and the cache their keys.
     pub(crate) fn check_history(&self) -> Result<()> {
         let (epochs, mut checked) = (self.client.epochs(), self.checked_history.lock());
-        let (epoch, height) = *checked;
+        let (epoch, height, mut digest) = *checked;
         // In this order, the height is not of a later epoch.
         let (latest_height, latest_epoch) =
             (self.client.get_verified_height(), epochs.get_latest().epoch());
-        if latest_epoch > epoch {
-            self.check_height_kept(height, find_restart_height(epochs, epoch))?;
+        if latest_epoch > epoch && !is_header_kept(epochs, epoch, height, digest) {
+            return Err(self.report_discarded_height(height));
         }
-        *checked = (latest_epoch.max(epoch), latest_height);
+        if latest_height != height {
+            let header =
+                self.client.get_highest_header().filter(|header| header.height == latest_height);
+            digest = header.map(|header| header.compute_digest());
+        }
+        *checked = (latest_epoch.max(epoch), latest_height, digest);
         Ok(())
     }
 
     /// Fails the submitter unless `cursor` is on the history that the client knows.
     pub(crate) fn check_cursor(&self, cursor: &LaneCursor) -> Result<()> {
         self.check_history()?;
-        self.check_height_kept(cursor.height, find_fork_height(self.client.epochs(), cursor.epoch))
+        let (epochs, epoch, height) =
+            (self.client.epochs(), cursor.get_epoch_number(), cursor.height);
+        let is_kept = find_fork_height(epochs, cursor.epoch)
+            .is_none_or(|fork_height| height <= fork_height)
+            || cursor.epoch == EpochId::find(epochs, epoch)
+                && is_header_kept(epochs, epoch, height, cursor.find_header_digest(height));
+        if is_kept { Ok(()) } else { Err(self.report_discarded_height(height)) }
     }
 
     /// Empties the cache, and fails the submitter, if a quorum lacks the epoch of `cursor`.
@@ -105,14 +120,23 @@ impl State {
         truncation.await.and(Err(SubmitterError::DiscardedHeight(cursor.height)))
     }
 
-    fn check_height_kept(&self, height: Height, fork_height: Option<Height>) -> Result<()> {
-        if fork_height.is_none_or(|fork_height| height <= fork_height) {
-            return Ok(());
-        }
+    fn report_discarded_height(&self, height: Height) -> SubmitterError {
         let error = SubmitterError::DiscardedHeight(height);
         _ = self.failure.set(error.clone());
-        Err(error)
+        error
     }
+}
+
+/// Whether every restart that ends `epoch` or a later one keeps the header at `height`.
+fn is_header_kept(
+    epochs: &EpochHistory,
+    epoch: Epoch,
+    height: Height,
+    digest: Option<Digest>,
+) -> bool {
+    let seals = epochs.list_seals(epoch, Epoch(u32::MAX));
+    let mut changes = seals.iter().flat_map(|link| &link.seal.changes);
+    changes.all(|change| change.proposal.keeps_header(height, digest))
 }
 
 /// A restart ends an epoch without a batch, so on an idle ledger only a status shows it.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_client::EpochId;
-use silverbrook_types::{Height, encode};
+use silverbrook_types::{Digest, Height, encode};
 
 use super::{KeyCache, MIN_INGESTED_RECORDS, Table, Total, decode_extended_value, decode_value};
 use crate::release1::KeylessIndex;
@@ -34,6 +34,8 @@ pub(crate) struct LaneCursor {
     pub namespace_height: Option<Height>,
     /// At most the timestamp of `legacy_height`.
     pub legacy_timestamp_ms: u64,
+    /// The height and digest of the last header that was read.
+    pub last_header: Option<(Height, Digest)>,
 }
 
 /// Links above the height `after` and before the time `end_ms` were not read.

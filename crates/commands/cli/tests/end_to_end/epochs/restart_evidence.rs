@@ -163,6 +163,35 @@ fn restart_below_a_payment_of_a_running_gateway_is_refused() {
 }
 
 #[test]
+fn gateway_runs_on_after_a_restart_that_certifies_its_last_height() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[3]);
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    let pay_key = |key| {
+        caller.wait_until_ready();
+        let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 7, "amount": "1" }] });
+        caller.post_json("/v1/transfers", key, body)["height"].as_u64().unwrap()
+    };
+    let height = pay_key("invoice-1");
+    devnet.kill_validators(&[0, 1, 2]);
+    delete_data_directories(&devnet, &[2, 3]);
+    (0..2).for_each(|index| delete_certificates(&devnet, index));
+    let proposer = (0..2).max_by_key(|&index| propose_restart(&workspace, index)).unwrap();
+    propose_restart(&workspace, proposer);
+    assert!(workspace.read_file("restart.json").contains("certify_heights"));
+    complete_restart(&workspace, &mut devnet, "--cluster net");
+
+    let later_height = submit_transfer(&workspace, 1, "");
+    wait_until("the gateway reads a later height", || {
+        assert!(!gateway.read_log().contains("has discarded"), "{}", gateway.read_log());
+        caller.get_json("/v1/accounts/7")["height"].as_u64() >= Some(later_height)
+    });
+    assert!(pay_key("invoice-2") > later_height);
+    assert_eq!(pay_key("invoice-1"), height);
+}
+
+#[test]
 fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
