@@ -96,8 +96,9 @@ impl<'a> PendingKey<'a> {
         } else if pending_path.exists() {
             std::fs::remove_file(pending_path)?;
         }
+        let latest = self.client.epochs().get_latest();
         let notice =
-            self.client.epochs().get_latest().descriptor.get_member(*member)?.admin_key_notice;
+            latest.descriptor.get_member(*member).ok().and_then(|record| record.admin_key_notice);
         if let Some(notice) = notice.filter(|_| authority != Authority::Quorum)
             && let Some(claimed_path) = find_pending_path(path, self.role, |key| key == notice.key)
         {

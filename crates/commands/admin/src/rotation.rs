@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use silverbrook_cli_support::error::ensure_input;
 use silverbrook_cli_support::files::{print_json, write_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
+use silverbrook_client::ClientError;
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
 
 use crate::approval::select_approvals;
@@ -12,6 +13,7 @@ use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::pending_key::PendingKey;
 use crate::proposal::publish_proposal;
+use crate::restart::write_key_replacement;
 use crate::submission::{AppliedChange, SubmissionArguments};
 
 #[derive(clap::Args)]
@@ -56,7 +58,8 @@ struct OwnChangeArguments {
 
 impl RotateArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (session, member, mut files) = self.own.open_session()?;
+        let may_be_for_restart = self.by_quorum && self.key == KeyRole::Validator;
+        let (session, member, mut files) = self.own.open_session(may_be_for_restart)?;
         let path = &self.key_file.as_deref().unwrap_or(files.get_path(self.key)).to_owned();
         ensure_input!(
             self.key != KeyRole::Validator
@@ -68,6 +71,10 @@ impl RotateArguments {
         );
         let latest = session.fetch_latest_epoch();
         let pending_key = PendingKey::open(&session.client, member, self.key, path)?;
+        if let (Err(_), Some(output)) = (latest.descriptor.get_member(member), &self.own.output) {
+            let seed = pending_key.prepare_seed(Authority::Quorum)?;
+            return write_key_replacement(latest.committee.genesis_root(), member, &seed, output);
+        }
         if pending_key.install_key(self.own.submission).await? {
             tracing::info!("finished an earlier rotation; starting the new one");
         }
@@ -108,7 +115,7 @@ impl RotateArguments {
 
 impl RevokeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (session, member, files) = self.own.open_session()?;
+        let (session, member, files) = self.own.open_session(false)?;
         let actions = vec![Action::RevokeTransferKey { member }];
         let applied =
             self.own.request_change(&session, &files, Authority::Member(member), actions).await?;
@@ -117,9 +124,17 @@ impl RevokeArguments {
 }
 
 impl OwnChangeArguments {
-    fn open_session(&self) -> anyhow::Result<(Session, MemberIndex, MemberKeyFiles)> {
+    /// With `allows_unknown_member`, `--member` may be of an epoch that no validator supplies now.
+    fn open_session(
+        &self,
+        allows_unknown_member: bool,
+    ) -> anyhow::Result<(Session, MemberIndex, MemberKeyFiles)> {
         let session = self.ledger.open_session()?;
-        let member = session.resolve_member(self.member)?;
+        let member = session.resolve_member(self.member).or_else(|error| {
+            let is_unconfirmed =
+                matches!(error.downcast_ref(), Some(ClientError::UnconfirmedEpoch { .. }));
+            self.member.filter(|_| allows_unknown_member && is_unconfirmed).ok_or(error)
+        })?;
         let mut files = MemberKeyFiles::locate(&session, member);
         files.admin = self.admin_key.clone().unwrap_or(files.admin);
         Ok((session, member, files))

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
-use silverbrook_cli_support::files::read_json;
+use silverbrook_cli_support::files::{print_json, read_json};
+use silverbrook_cli_support::keys::Seed;
 use silverbrook_cli_support::session::Session;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_node::{
@@ -20,8 +21,9 @@ use silverbrook_storage::{
     ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, Options, Storage, StoredLedger,
 };
 use silverbrook_types::{
-    Action, Authority, Epoch, EpochDescriptor, EpochState, FinalityCertificate, FinalizedBatch,
-    Height, RESTART_WAIT_ADVICE, Record, ValidatorIndex, encode,
+    Action, Authority, ChangeProposal, Epoch, EpochDescriptor, EpochState, FinalityCertificate,
+    FinalizedBatch, FormatVersion, GenesisRoot, Height, KeyPurpose, MemberIndex,
+    RESTART_WAIT_ADVICE, Record, ValidatorIndex, encode,
 };
 
 use self::proof::{RestartProof, VerifiedRestart};
@@ -29,7 +31,8 @@ use self::time_repair::{check_time_repair, compute_restart_timestamp_ms, plan_ti
 use self::validator::{MemberEvidence, StoppedValidator, load_config};
 use crate::admission_log::AdmissionLog;
 use crate::approval::{ApprovalFile, select_approvals, select_finality_votes};
-use crate::change_file::{ChangeFile, ValidityArguments};
+use crate::change_file::{ChangeFile, ValidityArguments, write_output};
+use crate::key_files::KeyRole;
 use crate::submission::AppliedChange;
 
 /// The time of a proposal orders conflicting restarts, so it may exceed an approver's clock only by this.
@@ -337,6 +340,35 @@ fn create_records(
         proof,
     });
     records.collect()
+}
+
+/// Writes a file for `--replace-key` without the epoch of `member`. As a change, it has expired.
+pub(crate) fn write_key_replacement(
+    genesis_root: GenesisRoot,
+    member: MemberIndex,
+    seed: &Seed,
+    output: &Path,
+) -> anyhow::Result<()> {
+    let (authority, member_name) = (Authority::Quorum, &KeyPurpose::format_index_name(member));
+    let purpose = KeyPurpose { genesis_root, member_name, authority };
+    let actions = vec![KeyRole::Validator.create_action(seed, member, purpose)];
+    let proposal = ChangeProposal { authority, sequence: 0, expiry_ms: 0, actions };
+    write_output(
+        output,
+        &ChangeFile {
+            format_version: FormatVersion,
+            genesis_root,
+            proposal,
+            restart_proof: Vec::new(),
+        },
+    )?;
+    tracing::warn!(
+        "no validator supplies the epoch of member {member}, so {} is valid only for `change propose \
+         --replace-key`. Its identity key is {}",
+        output.display(),
+        KeyRole::Validator.derive_public_key(seed)
+    );
+    print_json(&serde_json::json!({ "change": output }))
 }
 
 /// The action of a change file that `rotate-key --key validator --by-quorum` has written.

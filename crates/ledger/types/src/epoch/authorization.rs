@@ -88,12 +88,21 @@ impl EpochDescriptor {
             (_, Some(member)) if action.is_key_change() => &self.get_member(member)?.name,
             _ => return Ok(()),
         };
-        let message = KeyPurpose { genesis_root, member_name: name, authority }.compute_digest();
+        let compute_message = |member_name: &str| {
+            KeyPurpose { genesis_root, member_name, authority }.compute_digest()
+        };
+        let message = compute_message(name);
         let is_valid = match action {
             Action::SetTransferKey { key, .. } | Action::SetAdminKey { key, .. } => {
                 key.verify_possession(message)
             }
-            Action::SetValidatorKey { key, .. } => key.verify_possession(message),
+            Action::SetValidatorKey { member, key } => {
+                key.verify_possession(message)
+                    || authority == Authority::Quorum
+                        && key.verify_possession(compute_message(&KeyPurpose::format_index_name(
+                            *member,
+                        )))
+            }
             Action::AddMember(new_member) => {
                 new_member.admin_key.verify_possession(message)
                     && new_member.transfer_key.verify_possession(message)

@@ -308,6 +308,12 @@ impl NewValidatorKey {
 }
 
 impl KeyPurpose<'_> {
+    /// Replaces `member_name` for a validator key that a quorum installs. A new host cannot read that
+    /// name from a halted ledger. No member's name has a control character.
+    pub fn format_index_name(member: MemberIndex) -> String {
+        format!("\0{member}")
+    }
+
     pub(super) fn compute_digest(self) -> Digest {
         SigningDomain::from_genesis(self.genesis_root)
             .compute_digest("key possession", &(self.member_name, self.authority))

@@ -146,10 +146,18 @@ fn non_approver_with_its_voting_log_but_no_history_does_not_count_as_intact() {
 }
 
 /// Generates the keys of a fifth member, and returns the flag that admits it.
-fn create_member(workspace: &Workspace, devnet: &Devnet) -> &'static str {
+pub(super) fn create_member(workspace: &Workspace, devnet: &Devnet) -> &'static str {
     let flags = format!("--name Newcomer --genesis-root {}", devnet.get_genesis_root());
     workspace.expect_json(0, &format!("change join --dir net/validator-4 {flags}"));
     "--add-member net/validator-4/member.json"
+}
+
+/// All five members approve and install `restart.json`. Returns the fifth validator.
+pub(super) fn restart_with_newcomer(workspace: &Workspace, devnet: &mut Devnet) -> Process {
+    (0..5).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    (0..5).for_each(|index| assert!(install_restart_with(workspace, index, "3.json 4.json")));
+    (0..4).for_each(|index| devnet.restart_validator(workspace, index));
+    workspace.start_command(START_NEWCOMER)
 }
 
 /// A fifth member joins. The first four then restore a backup from before that, from which validator 0
@@ -175,10 +183,7 @@ fn restart_from_before_a_member_joined_waits_for_its_validator() {
     (0..4).for_each(|index| workspace.expect_error(2, &format_approval(index), ADMISSION_REFUSAL));
 
     propose_restart(&workspace, 4);
-    (0..5).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
-    (0..5).for_each(|index| assert!(install_restart_with(&workspace, index, "3.json 4.json")));
-    (0..4).for_each(|index| devnet.restart_validator(&workspace, index));
-    let _newcomer = workspace.start_command(START_NEWCOMER);
+    let _newcomer = restart_with_newcomer(&workspace, &mut devnet);
     let height = expected["height"].as_u64().unwrap();
     assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
     assert!(submit_transfer(&workspace, 0, "") > height);

@@ -2,12 +2,17 @@
 
 use std::fs;
 
+use super::members::move_validator;
 use super::restart::{
     approve_highest_restart, delete_data_directories, format_approval, format_proposal,
     install_restart, install_restart_with, propose_restart, wait_for_height,
 };
+use super::restart_consent::{create_member, restart_with_newcomer};
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
-use super::{CLUSTER, audit_ledger, create_profile, rotate_key, wait_until_voting};
+use super::{
+    CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
+    wait_until_voting,
+};
 use crate::harness::{Workspace, find_free_ports, lock_machine};
 
 fn delete_validator_key(workspace: &Workspace, index: usize) {
@@ -132,5 +137,28 @@ fn member_that_lost_its_host_and_validator_key_restarts_with_a_pending_key() {
     let config = format!("--config {directory}/node.toml");
     workspace.expect_json(0, &format!("change apply restart.json {config} --approvals 0.json"));
     let _validator = workspace.start_command(&format!("node {config}"));
+    wait_until_voting(&workspace, &url);
+}
+
+#[test]
+fn later_member_generates_its_key_for_a_restart_without_cached_epochs() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    apply_change(&workspace, create_member(&workspace, &devnet));
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[]);
+    delete_validator_key(&workspace, 4);
+    let profile = create_profile(&workspace, &devnet, "new-host", 4);
+    let rotation = "rotate-key --member 4 --key validator --by-quorum --output key.json";
+    workspace
+        .expect_json(0, &format!("{rotation} {profile} --key-file net/validator-4/validator.key"));
+
+    let proposer = (0..4).max_by_key(|&index| propose_restart(&workspace, index)).unwrap();
+    let proposal = format!("{} --replace-key", format_proposal(proposer));
+    let altered = workspace.read_file("key.json").replace(r#""member": 4"#, r#""member": 3"#);
+    workspace.write_file("altered.json", altered);
+    workspace.expect_error(2, &format!("{proposal} altered.json"), "proof of possession");
+    workspace.expect_json(0, &format!("{proposal} key.json"));
+    let url = move_validator(&workspace, 0, 4, find_free_ports(2).unwrap());
+    let _newcomer = restart_with_newcomer(&workspace, &mut devnet);
     wait_until_voting(&workspace, &url);
 }
