@@ -13,7 +13,8 @@ use crate::reference::{
 };
 use crate::row_id::{IdKind, RowId, is_integer};
 use crate::spelling::{
-    Charset, Spelling, list_misreadings, list_other_forms, may_have_lost_letters, remove_accents,
+    Charset, Spelling, has_ascii_characters, list_misreadings, list_other_forms,
+    may_have_lost_letters, remove_accents,
 };
 use crate::spreadsheet::{compute_date_series, is_stable_text};
 use crate::{PaymentFile, PaymentRow};
@@ -40,6 +41,10 @@ pub(crate) enum Omission {
     NonAsciiLetters,
     WholeReference,
     NonAsciiIdLetters,
+    /// All but the ASCII characters, of a reference that has others.
+    MisreadReference,
+    /// The same for an id.
+    MisreadId,
 }
 
 impl Query {
@@ -57,6 +62,12 @@ impl Query {
             Omission::NonAsciiIdLetters => {
                 saved.get_recorded_id().is_none_or(|id| id.fingerprint == self.fingerprint)
             }
+            Omission::MisreadReference => {
+                let text = saved.get_reference().to_string();
+                let is_by_amount = self.fingerprint.kind() == FingerprintKind::Amount;
+                !text.is_ascii() && has_ascii_characters(&text) != is_by_amount
+            }
+            Omission::MisreadId => saved.id_kind.is_some(),
             Omission::None | Omission::WholeReference => true,
         }
     }

@@ -23,6 +23,7 @@ mod identity;
 mod index;
 mod key_monitor;
 mod ledger;
+mod misreading;
 mod name;
 mod output;
 mod pairing;

@@ -10,6 +10,7 @@ use silverbrook_types::{Height, RequestId};
 use crate::comparison::iterate_queries;
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
+use crate::misreading::list_misreading_queries;
 use crate::name::RunId;
 use crate::plan::Plan;
 use crate::{Index, LedgerTime, PaymentFile};
@@ -47,7 +48,9 @@ impl PlanCache {
         self.basis = Some((height, context));
         let Some((after, _)) = earlier else { return Ok(true) };
         let fingerprints = self.fingerprints.get_or_init(|| {
-            let queries = file.payments.iter().flat_map(|payment| iterate_queries(file, payment));
+            let queries = file.payments.iter().flat_map(|payment| {
+                iterate_queries(file, payment).chain(list_misreading_queries(file, payment))
+            });
             queries.map(|(_, query)| query.fingerprint).collect()
         });
         index.has_transfer_above(after, |saved| {

@@ -14,7 +14,7 @@ use silverbrook_types::{
 use crate::fingerprint::{Fingerprint, classify_reference};
 use crate::name::RunId;
 use crate::reference::list_reference_fingerprints;
-use crate::row_id::{IdKind, RecordedId, RowId, may_have_key};
+use crate::row_id::{IdKind, RecordedId, RowId, compute_text_checksum, get_text_checksum};
 use crate::{LedgerTime, RunName};
 
 /// A run's summary keeps this many fingerprints of each kind.
@@ -235,7 +235,8 @@ impl SavedTransfer {
 
     /// Whether the key of its call is that of the id `text`.
     pub fn has_exact_id(&self, text: &str) -> bool {
-        self.key.is_some_and(|key| may_have_key(text, key)) && self.has_id(&RowId::new(text))
+        self.key.map(get_text_checksum) == Some(compute_text_checksum(text))
+            && self.has_id(&RowId::new(text))
     }
 
     pub fn get_recorded_id(&self) -> Option<RecordedId> {

@@ -4,6 +4,7 @@ use itertools::Itertools;
 use silverbrook_types::{Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
+use crate::misreading::NonAsciiText;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
 use crate::spreadsheet::{
     compute_date_series, is_whole_value, list_cell_values, list_separators, parse_decimal,
@@ -100,7 +101,10 @@ pub(crate) fn compare_references(
         left.compare_separators(&right, is_amount_equal)
     } else {
         let is_misread = || {
-            list_misreadings(&left.text).contains(&right.spelling)
+            let texts = [&left.text, &right.text];
+            texts.iter().map(|text| Spelling::from_ascii_characters(text)).all_equal()
+                && NonAsciiText::new(texts[0]).may_be_misreading(&NonAsciiText::new(texts[1]))
+                || list_misreadings(&left.text).contains(&right.spelling)
                 || list_misreadings(&right.text).contains(&left.spelling)
         };
         (left.may_differ_by_encoding(&right)

@@ -90,9 +90,13 @@ impl RowId {
     }
 }
 
-/// A quick test without false negatives for whether `key` is that of the id `text`.
-pub(crate) fn may_have_key(text: &str, key: KeyDigest) -> bool {
-    join_digests(key, compute_text_digest(text)).0.starts_with(&key.0[..SHORT_KEY_BYTES])
+/// The bytes of an id's key that depend on its exact text, as far as every payment records them.
+pub(crate) fn get_text_checksum(key: KeyDigest) -> [u8; 2] {
+    [key.0[SHORT_KEY_BYTES - 2], key.0[SHORT_KEY_BYTES - 1]]
+}
+
+pub(crate) fn compute_text_checksum(text: &str) -> [u8; 2] {
+    get_text_checksum(compute_text_digest(text))
 }
 
 fn compute_text_digest(text: &str) -> KeyDigest {

@@ -1,6 +1,7 @@
 //! Finds the earlier payments that unpaid rows resemble.
 
 use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
@@ -10,6 +11,7 @@ use silverbrook_types::{Height, KeyDigest, Transfer};
 use crate::comparison::{Omission, Query, iterate_queries};
 use crate::error::Result;
 use crate::fingerprint::{Fingerprint, FingerprintKind};
+use crate::misreading::{add_misreadings, list_misreading_queries};
 use crate::name::RunId;
 use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
@@ -97,14 +99,19 @@ pub(crate) fn search_transfers(
         saved.list_fingerprints().into_iter().zip(std::iter::repeat(Rc::new(saved.clone())))
     });
     let by_fingerprint = entries.into_group_map();
-    let candidates = count_queries(file, payments).filter_map(|(_, query)| {
-        let found = by_fingerprint
-            .get(&query.fingerprint)?
-            .iter()
-            .filter(|saved| !query.excludes_id(saved) && query.accepts_reference(saved));
-        Some((query, found.cloned().collect()))
-    });
-    pair_payments(file, payments, &candidates.collect())
+    let list_results = |query: Query| {
+        let found = by_fingerprint.get(&query.fingerprint).into_iter().flatten();
+        found
+            .filter(|saved| !query.excludes_id(saved) && query.accepts_reference(saved))
+            .cloned()
+            .collect_vec()
+    };
+    let candidates = count_queries(file, payments).map(|(_, query)| (query, list_results(query)));
+    let candidates = candidates.filter(|(_, found)| !found.is_empty()).collect();
+    let mut findings = pair_payments(file, payments, &candidates);
+    let Ok(()) =
+        add_misreadings::<Infallible>(file, payments, &mut findings, |it| Ok(list_results(it)));
+    findings
 }
 
 /// Compares `payments` with the member's payments outside their run.
@@ -120,7 +127,10 @@ pub(crate) fn search_index(
     // The limits of the queries that may have further results.
     let mut limits = HashMap::new();
     let queries = count_queries(file, payments).collect_vec();
-    index.check_fingerprints(queries.iter().map(|(_, query)| query.fingerprint))?;
+    let by_misreading = payments.iter().flat_map(|payment| list_misreading_queries(file, payment));
+    index.check_fingerprints(
+        queries.iter().copied().chain(by_misreading).map(|(_, it)| it.fingerprint),
+    )?;
     for (row_count, query) in queries {
         if next_stored.is_some_and(|stored| stored < query.fingerprint) {
             next_stored = index.seek_fingerprint(query.fingerprint)?;
@@ -161,6 +171,9 @@ pub(crate) fn search_index(
             candidates.insert(query, found);
         }
     };
+    add_misreadings(file, payments, &mut findings, |it| {
+        list_candidates(index, it, identity, usize::MAX)
+    })?;
     if !pruned_runs.is_empty() {
         let paired_rows: HashSet<_> =
             findings.pairs.iter().map(|(row_index, _)| row_index).collect();
@@ -205,7 +218,9 @@ fn list_candidates(
             Ok(is_visible(&saved.transfer) && (!is_by_amount_alone || saved.get_run().is_some()))
         }
         // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
-        Identity::Call { digest, .. } if kind == FingerprintKind::Amount => {
+        Identity::Call { digest, .. }
+            if kind == FingerprintKind::Amount && query.omission != Omission::MisreadReference =>
+        {
             index.may_be_retried(saved.request_id, digest)
         }
         Identity::Call { .. } => Ok(true),
@@ -217,7 +232,8 @@ fn list_candidates(
     ];
     let mut found = Vec::new();
     for namespace in namespaces.into_iter().flatten() {
-        let (max_count, start) = (found.len() + limit, compute_position(query.after.next(), 0));
+        let (max_count, start) =
+            (found.len().saturating_add(limit), compute_position(query.after.next(), 0));
         index.visit_transfers(query.fingerprint, namespace, start..i64::MAX, |saved| {
             if found.len() == max_count {
                 return Ok(ControlFlow::Break(()));

@@ -1,5 +1,7 @@
 //! The words and numbers of a reference or an id, which remain when it is typed or saved again.
 
+use std::borrow::Cow;
+
 use borsh::BorshSerialize;
 use encoding_rs::{
     Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253, WINDOWS_1254,
@@ -9,7 +11,9 @@ use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed}
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
 use itertools::Itertools;
-use oem_cp::code_table::{DECODING_TABLE_CP850, ENCODING_TABLE_CP850};
+use oem_cp::code_table::{
+    DECODING_TABLE_CP_MAP, DECODING_TABLE_CP850, ENCODING_TABLE_CP_MAP, ENCODING_TABLE_CP850,
+};
 use oem_cp::{decode_string_complete_table, encode_string_checked};
 use silverbrook_types::KeyDigest;
 
@@ -162,17 +166,62 @@ pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
         .collect()
 }
 
-fn has_ascii_characters(text: &str) -> bool {
+pub(crate) fn has_ascii_characters(text: &str) -> bool {
     text.contains(|character: char| character.is_ascii_alphanumeric())
 }
 
+/// `text` as it is written in one encoding and read in another, for any two of WHATWG or DOS.
+pub(crate) fn list_all_readings(text: &str) -> Vec<String> {
+    use encoding_rs::*;
+    let rare_pages = [
+        BIG5,
+        EUC_JP,
+        EUC_KR,
+        GBK,
+        ISO_8859_2,
+        ISO_8859_3,
+        ISO_8859_4,
+        ISO_8859_5,
+        ISO_8859_6,
+        ISO_8859_7,
+        ISO_8859_8,
+        ISO_8859_10,
+        ISO_8859_13,
+        ISO_8859_14,
+        ISO_8859_15,
+        ISO_8859_16,
+        KOI8_R,
+        KOI8_U,
+        SHIFT_JIS,
+        UTF_8,
+        WINDOWS_1255,
+        WINDOWS_1256,
+        WINDOWS_1258,
+        X_MAC_CYRILLIC,
+    ];
+    let pages = CODE_PAGES.into_iter().chain(rare_pages);
+    let in_dos =
+        ENCODING_TABLE_CP_MAP.values().filter_map(|table| encode_string_checked(text, table));
+    let encoded =
+        pages.clone().filter_map(|page| encode_text(page, text)).chain(in_dos.map(Cow::from));
+    let mut readings = Vec::new();
+    for bytes in encoded.unique() {
+        readings.extend(pages.clone().map(|page| decode_bytes(page, &bytes)));
+        readings.extend(DECODING_TABLE_CP_MAP.values().map(|it| it.decode_string_lossy(&bytes)));
+    }
+    readings
+}
+
+fn encode_text<'a>(page: &'static Encoding, text: &'a str) -> Option<Cow<'a, [u8]>> {
+    Some(page.encode(text)).filter(|(.., has_errors)| !has_errors).map(|(bytes, ..)| bytes)
+}
+
+fn decode_bytes(page: &'static Encoding, bytes: &[u8]) -> String {
+    page.decode_without_bom_handling(bytes).0.into_owned()
+}
+
 fn list_readings(text: &str) -> Vec<String> {
-    let encode_text = |page: &'static Encoding| {
-        Some(page.encode(text)).filter(|(.., has_errors)| !has_errors).map(|(bytes, ..)| bytes)
-    };
-    let decode_bytes = |page: &'static Encoding, bytes: &[u8]| {
-        page.decode_without_bom_handling(bytes).0.into_owned()
-    };
+    let encode_text = |page| encode_text(page, text);
     // ASCII characters relate any other text to its misread UTF-8.
     let utf8 = (!has_ascii_characters(text)).then_some(text.as_bytes().into());
     let mut readings = Vec::new();

@@ -51,6 +51,53 @@ async fn references_that_share_a_part_of_their_value_are_not_skipped() {
     }
 }
 
+/// Each text, and what a wrong encoding makes of it.
+fn list_misread_texts() -> [[String; 2]; 9] {
+    use encoding_rs::*;
+    [
+        ("Счет 17", WINDOWS_1251, KOI8_R),
+        ("аренда март", KOI8_R, WINDOWS_1251),
+        ("Счет 17", ISO_8859_5, WINDOWS_1251),
+        ("Оплата 17", IBM866, WINDOWS_1252),
+        ("Služby 17", ISO_8859_2, WINDOWS_1250),
+        ("Œuvre 17", ISO_8859_15, WINDOWS_1252),
+        ("חשבון 17", WINDOWS_1255, WINDOWS_1251),
+        ("房租 17", GBK, WINDOWS_1252),
+        ("Аренда 17", WINDOWS_1251, GBK),
+    ]
+    .map(|(text, writer, reader)| [text.into(), reader.decode(&writer.encode(text).0).0.into()])
+}
+
+#[tokio::test(start_paused = true)]
+async fn reference_that_was_read_in_a_rare_code_page_is_refused() {
+    for [text, misread] in list_misread_texts() {
+        expect_in_both_orders([&text, &misread], RESEMBLES).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_that_was_read_in_a_rare_code_page_is_refused() {
+    for [text, misread] in list_misread_texts() {
+        expect_in_both_orders([&format!("Rent,{text}"), &format!("Rent,{misread}")], RESEMBLES)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn references_with_other_letters_of_one_script_are_paid() {
+    for references in [
+        ["Б-17", "С-17"],
+        ["Март 2027", "Июнь 2027"],
+        ["Аренда июнь", "аренда июль"],
+        ["Счет №17", "Счет №17Б"],
+        ["Müller 7", "Möller 7"],
+        ["Č-17", "Ž-17"],
+        ["家賃 17", "ガス 17"],
+    ] {
+        expect_in_both_orders(references, Ok(1)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_row_of_a_paid_linked_group_is_recognized() {
     for row_count in [5, 100] {

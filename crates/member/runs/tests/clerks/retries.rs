@@ -466,12 +466,3 @@ async fn new_host_lists_a_pruned_run_after_only_keyed_payments() {
     index.synchronize_payments(&host.ledger).await.unwrap();
     assert!(!index.list_runs().unwrap().is_empty(), "a new host lists no run");
 }
-
-// A known failure: the readings of a text cover only the common code pages.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: Ok(1)")]
-async fn reference_that_was_read_in_a_rare_code_page_is_refused() {
-    let host = Host::new();
-    host.expect_rows("a", "0,3,5,Счет 17", Ok(1)).await;
-    host.expect_rows("b", "0,3,5,яВЕР 17", Err("resemble")).await;
-}
