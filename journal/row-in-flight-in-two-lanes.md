@@ -23,8 +23,14 @@ planned again 5 times and took 7.7 s.
 **Cost.** Validators look up each key of the lane `rows` twice. A command reads the lane `keys` with each poll. With all changes since 9e58f39, 50,000 rows with ids and
 two-word references took 8.9, 6.3 and 5.2 s, alternating with 4.8, 3.4 and 4.2 s, on 4 cores at a load average above 100: such a row takes four calls in place of two.
 
-**Open.** A row that resembles the other payment only by its amount shares no key with it, nor does one beyond the first 256 reference keys
-of its linked group. Keys for amounts were not built: they would halve the rows of a request without references, and make equal amounts to one payee take turns.
+**Further keys.** A row without a stable reference carries a key for its payee and amount, which every keyed call guards. 50,000 such rows took 5.9, 6.0 and 6.5 s,
+alternating with 3.3, 5.9 and 5.5 s at 8d311ee, on 4 cores at a load average above 40. An id also has the key of its ASCII characters, which its damaged forms share.
+A linked group whose keys do not fit in a request carries 257 others, of which each checked payment has one, and so takes turns with those.
 
-**Test:** `payments::concurrent`, `gateway::runs::row_in_flight_in_submit_and_under_a_key_is_paid_once` and
-`row_guard_and_row_key_exclude_each_other_and_nothing_else`. `row_in_flight_without_its_reference_is_stopped` is a known failure.
+**Open.** A keyless `transfer` shares no key with a row that resembles it only by the amount. Both are in the lane `rows`, so that key would also make
+such transfers exclude each other. That was built and undone: 200 transfers with one payee and amount but different references, 32 at a time, took 146 s in place of
+5.9 s, and 17 failed. Nor does a misread text without ASCII characters share a key with its original.
+
+**Test:** `payments::concurrent`, the clerk tests in `races.rs`, `gateway::runs::row_in_flight_in_submit_and_under_a_key_is_paid_once` and
+`row_guard_and_row_key_exclude_each_other_and_nothing_else`. The clerk model applies the validators' rule, and detects a ledger that ignores it.
+`row_in_flight_without_its_reference_is_stopped_by_a_keyless_transfer` is a known failure.

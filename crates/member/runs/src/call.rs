@@ -12,8 +12,7 @@ use silverbrook_types::{Call, KeyDigest, KeyedRequest, Reference, SignedRequest}
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::guard::compute_call_guard;
-use crate::payment::iterate_reference_keys;
+use crate::guard::list_call_keys;
 use crate::record::Header;
 use crate::sender::{RequestEnd, Sender};
 use crate::similarity::{Identity, search_index};
@@ -59,7 +58,7 @@ pub async fn pay_call(
     let mut guard_keys = vec![KeyDigest::compute("call header", &key)];
     let referenced = convert_to_file(call).filter(has_reference);
     if let Some(file) = &referenced {
-        guard_keys.extend(iterate_reference_keys(&file.rows).chain([compute_call_guard(key.0[0])]));
+        guard_keys.extend(list_call_keys(&file.rows, key));
     }
     let (mut previous_id, mut first_expiry_ms) = (None, None);
     let has_key =

@@ -13,7 +13,8 @@ use crate::payment::iterate_reference_keys;
 use crate::record::Checkpoint;
 use crate::reference::list_reference_fingerprints;
 use crate::row_id::{RecordedId, SHORT_KEY_BYTES};
-use crate::{Index, PaymentFile};
+use crate::spreadsheet::is_stable_text;
+use crate::{Index, PaymentFile, PaymentRow};
 
 /// Also the most requests of a run in flight. Every writer of a lane must use the same value.
 const RUN_GUARD_COUNT: usize = 64;
@@ -60,7 +61,7 @@ pub fn create_file_guard(file: &PaymentFile, checked_height: Option<Height>) -> 
         file.rows.iter().flat_map(|row| list_reference_fingerprints(&row.transfer, &row.reference));
     let ids = file.payments.iter().flat_map(|payment| payment.iterate_row_ids());
     let classes = (by_reference.map(|(fingerprint, _)| fingerprint))
-        .chain(ids.map(|id| id.recorded.fingerprint))
+        .chain(ids.flat_map(|id| id.list_guard_fingerprints()))
         .map(|fingerprint| (fingerprint.0 >> 48) as u16 % CallGuard::CLASS_COUNT);
     CallGuard {
         classes: classes.sorted_unstable().dedup().collect(),
@@ -87,9 +88,38 @@ pub(crate) fn list_run_guards() -> [KeyDigest; RUN_GUARD_COUNT] {
     std::array::from_fn(|index| KeyDigest::compute("run guard", &(index as u32)))
 }
 
-/// Each keyless call with a reference carries one.
-pub(crate) fn compute_call_guard(index: u8) -> KeyDigest {
+/// The keys that a run carries for a linked group. Only a row without a stable reference has one for its
+/// amount, so payments with two stable references do not delay each other.
+pub(crate) fn list_group_keys(rows: &[PaymentRow]) -> Vec<KeyDigest> {
+    let unstable = rows.iter().filter(|row| !is_stable_text(&row.reference.to_string()));
+    iterate_reference_keys(rows).chain(unstable.map(compute_amount_key).unique()).collect()
+}
+
+/// These replace the keys of a linked group if those do not fit in its request. Every keyless call with a
+/// reference has one of them, and so has every guard with row keys.
+pub(crate) fn iterate_overflow_keys() -> impl Iterator<Item = KeyDigest> {
+    (0..=u8::MAX).map(compute_call_guard).chain([compute_keyed_call_guard()])
+}
+
+/// The keys of the keyless call with `key`, whose `rows` have a reference.
+pub(crate) fn list_call_keys(rows: &[PaymentRow], key: KeyDigest) -> Vec<KeyDigest> {
+    let keys = iterate_reference_keys(rows).chain([compute_call_guard(key.0[0])]).collect_vec();
+    if keys.len() <= MAX_ROW_KEYS {
+        return keys;
+    }
+    list_run_guards().into_iter().chain(iterate_overflow_keys()).collect()
+}
+
+fn compute_call_guard(index: u8) -> KeyDigest {
     KeyDigest::compute("keyless call guard", &index)
+}
+
+fn compute_keyed_call_guard() -> KeyDigest {
+    KeyDigest::compute("keyed call guard", &())
+}
+
+fn compute_amount_key(row: &PaymentRow) -> KeyDigest {
+    KeyDigest::compute("amount guard", &(row.transfer.to, row.transfer.amount))
 }
 
 fn create_guard(
@@ -115,10 +145,12 @@ fn create_guard(
     }
 }
 
-/// The keys of the references and ids of `file`. If those are too many, the file takes turns with every
-/// run and every keyless call that has a reference.
+/// The keys of the references, ids and amounts of `file`. If those are too many, the file takes turns with
+/// every run and every keyless call that has a reference.
 fn list_row_keys(file: &PaymentFile) -> Vec<KeyDigest> {
-    let keys = file.rows.chunks(1).flat_map(iterate_reference_keys);
+    let keys = iterate_reference_keys(&file.rows)
+        .chain(file.rows.iter().map(compute_amount_key))
+        .chain([compute_keyed_call_guard()]);
     let keys = keys.unique().take(MAX_ROW_KEYS + 1).collect_vec();
     if keys.len() <= MAX_ROW_KEYS {
         return keys;

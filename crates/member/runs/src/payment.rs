@@ -13,8 +13,6 @@ use crate::{PaymentRow, RunName};
 
 /// With a key and a checksum, this spells the id of a rejected row that the user gave none.
 const GENERATED_PREFIX: &str = "row-";
-/// This many calls fit in a request beside a header and the ids of the largest linked group.
-const MAX_REFERENCE_KEYS: usize = 256;
 
 /// A row, or a group of linked rows.
 pub(crate) struct Payment {
@@ -130,10 +128,10 @@ pub(crate) fn create_empty_call(key: KeyDigest) -> Call {
 /// Keys for each payee and reference, and each id, of a linked group. A file's row and another payment
 /// both carry one, so the ledger orders the second only if its command has seen the first.
 pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
-    let ids = rows.iter().filter_map(parse_row_id);
-    let by_id = ids.map(|id| KeyDigest::compute("id guard", &id.recorded.fingerprint));
+    let ids = rows.iter().filter_map(parse_row_id).flat_map(|id| id.list_guard_fingerprints());
+    let by_id = ids.map(|fingerprint| KeyDigest::compute("id guard", &fingerprint));
     let keys = rows.iter().flat_map(|row| list_reference_keys(&row.transfer, &row.reference));
-    keys.chain(by_id).unique().take(MAX_REFERENCE_KEYS)
+    keys.chain(by_id).unique()
 }
 
 /// Two transfers to one payee whose references resemble each other share one of these.

@@ -76,6 +76,11 @@ impl RowId {
             .then(|| Fingerprint::from_id(self.key))
     }
 
+    /// Each form of the id has one of these, unless it is damaged and has no ASCII characters.
+    pub fn list_guard_fingerprints(&self) -> [Fingerprint; 2] {
+        [self.recorded.fingerprint, Fingerprint::from_id(self.key)]
+    }
+
     /// The fingerprints of the rows that may have this id: as it is spelled, as format version 3
     /// recorded it, and in another encoding.
     pub fn iterate_search_fingerprints(&self) -> impl Iterator<Item = Fingerprint> + use<> {

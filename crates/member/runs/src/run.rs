@@ -16,10 +16,10 @@ use silverbrook_types::{Call, Height, KeyDigest, KeyedRequest, Outcome, RequestI
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::guard::list_run_guards;
+use crate::guard::{iterate_overflow_keys, list_group_keys, list_run_guards};
 use crate::key_monitor::KeyMonitor;
 use crate::name::RunId;
-use crate::payment::{Payment, create_empty_call, iterate_reference_keys};
+use crate::payment::{Payment, create_empty_call};
 use crate::plan::plan_run;
 use crate::plan_cache::{PlanCache, PlanContext};
 use crate::prediction::{PayeeCache, predict_outcomes};
@@ -31,6 +31,8 @@ use crate::{Index, Intent, Ledger, LedgerTime, PaymentFile, RunError, RunName, S
 const MAX_ROWS_IN_FLIGHT: usize = 2 * MAX_BATCH_OPERATIONS;
 /// Up to this many, waiting for each request in turn takes only seconds.
 const MAX_SEQUENTIAL_REQUESTS: usize = 8;
+/// Leaves room in a request for a header with all guard keys.
+const MAX_PAYMENT_CALLS: usize = MAX_REQUEST_CALLS - 128;
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
@@ -111,6 +113,8 @@ struct DuePayment {
     payment_index: usize,
     /// Those that no earlier payment has, since requests that share a key exclude each other.
     reference_keys: Vec<KeyDigest>,
+    /// Whether those do not fit in a request, which then has the overflow keys instead.
+    is_oversized: bool,
     call_count: usize,
 }
 
@@ -156,11 +160,7 @@ pub async fn pay_run(
         latencies,
         cache: PlanCache::default(),
         payees: PayeeCache::default(),
-        payment_keys: file
-            .payments
-            .iter()
-            .map(|it| iterate_reference_keys(file.get_rows(it)).collect())
-            .collect(),
+        payment_keys: file.payments.iter().map(|it| list_group_keys(file.get_rows(it))).collect(),
         reference_keys: HashSet::new(),
         start_ms: None,
         deadline,
@@ -205,7 +205,8 @@ impl<L: Ledger> RunPayment<'_, L> {
         let start_ms = *self.start_ms.get_or_insert(checked.timestamp_ms);
         let call_count = (file.payments.iter().zip(&self.payment_keys))
             .map(|(payment, keys)| payment.count_calls() + keys.len())
-            .fold(0, Ord::max);
+            .fold(0, Ord::max)
+            .min(MAX_PAYMENT_CALLS);
         let (checkpoint, name) = index.read_snapshot(|| {
             let name = index.resolve_name(&self.result.name)?;
             let context =
@@ -245,8 +246,14 @@ impl<L: Ledger> RunPayment<'_, L> {
                 let keys = self.payment_keys[payment_index].iter().copied();
                 let reference_keys =
                     keys.filter(|&key| self.reference_keys.insert(key)).collect_vec();
-                let call_count = payment.count_calls() + reference_keys.len();
-                due.push(DuePayment { payment_index, reference_keys, call_count });
+                let mut call_count = payment.count_calls() + reference_keys.len();
+                let is_oversized = call_count > MAX_PAYMENT_CALLS;
+                if is_oversized {
+                    self.reference_keys.extend(iterate_overflow_keys());
+                    // No other payment of this size then shares its request, and so its keys.
+                    call_count = MAX_PAYMENT_CALLS;
+                }
+                due.push(DuePayment { payment_index, reference_keys, is_oversized, call_count });
             }
         }
         (self.result.rows, self.result.keys, self.result.height) =
@@ -265,6 +272,7 @@ impl<L: Ledger> RunPayment<'_, L> {
             true => select_concurrency(&due, due_rows.count()),
             false => 1,
         });
+        let concurrency = if due.iter().any(|due| due.is_oversized) { 1 } else { concurrency };
         tracing::info!("paying the run {name}");
         let header = Header::Opening { name, is_repeat: options.intent.is_repeat, checkpoint };
         self.send_payments(&due, header, checked, concurrency, report_progress).await
@@ -355,7 +363,11 @@ impl<L: Ledger> RunPayment<'_, L> {
     fn create_calls(&self, due: &DuePayment) -> impl Iterator<Item = Call> {
         let (payment, key) =
             (&self.file.payments[due.payment_index], self.result.keys[due.payment_index]);
-        let guards = due.reference_keys.iter().copied().map(create_empty_call);
+        let keys = match due.is_oversized {
+            true => iterate_overflow_keys().collect(),
+            false => due.reference_keys.clone(),
+        };
+        let guards = keys.into_iter().map(create_empty_call);
         payment.create_calls(self.file.get_rows(payment), key).chain(guards)
     }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 use itertools::Itertools;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use silverbrook_runs::Intent;
+use silverbrook_runs::{Intent, create_call_guard};
 
 use crate::commands::Exit;
 use crate::job::{Job, Row, format_cyrillic};
 use crate::ledger::{DAY, PAYEES, SMALL_ACCOUNT};
-use crate::office::{Office, PRUNING_FLAG, create_call};
+use crate::office::{Office, PRUNING_FLAG, create_call, create_index};
 use crate::{Check, ensure};
 
 impl Office {
@@ -84,6 +84,31 @@ impl Office {
             &Row { from: SMALL_ACCOUNT, credit: (0, row.credit.1), ..funds },
         );
         self.count_event("key during a run");
+        Ok(())
+    }
+
+    /// `transfer --key` and a file pay one invoice at the same time.
+    pub async fn race_key_with_run(&mut self) -> Check<()> {
+        let (job_index, row) = self.add_invoice().await?;
+        let text = self.jobs[job_index].format_file(&mut self.rng, 0.3);
+        let command_index = self.add_command(Some(job_index), None);
+        let (ledger, call) = (self.ledger.connect_command(command_index), create_call(&row));
+        let checked = self.hosts[0].synchronize_payments(&ledger).await.unwrap();
+        let guard = create_call_guard(&create_index(), &call, Some(checked.height), 0).unwrap();
+        let delay = Duration::from_millis(self.rng.random_range(0..1000));
+        let payment = async {
+            tokio::time::sleep(delay).await;
+            ledger.send_guarded_call(call, &guard).await
+        };
+        let (exit, is_keyed) =
+            tokio::join!(self.submit_text(job_index, &text, PRUNING_FLAG), payment);
+        exit?;
+        self.drain_mempool().await?;
+        if is_keyed {
+            self.jobs[job_index] =
+                Job { rows: vec![Row { is_paid_outside: true, ..row }], ..Job::default() };
+        }
+        self.count_event("key in a race");
         Ok(())
     }
 

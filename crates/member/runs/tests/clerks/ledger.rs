@@ -9,7 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use silverbrook_client::{ClientError, EpochId};
+use silverbrook_client::{ClientError, DEFAULT_EXPIRY, EpochId};
 use silverbrook_executor::compute_outcomes;
 use silverbrook_mempool::KeyWindow;
 use silverbrook_runs::{Ledger, LedgerTime, Page, SavedCall};
@@ -122,13 +122,34 @@ impl MockLedger {
 
     /// Executes `call` and the calls of its guard at once, as `transfer --key` would.
     pub fn execute_guarded_call(&self, call: Call, guard: &CallGuard) -> SavedCall {
-        let key = KeyDigest(rand::random());
-        let saved = self.execute_request(
-            [vec![Call { key: Some(key), ..call }], guard.create_calls(key)].concat(),
-        );
-        let LedgerState { lane, keys, .. } = &mut *self.state.borrow_mut();
-        keys.extend(lane.pop());
-        saved
+        self.execute_request(self.create_guarded_calls(call, guard))
+    }
+
+    /// Sends `call` and its guard through the mempool, and returns whether they were ordered.
+    pub async fn send_guarded_call(&self, call: Call, guard: &CallGuard) -> bool {
+        let request =
+            self.sign_keyed_calls(self.create_guarded_calls(call, guard), guard.checked_height);
+        let key = request.key;
+        self.send_request(SignedRequest { request, signature: Default::default() }, DAY)
+            .await
+            .unwrap();
+        while self.state.borrow().mempool.iter().any(|(.., request)| request.key == key) {
+            sleep(BATCH_INTERVAL).await;
+            self.state.borrow_mut().order_batch();
+        }
+        self.state.borrow().keys.iter().flat_map(|link| &link.entries).any(|it| it.id == key.id)
+    }
+
+    fn create_guarded_calls(&self, call: Call, guard: &CallGuard) -> Vec<Call> {
+        let key = KeyDigest(self.state.borrow_mut().rng.random());
+        [vec![Call { key: Some(key), ..call }], guard.create_calls(key)].concat()
+    }
+
+    fn sign_keyed_calls(&self, calls: Vec<Call>, checked_height: Height) -> Request {
+        let expiry_ms = self.compute_expiry_ms(DEFAULT_EXPIRY);
+        let mut request = self.sign_calls(None, calls, checked_height, expiry_ms).unwrap().request;
+        request.extension.as_mut().unwrap().lane = Lane::Keys;
+        request
     }
 
     pub fn execute_keyless_call(&self, call: Call) -> SavedCall {
@@ -136,8 +157,7 @@ impl MockLedger {
     }
 
     fn execute_request(&self, calls: Vec<Call>) -> SavedCall {
-        let mut request = self.sign_calls(None, calls, Height(0), u64::MAX).unwrap().request;
-        request.extension.as_mut().unwrap().lane = Lane::Keys;
+        let request = self.sign_keyed_calls(calls, Height(0));
         let (request_id, mut state) = (request.key.id, self.state.borrow_mut());
         state.append_batch(vec![(self.command_index, request)]);
         let LaneLink { height, timestamp_ms, ref entries } = *state.feed.last().unwrap();
@@ -335,7 +355,9 @@ impl LedgerState {
         let (height, timestamp_ms) = (self.get_height().next(), self.get_time_ms());
         self.timestamps_ms.push(timestamp_ms);
         let keys = requests.iter().flat_map(|(_, request)| request.iterate_keys());
-        let keys = keys.filter(|key| !key.is_row_guard).collect();
+        let keys = keys
+            .filter(|key| !(key.is_row_guard && self.bug == Some(PlantedBug::IgnoresRowGuards)))
+            .collect();
         self.window.append_batch(BatchKeys { height, timestamp_ms, keys });
         self.window.finalize_height(height);
         let (mut keyed, mut transfers) = (Vec::new(), Vec::new());
@@ -348,7 +370,7 @@ impl LedgerState {
                 first_index: transfers.len() as u32,
                 outcomes: &outcomes,
             };
-            keyed.extend(executed.collect_keyed_calls().map(|(_, calls)| calls));
+            keyed.extend(executed.collect_keyed_calls());
             for (offset, (operation, &outcome)) in
                 request.operations.iter().zip(&outcomes).enumerate()
             {
@@ -364,11 +386,10 @@ impl LedgerState {
                 });
             }
         }
-        self.lane.extend((!keyed.is_empty()).then_some(LaneLink {
-            height,
-            timestamp_ms,
-            entries: keyed,
-        }));
+        for (lane, entries) in keyed.into_iter().into_group_map() {
+            let links = if lane == Lane::Rows { &mut self.lane } else { &mut self.keys };
+            links.push(LaneLink { height, timestamp_ms, entries });
+        }
         let entries = transfers;
         self.feed.extend((!entries.is_empty()).then_some(LaneLink {
             height,

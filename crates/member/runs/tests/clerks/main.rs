@@ -13,6 +13,7 @@ mod incidents;
 mod job;
 mod ledger;
 mod office;
+mod races;
 mod resemblance;
 mod retries;
 mod scenarios;
@@ -45,6 +46,8 @@ enum PlantedBug {
     IgnoresPruning,
     /// In the model a gap in the lane masks it, so a scenario covers it.
     IgnoresFeedPruning,
+    /// As validators of release 2 do.
+    IgnoresRowGuards,
     OmitsGuardKeys,
     OverstatesCheckedHeight,
 }
@@ -93,6 +96,7 @@ fn each_command_does_what_was_meant_or_says_how_to() {
         "equal rows",
         "invoice series",
         "key during a run",
+        "key in a race",
         "expired transfer",
         "ledger of release 1",
     ] {
@@ -109,6 +113,7 @@ fn each_planted_bug_is_caught() {
         (DropsRowIdentities, "not paid"),
         (IgnoresTransfers, "paid twice"),
         (IgnoresPruning, "paid twice"),
+        (IgnoresRowGuards, "paid twice"),
         (OmitsGuardKeys, "paid twice"),
         (OverstatesCheckedHeight, "paid twice"),
     ] {

@@ -79,7 +79,7 @@ impl Office {
                 _ => self.repeat_expired_transfer().await?,
             }
         }
-        self.drain_mempool().await
+        self.race_key_with_run().await
     }
 
     pub fn draw_host(&mut self) -> usize {

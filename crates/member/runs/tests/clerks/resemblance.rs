@@ -98,6 +98,14 @@ async fn references_with_other_letters_of_one_script_are_paid() {
     }
 }
 
+// A known failure: the misread text has the form of another word in capitals.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn misread_reference_with_the_same_script_and_case_is_refused() {
+    let bytes = encoding_rs::ISO_8859_5.encode("ТУР 17").0;
+    expect_in_both_orders(["ТУР 17", &encoding_rs::WINDOWS_1251.decode(&bytes).0], RESEMBLES).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_row_of_a_paid_linked_group_is_recognized() {
     for row_count in [5, 100] {

@@ -293,8 +293,8 @@ async fn retry_does_not_report_a_payment_that_its_first_attempt_had_passed() {
 
 #[tokio::test(start_paused = true)]
 async fn row_that_executes_despite_a_row_guard_is_reported_as_paid() {
-    // Like validators of release 2, `execute_guarded_call` adds no row guard to the key window.
-    let host = Host::new();
+    let ledger = MockLedger::new(0, Some(PlantedBug::IgnoresRowGuards));
+    let host = Host { ledger, index: create_index() };
     host.ledger.stall_ordering(Duration::from_secs(4));
     let payment = async {
         tokio::time::sleep(Duration::from_secs(2)).await;

@@ -51,26 +51,31 @@ fn row_and_keyed_transfer_in_flight_together_are_paid_once() {
     }
 }
 
-/// The exit code of `submit` if a keyed transfer with `reference` overtakes a row with `cell` as its own.
-fn overtake_row(cell: &str, reference: &str) -> Option<i32> {
+/// The exit code of `submit` if a transfer with `arguments` overtakes a row with `cell` as its reference.
+fn overtake_row(cell: &str, arguments: &str) -> Option<i32> {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = start_devnet(&workspace);
     workspace.write_file("rows.csv", format!("{HEADER}0,1,1,{cell},\n"));
-    let transfer = format!("{TRANSFER} {reference} --key first --cluster net");
+    let transfer = format!("{TRANSFER} {arguments} --cluster net");
     let pay_first = || drop(workspace.expect_json(0, &transfer));
     overtake_command(&workspace, &devnet, "submit --transfers rows.csv", pay_first)
 }
 
 #[test]
 fn row_in_flight_is_stopped_by_its_rewritten_reference() {
-    assert_eq!(overtake_row("46419", "2027-02-01"), Some(2));
-    assert_eq!(overtake_row("Dvoøák-17", "Dvořák-17"), Some(2));
+    assert_eq!(overtake_row("46419", "2027-02-01 --key first"), Some(2));
+    assert_eq!(overtake_row("Dvoøák-17", "Dvořák-17 --key first"), Some(2));
 }
 
-// Known failure: a row carries no key for its amount.
+#[test]
+fn row_in_flight_without_its_reference_is_stopped() {
+    assert_eq!(overtake_row("", "INV-17 --key first"), Some(2), "the row is paid too");
+}
+
+// Known failure: a keyless transfer carries no key for its amount.
 #[test]
 #[should_panic(expected = "the row is paid too")]
-fn row_in_flight_without_its_reference_is_stopped() {
+fn row_in_flight_without_its_reference_is_stopped_by_a_keyless_transfer() {
     assert_eq!(overtake_row("", "INV-17"), Some(2), "the row is paid too");
 }
 

@@ -1,0 +1,51 @@
+//! A file is in flight while another payment of one of its invoices is ordered.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use silverbrook_runs::*;
+use silverbrook_types::Height;
+
+use crate::resemblance::create_transfer;
+use crate::retries::{Host, format_file};
+
+/// A gateway pays 5 to account 3 under `reference` and `id`, after `submit` has signed `rows`.
+async fn overtake_rows(rows: &str, reference: &str, id: &str, expected: Result<usize, &str>) {
+    let (host, text) = (Host::new(), format_file(&format!("0,3,5,{reference},{id}")));
+    let guard =
+        create_file_guard(&PaymentFile::parse(text.as_bytes(), None).unwrap(), Some(Height(0)));
+    host.ledger.stall_ordering(Duration::from_secs(4));
+    let payment = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        host.ledger.execute_guarded_call(create_transfer(reference), &guard);
+    };
+    tokio::join!(host.expect_rows("a", rows, expected), payment);
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_in_flight_is_stopped_by_its_damaged_id() {
+    for ids in [["Zähler-7", "Z?hler-7"], ["Zähler-7", "ZÃ¤hler-7"], ["Счет-7", "яВЕР-7"]]
+    {
+        for [held, first] in [ids, [ids[1], ids[0]]] {
+            overtake_rows(&format!("0,3,5,Fee,{held}"), "INV-1", first, Err("resemble")).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_in_flight_is_stopped_by_its_amount() {
+    for row in ["0,3,5", "0,3,5,2027-02"] {
+        overtake_rows(row, "INV-1", "", Err("resemble")).await;
+    }
+    overtake_rows("0,3,6", "INV-1", "", Ok(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn linked_group_in_flight_is_stopped_by_its_last_row() {
+    for row_count in [100, 1024] {
+        let others = (1..row_count).map(|it| format!("0,4,1,Grid fee {it},a-{it},true\n")).join("");
+        let rows = format!("{others}0,3,5,INV-1,last");
+        overtake_rows(&rows, "INV-1", "", Err("resemble")).await;
+        overtake_rows(&rows, "INV-2", "", Ok(row_count)).await;
+    }
+}
