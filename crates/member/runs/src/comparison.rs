@@ -16,7 +16,7 @@ use crate::spelling::{
     Charset, Spelling, has_ascii_characters, list_misreadings, list_other_forms,
     may_have_lost_letters, remove_accents,
 };
-use crate::spreadsheet::{compute_date_series, is_stable_text};
+use crate::spreadsheet::{compute_date_series, is_stable_text, round_long_integer};
 use crate::{PaymentFile, PaymentRow};
 
 /// A search, which all rows with the same parameters share.
@@ -45,6 +45,8 @@ pub(crate) enum Omission {
     MisreadReference,
     /// The same for an id.
     MisreadId,
+    /// The last digits of a reference that rounds to this value.
+    RoundedDigits(u128),
 }
 
 impl Query {
@@ -66,6 +68,9 @@ impl Query {
                 let text = saved.get_reference().to_string();
                 let is_by_amount = self.fingerprint.kind() == FingerprintKind::Amount;
                 !text.is_ascii() && has_ascii_characters(&text) != is_by_amount
+            }
+            Omission::RoundedDigits(value) => {
+                round_long_integer(&saved.get_reference().to_string()) == Some(value)
             }
             Omission::MisreadId => saved.id_kind.is_some(),
             Omission::None | Omission::WholeReference => true,
@@ -113,6 +118,12 @@ pub(crate) fn iterate_queries(
         });
         let id_series = row.id.as_deref().and_then(IdSeries::new);
         let reference = row.reference.to_string();
+        let rounded = round_long_integer(&reference).filter(|value| value.to_string() == reference);
+        let by_rounding = rounded.map(|value| {
+            let class = ReferenceClass { leading_digits: None, is_stable: true };
+            (Fingerprint::from_amount(&row.transfer, class), Omission::RoundedDigits(value))
+        });
+        let by_amount = by_amount.chain(by_rounding);
         // The query of its own spelling finds an equal reference of the series.
         let date_series = compute_date_series(&reference)
             .map(|it| (it, Fingerprint::from_reference(&row.transfer, &Spelling::new(&reference))));

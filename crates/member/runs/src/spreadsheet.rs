@@ -11,6 +11,9 @@ use crate::spelling::Spelling;
 
 /// A spreadsheet keeps this many digits of a number.
 pub(crate) const SPREADSHEET_DIGITS: usize = 15;
+/// From this value on, it shows only `MANTISSA_DIGITS` of them, with an exponent.
+const MIN_EXPONENT_NOTATION: u128 = 100_000_000_000;
+const MANTISSA_DIGITS: u32 = 6;
 /// The date whose serial number is 0.
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
 /// In English, German, French, Spanish, Italian, Portuguese, Dutch and the Nordic languages.
@@ -70,6 +73,13 @@ pub(crate) fn list_cell_values(text: &str) -> Vec<String> {
         parse_decimal(text).filter(|number| number.abs() < 10f64.powi(SPREADSHEET_DIGITS as i32));
     let serials = list_dates(text).into_iter().map(|date| (date - SERIAL_EPOCH).get_days().into());
     number.into_iter().chain(serials).map(|value| value.to_string()).collect()
+}
+
+/// The value that remains of a long integer once it is saved in exponent notation, as `1.23457E+11`.
+pub(crate) fn round_long_integer(text: &str) -> Option<u128> {
+    let number: u128 = text.parse().ok().filter(|&number| number >= MIN_EXPONENT_NOTATION)?;
+    let unit = 10u128.pow(number.ilog10() + 1 - MANTISSA_DIGITS);
+    Some(number.checked_add(unit / 2)? / unit * unit)
 }
 
 pub(crate) fn parse_decimal(text: &str) -> Option<f64> {

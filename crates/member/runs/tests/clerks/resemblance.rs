@@ -107,6 +107,20 @@ async fn misread_reference_with_the_same_script_and_case_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reference_that_was_rounded_by_exponent_notation_is_refused() {
+    for (first, second, expected) in [
+        ("123456789012", "123457000000", RESEMBLES),
+        ("543058639932118923", "543059000000000000", RESEMBLES),
+        ("202701000000", "202701000001", Ok(1)),
+        ("202701000001", "202702000000", Ok(1)),
+    ] {
+        let host = Host::new();
+        host.expect_rows("a", &format!("0,3,5,{first}"), Ok(1)).await;
+        host.expect_rows("b --skip-paid", &format!("0,3,5,{second}"), expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_row_of_a_paid_linked_group_is_recognized() {
     for row_count in [5, 100] {
         let format_row = |number| format!("0,3,5,INV-{number},id-{number},{}", number < row_count);
