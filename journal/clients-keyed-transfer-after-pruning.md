@@ -14,6 +14,7 @@ checkpoint may rely on it. If not all runs fit, it takes a part that changes wit
 
 **Open.** So it does if no command has paid within the kept history. A gateway that pays no files has no index of runs to record, and an idle member sends
 nothing, so validators would have to keep each member's last checkpoint for good. That changes pruning, backups and state sync, and was not built.
+No client can fix it: once those heights are pruned, no validator serves the names. The new host says so and pays no file, so nothing is paid twice.
 
 **Test:** `concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys` and `retries::new_host_lists_pruned_runs_after_only_keyed_transfers`.
 `new_host_lists_a_pruned_run_after_only_keyed_payments` is a known failure.

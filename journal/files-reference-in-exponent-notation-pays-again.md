@@ -7,4 +7,4 @@
 **Fix.** Such an integer is refused if a payment with its payee and amount has a reference that rounds to it. The other order is still paid, because it has the form of a
 series that starts at `202701000000`.
 
-**Test:** `resemblance::reference_that_was_rounded_by_exponent_notation_is_refused`.
+**Test:** `resemblance::reference_that_was_rounded_by_exponent_notation_is_refused`. `original_of_a_paid_rounded_reference_is_refused` is a known failure.

@@ -120,6 +120,13 @@ async fn reference_that_was_rounded_by_exponent_notation_is_refused() {
     }
 }
 
+// A known failure: the original has the form of a later number of a series that starts at the rounded one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn original_of_a_paid_rounded_reference_is_refused() {
+    expect_in_both_orders(["123457000000", "123457000012"], RESEMBLES).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_row_of_a_paid_linked_group_is_recognized() {
     for row_count in [5, 100] {
