@@ -10,7 +10,7 @@ the keys lost, no seal could replace them, so the ledger was halted for good.
 **Fix.** The admin key names the member. The host is shown by a voting log of that member, or by any validator key that is not another member's. The proofs
 [need no signature](remade-proof-is-not-served.md). `propose --replace-key` puts new validator keys into the restart itself.
 
-**Cost.** One restart replaces at most 125 keys, so more take several restarts. An unfinalized height needs the votes of a quorum of its own epoch's keys. Without those, only
+**Cost.** One restart replaces at most 62 keys, so more take several restarts. An unfinalized height needs the votes of a quorum of its own epoch's keys. Without those, only
 `--finalized-only` remains, with the consent of the members that hold the height.
 
 **Test.** `epochs/restart_keys.rs`.

@@ -21,9 +21,9 @@ use silverbrook_storage::{
     ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, Options, Storage, StoredLedger,
 };
 use silverbrook_types::{
-    Action, Authority, ChangeProposal, Epoch, EpochDescriptor, EpochState, FinalityCertificate,
-    FinalizedBatch, FormatVersion, GenesisRoot, Height, KeyPurpose, MemberIndex,
-    RESTART_WAIT_ADVICE, Record, ValidatorIndex, encode,
+    Action, Authority, ChangeError, ChangeProposal, Epoch, EpochDescriptor, EpochHistory,
+    EpochState, FinalityCertificate, FinalizedBatch, FormatVersion, GenesisRoot, Height,
+    KeyPurpose, MemberIndex, RESTART_WAIT_ADVICE, Record, ValidatorIndex, encode,
 };
 
 use self::proof::{RestartProof, VerifiedRestart};
@@ -107,7 +107,7 @@ pub(crate) fn propose_restart(
     actions
         .extend((!header_digests.is_empty()).then_some(Action::CertifyHeights { header_digests }));
     for path in key_change_paths {
-        actions.push(read_key_replacement(path)?);
+        actions.extend(read_key_replacement(path, &restart.kept_epochs)?);
     }
     let now_ms = compute_restart_timestamp_ms(&sealed, &header);
     let change =
@@ -359,6 +359,7 @@ pub(crate) fn write_key_replacement(
             format_version: FormatVersion,
             genesis_root,
             proposal,
+            created_at_ms: Some(get_unix_time_ms()),
             restart_proof: Vec::new(),
         },
     )?;
@@ -371,20 +372,43 @@ pub(crate) fn write_key_replacement(
     print_json(&serde_json::json!({ "change": output }))
 }
 
-/// The action of a change file that `rotate-key --key validator --by-quorum` has written.
-fn read_key_replacement(path: &Path) -> Result<Action, InputError> {
-    let ChangeFile { proposal, .. } = read_json(path)?;
-    match (proposal.authority, &proposal.actions[..]) {
-        (
-            Authority::Quorum,
-            [action @ Action::SetValidatorKey { .. }]
-            | [action @ Action::SetValidatorKey { .. }, Action::UseSequence { .. }],
-        ) => Ok(action.clone()),
-        _ => Err(InputError(format!(
+/// The actions for a change file that `rotate-key --key validator --by-quorum` has written.
+fn read_key_replacement(path: &Path, epochs: &EpochHistory) -> Result<[Action; 2], InputError> {
+    let ChangeFile { proposal, created_at_ms, .. } = read_json(path)?;
+    let (Authority::Quorum, [action @ Action::SetValidatorKey { member, .. }, others @ ..]) =
+        (proposal.authority, &proposal.actions[..])
+    else {
+        return Err(InputError(format!(
             "{}: expected the output of `rotate-key --key validator --by-quorum`",
             path.display()
-        ))),
-    }
+        )));
+    };
+    let get_sequence =
+        |state: &EpochState| state.descriptor.get_sequence(Authority::Member(*member));
+    // A new host cannot read the sequence number from a halted ledger, so the file's time counts too.
+    let find_sequence_at = |unix_ms| {
+        let timestamp_ms = epochs.get_clock().to_timestamp_ms(unix_ms);
+        let states = epochs.iterate_epochs();
+        let state = states
+            .take_while(|state| state.committee.start_header().timestamp_ms <= timestamp_ms)
+            .last();
+        get_sequence(&*state?).ok()
+    };
+    let file_sequence = match *others {
+        [Action::UseSequence { sequence, .. }] => Some(sequence),
+        _ => None,
+    };
+    ensure_input!(
+        created_at_ms.is_none_or(|created_at_ms| {
+            file_sequence.max(find_sequence_at(created_at_ms))
+                >= find_sequence_at(get_unix_time_ms())
+        }),
+        "{}: {}",
+        path.display(),
+        ChangeError::Superseded(*member)
+    );
+    let sequence = get_sequence(&epochs.get_latest()).with_input_context(path.display())?;
+    Ok([action.clone(), Action::UseSequence { member: *member, sequence }])
 }
 
 /// Rule D7.

@@ -194,7 +194,12 @@ impl ChangeProposal {
             return false;
         };
         others.iter().all(|action| {
-            matches!(action, Action::CertifyHeights { .. } | Action::SetValidatorKey { .. })
+            matches!(
+                action,
+                Action::CertifyHeights { .. }
+                    | Action::SetValidatorKey { .. }
+                    | Action::UseSequence { .. }
+            )
         })
     }
 

@@ -32,7 +32,7 @@ pub(super) fn halt_ledger(workspace: &Workspace, devnet: &Devnet, height: u64, l
 }
 
 /// Members 0 to 2 approve and install `restart.json`, and start their validators without the fourth.
-fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, approval_flags: &str) {
+pub(super) fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, approval_flags: &str) {
     for index in 0..3 {
         workspace.expect_json(0, format!("{} {approval_flags}", format_approval(index)).trim_end());
     }

@@ -8,7 +8,9 @@ use super::restart::{
     install_restart, install_restart_with, propose_restart, wait_for_height,
 };
 use super::restart_consent::{create_member, restart_with_newcomer};
-use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
+use super::restart_evidence::{
+    complete_restart, delete_certificates, halt_ledger, start_with_backup,
+};
 use super::{
     CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
     wait_until_voting,
@@ -161,4 +163,28 @@ fn later_member_generates_its_key_for_a_restart_without_cached_epochs() {
     let url = move_validator(&workspace, 0, 4, find_free_ports(2).unwrap());
     let _newcomer = restart_with_newcomer(&workspace, &mut devnet);
     wait_until_voting(&workspace, &url);
+}
+
+#[test]
+fn restart_takes_no_voided_key_and_voids_a_pending_rotation() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    let rotate = "rotate-key --member 1 --key validator";
+    workspace.expect_json(0, &format!("{rotate} {CLUSTER} --by-quorum --output voided.json"));
+    rotate_key(&workspace, 1, "validator");
+    workspace.expect_json(0, &format!("{rotate} {CLUSTER} --output own.json"));
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[]);
+    let proposer = (0..4).max_by_key(|&index| propose_restart(&workspace, index)).unwrap();
+    let proposal = format!("{} --replace-key", format_proposal(proposer));
+    workspace.expect_error(2, &format!("{proposal} voided.json"), "may be stolen too");
+
+    // This profile lacks the member's sequence number.
+    let profile = create_profile(&workspace, &devnet, "new-host", 1);
+    delete_validator_key(&workspace, 1);
+    let flags = "--key-file net/validator-1/validator.key --by-quorum --output key.json";
+    workspace.expect_json(0, &format!("{rotate} {profile} {flags}"));
+    workspace.expect_json(0, &format!("{proposal} key.json"));
+    complete_restart(&workspace, &mut devnet, "");
+    submit_transfer(&workspace, 0, "");
+    workspace.expect_error(2, &format!("change apply own.json {CLUSTER}"), "sequence number");
 }
