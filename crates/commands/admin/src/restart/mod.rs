@@ -181,7 +181,11 @@ impl RestartStep<'_> {
         let has_intact_record = validator.has_intact_record(index, &restart);
         // An intact record itself shows whether this validator has voted for the admission's seal.
         let may_omit_admission = !has_intact_record
-            && AdmissionLog::read(change.genesis_root, key_path)?.has_admission_after(&sealed);
+            && AdmissionLog::read(change.genesis_root, key_path)
+                .inspect_err(|error| {
+                    tracing::warn!("{error}; assuming that it lists a later validator")
+                })
+                .map_or(true, |log| log.has_admission_after(&sealed));
         let evidence = MemberEvidence {
             index,
             profile,

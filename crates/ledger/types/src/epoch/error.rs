@@ -64,7 +64,9 @@ pub enum ChangeError {
          it may be stolen too; run `rotate-key` again, on a host that you trust"
     )]
     Superseded(MemberIndex),
-    #[error("member {0} has no transfer key")]
+    #[error(
+        "member {0} has no transfer key; `rotate-key` installs one, and voids every pending rotation"
+    )]
     NoTransferKey(MemberIndex),
     #[error("member {0} has no admin key, so it needs its transfer key to approve changes")]
     NoAdminKey(MemberIndex),

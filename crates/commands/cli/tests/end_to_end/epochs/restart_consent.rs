@@ -216,5 +216,9 @@ fn admission_that_was_never_applied_needs_consent_only_after_a_lost_disk() {
     let consent = format!("--discard-through {}", propose_restart(&workspace, 0) + 1);
     workspace.expect_json(0, &format_approval(0));
     workspace.expect_error(2, &format_approval(1), &consent);
+    // A damaged list may have held an admission.
+    let root = devnet.get_genesis_root();
+    workspace.write_file(&format!("net/validator-1/approved-admissions-{root:.16}"), "");
+    workspace.expect_error(2, &format_approval(1), &consent);
     workspace.expect_json(0, &format!("{} {consent}", format_approval(1)));
 }
