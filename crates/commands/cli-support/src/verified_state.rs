@@ -97,7 +97,8 @@ impl StateFiles {
         {
             self.discard_height_above_restart(client);
         }
-        let Height(height) = client.get_verified_height();
+        // The verified height may also come from a cache that a restart has made invalid.
+        let height = client.get_highest_header().map_or(0, |header| header.height.0);
         if height > 0 {
             self.height.raise_value(height);
         }

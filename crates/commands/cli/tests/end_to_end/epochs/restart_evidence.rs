@@ -8,7 +8,7 @@ use super::restart::{
     format_proposal, install_restart, install_restart_with, propose_restart, wait_for_height,
 };
 use super::{CLUSTER, audit_ledger, rotate_key, submit_transfer, wait_until_voting};
-use crate::gateway::{CREATE, start_gateway};
+use crate::gateway::{COMMAND, CREATE, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 /// Returns a devnet with one saved transfer, and its height, which the backup `old-backup` holds.
@@ -189,6 +189,33 @@ fn gateway_runs_on_after_a_restart_that_certifies_its_last_height() {
     });
     assert!(pay_key("invoice-2") > later_height);
     assert_eq!(pay_key("invoice-1"), height);
+}
+
+#[test]
+fn gateway_does_not_store_the_height_of_a_discarded_epoch_in_its_profile() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    (0..2).for_each(|_| drop(rotate_key(&workspace, 2, "transfer")));
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 7, "amount": "2" }] });
+    let height = caller.post_json("/v1/transfers", "invoice-1", body)["height"].as_u64().unwrap();
+    drop(gateway);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    let paths = ["verified-height", "verified-epoch", "epochs"]
+        .map(|name| workspace.get_path(&format!("net/{name}-{:.16}", devnet.get_genesis_root())));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    workspace.expect_error(1, &format!("{COMMAND} {RESTART}"), "has discarded");
+    let stored_height = fs::read_to_string(&paths[0]).unwrap_or_default();
+    assert!(
+        stored_height.trim().parse().ok() < Some(height),
+        "the profile has the discarded height"
+    );
+    let (_gateway, caller) = start_gateway(&workspace, RESTART);
+    caller.wait_until_ready();
 }
 
 #[test]
