@@ -7,7 +7,7 @@
 **Cause.** Those keys also sign address records in their epoch, so one host supplies the confirmations of f + 1 validators. The records replaced the addresses at which the seal could be had.
 
 **Fix.** An address replaces a known one only once validators at known addresses have confirmed the epoch. Until then the client keeps and caches both. Each confirmation asks every known address first, and
-the others only after 2 s, or once all known ones have failed. A known host that refuses for now, as under a flood, prevents that. So one reachable correct validator ends the forgery: at the next command, or within a minute for a gateway.
+the others only after 2 s, or once all known ones have failed. A known host that refuses for now, as under a flood, is [asked again during those 2 s](epochs6-one-refusing-validator-blocks-client.md). So one reachable correct validator ends the forgery: at the next command, or within a minute for a gateway.
 
 0c2a195 took addresses only in a confirmed epoch. But a profile with one live URL then never learned the others, and could not pay, so that was undone. Counting distinct hosts would not help against an attacker with several.
 

@@ -14,12 +14,15 @@ use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_types::{Epoch, ValidatorIndex};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{CallError, Client};
+use crate::{CallError, Client, Endpoint};
 
 /// How long a client relies on the validators' statements that they have no later seal.
 pub(crate) const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
 /// How long the trusted validators are the only ones that are asked.
 const TRUSTED_DELAY: Duration = Duration::from_millis(100);
+/// How long a configured URL is not asked if a published one has replaced it.
+const REPLACED_URL_DELAY: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the confirmed addresses may be silent before the unconfirmed ones are asked.
 const MOVED_VALIDATOR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -124,9 +127,12 @@ impl Client {
         )))
     }
 
-    /// Confirms the epoch if an address depends on that. Returns whether one did.
-    pub(crate) async fn confirm_addresses(&self) -> bool {
-        let is_needed = self.has_unconfirmed_addresses();
+    /// Confirms the epoch if an address depends on that. Returns whether one did. If the called URLs
+    /// `have_failed`, the configured ones may be newer.
+    pub(crate) async fn confirm_addresses(&self, have_failed: bool) -> bool {
+        let is_replaced = |endpoint: &Endpoint| endpoint.get_replaced_url().is_some();
+        let is_needed = self.has_unconfirmed_addresses()
+            || have_failed && self.endpoints().iter().any(is_replaced);
         if is_needed {
             self.confirm_epochs(false).await;
         }
@@ -142,8 +148,8 @@ impl Client {
     async fn confirm_epochs(&self, sends_token: bool) -> bool {
         let ask_all = async {
             let _guard = self.shared.confirmations.query_lock.lock().await;
-            let is_refused = self.ask_validators(AddressKind::Confirmed, sends_token).await;
-            if !self.has_recent_epochs() && !is_refused {
+            self.ask_validators(AddressKind::Confirmed, sends_token).await;
+            if !self.has_recent_epochs() {
                 self.ask_validators(AddressKind::Unconfirmed, sends_token).await;
                 if self.has_recent_epochs()
                     && self.get_confirming_address_kind() == AddressKind::Unconfirmed
@@ -160,47 +166,70 @@ impl Client {
         self.has_recent_epochs()
     }
 
-    /// Asks the addresses of `kind` until the epoch is confirmed. Returns whether a validator has refused
-    /// for now, so that it may yet show a seal.
-    async fn ask_validators(&self, kind: AddressKind, sends_token: bool) -> bool {
-        use ErrorCode::{NotReady, Overloaded, RateLimited};
-        let mut responses: FuturesUnordered<_> = (self.committee().validators())
-            .map(|validator| self.ask_validator(validator, kind, sends_token))
-            .collect();
-        let (deadline, mut is_refused) = (Instant::now() + MOVED_VALIDATOR_TIMEOUT, false);
+    /// Asks the addresses of `kind` until the epoch is confirmed.
+    async fn ask_validators(&self, kind: AddressKind, sends_token: bool) {
+        let mut responses = FuturesUnordered::new();
+        for validator in self.committee().validators() {
+            let endpoint = self.get_endpoint(validator);
+            let configured = endpoint.get_replaced_url().filter(|_| kind == AddressKind::Confirmed);
+            let urls = [
+                (endpoint.get_url(kind), self.get_query_delay(validator)),
+                (configured, REPLACED_URL_DELAY),
+            ];
+            responses.extend(urls.into_iter().filter_map(|(url, delay)| {
+                let url = url?;
+                Some(async move {
+                    sleep(delay).await;
+                    self.ask_validator(validator, &url, kind, sends_token).await
+                })
+            }));
+        }
+        let deadline = Instant::now() + MOVED_VALIDATOR_TIMEOUT;
         while !self.has_recent_epochs() {
-            let response = match kind == AddressKind::Confirmed && self.has_unconfirmed_addresses()
-            {
+            let has_deadline = !sends_token || self.has_unconfirmed_addresses();
+            let response = match kind == AddressKind::Confirmed && has_deadline {
                 true => timeout_at(deadline, responses.next()).await.unwrap_or_default(),
                 false => responses.next().await,
             };
-            let Some(result) = response else { break };
-            is_refused |= matches!(
-                result,
-                Err(CallError::Refused(Problem { code: NotReady | Overloaded | RateLimited, .. }))
-            );
+            if response.is_none() {
+                break;
+            }
         }
-        is_refused
+    }
+
+    fn get_query_delay(&self, validator: ValidatorIndex) -> Duration {
+        let trusted = &self.shared.confirmations.state.read().trusted_validators;
+        if trusted.is_empty() || trusted.contains(&validator) {
+            Duration::ZERO
+        } else {
+            TRUSTED_DELAY
+        }
     }
 
     async fn ask_validator(
         &self,
         validator: ValidatorIndex,
+        url: &str,
         kind: AddressKind,
         sends_token: bool,
     ) -> Result<(), CallError> {
+        use ErrorCode::{NotReady, Overloaded, RateLimited};
         let endpoint = self.get_endpoint(validator);
-        let Some(url) = endpoint.get_url(kind) else { return Ok(()) };
-        let is_delayed = {
-            let trusted = &self.shared.confirmations.state.read().trusted_validators;
-            !trusted.is_empty() && !trusted.contains(&validator)
-        };
-        if is_delayed {
-            sleep(TRUSTED_DELAY).await;
-        }
-        let result = match sends_token && endpoint.url() == url {
-            true => self.fetch_epochs_from(validator, endpoint).await,
-            false => self.fetch_epochs_at(validator, &url).await,
+        let result = loop {
+            let result = match sends_token && endpoint.url() == url {
+                true => self.fetch_epochs_from(validator, endpoint).await,
+                false => self.fetch_epochs_at(validator, url).await,
+            };
+            match result {
+                // It may yet show a seal, so it gets as long as a silent validator, and no longer.
+                Err(CallError::Refused(Problem {
+                    code: NotReady | Overloaded | RateLimited,
+                    ..
+                })) if kind == AddressKind::Confirmed && self.has_unconfirmed_addresses() => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => break result,
+            }
         };
         match result {
             // A build without this route has no seal.

@@ -126,7 +126,7 @@ impl Client {
             None => {}
         }
         let started_at = Instant::now();
-        let had_unconfirmed_addresses = self.confirm_addresses().await;
+        let had_unconfirmed_addresses = self.confirm_addresses(false).await;
         let sample = self.sample_validators(sample_size).into_iter();
         let is_restart_pending = AtomicBool::new(false);
         let responses: FuturesUnordered<_> = sample
@@ -150,7 +150,7 @@ impl Client {
             && std::mem::replace(&mut epoch, get_epoch()) != epoch
         {}
         if !had_unconfirmed_addresses {
-            self.confirm_addresses().await;
+            self.confirm_addresses(answer_count < required_count).await;
         }
         let conflict_count = conflict_count.load(Ordering::Relaxed);
         let is_restart_pending = is_restart_pending.load(Ordering::Relaxed);

@@ -139,12 +139,14 @@ impl Endpoint {
         }
     }
 
-    /// The scheme makes no difference, because a published URL is always called over TLS.
+    /// The configured URL, if the confirmed one differs from it.
+    pub(crate) fn get_replaced_url(&self) -> Option<String> {
+        let url = format_base_url(self.0.configured_url.as_ref()?);
+        (!is_same_address(self.0.urls.lock().confirmed.as_ref()?, &url)).then_some(url)
+    }
+
     pub(crate) fn classify_url(&self, url: &str) -> AddressKind {
-        let is_equal = |known: &Url| {
-            let get_address = |url: &str| url.split_once(':').map(|(_, rest)| rest.to_owned());
-            get_address(&format_base_url(known)) == get_address(url)
-        };
+        let is_equal = |known: &Url| is_same_address(known, url);
         match self.0.urls.lock().confirmed.iter().chain(&self.0.configured_url).any(is_equal) {
             true => AddressKind::Confirmed,
             false => AddressKind::Unconfirmed,
@@ -305,6 +307,11 @@ impl fmt::Debug for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("Endpoint").field(&self.url()).finish()
     }
+}
+
+/// The scheme makes no difference, because a published URL is always called over TLS.
+fn is_same_address(known: &Url, url: &str) -> bool {
+    format_base_url(known).split(':').skip(1).eq(url.split(':').skip(1))
 }
 
 fn format_base_url(url: &Url) -> String {

@@ -2,6 +2,10 @@
 
 use std::process::Command;
 
+use axum::http::StatusCode;
+use axum::{Json, Router};
+use silverbrook_api::{ErrorCode, Problem};
+
 use super::write_profile;
 use crate::epochs::members::move_validator;
 use crate::epochs::{CLUSTER, rotate_key};
@@ -61,6 +65,44 @@ fn profile_with_one_live_url_pays_also_after_that_validator_stops() {
         replace_url(&workspace, devnet.get_field(index, "api_url"), url);
     }
     assert!(!has_warning(3));
+}
+
+#[test]
+fn refusing_validator_does_not_block_the_published_addresses() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let profile = write_profile(&workspace, &devnet, 0);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let validators = start_moved_validators(&workspace);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let problem = Json(Problem::new(ErrorCode::NotReady, "not ready"));
+    let router = Router::new().fallback((StatusCode::SERVICE_UNAVAILABLE, problem));
+    runtime.spawn(axum::serve(listener, router).into_future());
+    replace_url(&workspace, devnet.get_field(0, "api_url"), &url);
+    replace_url(&workspace, devnet.get_field(3, "api_url"), &validators[3].1);
+    workspace.expect_json(0, &format!("balance {profile} --account 0 --timeout 30"));
+}
+
+#[test]
+fn updated_urls_are_called_although_published_ones_are_cached() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let mut former_hosts = Vec::new();
+    for _ in 0..2 {
+        let profile = write_profile(&workspace, &devnet, 0);
+        let validators = start_moved_validators(&workspace);
+        for (index, (_, url)) in validators.iter().enumerate() {
+            replace_url(&workspace, devnet.get_field(index, "api_url"), url);
+        }
+        workspace.expect_json(0, &format!("balance {profile} --account 0 --timeout 30"));
+        for (process, url) in validators {
+            drop(process);
+            former_hosts.push(std::net::TcpListener::bind(url.trim_start_matches("http://")));
+        }
+    }
 }
 
 #[test]
