@@ -26,13 +26,22 @@ pub fn check_unlocked(data_dir: &Path) -> Result<()> {
     }
 }
 
+pub(crate) struct DirectoryLock(File);
+
+/// Closing the file would leave the lock with a child process that another thread is starting.
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 fn acquire_lock(
     file: File,
     directory: &Path,
     try_lock: fn(&File) -> std::result::Result<(), TryLockError>,
-) -> Result<File> {
+) -> Result<DirectoryLock> {
     match try_lock(&file) {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: directory.to_owned() }),
         Err(TryLockError::Error(cause)) => Err(cause).context("lock", &directory.join(LOCK_NAME)),
     }
@@ -76,8 +85,8 @@ impl Directory {
         self.sync()
     }
 
-    /// Excludes other writers until the returned file is closed.
-    pub fn lock(&self) -> Result<File> {
+    /// Excludes other writers until the lock is dropped.
+    pub fn lock(&self) -> Result<DirectoryLock> {
         let path = self.path.join(LOCK_NAME);
         let file = mutate("create", &path, || match File::create_new(&path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
@@ -88,9 +97,9 @@ impl Directory {
         acquire_lock(file, &self.path, File::try_lock)
     }
 
-    /// Excludes writers until the returned file is closed. It needs no write permission, and returns
+    /// Excludes writers until the lock is dropped. It needs no write permission, and returns
     /// `None` if the directory has no lock file.
-    pub fn lock_shared(&self) -> Result<Option<File>> {
+    pub fn lock_shared(&self) -> Result<Option<DirectoryLock>> {
         let path = self.path.join(LOCK_NAME);
         let file = tolerate_loss(File::open(&path).context("open", &path))?;
         file.map(|file| acquire_lock(file, &self.path, File::try_lock_shared)).transpose()
@@ -177,4 +186,22 @@ pub(crate) fn parse_range_name(name: &str, extension: &str) -> Option<std::ops::
     let (first, last) = name.strip_suffix(extension)?.strip_suffix('.')?.split_once('-')?;
     let heights = first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?;
     (!heights.is_empty()).then_some(heights)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_is_released_while_another_thread_starts_processes() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = Directory::new(temporary.path(), GenesisRoot::default());
+        let spawner = std::thread::spawn(|| {
+            (0..200).all(|_| std::process::Command::new("true").status().unwrap().success())
+        });
+        while !spawner.is_finished() {
+            drop(directory.lock().unwrap());
+        }
+        assert!(spawner.join().unwrap());
+    }
 }

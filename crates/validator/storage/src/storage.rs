@@ -1,6 +1,5 @@
 //! The handle to a data directory: opening it, appending records and reading by height.
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,7 +14,7 @@ use silverbrook_types::{
 use crate::backup::check_not_backup;
 use crate::batch_cache::BatchCache;
 use crate::blobs::{AggregateCache, EVIDENCE_NAME};
-use crate::disk::Directory;
+use crate::disk::{Directory, DirectoryLock};
 use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{read_value, write_value};
 use crate::height_log::HeightLog;
@@ -88,7 +87,7 @@ pub(crate) struct Store {
     /// Whether history was installed since the last search for a resumable height.
     pub has_new_history: AtomicBool,
     is_poisoned: AtomicBool,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl Default for Options {

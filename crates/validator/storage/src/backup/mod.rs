@@ -10,7 +10,6 @@
 mod inspection;
 mod merge;
 
-use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
 
@@ -23,7 +22,7 @@ pub use self::inspection::BackupDefect;
 use self::inspection::Inspection;
 use self::merge::{merge_state, remove_state_above};
 use crate::blobs::read_aggregate_height;
-use crate::disk::Directory;
+use crate::disk::{Directory, DirectoryLock};
 use crate::epochs::read_seals;
 use crate::error::tolerate_loss;
 use crate::frame::{has_magic, read_value, write_value};
@@ -126,7 +125,11 @@ pub fn restore_backup(
 }
 
 /// Marks `target`, or checks that `source` continues its unfinished restore. Returns its lock.
-fn start_restore(source: &Directory, target: &Directory, epochs: &EpochHistory) -> Result<File> {
+fn start_restore(
+    source: &Directory,
+    target: &Directory,
+    epochs: &EpochHistory,
+) -> Result<DirectoryLock> {
     target.create()?;
     let lock = target.lock()?;
     if has_unfinished_restore(target) {
@@ -169,8 +172,8 @@ pub(crate) fn check_restore_finished(root: &Directory) -> Result<()> {
     }
 }
 
-/// The returned file keeps updates out while it is open.
-fn open_backup(path: &Path, epochs: &EpochHistory) -> Result<(Directory, Option<File>)> {
+/// The returned lock keeps updates out.
+fn open_backup(path: &Path, epochs: &EpochHistory) -> Result<(Directory, Option<DirectoryLock>)> {
     let backup = Directory::new(path, epochs.genesis_root());
     if read_completion(&backup)? == Some(false) || !is_backup(&backup) {
         return Err(StorageError::IncompleteBackup { path: backup.path });

@@ -7,7 +7,6 @@ mod stored_ledger;
 mod superseded;
 mod unbound;
 
-use std::fs::File;
 use std::path::Path;
 
 use silverbrook_types::{AddressBook, GenesisRoot};
@@ -21,14 +20,14 @@ pub(crate) use self::superseded::remove_superseded_restart;
 pub(crate) use self::unbound::move_data_above_unbound_restarts;
 use crate::Result;
 use crate::backup::check_not_backup;
-use crate::disk::Directory;
+use crate::disk::{Directory, DirectoryLock};
 use crate::epochs::read_addresses;
 
 /// The data directory of a stopped validator. Unlike [`Storage`](crate::Storage), it repairs nothing,
 /// so a refused restart leaves every file as it was.
 pub struct LockedDirectory {
     root: Directory,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl LockedDirectory {
