@@ -66,11 +66,11 @@ fn apply_every_action(workspace: &Workspace, genesis_root: &str) {
     for key in ["transfer", "validator", "admin"] {
         rotate_key(workspace, 1, key);
     }
-    workspace.expect_json(
-        0,
-        &format!("rotate-key {CLUSTER} --member 2 --key admin --by-quorum --output notice.json"),
-    );
-    workspace.expect_json(0, &format!("change apply notice.json {CLUSTER}"));
+    for (key, path) in [("transfer", "rotation.json"), ("admin", "notice.json")] {
+        let rotate = format!("rotate-key {CLUSTER} --member 2 --key {key} --by-quorum");
+        workspace.expect_json(0, &format!("{rotate} --output {path}"));
+        workspace.expect_json(0, &format!("change apply {path} {CLUSTER}"));
+    }
     workspace.expect_json(
         0,
         &format!("change join --dir new --name Newcomer --genesis-root {genesis_root}"),
