@@ -1,6 +1,6 @@
 //! A file of JSON lines that says which token submitted what, and with which result.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -101,7 +101,16 @@ impl CallLog {
         writer.error.is_some() || writer.space.iterate_refused_tokens().next().is_some()
     }
 
-    pub fn check_writable(&self) -> Result<(), GatewayError> {
+    /// Also fails if all of `paying_names` that use the log are refused. An idle name can still pay then.
+    pub fn check_readiness(&self, paying_names: &BTreeSet<String>) -> Result<(), GatewayError> {
+        self.check_writable()?;
+        if self.writer.lock().space.is_exhausted_for(paying_names) {
+            return Err(GatewayError::CallLog(self.path.clone(), "its disk is almost full".into()));
+        }
+        Ok(())
+    }
+
+    fn check_writable(&self) -> Result<(), GatewayError> {
         let error = self.writer.lock().error.as_ref().map(io::Error::to_string);
         error.map_or(Ok(()), |cause| Err(GatewayError::CallLog(self.path.clone(), cause)))
     }
@@ -190,6 +199,25 @@ fn open_file(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn readiness_fails_if_the_call_log_refuses_every_active_name() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = CallLog::open(file.path().to_owned()).unwrap();
+        let is_ready = |free_bytes, names: [&str; 2]| {
+            let usage = DiskUsage { inode: 1, file_bytes: 0, free_bytes };
+            log.writer.lock().space.set_usage(Some(usage));
+            log.check_readiness(&names.map(String::from).into()).is_ok()
+        };
+        assert!(is_ready(100_000, ["busy", "light"]), "no name has written");
+        for name in ["busy"; 100].into_iter().chain(["light"]) {
+            log.append_call(name, "key", CallEvent::OpenAccount).unwrap();
+        }
+        assert!(is_ready(1_000, ["busy", "light"]));
+        assert!(!is_ready(0, ["busy", "light"]));
+        assert!(!is_ready(1_000, ["busy", "idle"]));
+        assert!(is_ready(100_000, ["busy", "idle"]), "space was freed");
+    }
 
     #[test]
     fn paying_token_leaves_space_in_the_call_log_for_another() {

@@ -1,6 +1,6 @@
 //! Shares the last free space of the call log's file system among tokens, because a full log stops them all.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 
@@ -51,6 +51,13 @@ impl LogSpace {
             usage.free_bytes = usage.free_bytes.saturating_sub(byte_count);
             *self.written_bytes.entry(token.to_owned()).or_default() += byte_count;
         }
+    }
+
+    /// Whether some of `names` have written of the reserve, and all of those are refused.
+    pub fn is_exhausted_for(&self, names: &BTreeSet<String>) -> bool {
+        let active_count = self.written_bytes.keys().filter(|name| names.contains(*name)).count();
+        let refused_names = self.iterate_refused_tokens().filter(|name| names.contains(*name));
+        active_count > 0 && refused_names.count() == active_count
     }
 
     /// The names that have written more of the reserve than is left of it.

@@ -120,7 +120,7 @@ impl GatewayState {
                 sleep(RELOAD_INTERVAL).await;
                 block_in_place(|| {
                     self.tokens.reload_file();
-                    let is_shared = self.tokens.count_paying_names() > 1;
+                    let is_shared = self.tokens.list_paying_names().len() > 1;
                     self.call_log.iter().for_each(|log| log.reopen_file(is_shared));
                     certificate.into_iter().for_each(CertificateLoader::reload_files);
                 });
@@ -142,7 +142,9 @@ impl GatewayState {
     /// Checks everything that a payment needs.
     pub fn check_readiness(&self) -> Result<()> {
         self.tokens.check_file()?;
-        self.call_log.iter().try_for_each(CallLog::check_writable)?;
+        if let Some(log) = &self.call_log {
+            log.check_readiness(&self.tokens.list_paying_names())?;
+        }
         Ok(self.submitter.check_readiness()?)
     }
 }

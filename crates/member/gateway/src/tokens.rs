@@ -155,10 +155,16 @@ impl TokenTable {
         }
     }
 
-    pub fn count_paying_names(&self) -> usize {
+    /// The names that have an unexpired token that may pay.
+    pub fn list_paying_names(&self) -> BTreeSet<String> {
         let named = self.named.read();
         let tokens = named.iter().flat_map(HashMap::values).chain(&self.unrestricted);
-        tokens.filter(|token| !token.is_read_only()).map(|token| token.owner).unique().count()
+        let now = Timestamp::now();
+        tokens
+            .filter(|token| !token.is_read_only())
+            .filter(|token| token.permissions.expires.is_none_or(|expiry| expiry > now))
+            .map(|token| token.name.clone())
+            .collect()
     }
 
     /// Of each name, only the token that expires last counts.
