@@ -77,15 +77,15 @@ impl State {
     pub(crate) fn check_history(&self) -> Result<()> {
         let (epochs, mut checked) = (self.client.epochs(), self.checked_history.lock());
         let (epoch, height, mut digest) = *checked;
-        // In this order, the height is not of a later epoch.
-        let (latest_height, latest_epoch) =
-            (self.client.get_verified_height(), epochs.get_latest().epoch());
+        // In this order, neither the height nor the header is of a later epoch.
+        let (latest_height, header) =
+            (self.client.get_verified_height(), self.client.get_highest_header());
+        let latest_epoch = epochs.get_latest().epoch();
         if latest_epoch > epoch && !is_header_kept(epochs, epoch, height, digest) {
             return Err(self.report_discarded_height(height));
         }
-        if latest_height != height {
-            let header =
-                self.client.get_highest_header().filter(|header| header.height == latest_height);
+        if latest_height != height || digest.is_none() {
+            let header = header.filter(|header| header.height == latest_height);
             digest = header.map(|header| header.compute_digest());
         }
         *checked = (latest_epoch.max(epoch), latest_height, digest);

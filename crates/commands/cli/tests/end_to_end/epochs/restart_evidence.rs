@@ -164,16 +164,31 @@ fn restart_below_a_payment_of_a_running_gateway_is_refused() {
 
 #[test]
 fn gateway_runs_on_after_a_restart_that_certifies_its_last_height() {
+    check_gateway_survives_restart(false);
+}
+
+#[test]
+fn idle_gateway_runs_on_after_a_restart_that_certifies_its_start_height() {
+    check_gateway_survives_restart(true);
+}
+
+/// If `is_idle`, the last height before the restart precedes the gateway's start.
+fn check_gateway_survives_restart(is_idle: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
     devnet.kill_validators(&[3]);
+    if is_idle {
+        submit_transfer(&workspace, 0, "");
+    }
     let (gateway, caller) = start_gateway(&workspace, CREATE);
     let pay_key = |key| {
         caller.wait_until_ready();
         let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 7, "amount": "1" }] });
         caller.post_json("/v1/transfers", key, body)["height"].as_u64().unwrap()
     };
-    let height = pay_key("invoice-1");
+    caller.wait_until_ready();
+    caller.get_json("/v1/accounts/7");
+    let height = (!is_idle).then(|| pay_key("invoice-1"));
     devnet.kill_validators(&[0, 1, 2]);
     delete_data_directories(&devnet, &[2, 3]);
     (0..2).for_each(|index| delete_certificates(&devnet, index));
@@ -188,7 +203,9 @@ fn gateway_runs_on_after_a_restart_that_certifies_its_last_height() {
         caller.get_json("/v1/accounts/7")["height"].as_u64() >= Some(later_height)
     });
     assert!(pay_key("invoice-2") > later_height);
-    assert_eq!(pay_key("invoice-1"), height);
+    if let Some(height) = height {
+        assert_eq!(pay_key("invoice-1"), height);
+    }
 }
 
 #[test]
