@@ -104,6 +104,18 @@ fn waiting_calls_of_one_member_leave_permits_for_another() {
 
 #[test]
 fn two_callers_leave_an_account_export_for_another() {
+    count_complete_exports();
+}
+
+// Known failure: the third caller gets no response until an unread export is aborted.
+#[test]
+#[should_panic(expected = "the third export waited for another's deadline")]
+fn two_unread_exports_do_not_delay_a_third() {
+    assert_eq!(count_complete_exports(), 3, "the third export waited for another's deadline");
+}
+
+/// Starts an export for each of three members, expects status 200, and only then reads the bodies.
+fn count_complete_exports() -> usize {
     let mut cluster = Cluster::create_with_accounts(3, 100_000);
     (0..3).for_each(|index| cluster.start_node(index));
     cluster.wait_until_ready(0);
@@ -120,7 +132,12 @@ fn two_callers_leave_an_account_export_for_another() {
             assert_eq!(response.status(), 200, "member {member}");
             unread_responses.push(response);
         }
-    });
+        let mut complete_count = 0;
+        for response in unread_responses {
+            complete_count += usize::from(response.bytes().await.is_ok());
+        }
+        complete_count
+    })
 }
 
 /// For validator 0.
