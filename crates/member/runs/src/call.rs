@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::guard::list_call_keys;
-use crate::record::Header;
+use crate::record::{Header, compute_transfer_id};
 use crate::sender::{RequestEnd, Sender};
 use crate::similarity::{Identity, search_index};
 use crate::{
@@ -43,6 +43,11 @@ pub enum CallEnd {
 /// The key that all equal calls without an idempotency key have.
 pub fn compute_call_key(call: &Call) -> KeyDigest {
     KeyDigest::compute("keyless call", &call.compute_content_digest())
+}
+
+/// Marks that this host has started an equal call after `saved`, which is therefore no retry's result.
+fn compute_superseded_id(saved: &SavedCall) -> KeyDigest {
+    KeyDigest::compute("superseded call", &saved.request_id)
 }
 
 /// Passes the first signature of each request to `report_request` before it is sent. A later one may
@@ -87,6 +92,9 @@ pub async fn pay_call(
             .read_snapshot(|| index.create_checkpoint(checked.height, ledger.get_time_ms(), 1))?;
         let mut calls = vec![Call { key: Some(key), ..call.clone() }];
         calls.extend(Header::Call(checkpoint).encode_calls(&guard_keys));
+        if let Some(last) = index.find_call(key)?.filter(|it| it.time.height <= checked.height) {
+            index.mark_reported(&compute_superseded_id(&last).0)?;
+        }
         index.add_attempt(key, checked)?;
         let mut sender = Sender::new(ledger, checked, referenced.is_some());
         sender.previous_id = previous_id;
@@ -118,6 +126,13 @@ pub async fn index_call(
 /// Must be a command's last step, since an equal command on this host is a new payment from then on.
 pub fn finish_call(index: &Index, call: &Call, end: &CallEnd) -> Result<()> {
     let saved = match end {
+        // The other transfers of its request remain unreported.
+        CallEnd::SavedEarlier(saved)
+            if index
+                .is_reported(&compute_transfer_id(saved.request_id, saved.first_index).0)? =>
+        {
+            None
+        }
         CallEnd::Saved(saved) | CallEnd::SavedEarlier(saved) => Some(saved),
         CallEnd::Expired => None,
         CallEnd::Unknown(_) => return Ok(()),
@@ -161,9 +176,12 @@ async fn find_payment(
         let is_unreported = !index.is_reported(&last.request_id.0)?;
         let is_in_doubt = is_unreported
             && (includes_other_hosts || attempt.is_some_and(|time| time.height < last.time.height));
-        let was_skipped = !is_unreported && index.may_be_retried(last.request_id, digest)?;
-        if skips_paid && (is_in_doubt || includes_other_hosts || was_skipped) {
-            index.mark_skipped(last.request_id, digest)?;
+        let was_skipped = !is_unreported && index.may_be_retried(&last.request_id.0, digest)?;
+        let is_superseded = !(has_key && was_skipped)
+            && (attempt.is_some_and(|time| time.height >= last.time.height)
+                || index.is_reported(&compute_superseded_id(&last).0)?);
+        if skips_paid && !is_superseded && (is_in_doubt || includes_other_hosts || was_skipped) {
+            index.mark_skipped(&last.request_id.0, digest)?;
             return Ok(Some(last));
         } else if is_in_doubt || has_key && was_skipped {
             return Err(Doubt::from_unreported_call(&last, call).into());
@@ -176,7 +194,7 @@ async fn find_payment(
 
     let Some(file) = file.filter(has_reference) else { return Ok(None) };
     index.synchronize_feed(ledger, checked.height).await?;
-    let earlier = index.read_snapshot(|| {
+    let pairs = index.read_snapshot(|| {
         let identity = Identity::Call { has_key, digest };
         let findings = search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
         if !(findings.is_empty() || skips_paid && findings.is_paired()) {
@@ -187,15 +205,17 @@ async fn find_payment(
         {
             return Err(Doubt::from_unchecked_call(gap).into());
         }
-        Ok(findings.pairs.first().map(|(_, first)| SavedCall {
-            time: first.time,
-            first_index: first.index,
-            request_id: first.request_id,
-            outcomes: findings.pairs.iter().map(|(_, saved)| saved.outcome).collect(),
-        }))
+        Ok(findings.pairs)
     })?;
-    earlier.iter().try_for_each(|saved| index.mark_skipped(saved.request_id, digest))?;
-    Ok(earlier)
+    for (_, saved) in &pairs {
+        index.mark_transfer_skipped(saved, digest)?;
+    }
+    Ok(pairs.first().map(|(_, first)| SavedCall {
+        time: first.time,
+        first_index: first.index,
+        request_id: first.request_id,
+        outcomes: pairs.iter().map(|(_, saved)| saved.outcome).collect(),
+    }))
 }
 
 pub(crate) fn has_reference(call: &PaymentFile) -> bool {

@@ -16,7 +16,7 @@ use crate::spelling::{
     Charset, Spelling, has_ascii_characters, list_misreadings, list_other_forms,
     may_have_lost_letters, remove_accents,
 };
-use crate::spreadsheet::{compute_date_series, is_stable_text, round_long_integer};
+use crate::spreadsheet::{compute_date_series, is_stable_text, round_long_integer, split_seconds};
 use crate::{PaymentFile, PaymentRow};
 
 /// A search, which all rows with the same parameters share.
@@ -119,14 +119,23 @@ pub(crate) fn iterate_queries(
         let id_series = row.id.as_deref().and_then(IdSeries::new);
         let reference = row.reference.to_string();
         let rounded = round_long_integer(&reference).filter(|value| value.to_string() == reference);
-        let by_rounding = rounded.map(|value| {
-            let class = ReferenceClass { leading_digits: None, is_stable: true };
-            (Fingerprint::from_amount(&row.transfer, class), Omission::RoundedDigits(value))
+        let by_rounding = rounded.into_iter().flat_map(move |value| {
+            let general = ReferenceClass { leading_digits: None, is_stable: true };
+            [general, ReferenceClass::ROUNDABLE].map(|class| {
+                (Fingerprint::from_amount(&row.transfer, class), Omission::RoundedDigits(value))
+            })
         });
         let by_amount = by_amount.chain(by_rounding);
-        // The query of its own spelling finds an equal reference of the series.
-        let date_series = compute_date_series(&reference)
-            .map(|it| (it, Fingerprint::from_reference(&row.transfer, &Spelling::new(&reference))));
+        // The queries of these spellings find an equal or rewritten reference of the series.
+        let date_series = compute_date_series(&reference).map(|series| {
+            let minute = split_seconds(&reference).map_or(&*reference, |(minute, _)| minute);
+            let spellings = [
+                Spelling::new(&reference),
+                Spelling::from_joined_text(&reference),
+                Spelling::new(minute),
+            ];
+            (series, spellings.map(|it| Fingerprint::from_reference(&row.transfer, &it)))
+        });
         by_id.chain(by_reference).chain(list_encoding_searches(row)).chain(by_amount).map(
             move |(fingerprint, omission)| {
                 let is_by_contents = fingerprint.kind() != FingerprintKind::Id;
@@ -137,7 +146,7 @@ pub(crate) fn iterate_queries(
                         && own_id.is_some_and(|id| id.recorded.is_stable),
                     excluded_id_series: id_series.filter(|_| is_by_contents),
                     excluded_date_series: date_series
-                        .and_then(|(series, own)| (fingerprint != own).then_some(series)),
+                        .and_then(|(series, own)| (!own.contains(&fingerprint)).then_some(series)),
                     after,
                 };
                 (row_index, query)

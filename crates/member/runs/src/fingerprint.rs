@@ -34,6 +34,11 @@ pub(crate) struct ReferenceClass {
     pub is_stable: bool,
 }
 
+impl ReferenceClass {
+    /// Of a program's reference that exponent notation rounds. Only a rounded reference searches for it.
+    pub const ROUNDABLE: Self = Self { leading_digits: Some(0), is_stable: true };
+}
+
 impl FingerprintKind {
     pub const ALL: [Self; 3] = [Self::Id, Self::Reference, Self::Amount];
 }

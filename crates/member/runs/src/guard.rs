@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use silverbrook_submitter::CallGuard;
 use silverbrook_types::limits::MAX_HEIGHT;
-use silverbrook_types::{Call, Height, KeyDigest, KeyedCall, KeyedRequest, encode};
+use silverbrook_types::{AccountId, Call, Height, KeyDigest, KeyedCall, KeyedRequest, encode};
 
 use crate::call::{convert_to_file, has_reference};
 use crate::error::Result;
@@ -20,6 +20,8 @@ use crate::{Index, PaymentFile, PaymentRow};
 const RUN_GUARD_COUNT: usize = 64;
 /// As many as the guard keys of all runs and keyless calls. They fit in a request beside 1,024 ids.
 const MAX_ROW_KEYS: usize = RUN_GUARD_COUNT + (1 << u8::BITS);
+/// Bounds the share of a guard's row keys that its payees take.
+const MAX_PAYEE_KEYS: usize = 16;
 
 /// The attachment of a keyed call.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -95,9 +97,17 @@ pub(crate) fn list_group_keys(rows: &[PaymentRow]) -> Vec<KeyDigest> {
     iterate_reference_keys(rows).chain(unstable.map(compute_amount_key).unique()).collect()
 }
 
-/// These replace the keys of a linked group if those do not fit in its request. Every keyless call with a
-/// reference has one of them, and so has every guard with row keys.
-pub(crate) fn iterate_overflow_keys() -> impl Iterator<Item = KeyDigest> {
+/// These replace the keys of the linked group `rows` if those exceed `max_count`. They exclude every keyless
+/// call with a reference. If the group's payees fit, they exclude no guard for a few other payees.
+pub(crate) fn list_oversized_group_keys(rows: &[PaymentRow], max_count: usize) -> Vec<KeyDigest> {
+    let payees = rows.iter().map(|row| Some(row.transfer.to)).unique().chain([None]);
+    let keys =
+        (0..=u8::MAX).map(compute_call_guard).chain(payees.map(compute_payee_key)).collect_vec();
+    if keys.len() <= max_count { keys } else { iterate_overflow_keys().collect() }
+}
+
+/// Every keyless call with a reference has one of these, and so has every guard with row keys.
+fn iterate_overflow_keys() -> impl Iterator<Item = KeyDigest> {
     (0..=u8::MAX).map(compute_call_guard).chain([compute_keyed_call_guard()])
 }
 
@@ -116,6 +126,11 @@ fn compute_call_guard(index: u8) -> KeyDigest {
 
 fn compute_keyed_call_guard() -> KeyDigest {
     KeyDigest::compute("keyed call guard", &())
+}
+
+/// `None` stands for more than [`MAX_PAYEE_KEYS`] payees.
+fn compute_payee_key(payee: Option<AccountId>) -> KeyDigest {
+    KeyDigest::compute("payee guard", &payee)
 }
 
 fn compute_amount_key(row: &PaymentRow) -> KeyDigest {
@@ -145,10 +160,13 @@ fn create_guard(
     }
 }
 
-/// The keys of the references, ids and amounts of `file`. If those are too many, the file takes turns with
+/// The keys of the references, ids, amounts and payees of `file`. If those are too many, the file takes turns with
 /// every run and every keyless call that has a reference.
 fn list_row_keys(file: &PaymentFile) -> Vec<KeyDigest> {
+    let payees = file.rows.iter().map(|row| Some(row.transfer.to)).unique().collect_vec();
+    let payees = if payees.len() <= MAX_PAYEE_KEYS { payees } else { vec![None] };
     let keys = iterate_reference_keys(&file.rows)
+        .chain(payees.into_iter().map(compute_payee_key))
         .chain(file.rows.iter().map(compute_amount_key))
         .chain([compute_keyed_call_guard()]);
     let keys = keys.unique().take(MAX_ROW_KEYS + 1).collect_vec();

@@ -11,10 +11,11 @@ use silverbrook_types::{
     Transfer, encode,
 };
 
-use crate::fingerprint::{Fingerprint, classify_reference};
+use crate::fingerprint::{Fingerprint, ReferenceClass, classify_reference};
 use crate::name::RunId;
 use crate::reference::list_reference_fingerprints;
 use crate::row_id::{IdKind, RecordedId, RowId, compute_text_checksum, get_text_checksum};
+use crate::spreadsheet::round_long_integer;
 use crate::{LedgerTime, RunName};
 
 /// A run's summary keeps this many fingerprints of each kind.
@@ -271,6 +272,9 @@ impl SavedTransfer {
             };
         let classes = classify_reference(&reference)
             .filter(|class| is_found_by_amount || class.leading_digits.is_some());
+        let is_roundable =
+            !is_found_by_amount && round_long_integer(&reference.to_string()).is_some();
+        let classes = classes.chain(is_roundable.then_some(ReferenceClass::ROUNDABLE));
         let by_amount = classes.map(|class| Fingerprint::from_amount(&self.transfer, class));
         let by_reference = by_reference.into_iter().map(|(fingerprint, _)| fingerprint);
         by_id.chain(by_reference).chain(by_amount).collect()
@@ -286,6 +290,11 @@ impl SavedTransfer {
             .filter_map(|(fingerprint, omits_letters)| omits_letters.then_some(fingerprint));
         by_id.into_iter().chain(by_reference).collect()
     }
+}
+
+/// Identifies the transfer at `index` of a batch among the reported results.
+pub(crate) fn compute_transfer_id(request_id: RequestId, index: u32) -> KeyDigest {
+    KeyDigest::compute("reported transfer", &(request_id, index))
 }
 
 /// A height has at most 40 bits, and an index within a batch fewer than 20.

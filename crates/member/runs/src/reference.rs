@@ -7,7 +7,8 @@ use crate::fingerprint::Fingerprint;
 use crate::misreading::NonAsciiText;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
 use crate::spreadsheet::{
-    compute_date_series, is_whole_value, list_cell_values, list_separators, parse_decimal,
+    compute_date_series, has_rewritten_seconds, is_whole_value, list_cell_values, list_separators,
+    parse_decimal, split_seconds,
 };
 
 /// How closely a row resembles a payment.
@@ -76,11 +77,21 @@ impl ReferenceForms {
             .is_some_and(|(left, right)| left != right)
     }
 
+    /// Whether both have the same words, and the same numbers in any order, apart from a time of midnight.
+    fn has_same_tokens(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|Self { text, .. }| {
+            let date = [" 00:00:00", " 00:00", " 0:00"].iter().find_map(|it| text.strip_suffix(it));
+            Spelling::new(date.unwrap_or(text))
+        });
+        left.iterate_words().eq(right.iterate_words())
+            && left.iterate_numbers().sorted().eq(right.iterate_numbers().sorted())
+    }
+
     /// Whether a spreadsheet may store both as one number or date.
     fn has_common_value(&self, other: &Self) -> bool {
         let series = compute_date_series(&self.text);
         if series.is_some() && series == compute_date_series(&other.text) {
-            return false;
+            return has_rewritten_seconds(&self.text, &other.text);
         }
         let (values, other_values) = (self.list_values(), other.list_values());
         other_values.contains(&self.spelling)
@@ -114,15 +125,16 @@ pub(crate) fn compare_references(
     found.map(|found| if left.is_other_number(&right) { Match::Loose } else { found })
 }
 
-/// Whether a spreadsheet has clearly made one reference of the other: both are one whole value, in two
-/// notations. `2027.1` and `2027.10` are in one, as are two that each have several values.
+/// Whether a spreadsheet has clearly made one reference of the other: both have the same words and numbers,
+/// in two notations, and only one value. An equal value alone never suffices.
 pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> bool {
     ReferenceForms::new(left).zip(ReferenceForms::new(right)).is_some_and(|(left, right)| {
-        left.has_common_value(&right)
+        left.has_same_tokens(&right)
+            && left.has_common_value(&right)
             && !left.is_other_number(&right)
             && list_separators(&left.text) != list_separators(&right.text)
             && [&left, &right].iter().all(|it| is_whole_value(&it.text))
-            && [&left, &right].iter().any(|it| it.list_values().len() <= 1)
+            && [&left, &right].iter().all(|it| it.list_values().iter().all_equal())
     })
 }
 
@@ -134,8 +146,9 @@ pub(crate) fn list_reference_fingerprints(
 ) -> Vec<(Fingerprint, bool)> {
     let Some(forms) = ReferenceForms::new(reference) else { return Vec::new() };
     let (ascii, values) = (Spelling::from_ascii_characters(&forms.text), forms.list_values());
+    let minute = split_seconds(&forms.text).map(|(minute, _)| Spelling::new(minute));
     let mut spellings = vec![(&forms.spelling, false)];
-    for spelling in std::iter::once(&forms.joined).chain(&values).chain([&ascii]) {
+    for spelling in std::iter::once(&forms.joined).chain(&values).chain(&minute).chain([&ascii]) {
         if spellings.iter().all(|&(other, _)| other != spelling) {
             let omits_letters = std::ptr::eq(spelling, &ascii)
                 && Charset::classify_text(&forms.text).has_intact_letters();

@@ -16,7 +16,7 @@ use silverbrook_types::{Call, Height, KeyDigest, KeyedRequest, Outcome, RequestI
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::guard::{iterate_overflow_keys, list_group_keys, list_run_guards};
+use crate::guard::{list_group_keys, list_oversized_group_keys, list_run_guards};
 use crate::key_monitor::KeyMonitor;
 use crate::name::RunId;
 use crate::payment::{Payment, create_empty_call};
@@ -249,7 +249,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                 let mut call_count = payment.count_calls() + reference_keys.len();
                 let is_oversized = call_count > MAX_PAYMENT_CALLS;
                 if is_oversized {
-                    self.reference_keys.extend(iterate_overflow_keys());
+                    self.reference_keys.extend(list_overflow_keys(file, payment));
                     // No other payment of this size then shares its request, and so its keys.
                     call_count = MAX_PAYMENT_CALLS;
                 }
@@ -364,7 +364,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         let (payment, key) =
             (&self.file.payments[due.payment_index], self.result.keys[due.payment_index]);
         let keys = match due.is_oversized {
-            true => iterate_overflow_keys().collect(),
+            true => list_overflow_keys(self.file, payment),
             false => due.reference_keys.clone(),
         };
         let guards = keys.into_iter().map(create_empty_call);
@@ -413,6 +413,13 @@ impl<L: Ledger> RunPayment<'_, L> {
         };
         RowState::Saved { outcome: record.outcome, time: record.time, index: record.index, payer }
     }
+}
+
+fn list_overflow_keys(file: &PaymentFile, payment: &Payment) -> Vec<KeyDigest> {
+    list_oversized_group_keys(
+        file.get_rows(payment),
+        MAX_PAYMENT_CALLS.saturating_sub(payment.count_calls()),
+    )
 }
 
 /// For `row_count` rows whose order cannot matter.

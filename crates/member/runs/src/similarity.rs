@@ -15,7 +15,7 @@ use crate::misreading::{add_misreadings, list_misreading_queries};
 use crate::name::RunId;
 use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
-use crate::record::{Namespace, SavedTransfer, compute_position};
+use crate::record::{Namespace, SavedTransfer, compute_position, compute_transfer_id};
 use crate::{Index, LedgerTime, PaymentFile, RunSummary};
 
 /// A search first reads this many more transfers than it has rows, since some have other amounts.
@@ -211,20 +211,25 @@ fn list_candidates(
         // Earlier releases recorded no id of such a file, so an id does not declare its reference new.
         Identity::KeyedFile(_) => (kind != FingerprintKind::Reference, !is_by_amount_alone),
     };
-    let is_candidate = |saved: &SavedTransfer| match identity {
-        Identity::Run(id) => Ok(saved.get_run() != Some(id)),
-        // Only another file can have lost a row's reference.
-        Identity::KeyedFile(is_visible) => {
-            Ok(is_visible(&saved.transfer) && (!is_by_amount_alone || saved.get_run().is_some()))
-        }
-        // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
-        Identity::Call { digest, .. }
-            if kind == FingerprintKind::Amount && query.omission != Omission::MisreadReference =>
-        {
-            index.may_be_retried(saved.request_id, digest)
-        }
-        Identity::Call { .. } => Ok(true),
-    };
+    let is_candidate =
+        |saved: &SavedTransfer| -> Result<bool> {
+            match identity {
+                Identity::Run(id) => Ok(saved.get_run() != Some(id)),
+                // Only another file can have lost a row's reference.
+                Identity::KeyedFile(is_visible) => Ok(is_visible(&saved.transfer)
+                    && (!is_by_amount_alone || saved.get_run().is_some())),
+                // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
+                Identity::Call { digest, .. }
+                    if kind == FingerprintKind::Amount
+                        && query.omission != Omission::MisreadReference =>
+                {
+                    let id = compute_transfer_id(saved.request_id, saved.index);
+                    Ok(index.may_be_retried(&saved.request_id.0, digest)?
+                        && index.may_be_retried(&id.0, digest)?)
+                }
+                Identity::Call { .. } => Ok(true),
+            }
+        };
     let namespaces = [
         Some(Namespace::Anonymous),
         (!(compares_ids && query.excludes_stable_ids)).then_some(Namespace::StableId),

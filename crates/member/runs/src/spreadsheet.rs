@@ -100,7 +100,8 @@ pub(crate) fn list_separators(text: &str) -> Vec<&str> {
 }
 
 /// Equal for dates in one notation that have further numbers, as `2027-01-09-001` and `2027-01-10-002` do.
-/// No spreadsheet makes one of the other. If day and month may be swapped, the date must be equal too.
+/// A spreadsheet makes one of the other only as [`has_rewritten_seconds`] describes. If day and month may be
+/// swapped, the date must be equal too.
 pub(crate) fn compute_date_series(text: &str) -> Option<KeyDigest> {
     if is_stable_text(text) || list_dates(text).is_empty() {
         return None;
@@ -111,6 +112,29 @@ pub(crate) fn compute_date_series(text: &str) -> Option<KeyDigest> {
     let lengths = date.iter().map(|number| number.len()).collect_vec();
     let ambiguous_date = (lengths.len() == 3 && lengths[0] != 4).then_some(date);
     Some(KeyDigest::compute("date series", &(list_separators(text), lengths, ambiguous_date)))
+}
+
+/// The text of a timestamp through its minute, and its seconds in nanoseconds.
+pub(crate) fn split_seconds(text: &str) -> Option<(&str, u64)> {
+    let (index, _) = text.match_indices(':').nth(1).filter(|_| !is_stable_text(text))?;
+    let (minute, remainder) = (&text[..index], &text[index + 1..]);
+    // In `15:30+01:00`, the second colon belongs to the offset.
+    minute.rsplit(':').next()?.parse::<u8>().ok()?;
+    let seconds = remainder.split(|it| !matches!(it, '0'..='9' | '.' | ',')).next()?;
+    Some((minute, (parse_decimal(seconds)? * 1e9).round() as u64))
+}
+
+/// Whether two timestamps are in one minute, and the seconds of one are the other's, padded, rounded or zeroed.
+pub(crate) fn has_rewritten_seconds(left: &str, right: &str) -> bool {
+    let [Some((left_minute, left)), Some((right_minute, right))] = [left, right].map(split_seconds)
+    else {
+        return false;
+    };
+    let mut units = (0..=9).map(|exponent| 10u64.pow(exponent)).chain([60_000_000_000]);
+    Spelling::new(left_minute) == Spelling::new(right_minute)
+        && units.any(|unit| {
+            left.abs_diff(right) < unit && (left.is_multiple_of(unit) || right.is_multiple_of(unit))
+        })
 }
 
 /// How many numbers a date has if it is written as in `spelling`.

@@ -328,3 +328,18 @@ proptest! {
         }
     }
 }
+
+// A known failure: the line has the form of a title such as `Total;12;1700`.
+#[test]
+#[should_panic(expected = "the line is skipped")]
+fn short_row_that_starts_with_a_word_is_not_taken_for_a_title() {
+    let result = parse_payments("Main;1;500\nfrom;to;amount;reference\n0;1;7;Rent\n");
+    assert!(result.is_err(), "the line is skipped");
+}
+
+// A known failure: the title has the form of a row with two mistyped accounts.
+#[test]
+#[should_panic(expected = "no header above the data")]
+fn title_that_fills_every_column_is_skipped() {
+    parse_payments("Payments;January;2027;Acme\nfrom;to;amount;reference\n0;1;7;Rent\n").unwrap();
+}

@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, ErrorCode, Params, Transaction, TransactionBehavior};
-use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex, RequestId};
+use silverbrook_types::{GenesisRoot, Height, KeyDigest, MemberIndex};
 
 use self::integrity::{decode_value, encode_value};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 use crate::name::RunId;
-use crate::record::{Namespace, SavedTransfer, compute_position};
+use crate::record::{Namespace, SavedTransfer, Source, compute_position, compute_transfer_id};
 use crate::{LedgerTime, SavedCall};
 
 /// SQLite takes milliseconds as a 32-bit integer.
@@ -113,15 +113,30 @@ impl Index {
         self.has_row("SELECT 1 FROM reported WHERE id = ?", [id])
     }
 
-    /// Records that `--skip-paid` has counted the request `id` as the payment of the command with `digest`.
-    pub(crate) fn mark_skipped(&self, id: RequestId, digest: KeyDigest) -> Result<()> {
-        self.mark_reported(&[id.0, digest.0].concat())
+    /// Records that `--skip-paid` has counted the request or transfer `id` as the payment of the command with `digest`.
+    pub(crate) fn mark_skipped(&self, id: &[u8], digest: KeyDigest) -> Result<()> {
+        self.mark_reported(&[id, &digest.0].concat())
     }
 
-    /// Whether the command with `digest` may be a retry of the request `id`: this host has not reported that
-    /// request, or has reported it as this command's.
-    pub(crate) fn may_be_retried(&self, id: RequestId, digest: KeyDigest) -> Result<bool> {
-        Ok(!self.is_reported(&id.0)? || self.is_reported(&[id.0, digest.0].concat())?)
+    /// Like [`Self::mark_skipped`]. If the request of `saved` may hold other payments, reports `saved` alone.
+    pub(crate) fn mark_transfer_skipped(
+        &self,
+        saved: &SavedTransfer,
+        digest: KeyDigest,
+    ) -> Result<()> {
+        self.mark_skipped(&saved.request_id.0, digest)?;
+        if saved.source == Source::Command {
+            return Ok(());
+        }
+        let id = compute_transfer_id(saved.request_id, saved.index);
+        self.mark_skipped(&id.0, digest)?;
+        self.mark_reported(&id.0)
+    }
+
+    /// Whether the command with `digest` may be a retry of the request or transfer `id`: this host has not
+    /// reported it, or has reported it as this command's.
+    pub(crate) fn may_be_retried(&self, id: &[u8], digest: KeyDigest) -> Result<bool> {
+        Ok(!self.is_reported(id)? || self.is_reported(&[id, &digest.0].concat())?)
     }
 
     /// Records that a call with `key` may execute above `time`.

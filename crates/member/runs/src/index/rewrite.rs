@@ -18,21 +18,27 @@ use crate::{Ledger, LedgerTime, RunSummary, SavedCall};
 
 /// SQLite's `user_version`, which format version 3 left at 0.
 const FORMAT_VERSION: u32 = 4;
+/// In the table `reported` once the index has the fingerprints of minutes and of programs' long references.
+const FINGERPRINTS_MARKER: &[u8] = b"fingerprints 2";
 /// Transfers are rewritten this many at a time.
 const BATCH_SIZE: u32 = 1 << 18;
 
 impl Index {
-    /// Adds the fingerprints and checksums that format version 3 lacks.
+    /// Adds the fingerprints and checksums that an earlier build omitted.
     pub(super) fn migrate_format(&self) -> Result<()> {
         let read_version =
             || self.connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0));
-        if read_version()? != 0 {
+        let is_current = || -> Result<bool> {
+            Ok(read_version()? != 0 && self.is_reported(FINGERPRINTS_MARKER)?)
+        };
+        if is_current()? {
             return Ok(());
         }
         self.apply_update(|update| {
-            if read_version()? == 0 {
+            if !is_current()? {
                 update.rewrite_entries()?;
                 self.list_stored_runs()?.iter().try_for_each(|run| self.write_run(run))?;
+                self.mark_reported(FINGERPRINTS_MARKER)?;
             }
             Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
         })

@@ -49,3 +49,41 @@ async fn linked_group_in_flight_is_stopped_by_its_last_row() {
         overtake_rows(&rows, "INV-2", "", Ok(row_count)).await;
     }
 }
+
+/// Pays a linked group of 400 rows to `payee`, while a gateway pays account 3 every 50 ms for 60 s.
+async fn pay_group_under_load(payee: u32) {
+    let host = Host::new();
+    let rows = (1..=400).map(|it| format!("0,{payee},1,INV-{it},id-{it},{}", it < 400)).join("\n");
+    let load = async {
+        for reference in (0..1200).map(|number| format!("Fee {number}")) {
+            let text = format_file(&format!("0,3,5,{reference}"));
+            let file = PaymentFile::parse(text.as_bytes(), None).unwrap();
+            let guard = create_file_guard(&file, Some(Height(0)));
+            host.ledger.execute_guarded_call(create_transfer(&reference), &guard);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        () = host.expect_rows("a", &rows, Ok(400)) => {}
+        () = load => panic!("the group is unpaid after 60 s"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_linked_group_is_paid_beside_payments_to_other_payees() {
+    pay_group_under_load(4).await;
+}
+
+// A known failure: each payment to one of its payees preempts the group.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the group is unpaid")]
+async fn large_linked_group_is_paid_beside_payments_to_its_payee() {
+    pay_group_under_load(3).await;
+}
+
+// A known failure: a row with a stable reference carries no key for its amount.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn row_in_flight_is_stopped_by_a_gateway_row_with_a_date_as_reference() {
+    overtake_rows("0,3,5,INV-1", "2027-02-01", "", Err("resemble")).await;
+}

@@ -197,3 +197,106 @@ async fn transfer_that_was_skipped_is_skipped_again() {
         assert!(retry_transfer(&host, &call, Some("next")).await, "{reference:?} with {key:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_an_unpaid_transfer_does_not_return_an_older_one() {
+    for is_expiry_reported in [false, true] {
+        let (host, call) = (Host::new(), create_transfer(""));
+        assert!(retry_transfer(&host, &call, None).await);
+        host.ledger.stall_ordering(DAY);
+        let options = create_options(Intent::default());
+        let attempt = pay_call(&host.ledger, &host.index, &call, options, drop);
+        tokio::time::timeout(std::time::Duration::from_secs(10), attempt).await.unwrap_err();
+        tokio::time::sleep(2 * DAY).await;
+        host.ledger.drain_mempool().await;
+        if is_expiry_reported {
+            finish_call(&host.index, &call, &CallEnd::Expired).unwrap();
+        }
+        for expected in [true, false] {
+            assert_eq!(retry_transfer(&host, &call, None).await, expected);
+        }
+        assert_eq!(host.ledger.get_balance(3), 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_row_of_a_request_is_skipped_by_one_transfer() {
+    let host = Host::new();
+    host.expect_rows("a", "0,3,5\n0,3,5", Ok(2)).await;
+    for (reference, expected) in [("INV-1", false), ("INV-2", false), ("INV-3", true)] {
+        let actual = retry_transfer(&host, &create_transfer(reference), None).await;
+        assert_eq!(actual, expected, "{reference}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn timestamp_with_rewritten_seconds_is_refused() {
+    for (times, expected) in [
+        (["15:30:45.5", "15:30:45.500"], RESEMBLES),
+        (["15:30:45.123456", "15:30:45.123"], RESEMBLES),
+        (["15:30:45.1237Z", "15:30:45.1240Z"], RESEMBLES),
+        (["15:30:45", "15:30:00"], RESEMBLES),
+        (["1-12", "11-2"], RESEMBLES),
+        (["15:30:45", "15:30:46"], Ok(1)),
+        (["15:30:45.123", "15:30:45.124"], Ok(1)),
+        (["15:30:45", "15:45:00"], Ok(1)),
+    ] {
+        let [left, right] = times.map(|time| format!("2027-01-09 {time}"));
+        expect_in_both_orders([&left, &right], expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reference_with_other_words_or_digits_is_not_skipped() {
+    for references in [
+        ["GEN-17", "ENE-17"],
+        ["Jan 2027", "Jan-Mar 2027"],
+        ["SET-JAN-27", "SET-FEB-27"],
+        ["OUT-17", "OUT-1-17"],
+        ["2027-01", "2027-01-01"],
+        ["2027-01-09", "2027-01-09-0"],
+        ["2027-01-02", "2/1/2027"],
+        ["2027-02-01", "46419"],
+        ["12E3", "12000"],
+    ] {
+        expect_in_both_orders(references, RESEMBLES).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounded_reference_is_refused_after_a_keyed_payment() {
+    let host = Host::new();
+    host.ledger.execute_call(create_transfer("123456789012"));
+    host.expect_rows("a", "0,3,5,123457000000", RESEMBLES).await;
+    host.expect_rows("a", "0,3,5\n0,3,5,123458000000", Ok(2)).await;
+}
+
+// A known failure: the ledger has no checksum of the id's text for a later row of a group.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn misread_id_of_a_later_linked_row_is_refused() {
+    let host = Host::new();
+    host.expect_rows("a", "0,4,1,Fee,fee-1,true\n0,3,5,Rent,Счет 17", Ok(2)).await;
+    host.expect_rows("b", "0,3,5,Rent,яВЕР 17", RESEMBLES).await;
+}
+
+// A known failure: the search in rare code pages compares exact texts.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn misread_id_in_another_case_is_refused() {
+    expect_in_both_orders(["Rent,Счет 17", "Rent,ЯВЕР 17"], RESEMBLES).await;
+}
+
+// A known failure: only timestamps of one minute are compared.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn timestamp_that_was_rounded_to_the_next_minute_is_refused() {
+    expect_in_both_orders(["2027-01-09 15:30:59.9996", "2027-01-09 15:31:00.000"], RESEMBLES).await;
+}
+
+// A known failure: words of one length that differ in case count as a misreading.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "resemble earlier payments")]
+async fn abbreviation_is_paid_after_a_word_of_its_length() {
+    expect_in_both_orders(["Газ 2027-01", "ГВС 2027-01"], Ok(1)).await;
+}

@@ -215,7 +215,12 @@ async fn skip_paid_reaches_one_verdict_in_every_row_order() {
     let convert = |rows: [&str; 2]| rows.map(String::from).to_vec();
     for (first, mut second, expected) in [
         (paid.join("\n"), emptied, Ok(0)),
-        ("0,3,5,INV-1\n0,3,5,2027-02-01".to_owned(), convert(["0,3,5", "0,3,5,46419"]), Ok(0)),
+        ("0,3,5,INV-1\n0,3,5,2027-02-01".to_owned(), convert(["0,3,5", "0,3,5,1.2.2027"]), Ok(0)),
+        (
+            "0,3,5,INV-1\n0,3,5,2027-02-01".to_owned(),
+            convert(["0,3,5", "0,3,5,46419"]),
+            Err("2 of 2 rows"),
+        ),
         ("0,3,5".to_owned(), convert(["0,3,5,INV-1", "0,3,5,INV-2"]), Err("2 of 2 rows")),
     ] {
         for _ in 0..second.len() {
