@@ -1,0 +1,9 @@
+# Unrelated gateway runs starved a large linked group
+
+**Found** by a model-made test of payment files, after the fixes that followed 8d311ee.
+
+**Cause.** The group shared one guard key with every checked keyed payment.
+
+**Fix.** Both carry keys for their payees, if those fit. Payments to the group's own payees still preempt it, which is a known issue: without the guard, a race pays twice.
+
+**Test:** `races::large_linked_group_is_paid_beside_payments_to_other_payees`.
