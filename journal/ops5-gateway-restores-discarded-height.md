@@ -6,6 +6,6 @@
 
 **Cause.** The key cache raises the client's verified height before a quorum has confirmed its epoch, and the profile stored that height.
 
-**Fix.** A profile stores only the height of a certificate that the process has verified.
+**Fix.** A profile does not store the height of a cache whose epoch is unknown, but only that of [a result that is returned from it](reads6-cached-result-not-in-profile.md).
 
 **Test.** `gateway_does_not_store_the_height_of_a_discarded_epoch_in_its_profile`.

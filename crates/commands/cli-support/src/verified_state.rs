@@ -97,8 +97,7 @@ impl StateFiles {
         {
             self.discard_height_above_restart(client);
         }
-        // The verified height may also come from a cache that a restart has made invalid.
-        let height = client.get_highest_header().map_or(0, |header| header.height.0);
+        let Height(height) = client.get_persistent_height();
         if height > 0 {
             self.height.raise_value(height);
         }

@@ -61,6 +61,7 @@ pub(crate) struct Shared {
     /// When other validators were last asked for their heights. Held while they are asked.
     pub(crate) heights_sampled_at: tokio::sync::Mutex<Option<Instant>>,
     state_store: OnceLock<StateStore>,
+    min_persistent_height: Mutex<Height>,
 }
 
 impl Client {
@@ -104,6 +105,7 @@ impl Client {
             confirmations: Confirmations::default(),
             background_refresh_due_at: Mutex::new(Instant::now()),
             state_store: OnceLock::new(),
+            min_persistent_height: Mutex::default(),
             epochs,
         };
         Ok(Self { shared: Arc::new(shared), route })
@@ -164,6 +166,20 @@ impl Client {
     /// The header of the highest certificate that this process has verified.
     pub fn get_highest_header(&self) -> Option<FinalityHeader> {
         Some(self.shared.suspensions.get_highest_certificate()?.statement)
+    }
+
+    /// The height for the function of [`Self::set_state_store`]. Unlike the verified height, it omits
+    /// one that was only passed to [`Self::raise_verified_height`], which a restart may have discarded.
+    pub fn get_persistent_height(&self) -> Height {
+        let certified_height = self.get_highest_header().map_or(Height(0), |header| header.height);
+        let min_height = *self.shared.min_persistent_height.lock();
+        certified_height.max(self.limit_to_verified_height(min_height))
+    }
+
+    /// Makes [`Self::store_verified_state`] store at least `height`, which an earlier process verified.
+    pub fn raise_persistent_height(&self, height: Height) {
+        let mut min_height = self.shared.min_persistent_height.lock();
+        *min_height = height.max(*min_height);
     }
 
     /// Sets the function that makes the verified height and epochs durable, for all clones and derived

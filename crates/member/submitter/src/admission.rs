@@ -1,6 +1,7 @@
 //! Decides whether a call is sent, and confirms each answer that is not the ledger's record.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_client::get_unix_time_ms;
@@ -153,7 +154,7 @@ impl State {
     }
 
     pub(crate) async fn resolve_handle(
-        &self,
+        self: &Arc<Self>,
         handle: &CallHandle,
         timeout: Duration,
     ) -> Option<Resolution> {
@@ -164,7 +165,15 @@ impl State {
             .await
             .ok()?
         {
-            Ok(state) => handle.convert_resolution(&state),
+            Ok(state) => {
+                if let CallState::Resolved(Resolution::Saved(record)) = &state {
+                    let store = self.persist_cached_height(record.height);
+                    tokio::time::timeout(timeout.max(MIN_CONFIRMATION_TIMEOUT), store)
+                        .await
+                        .ok()?;
+                }
+                handle.convert_resolution(&state)
+            }
             Err(error) => {
                 _ = self.failure.set(error);
                 None

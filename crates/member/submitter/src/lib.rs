@@ -30,6 +30,7 @@ mod sender;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -162,6 +163,10 @@ struct State {
     /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
     /// digest is that of the height's header.
     checked_history: Mutex<(Epoch, Height, Option<Digest>)>,
+    /// The client's state store has at least this height.
+    persisted_height: AtomicU64,
+    /// The verified height at the start. Any record above it has a certificate in this process.
+    start_height: Height,
     window: SendWindow,
     checkpoints: Checkpoints,
     /// Why the last read of the lane failed.
@@ -219,8 +224,14 @@ impl Submitter {
         client.raise_verified_height(stored_height.max(cursor.height).max(cursor.legacy_height));
         let epoch = client.epochs().get_latest().epoch().max(cursor.get_epoch_number());
         let height = client.get_verified_height();
+        // A restart may have discarded an epoch that the client does not know.
+        if client.epochs().get_epoch(epoch).is_ok() {
+            client.raise_persistent_height(height);
+        }
         let state = Arc::new(State {
             window: SendWindow::new(&client),
+            persisted_height: AtomicU64::new(0),
+            start_height: height,
             checked_history: Mutex::new((epoch, height, cursor.find_header_digest(height))),
             client,
             signer,

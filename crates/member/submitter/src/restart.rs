@@ -1,6 +1,7 @@
 //! Keeps the heights that the restart of a halted ledger has discarded out of every answer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use silverbrook_client::{EpochId, find_fork_height};
@@ -118,6 +119,15 @@ impl State {
             truncate_cache(&state.cache, &mut cursor, Height(0), state.client.epochs())
         });
         truncation.await.and(Err(SubmitterError::DiscardedHeight(cursor.height)))
+    }
+
+    /// Passes the `height` of a cached result to the client's state store, before it is returned.
+    pub(crate) async fn persist_cached_height(self: &Arc<Self>, height: Height) {
+        if height <= self.start_height && height.0 > self.persisted_height.load(Ordering::Acquire) {
+            self.client.raise_persistent_height(height);
+            self.run_blocking(|state| state.client.store_verified_state()).await;
+            self.persisted_height.fetch_max(height.0, Ordering::Release);
+        }
     }
 
     fn report_discarded_height(&self, height: Height) -> SubmitterError {

@@ -1,7 +1,7 @@
 //! A restart keeps every height of which a member has evidence, or needs consent to discard it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::restart::{
     delete_data_directories, format_approval, format_config_path, format_installation,
@@ -221,8 +221,7 @@ fn gateway_does_not_store_the_height_of_a_discarded_epoch_in_its_profile() {
     halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
     propose_restart(&workspace, 0);
     complete_restart(&workspace, &mut devnet, "");
-    let paths = ["verified-height", "verified-epoch", "epochs"]
-        .map(|name| workspace.get_path(&format!("net/{name}-{:.16}", devnet.get_genesis_root())));
+    let paths = list_profile_caches(&workspace, &devnet);
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
 
     workspace.expect_error(1, &format!("{COMMAND} {RESTART}"), "has discarded");
@@ -233,6 +232,35 @@ fn gateway_does_not_store_the_height_of_a_discarded_epoch_in_its_profile() {
     );
     let (_gateway, caller) = start_gateway(&workspace, RESTART);
     caller.wait_until_ready();
+}
+
+#[test]
+fn gateway_stores_the_height_of_a_cached_result_in_a_new_profile() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    rotate_key(&workspace, 2, "transfer");
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 7, "amount": "2" }] });
+    let height = caller.post_json("/v1/transfers", "invoice-1", &body)["height"].as_u64().unwrap();
+    drop(gateway);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let paths = list_profile_caches(&workspace, &devnet);
+
+    // The second case also deletes the epoch of the result.
+    for deleted_count in [1, 3] {
+        paths[..deleted_count].iter().for_each(|path| fs::remove_file(path).unwrap());
+        let (_gateway, caller) = start_gateway(&workspace, RESTART);
+        assert_eq!(caller.post_json("/v1/transfers", "invoice-1", &body)["height"], height);
+        let stored_height = fs::read_to_string(&paths[0]).unwrap_or_default();
+        assert!(stored_height.trim().parse().ok() >= Some(height), "the profile lacks {height}");
+    }
+}
+
+/// The paths of the profile's verified height, that height's epoch, and the epoch chain.
+fn list_profile_caches(workspace: &Workspace, devnet: &Devnet) -> [PathBuf; 3] {
+    ["verified-height", "verified-epoch", "epochs"]
+        .map(|name| workspace.get_path(&format!("net/{name}-{:.16}", devnet.get_genesis_root())))
 }
 
 #[test]
