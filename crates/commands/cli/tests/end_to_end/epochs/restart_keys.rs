@@ -188,3 +188,21 @@ fn restart_takes_no_voided_key_and_voids_a_pending_rotation() {
     submit_transfer(&workspace, 0, "");
     workspace.expect_error(2, &format!("change apply own.json {CLUSTER}"), "sequence number");
 }
+
+// Known failure: the file equals one that a new host wrote after the rotation.
+#[test]
+#[should_panic(expected = "exit 0")]
+fn restart_refuses_a_voided_key_from_a_host_whose_clock_is_ahead() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    let rotate = "rotate-key --member 1 --key validator --by-quorum --output voided.json";
+    workspace.expect_json(0, &format!("{rotate} {CLUSTER}"));
+    let mut change: serde_json::Value =
+        serde_json::from_str(&workspace.read_file("voided.json")).unwrap();
+    change["created_at_ms"] = (change["created_at_ms"].as_u64().unwrap() + 3_600_000).into();
+    fs::write(workspace.get_path("voided.json"), change.to_string()).unwrap();
+    rotate_key(&workspace, 1, "validator");
+    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[]);
+    let proposal = format!("{} --replace-key voided.json", format_proposal(0));
+    workspace.expect_error(2, &proposal, "may be stolen too");
+}
