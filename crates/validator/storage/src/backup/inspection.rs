@@ -19,6 +19,7 @@ use crate::height_log::HeightLog;
 use crate::history::{History, count_heights, get_last_height};
 use crate::recovery::recover_history;
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
+use crate::rewind::{QUOTAS_NAME, list_quota_files};
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
 use crate::{Progress, Result, Snapshot, StorageError, decode_certified_batch, segment};
@@ -84,6 +85,8 @@ impl Inspection {
             ADDRESSES_NAME,
         ];
         let mut damaged_files = list_damaged_values(root, &markers)?;
+        let quotas = root.get_child(QUOTAS_NAME);
+        damaged_files.extend(list_damaged_values(&quotas, &list_quota_files(&quotas)?)?);
         for log in [batches, &proofs] {
             for heights in log.find_damaged_segments()? {
                 let name = format_range_name(&heights, segment::EXTENSION);

@@ -11,6 +11,8 @@ use tempfile::TempDir;
 use super::faults::run_with_fault;
 use super::fixture::*;
 use super::validator::{PRUNE_ALL, Validator};
+use crate::frame::write_value;
+use crate::rewind::QUOTAS_NAME;
 use crate::*;
 
 pub fn update_backup(ledger: &Ledger, source: &Validator, backup: &Path) -> Result<BackupSummary> {
@@ -97,6 +99,9 @@ fn damage_to_any_file_of_a_backup_is_found_and_then_repaired() {
     let ledger = Ledger::generate(20, 3);
     let (intact, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..11, 10));
     source.storage.write_evidence(ValidatorIndex(1), b"evidence").unwrap();
+    let quotas = source.storage.store.root.get_child(QUOTAS_NAME);
+    quotas.prepare().unwrap();
+    write_value(&quotas, &"0".repeat(64), &()).unwrap();
     update_backup(&ledger, &source, intact.path()).unwrap();
     ledger.finalize(&source.storage, 11..=20);
     update_backup(&ledger, &source, intact.path()).unwrap();

@@ -1,0 +1,9 @@
+# `backup verify` passed a damaged file of quotas
+
+**Found** by a model-made test of c00d0a7d, which added `quotas/` to backups.
+
+**Cause.** That change copied the directory, but did not add it to the files that `verify` reads.
+
+**Fix.** `verify` reads it and names a damaged file. `create` repairs it.
+
+**Test:** `damage_to_any_file_of_a_backup_is_found_and_then_repaired`.
