@@ -11,3 +11,4 @@
 **Limit.** A larger seal is not offered, and a flood of false offers can displace the true ones. The present addresses in `peers` work in both cases.
 
 **Test.** `wiped_validator_rejoins_peers_that_have_all_moved_and_rotated_their_keys`.
+`seal_with_the_approvals_of_500_members_is_offered` is a known failure. The limit stays, because it bounds the memory of each unauthenticated call.

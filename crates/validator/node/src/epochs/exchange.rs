@@ -10,9 +10,9 @@ use rand::seq::SliceRandom;
 use silverbrook_network::{MAX_PUBLIC_REQUEST_BYTES, call_public_handler};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
-    AddressRecord, Committee, Digest, Epoch, EpochHistory, EpochPage, FinalityCertificate,
-    FinalityHeader, Height, SealChain, SealError, Signed, ValidatorIndex, deserialize_or_default,
-    encode,
+    AddressRecord, CertifiedSeal, Committee, Digest, Epoch, EpochHistory, EpochPage,
+    FinalityCertificate, FinalityHeader, Height, SealChain, SealError, Signed, ValidatorIndex,
+    deserialize_or_default, encode,
 };
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
@@ -156,13 +156,7 @@ impl Membership {
         let Some(answer) = self.clone().query_peer(address.clone(), Some(own_index)).await else {
             return;
         };
-        let mut offer = OFFER_PREFIX.to_vec();
-        for seal in self.epochs.get_seal_page(answer.latest_epoch).iter().map(encode) {
-            if offer.len() + seal.len() > MAX_PUBLIC_REQUEST_BYTES {
-                break;
-            }
-            offer.extend(seal);
-        }
+        let offer = encode_offer(&self.epochs.get_seal_page(answer.latest_epoch));
         if offer != OFFER_PREFIX {
             _ = call_public_handler(&address, &offer, 0).await;
         }
@@ -357,4 +351,43 @@ async fn fetch_last_header(address: &str, epochs: &EpochHistory) -> Option<Final
     let response =
         call_public_handler(address, CERTIFICATE_QUERY, EpochPage::MAX_BYTES).await.ok()?;
     Some(epochs.verify_certificate(borsh::from_slice(&response).ok()?).ok()?.statement)
+}
+
+/// Encodes the longest prefix of `seals` that fits in one public request.
+fn encode_offer(seals: &[CertifiedSeal]) -> Vec<u8> {
+    let mut offer = OFFER_PREFIX.to_vec();
+    for seal in seals.iter().map(encode) {
+        if offer.len() + seal.len() > MAX_PUBLIC_REQUEST_BYTES {
+            break;
+        }
+        offer.extend(seal);
+    }
+    offer
+}
+
+#[cfg(test)]
+mod tests {
+    use silverbrook_types::*;
+
+    use super::{OFFER_PREFIX, encode_offer};
+
+    // A known failure: the seal exceeds `MAX_PUBLIC_REQUEST_BYTES`.
+    #[test]
+    #[should_panic(expected = "the seal is not offered")]
+    fn seal_with_the_approvals_of_500_members_is_offered() {
+        let approvals = (0..500).map(|index| Approval {
+            member: MemberIndex(index),
+            signature: ApprovalSignature::Admin(Ed25519Signature::default()),
+        });
+        let actions = vec![Action::SwitchCircuit];
+        let proposal =
+            ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: 0, actions };
+        let changes = vec![ApprovedChange { proposal, approvals: approvals.collect() }];
+        let seal = CertifiedSeal {
+            certificate: borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0))
+                .unwrap(),
+            seal: Seal { changes, ..Seal::default() }.into(),
+        };
+        assert!(encode_offer(&[seal]) != OFFER_PREFIX, "the seal is not offered");
+    }
 }
