@@ -13,7 +13,9 @@ Taking the last proof as the watermark was rejected: proofs are written first, s
 
 **Cost.** One unsynced write of 20 bytes for each group of finalized heights, and one synced file at each start. It was not timed.
 
-**Limit.** A rollback or loss of all of `history/` includes the watermark. Then only the proofs and the peers show the later heights.
+**Lost watermark.** If the history has no heights, backups and exports take the highest height of the other files. Test: `lost_history_directory_fails_backups_and_exports_also_after_a_start`.
+
+**Open.** If earlier segments remain, the loss resembles an ordinary crash of an earlier release. `loss_of_the_watermark_and_the_last_segment_fails_a_backup` is a known failure.
 
 **Refuted.** A backup has no `active.log`. `verify` and `restore` failed for all four faults in each of its history segments, and `verify` for every damaged file. It passed only deletions of files that the rest replaces.
 `history verify` and `export` failed for every damaged archive, and `export` wrote a deleted one again. That ledger had not pruned, and had no index, evidence or address files.

@@ -15,6 +15,7 @@ use crate::disk::Directory;
 use crate::error::tolerate_loss;
 use crate::frame::read_value;
 use crate::height_log::HeightLog;
+use crate::restart::find_highest_stored_height;
 use crate::retention::Retention;
 use crate::segment::SegmentWriter;
 use crate::storage::MARKER_NAME;
@@ -66,7 +67,12 @@ impl History {
         if marker.is_none() && !names.iter().all(|name| root.path.join(name).exists()) {
             return Err(StorageError::NotDataDirectory { path: root.path.clone() });
         }
-        Self::open_without_marker(root)
+        let mut history = Self::open_without_marker(root)?;
+        // The watermark is lost with the history's directory, but the other files still show heights.
+        if history.list_held().is_empty() {
+            history.log.watermark = find_highest_stored_height(root)?;
+        }
+        Ok(history)
     }
 
     /// Like [`Self::open_read_only`], for a directory that the caller has identified.

@@ -71,18 +71,21 @@ pub fn create_backup(
         write_value(&target, BACKUP_NAME, &false)?;
     }
     // Refuses the backup of another ledger.
-    read_completion(&target)?;
+    let is_update = read_completion(&target)? != Some(false);
     let _lock = target.lock()?;
     prepare_update(&history, &target, epochs)?;
 
     let merged = merge_state(&source, &target, epochs, History::open_read_only)?;
-    let mut held = list_held_heights(&merged.target)?;
-    // No gap shows that the validator's newest batches are damaged, so they are recorded.
+    let held = list_held_heights(&merged.target)?;
     let damaged =
         get_last_height(&held).next().0..get_last_height(&merged.source.list_held()).next().0;
-    held.extend(Some(damaged).filter(|heights| !heights.is_empty()));
-    write_value(&target, HEIGHTS_NAME, &held.iter().collect_vec())?;
-    let inspection = Inspection::new(merged.target, held)?;
+    let mut expected = held.clone();
+    expected.extend(Some(damaged).filter(|heights| !heights.is_empty()));
+    // No gap shows that the validator's newest batches are damaged, so a new backup records them. An
+    // update only fails, because the earlier backup must stay valid.
+    let recorded = if is_update { &held } else { &expected };
+    write_value(&target, HEIGHTS_NAME, &recorded.iter().collect_vec())?;
+    let inspection = Inspection::new(merged.target, expected)?;
     inspection.remove_obsolete_snapshots()?;
     write_value(&target, BACKUP_NAME, &true)?;
     inspection.check_backup(epochs)?;

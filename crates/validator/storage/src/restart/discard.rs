@@ -118,7 +118,7 @@ pub(super) fn get_discard_directory(root: &Directory, restart_digest: Digest) ->
 }
 
 /// The greatest height of any batch, proof, snapshot, index file, aggregate or watermark.
-pub(super) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
+pub(crate) fn find_highest_stored_height(root: &Directory) -> Result<Height> {
     let mut heights = Vec::from_iter(read_aggregate_height(root)?);
     for name in DERIVED_NAMES {
         heights

@@ -15,6 +15,7 @@ pub use self::approval::{
     ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingBan, VotingIdentity,
 };
 pub use self::approval_log::ApprovalLog;
+pub(crate) use self::discard::find_highest_stored_height;
 pub use self::stored_ledger::StoredLedger;
 pub(crate) use self::superseded::remove_superseded_restart;
 pub(crate) use self::unbound::move_data_above_unbound_restarts;

@@ -154,6 +154,23 @@ fn damaged_newest_batch_is_named_and_all_others_are_copied() {
 }
 
 #[test]
+fn update_from_a_history_that_lost_its_end_fails_and_leaves_the_backup_valid() {
+    let ledger = Ledger::generate(5, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..4, 1));
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    let path = source.directory.path().join("history/active.log");
+    let boundary = get_length(&path);
+    ledger.finalize(&source.storage, 4..=5);
+    edit_file(&path, |bytes| bytes.truncate(boundary));
+    for _ in 0..2 {
+        let message = update_backup(&ledger, &source, backup.path()).unwrap_err().to_string();
+        assert!(message.contains("heights 4 to 5"), "{message}");
+        verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap();
+    }
+    assert_eq!(restore_heights(&ledger, backup.path()), (3, vec![1, 2, 3]));
+}
+
+#[test]
 fn readers_of_a_backup_share_its_lock_and_exclude_an_update() {
     let ledger = Ledger::generate(5, 1);
     let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..6, 5));
@@ -313,4 +330,40 @@ fn running_validator_writes_a_deleted_active_segment_again() {
     source.storage.scan_files(|_| std::ops::ControlFlow::Continue(())).unwrap();
     ledger.finalize(&source.storage, 3..=3);
     assert_eq!(update_backup(&ledger, &source, backup.path()).unwrap().height, Height(3));
+}
+
+#[test]
+fn lost_history_directory_fails_backups_and_exports_also_after_a_start() {
+    let ledger = Ledger::generate(3, 1);
+    for is_started in [false, true] {
+        let Validator { storage, directory, archives, .. } = Validator::new(&ledger, 1..4, 1);
+        let (data, backup) = (directory.path(), TempDir::new().unwrap());
+        drop(storage);
+        fs::remove_dir_all(data.join("history")).unwrap();
+        if is_started {
+            drop(ledger.open(data));
+        }
+        let message = create_backup(data, &ledger.epochs, backup.path()).unwrap_err().to_string();
+        assert!(message.contains("heights 1 to 3"), "{message}");
+        let exported = extend_archives(data, &ledger.epochs, archives.path(), IGNORE_PROGRESS);
+        assert!(matches!(exported, Err(StorageError::Missing { .. })));
+
+        ledger.finalize(&ledger.open(data).0, 1..=3);
+        assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(3));
+    }
+}
+
+// A known failure: only the proofs show the lost height, as after a crash of an earlier release.
+#[test]
+#[should_panic(expected = "the backup omits height 2")]
+fn loss_of_the_watermark_and_the_last_segment_fails_a_backup() {
+    let ledger = Ledger::generate(2, 1);
+    let Validator { storage, directory, .. } = Validator::new(&ledger, 1..2, 1);
+    let (data, backup) = (directory.path(), TempDir::new().unwrap());
+    drop(storage);
+    ledger.finalize(&ledger.open(data).0, 2..=2);
+    for name in ["history/active.log", "history/watermark"] {
+        fs::remove_file(data.join(name)).unwrap();
+    }
+    create_backup(data, &ledger.epochs, backup.path()).expect_err("the backup omits height 2");
 }
