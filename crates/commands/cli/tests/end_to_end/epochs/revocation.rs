@@ -56,6 +56,20 @@ fn quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation() {
     check_refusal();
 }
 
+// A known failure: the ledger's rules refuse the revocation of an absent key.
+#[test]
+#[should_panic(expected = "the pending rotation was applied")]
+fn repeated_revocation_voids_a_pending_rotation() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    workspace.expect_json(0, REVOKE);
+    workspace.expect_json(0, PROPOSE);
+    workspace.run_command(REVOKE);
+    let output = workspace.run_command(&format!("change apply change.json {CLUSTER}"));
+    drop((devnet, workspace));
+    assert_ne!(output.code, 0, "the pending rotation was applied");
+}
+
 #[test]
 fn rotation_by_the_member_or_the_quorum_voids_a_pending_one_of_the_other() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
