@@ -307,6 +307,16 @@ fn member_cannot_pause_the_ledger_often_but_can_always_revoke() {
     assert_eq!(rotate(&chain), Ok(()));
 }
 
+// A known failure: voters check a change against the keys of its own epoch only.
+#[test]
+#[should_panic(expected = "voters accept a retired key")]
+fn voters_refuse_a_change_that_installs_a_retired_key() {
+    let mut chain = TestChain::new(4, true);
+    chain.rotate_key("new");
+    let change = chain.approve_change(OWN, vec![chain.create_rotation(0, "transfer")], [0]);
+    chain.check_change(&change).expect_err("voters accept a retired key");
+}
+
 #[test]
 fn seal_omits_a_quorum_rotation_that_a_revocation_in_it_voids() {
     let chain = TestChain::new(4, true);
