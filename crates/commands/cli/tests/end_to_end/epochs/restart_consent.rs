@@ -92,6 +92,16 @@ pub(super) fn start_with_one_consent(workspace: &Workspace, devnet: &Devnet) -> 
     validators
 }
 
+/// Halts a new ledger whose last transfer only validator 3 holds. Also returns that transfer's
+/// height, and the result of [`wait_for_height`] for it.
+pub(super) fn halt_with_one_holder(workspace: &Workspace) -> (Devnet, u64, Value) {
+    let (devnet, _) = start_with_backup(workspace);
+    let height = submit_transfer(workspace, 0, "");
+    let expected = wait_for_height(workspace, 3, height);
+    halt_ledger(workspace, &devnet, height, &[0, 1, 2]);
+    (devnet, height, expected)
+}
+
 /// All members replace the restart after `first_height` with one from validator 3. Returns its
 /// height. The consent covers only the seal of the first restart.
 pub(super) fn restart_from_holder(
@@ -113,10 +123,7 @@ pub(super) fn restart_from_holder(
 #[test]
 fn consent_of_one_member_does_not_publish_an_unconfirmed_restart() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (mut devnet, _) = start_with_backup(&workspace);
-    let height = submit_transfer(&workspace, 0, "");
-    let expected = wait_for_height(&workspace, 3, height);
-    halt_ledger(&workspace, &devnet, height, &[0, 1, 2]);
+    let (mut devnet, height, expected) = halt_with_one_holder(&workspace);
     let first_height = propose_restart(&workspace, 0);
     let validators = start_with_one_consent(&workspace, &devnet);
     let read = workspace.run_command("balance --cluster net --account 7 --validator 1 --timeout 5");

@@ -7,8 +7,7 @@ use super::restart::{
     approve_highest_restart, delete_data_directories, format_approval, install_restart,
     install_restart_with, propose_restart, wait_for_height,
 };
-use super::restart_consent::restart_from_holder;
-use super::restart_evidence::{halt_ledger, start_with_backup};
+use super::restart_consent::{halt_with_one_holder, restart_from_holder};
 use super::{create_profile, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
@@ -239,10 +238,7 @@ fn check_restored_hosts(has_voting_log: bool) {
 #[test]
 fn height_that_only_a_non_approver_holds_survives_a_restart_by_members_without_disks() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (mut devnet, _) = start_with_backup(&workspace);
-    let height = submit_transfer(&workspace, 0, "");
-    let expected = wait_for_height(&workspace, 3, height);
-    halt_ledger(&workspace, &devnet, height, &[0, 1, 2]);
+    let (mut devnet, height, expected) = halt_with_one_holder(&workspace);
     let first_height = propose_restart(&workspace, 0);
     (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
     let validators = [0, 1, 2].map(|index| {
