@@ -50,6 +50,7 @@ pub(crate) fn remove_superseded_restart(
             .is_some_and(|certificate| certificate.statement == *link.header());
     // Restarts of release 2 have no times that order them.
     if are_heights_kept
+        && backup.list_discarded(&epochs.list_all_seals())?.is_empty()
         && !epochs.list_binding_restarts().is_empty()
         && compute_restart_order(&seals) < compute_restart_order(&epochs.list_all_seals())
     {

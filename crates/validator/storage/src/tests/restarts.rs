@@ -15,18 +15,27 @@ use crate::frame::{FrameWriter, write_value};
 use crate::voting_log::LOG_NAME;
 use crate::{
     ApprovalEvidence, ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError,
-    StoredLedger, VotingBan, VotingIdentity, extend_archives, list_archives, verify_archive,
+    StoredLedger, VotingBan, VotingIdentity, create_backup, extend_archives, list_archives,
+    verify_archive,
 };
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 
 /// A chain that restarts the ledger after `height`.
 fn create_restart(ledger: &Ledger, height: u64) -> (EpochHistory, ApprovedRestart) {
+    create_dated_restart(ledger, height, 0)
+}
+
+fn create_dated_restart(
+    ledger: &Ledger,
+    height: u64,
+    proposed_at_ms: u64,
+) -> (EpochHistory, ApprovedRestart) {
     let certificate = ledger.get_batch(height).certificate.clone();
     let (height, header_digest) = (Height(height), certificate.statement.compute_digest());
     let actions = vec![
         Action::Restart { height, header_digest, time_repair: None },
-        Action::BindSignatures { proposed_at_ms: 0 },
+        Action::BindSignatures { proposed_at_ms },
     ];
     let proposal =
         ChangeProposal { authority: Authority::Quorum, sequence: 0, expiry_ms: u64::MAX, actions };
@@ -328,4 +337,20 @@ fn archive_keeps_exactly_the_heights_whose_headers_a_restart_has_certified() {
             verify_archive(&path, &epochs, |_| {}).unwrap();
         }
     }
+}
+
+#[test]
+fn backup_that_is_refused_for_discarded_heights_keeps_its_restart() {
+    let (ledger, backup) = (Ledger::generate(5, 1), tempfile::tempdir().unwrap());
+    let update_after_restart = |height, proposed_at_ms| {
+        let source = Validator::new(&ledger, 1..height + 1, 1);
+        let (epochs, _) = create_dated_restart(&ledger, height, proposed_at_ms);
+        source.storage.write_epochs(&epochs).unwrap();
+        create_backup(source.directory.path(), &epochs, backup.path())
+    };
+    let read_chain = || std::fs::read(backup.path().join(EPOCHS_NAME)).unwrap();
+    update_after_restart(5, 1).unwrap();
+    let expected = read_chain();
+    update_after_restart(3, 2).unwrap_err();
+    assert!(read_chain() == expected, "the refused update has changed the epoch chain");
 }
