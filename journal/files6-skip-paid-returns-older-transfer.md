@@ -6,4 +6,4 @@
 
 **Fix.** An attempt marks the last equal call as superseded. The mark outlasts an expired or rejected attempt. Another host cannot know of an attempt that reached no validator.
 
-**Test:** `resemblance::retry_of_an_unpaid_transfer_does_not_return_an_older_one`.
+**Test:** `resemblance::retry_of_an_unpaid_transfer_does_not_return_an_older_one`. `retry_of_an_unpaid_transfer_on_another_host_pays` is a known failure.

@@ -198,17 +198,34 @@ async fn transfer_that_was_skipped_is_skipped_again() {
     }
 }
 
+async fn pay_and_lose_next_attempt(host: &Host, call: &Call) {
+    assert!(retry_transfer(host, call, None).await);
+    host.ledger.stall_ordering(DAY);
+    let options = create_options(Intent::default());
+    let attempt = pay_call(&host.ledger, &host.index, call, options, drop);
+    tokio::time::timeout(std::time::Duration::from_secs(10), attempt).await.unwrap_err();
+    tokio::time::sleep(2 * DAY).await;
+    host.ledger.drain_mempool().await;
+}
+
+// A known failure: the ledger is the same as after a first payment whose result was lost.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry returned the older transfer")]
+async fn retry_of_an_unpaid_transfer_on_another_host_pays() {
+    let (host, call) = (Host::new(), create_transfer(""));
+    pay_and_lose_next_attempt(&host, &call).await;
+    let other_host = Host { ledger: host.ledger, ..Host::new() };
+    assert!(
+        retry_transfer(&other_host, &call, None).await,
+        "the retry returned the older transfer"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn retry_of_an_unpaid_transfer_does_not_return_an_older_one() {
     for is_expiry_reported in [false, true] {
         let (host, call) = (Host::new(), create_transfer(""));
-        assert!(retry_transfer(&host, &call, None).await);
-        host.ledger.stall_ordering(DAY);
-        let options = create_options(Intent::default());
-        let attempt = pay_call(&host.ledger, &host.index, &call, options, drop);
-        tokio::time::timeout(std::time::Duration::from_secs(10), attempt).await.unwrap_err();
-        tokio::time::sleep(2 * DAY).await;
-        host.ledger.drain_mempool().await;
+        pay_and_lose_next_attempt(&host, &call).await;
         if is_expiry_reported {
             finish_call(&host.index, &call, &CallEnd::Expired).unwrap();
         }
