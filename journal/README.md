@@ -113,6 +113,7 @@ time. The current rules and figures are in [docs/](../docs).
 
 - [An archived statement that started after its end succeeded](archived-statement-starts-after-end.md)
 - [Archives of a discarded restart stood for the ledger](archives-of-repeated-restarts.md)
+- [An expiry chose the archives of a discarded restart](archives-ordered-by-expiry.md)
 - [A backup with the aggregate of other heights passed](backup-aggregate-not-verified.md)
 - [A failed update ruined its backup](backup-failed-update-ruins-backup.md)
 - [The gateway paid a file of release 1 again](backup-gateway-run-repays-release-1-file.md)
@@ -125,6 +126,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A write-protected backup could not be read](backup-read-only-backup-not-restorable.md)
 - [A restore hid missing heights](backup-restore-hides-missing-heights.md)
 - [Scheduled pruning undid an import](backup-schedule-prunes-import-at-once.md)
+- [`backup verify` passed a damaged file of quotas](backup-verify-skips-quotas.md)
 - [A wiped validator was ready before it had its history](backup-wiped-validator-ready-before-refetch.md)
 - [`audit --follow` ignored `--min-height`](client-audit-follow-ignores-min-height.md)
 - [A pause of the own validator hid kept history for two minutes](client-brief-pause-hides-kept-history.md)
@@ -156,6 +158,15 @@ time. The current rules and figures are in [docs/](../docs).
 - [A preempted run sent its rejected rows again](clients3-other-run-changes-outcomes.md)
 - [A refused retry left a payment without a result in the call log](clients3-refused-retry-drops-logged-result.md)
 - [`--skip-paid` took invoice 0004712 for 0004711](clients3-skip-paid-drops-new-invoice.md)
+- [A row with a corrected payer was not compared with its run](clients5-corrected-payer-pays-twice.md)
+- [References of one day made the comparison quadratic](clients5-dated-references-stall-runs.md)
+- [A gateway's row refused the later ids of its standing order](clients5-gateway-id-refuses-later-ids.md)
+- [The first row of a paid linked group was not recognized](clients5-linked-group-first-row-missed.md)
+- [`transfer --key` did not cache its own key](clients5-own-key-missing-after-pruning.md)
+- [A title with two dates was refused](clients5-period-title-refused.md)
+- [The retry of a file of rejected rows was refused](clients5-rejected-file-retry-refused.md)
+- [`--skip-paid` took one invoice of a day for another](clients5-skip-paid-drops-dated-reference.md)
+- [`--skip-paid` took `2027.020` for `2027.002`](clients5-skip-paid-drops-decimal-reference.md)
 - [A backlog of concurrent requests was copied to a second validator](concurrent-backlog-is-copied.md)
 - [A validator that caught up across epochs muted the leader](core-catch-up-across-epochs-mutes-leader.md)
 - [Anonymous calls gave members and probes 429 behind a proxy](core-changes-route-drains-rate-limit.md)
@@ -172,6 +183,8 @@ time. The current rules and figures are in [docs/](../docs).
 - [A validator whose disk hung during a seal banned the next leader](core3-hung-disk-at-seal-bans-leader.md)
 - [One member's waiting calls stopped every other member's payments](core3-one-member-takes-all-waiters.md)
 - [Two queued requests with one id both executed](core3-queued-reused-id-pays-twice.md)
+- [A reused request id made a validator refuse all requests](core5-dropped-reused-id-cuts-off-validator.md)
+- [A validator never found peers that had all moved and rotated their keys](core5-moved-rotated-peers-unreachable.md)
 - [Validators answered from the index of discarded heights](disk-restart-keeps-discarded-index.md)
 - [A reused request id executed again](disk-reused-request-id-pays-again.md)
 - [An unreadable sector was never repaired](disk-unreadable-sector-never-repaired.md)
@@ -179,6 +192,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A frozen member could not revoke its stolen key](epochs-frozen-member-cannot-revoke.md)
 - [After a time repair, a running gateway paid nothing](epochs-gateway-stuck-after-time-repair.md)
 - [`init` commented out the addresses that it was given](epochs-init-comments-out-addresses.md)
+- [A repeated revocation voids no pending rotation](epochs-repeated-revocation-voids-nothing.md)
 - [A restart was approved away from its validator](epochs-restart-approved-without-data-dir.md)
 - [A restart named a height whose state nobody had](epochs-restart-at-height-without-state.md)
 - [A restart dropped a saved height that both intact validators had signed](epochs-restart-drops-signed-height.md)
@@ -189,6 +203,12 @@ time. The current rules and figures are in [docs/](../docs).
 - [A rotation destroyed another key](epochs-rotate-overwrites-other-key.md)
 - [A rotation put a revoked key back in force](epochs-rotate-reinstates-revoked-key.md)
 - [Clients kept calling a lost host](epochs-stale-address-after-recovery.md)
+- [Voters accept a seal that installs a retired key](epochs-voters-accept-retired-key.md)
+- [Voters accepted a seal that removes too many validators](epochs-voters-accept-too-many-removals.md)
+- [Cached addresses hid a profile's updated URLs](epochs6-cached-addresses-hide-updated-urls.md)
+- [One refusing validator blocked a client that relied on published addresses](epochs6-one-refusing-validator-blocks-client.md)
+- [A restart installed the key of a voided rotation](epochs6-restart-installs-voided-key.md)
+- [A key replacement in a restart left the member's pending rotation valid](epochs6-restart-key-keeps-pending-rotation.md)
 - [`transfer --key` skipped its check after an expired attempt](files-expired-key-skips-check.md)
 - [A command marked its result as reported before it ended](files-interrupted-after-result.md)
 - [A row with the rewritten reference of a keyed payment was paid](files-keyed-rewritten-reference.md)
@@ -199,6 +219,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [`open-account` advised a retry on any host](files-open-account-retry-other-host.md)
 - [A row counted as paid because an equal row with another id was](files-other-id-counted-as-paid.md)
 - [A repeated run paid a part without `--allow-partial`](files-partial-without-flag.md)
+- [A reference was paid again after exponent notation had rounded it](files-reference-in-exponent-notation-pays-again.md)
 - [A removed separator hid a paid reference](files-reference-punctuation.md)
 - [A file of rejected rows missed a payment made during its run](files-rejected-file-misses-payment.md)
 - [A repeated job issued a corrected row again](files-rejected-row-paid-twice.md)
@@ -221,6 +242,15 @@ time. The current rules and figures are in [docs/](../docs).
 - [A command reported a refusal and still paid](files4-old-validators-paid-but-exit-2.md)
 - [A retyped id of mixed case was paid again](files4-retyped-mixed-case-id-pays-again.md)
 - [`--skip-paid` dropped the next long invoice number](files4-skip-paid-drops-next-long-invoice.md)
+- [Unrelated gateway runs starved a large linked group](files6-large-linked-group-starved.md)
+- [A timestamp with rewritten seconds was paid again](files6-rewritten-time-paid-twice.md)
+- [A rounded reference was paid again after a keyed payment](files6-rounded-reference-after-transfer.md)
+- [After one `transfer --skip-paid`, the other rows of that request were paid again](files6-second-skip-pays-twice.md)
+- [`--skip-paid` dropped `GEN Feb 2027` after `GEN Jan 2027`](files6-skip-paid-drops-month-words.md)
+- [The retry of an unpaid `transfer` returned an older payment](files6-skip-paid-returns-older-transfer.md)
+- [A gateway that started on an idle ledger called a kept height discarded](gate6-idle-gateway-calls-kept-height-discarded.md)
+- [`/ready` stayed 200 while a full call log refused every token](gate6-ready-with-full-call-log.md)
+- [Two slow exports still delay others' balances and runs](gate6-slow-exports-still-stall-runs.md)
 - [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
 - [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
 - [A confirmation that a key is unpaid could miss the newest height](gateway-confirmation-misses-height.md)
@@ -233,6 +263,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [Two spellings of one key were two payments](gateway-key-spelling-pays-twice.md)
 - [A paid call got 503 `overloaded`](gateway-overloaded-after-payment.md)
 - [A paid key got 403 after its token was restricted](gateway-paid-key-gets-403.md)
+- [A paying token could fill the call log for all tokens](gateway-paying-token-fills-call-log.md)
 - [A UUIDv7 that was dated ahead was paid again after pruning](gateway-postdated-key-pays-twice.md)
 - [A read-only token could fill the call log](gateway-read-only-token-fills-call-log.md)
 - [A gateway with a hung disk stayed ready](gateway-ready-with-hung-disk.md)
@@ -248,12 +279,16 @@ time. The current rules and figures are in [docs/](../docs).
 - [The last contributor to genesis can choose the first leaders](genesis-last-contributor-chooses-leaders.md)
 - [One member's address kept every other validator from starting](guards-advertised-address-stops-every-restart.md)
 - [A public history path revealed transfers](guards-public-history-path-reveals-transfers.md)
+- [`history verify` accepted batches that validators refuse](history-verify-ignores-row-guards.md)
 - [Junk provers made honest validators complain of an honest leader](junk-provers-cause-complaints.md)
 - [A quorum's pending rotation undid a revocation](keys-quorum-rotation-survives-revocation.md)
 - [A slightly fast clock gave a false `no_quorum`](keys2-fast-clock-false-no-quorum.md)
 - [A rotation installed a pending key that was stolen](keys2-rotation-installs-stolen-pending-key.md)
 - [Load during a large genesis proof stalled validators and exhausted memory](large-genesis-under-load.md)
+- [A few small requests starved a large one](large-request-starved.md)
 - [A command that started before a restarted ledger waited for a discarded height](late-restart-blocks-command.md)
+- [A light member waits for one request of each heavy member](light-member-behind-equal-requests.md)
+- [A closed data directory stayed locked](lock-inherited-by-child.md)
 - [A new leader proposed in a round that already had votes](new-leader-round-already-voted.md)
 - [A new leader was silent while it caught up](new-leader-silent-while-catching-up.md)
 - [Delays that remain, and the attempts at them](open-delays.md)
@@ -267,9 +302,14 @@ time. The current rules and figures are in [docs/](../docs).
 - [An offline rotation left the retired key in its `--key-file`](operator3-key-file-rotation-never-installed.md)
 - [A repeated rotation failed and left the key in force in a side file](operator3-repeated-rotation-fails-with-key-set-aside.md)
 - [A restart replaced a saved height with a losing branch](operator3-restart-replaces-verified-height.md)
+- [An archive's heights that a restart had certified counted as discarded](ops5-export-omits-heights-certified-by-restart.md)
+- [A gateway reported a height as discarded that a restart had kept](ops5-gateway-calls-kept-height-discarded.md)
+- [A gateway wrote a discarded height back to its profile](ops5-gateway-restores-discarded-height.md)
+- [A member that joined later could not generate its key for a restart](ops5-joined-member-cannot-replace-key-for-restart.md)
 - [Three kinds of id were misjudged](payments5-id-spellings-misjudged.md)
 - [A quoted, mistyped row above the header was dropped](payments5-quoted-row-above-header-dropped.md)
 - [A correction in the whole file was still paid twice](payments5-whole-file-correction-pays-twice.md)
+- [One caller's queries excluded others from the peer port](peer-port-queries-exclude-peers.md)
 - [A prune broke a running validator of release 2](prune-beside-earlier-release.md)
 - [A prune made a read without a start fail](prune-overtakes-read-without-start.md)
 - [Complete archives were refused in three cases](reads-archive-reads-refused.md)
@@ -288,14 +328,17 @@ time. The current rules and figures are in [docs/](../docs).
 - [Reads waited for a dead own validator, and then omitted kept history](reads-pruned-reads-own-validator-down.md)
 - [A search missed a number that was sent as text](reads-search-misses-numeric-text.md)
 - [After pruning, a cut-off validator delayed reads with a proof](reads2-cut-off-validator-delays-pruned-reads.md)
-- [A balance proof of the genesis state needs a token for its path](reads2-genesis-state-proof-refused.md)
+- [A balance proof of the genesis state needed a token for its path](reads2-genesis-state-proof-refused.md)
 - [Junk tokens gave members' new tokens 429 behind a proxy](reads2-invalid-tokens-drain-rate-limit.md)
 - [One stopped validator made every read without a start fail](reads2-other-validator-down-fails-reads.md)
+- [A gateway's cached result did not reach its profile](reads6-cached-result-not-in-profile.md)
+- [`--replace-key` accepts a voided key file when clocks differ (open)](reads6-time-repair-installs-voided-key.md)
 - [A recovered validator recovered again after a missed seal](record-intact-validator-recovers-again-and-halts.md)
 - [A long pause multiplied the leader timeout](record-pause-inflates-leader-timeout.md)
 - [One stale peer made a validator with a valid key exit with code 2](record-stale-peer-makes-validator-exit-2.md)
 - [After an outage, the leader kept proposing a batch that was too old](record-stale-proposal-after-outage.md)
 - [A wiped validator served no reads while one of its three peers lied](recovery-with-one-liar.md)
+- [A refused update deleted a backup's restart](refused-backup-update-removes-restart.md)
 - [Files above a restart of release 2 stayed in use](release-2-restart-leaves-files.md)
 - [A voting log of release 2 names no validator](release-2-voting-log-has-no-owner.md)
 - [A proof that was made again after a key rotation was not served](remade-proof-is-not-served.md)
@@ -303,24 +346,29 @@ time. The current rules and figures are in [docs/](../docs).
 - [The approver of an abandoned restart did not vote until the next seal](restart-abandoned-approver-never-votes.md)
 - [A proposer's false header halted the restarted ledger](restart-false-header-halts-again.md)
 - [A host that was restored from an image voted twice after a restart](restart-image-approves-twice.md)
+- [A member approved a restart with a validator key that its host lacks](restart-installs-key-that-host-lacks.md)
 - [A restart lost a height that only a non-approver held](restart-loses-height-of-non-approver.md)
 - [A member without its validator key could not take part in a restart](restart-needs-validator-key.md)
+- [A restart lost heights that only a later member held](restart-omits-later-member.md)
 - [Approving two restarts signed two headers of one height](restart-signs-two-headers.md)
+- [Commands failed without a cause while a restarted ledger waited](restart-wait-fails-commands.md)
 - [An approver voted in the ended epoch once its volume was back](restart2-approver-votes-with-remounted-volume.md)
 - [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
 - [A replaced host approved a restart a second time](restart2-lost-host-approves-again.md)
 - [A second restart of one epoch discarded the first without consent](restart2-second-restart-needs-no-consent.md)
 - [A payment command waited for a discarded height](restart4-early-submit-waits-for-discarded-height.md)
 - [Gaps in the wait for absent validators](restart4-unconfirmed-restart.md)
-- [A backup from the wait of a superseded restart is unusable](restart5-backup-during-wait-becomes-unusable.md)
+- [A backup from the wait of a superseded restart was unusable](restart5-backup-during-wait-becomes-unusable.md)
 - [A member without its host and validator key could not approve a restart](restart5-lost-host-cannot-use-replace-key.md)
 - [One member's consent published an unconfirmed restart](restart5-one-waiver-publishes-unconfirmed-restart.md)
 - [A used permit counted as an intact record in a second restart](restart5-used-permit-counts-as-intact-in-second-restart.md)
-- [Retired keys redirect a client's confirmations](retired-keys-redirect-confirmations.md)
+- [Retired keys redirected a client's confirmations](retired-keys-redirect-confirmations.md)
 - [A client accepted the signatures of retired keys](retired-keys-sign-for-stale-client.md)
 - [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
 - [A row in flight in `submit` and under a key was paid twice](row-in-flight-in-two-lanes.md)
 - [A test of the client raced with its route](silent-validator-test-race.md)
+- [A failed update invalidated a good backup](storage-failed-update-records-lost-heights.md)
+- [A history that had lost its end passed for a shorter one](storage-lost-history-tail-unnoticed.md)
 - [A damaged active segment shortened backups and exports](storage2-damaged-active-segment-shortens-backup.md)
 - [One member's import made another's validator unready](storage2-import-makes-peer-unready.md)
 - [A pruned validator did not resume after its repair](storage2-pruned-scattered-damage-halts.md)
@@ -339,3 +387,4 @@ time. The current rules and figures are in [docs/](../docs).
 - [Pruning passed heights that no archive held](store-prune-skips-unarchived-gap.md)
 - [Scattered damage halted the ledger with stale reads](store-scattered-damage-halts-with-stale-reads.md)
 - [The voting log grew across starts](store-voting-log-grows-across-restarts.md)
+- [A repeated `transfer --skip-paid` paid again](transfer-skip-paid-twice-pays-again.md)
