@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use silverbrook_client::get_unix_time_ms;
+use silverbrook_client::{find_fork_height, get_unix_time_ms};
 use silverbrook_runs::{Ledger, LedgerTime, PaymentRow, SavedCall};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 use silverbrook_types::{
@@ -117,6 +117,11 @@ impl JournalReader<'_> {
                 requests.push((SavedCall { time, first_index, request_id, outcomes }, transfers));
             }
         }
+        // A restart may have discarded the later results. The index reads any that it kept from the ledger.
+        let client = self.context.ledger.client();
+        client.refresh_epochs().await;
+        let fork_height = find_fork_height(client.epochs(), None);
+        requests.retain(|(call, _)| fork_height.is_none_or(|height| call.time.height <= height));
         Ok(self.context.index.import_journal(&requests)?)
     }
 

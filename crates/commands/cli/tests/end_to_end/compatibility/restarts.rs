@@ -7,9 +7,9 @@ use silverbrook_ceremony::first_start::RecoveryMarker;
 use silverbrook_storage::{ApprovalLog, Options, Storage, verify_archive};
 use silverbrook_types::{Epoch, Height, ValidatorIndex};
 
-use super::{Fixtures, assert_contains, list_versions, open_storage};
+use super::{Fixtures, SUBMIT, assert_contains, list_versions, open_storage};
 use crate::epochs::{CLUSTER, submit_transfer};
-use crate::harness::{lock_machine, wait_until};
+use crate::harness::{find_free_ports, lock_machine, wait_until};
 use crate::storage::{install_restart_with_options, save_transfers};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
@@ -195,4 +195,30 @@ fn discarded_batches_that_release_2_imported_are_moved_out_of_the_history() {
         open_storage(&workspace, Options::default()).1.list_stored(),
         [Height(2)..Height(5)]
     );
+}
+
+#[test]
+fn rows_of_a_release_1_journal_are_paid_after_a_restart_has_discarded_them() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let workspace = &fixtures.workspace;
+    for index in 0..4 {
+        fs::remove_dir_all(workspace.get_path(&format!("net/validator-{index}/data"))).unwrap();
+    }
+    fs::remove_file(workspace.get_path("net/verified-height-4b13d315e2ccd247")).unwrap();
+    let port = find_free_ports(8).unwrap();
+    let generate = "devnet --dir net --accounts-file accounts.csv --generate-only --base-port";
+    assert_eq!(workspace.run_command(&format!("{generate} {port}")).code, 0);
+    install_restart_with_options(workspace, " --discard-through 100");
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    // The index follows the restart before it meets the journal.
+    workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 3 --amount 9 --key first"));
+    let get_balance = || {
+        let result = workspace.expect_json(0, &format!("balance {CLUSTER} --account 2"));
+        result["balance"].as_str().unwrap().parse::<u64>().unwrap()
+    };
+    let initial_balance = get_balance();
+
+    workspace.write_file("payments.csv", "from,to,amount,reference\n0,2,10,1\n");
+    let result = workspace.expect_json(0, &format!("{SUBMIT} --skip-paid"));
+    assert_eq!((&result["saved_earlier"], get_balance()), (&json!(0), initial_balance + 10));
 }

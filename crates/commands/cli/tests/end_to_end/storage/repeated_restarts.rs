@@ -30,7 +30,12 @@ pub fn install_restart_with_options(workspace: &Workspace, options: &str) {
     let format_options =
         |index| format!("restart.json --config net/validator-{index}/node.toml{options}");
     for index in 0..4 {
-        let key = format!("--admin-key net/validator-{index}/admin.key");
+        let directory = format!("net/validator-{index}");
+        let key = if workspace.get_path(&format!("{directory}/admin.key")).exists() {
+            format!("--admin-key {directory}/admin.key")
+        } else {
+            format!("--online-keys {directory}/transfer.key {directory}/validator.key")
+        };
         workspace.expect_json(
             0,
             &format!("change approve {} {key} --output {index}.json", format_options(index)),
