@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use silverbrook_client::Client;
+use silverbrook_client::{Client, HeightRecord};
 use silverbrook_types::{Digest, Epoch, Height};
 
 use crate::counter_file::CounterFile;
@@ -28,7 +28,7 @@ struct StateFiles {
     /// Holds a height, and the epoch and digest of its header. It counts only while that height is the
     /// stored one, which may have been copied from another host, so it needs no fsync.
     height_epoch_path: PathBuf,
-    written_height_epoch: Option<(Height, Epoch)>,
+    written_record: Option<HeightRecord>,
     /// The latest epoch at the last store.
     known_epoch: Epoch,
     epoch_cache: EpochCache,
@@ -39,11 +39,14 @@ impl StateGuard {
     pub(crate) fn new(client: &Client, directory: &Path, epoch_cache: EpochCache) -> Self {
         let [height_path, height_epoch_path] = get_paths(client, directory);
         let height = CounterFile::load(height_path);
-        client.raise_verified_height(Height(height.get_value().unwrap_or_default()));
+        let stored_height = Height(height.get_value().unwrap_or_default());
+        client.raise_verified_height(stored_height);
+        let written_record = read_header_file(&height_epoch_path, stored_height);
+        written_record.into_iter().for_each(|record| client.raise_persistent_height(record));
         let files = Arc::new(Mutex::new(StateFiles {
             height,
             height_epoch_path,
-            written_height_epoch: None,
+            written_record,
             known_epoch: client.epochs().get_latest().epoch(),
             epoch_cache,
         }));
@@ -71,7 +74,9 @@ impl Drop for StateGuard {
 impl StateFiles {
     fn discard_height_above_restart(&mut self, client: &Client) {
         let Some(height) = self.height.get_value().map(Height) else { return };
-        let Some((epoch, digest)) = read_header_file(&self.height_epoch_path, height) else {
+        let Some(HeightRecord { epoch, header_digest: digest, .. }) =
+            read_header_file(&self.height_epoch_path, height)
+        else {
             return;
         };
         let later_seals = client.epochs().list_seals(epoch, Epoch(u32::MAX));
@@ -97,24 +102,24 @@ impl StateFiles {
         {
             self.discard_height_above_restart(client);
         }
-        let Height(height) = client.get_persistent_height();
-        if height > 0 {
-            self.height.raise_value(height);
-        }
-        if let Some(header) = client.get_highest_header()
-            && let (height, epoch) = (header.height, header.epoch)
-            && Some(height.0) == self.height.get_value()
-            && self.written_height_epoch.replace((height, epoch)) != Some((height, epoch))
-        {
-            // Without the file, a restart only does not lower the height.
-            _ = self.height.run_if_stored(height.0, || {
-                std::fs::write(
-                    &self.height_epoch_path,
-                    format!("{height} {epoch} {}\n", header.compute_digest()),
-                )
-            });
+        if let Some(record) = client.get_persistent_height().filter(|record| record.height.0 > 0) {
+            self.store_record(record);
         }
         self.epoch_cache.store(client.get_known_addresses());
+    }
+
+    fn store_record(&mut self, record: HeightRecord) {
+        let HeightRecord { height, epoch, header_digest } = record;
+        self.height.raise_value(height.0);
+        if Some(height.0) == self.height.get_value()
+            && self.written_record.replace(record) != Some(record)
+        {
+            let digest = header_digest.map(|digest| format!(" {digest}")).unwrap_or_default();
+            // Without the file, a restart only does not lower the height.
+            _ = self.height.run_if_stored(height.0, || {
+                std::fs::write(&self.height_epoch_path, format!("{height} {epoch}{digest}\n"))
+            });
+        }
     }
 }
 
@@ -122,7 +127,7 @@ impl Session {
     /// The digest of the header at the client's verified height, if it is stored.
     pub fn read_verified_digest(&self) -> Option<Digest> {
         let [_, path] = get_paths(&self.client, &self.state_directory);
-        read_header_file(&path, self.client.get_verified_height())?.1
+        read_header_file(&path, self.client.get_verified_height())?.header_digest
     }
 }
 
@@ -132,11 +137,16 @@ fn get_paths(client: &Client, directory: &Path) -> [PathBuf; 2] {
         .map(|name| directory.join(format!("{name}-{genesis_root:.16}")))
 }
 
-/// The epoch and the digest of the header at `height`.
-fn read_header_file(path: &Path, height: Height) -> Option<(Epoch, Option<Digest>)> {
+/// `None` unless the file is that of `height`.
+fn read_header_file(path: &Path, height: Height) -> Option<HeightRecord> {
     let text = std::fs::read_to_string(path).ok()?;
     let mut fields = text.strip_prefix(&format!("{height} "))?.strip_suffix('\n')?.split(' ');
-    Some((Epoch(fields.next()?.parse().ok()?), fields.next().and_then(|field| field.parse().ok())))
+    let epoch = Epoch(fields.next()?.parse().ok()?);
+    Some(HeightRecord {
+        height,
+        epoch,
+        header_digest: fields.next().and_then(|field| field.parse().ok()),
+    })
 }
 
 /// Blocks until the state of every open session is durable. Without a change it does no I/O.

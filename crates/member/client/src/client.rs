@@ -20,7 +20,7 @@ use crate::keyring::Keyring;
 use crate::linger::LingerEstimator;
 use crate::liveness::Probes;
 use crate::routing::{CallableValidators, Route, Suspensions};
-use crate::{CallError, ClientError, Endpoint, KnownAddresses};
+use crate::{CallError, ClientError, Endpoint, HeightRecord, KnownAddresses};
 
 /// Bound on expired requests that are being resolved at once. Each one calls every validator.
 const MAX_CONCURRENT_RESOLUTIONS: usize = 64;
@@ -61,7 +61,8 @@ pub(crate) struct Shared {
     /// When other validators were last asked for their heights. Held while they are asked.
     pub(crate) heights_sampled_at: tokio::sync::Mutex<Option<Instant>>,
     state_store: OnceLock<StateStore>,
-    min_persistent_height: Mutex<Height>,
+    /// The highest height that an earlier process verified.
+    restored_height: Mutex<Option<HeightRecord>>,
 }
 
 impl Client {
@@ -105,7 +106,7 @@ impl Client {
             confirmations: Confirmations::default(),
             background_refresh_due_at: Mutex::new(Instant::now()),
             state_store: OnceLock::new(),
-            min_persistent_height: Mutex::default(),
+            restored_height: Mutex::default(),
             epochs,
         };
         Ok(Self { shared: Arc::new(shared), route })
@@ -161,6 +162,7 @@ impl Client {
         let certified_height = self.get_highest_header().map(|header| header.height);
         let height = restart_height.max(certified_height.unwrap_or_default());
         self.shared.certificates.replace_height(discarded_height, height);
+        self.shared.restored_height.lock().take_if(|record| record.height > restart_height);
     }
 
     /// The header of the highest certificate that this process has verified.
@@ -170,16 +172,25 @@ impl Client {
 
     /// The height for the function of [`Self::set_state_store`]. Unlike the verified height, it omits
     /// one that was only passed to [`Self::raise_verified_height`], which a restart may have discarded.
-    pub fn get_persistent_height(&self) -> Height {
-        let certified_height = self.get_highest_header().map_or(Height(0), |header| header.height);
-        let min_height = *self.shared.min_persistent_height.lock();
-        certified_height.max(self.limit_to_verified_height(min_height))
+    pub fn get_persistent_height(&self) -> Option<HeightRecord> {
+        let certified = self.get_highest_header().map(|header| HeightRecord {
+            height: header.height,
+            epoch: header.epoch,
+            header_digest: Some(header.compute_digest()),
+        });
+        let restored = *self.shared.restored_height.lock();
+        restored.into_iter().chain(certified).max_by_key(|record| record.height)
     }
 
-    /// Makes [`Self::store_verified_state`] store at least `height`, which an earlier process verified.
-    pub fn raise_persistent_height(&self, height: Height) {
-        let mut min_height = self.shared.min_persistent_height.lock();
-        *min_height = height.max(*min_height);
+    /// Makes [`Self::store_verified_state`] store at least `record`, which an earlier process verified.
+    pub fn raise_persistent_height(&self, record: HeightRecord) {
+        let get_rank = |record: HeightRecord| (record.height, record.header_digest.is_some());
+        let mut restored = self.shared.restored_height.lock();
+        if record.height <= self.get_verified_height()
+            && Some(get_rank(record)) > restored.map(get_rank)
+        {
+            *restored = Some(record);
+        }
     }
 
     /// Sets the function that makes the verified height and epochs durable, for all clones and derived

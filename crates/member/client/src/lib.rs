@@ -78,7 +78,7 @@ pub use lane::{LaneReader, VerifiedPage};
 pub use proof_file::{ProofFile, ProofVerifier, VerifiedClaim};
 pub use read::{VerifiedAccount, VerifiedAccountTable};
 pub use receipt::{Completion, SavedOperations, VerifiedCall, VerifiedReceipt};
-pub use restart::{EpochId, find_fork_height, find_restart_height};
+pub use restart::{EpochId, HeightRecord, find_fork_height, find_restart_height};
 pub use signer::{DEFAULT_EXPIRY, RequestSigner, describe_clock_error, get_unix_time_ms};
 pub use transport::{Endpoint, is_proxy_url, parse_api_url};
 pub use window::SendWindow;

@@ -14,6 +14,15 @@ pub struct EpochId {
     start_digest: Digest,
 }
 
+/// A verified height, with the data that shows whether a later restart keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeightRecord {
+    pub height: Height,
+    /// Only a restart that ends this epoch or a later one can discard `height`.
+    pub epoch: Epoch,
+    pub header_digest: Option<Digest>,
+}
+
 impl EpochId {
     /// `None` if `epochs` has not reached `number`.
     pub fn find(epochs: &EpochHistory, number: Epoch) -> Option<Self> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use silverbrook_client::{EpochId, find_fork_height};
+use silverbrook_client::{EpochId, HeightRecord, find_fork_height};
 use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +24,10 @@ impl LaneCursor {
 
     pub(crate) fn find_header_digest(&self, height: Height) -> Option<Digest> {
         self.last_header.filter(|last| last.0 == height).map(|last| last.1)
+    }
+
+    pub(crate) fn create_height_record(&self, height: Height, epoch: Epoch) -> HeightRecord {
+        HeightRecord { height, epoch, header_digest: self.find_header_digest(height) }
     }
 }
 
@@ -124,7 +128,8 @@ impl State {
     /// Passes the `height` of a cached result to the client's state store, before it is returned.
     pub(crate) async fn persist_cached_height(self: &Arc<Self>, height: Height) {
         if height <= self.start_height && height.0 > self.persisted_height.load(Ordering::Acquire) {
-            self.client.raise_persistent_height(height);
+            let record = self.view.borrow().cursor.create_height_record(height, self.start_epoch);
+            self.client.raise_persistent_height(record);
             self.run_blocking(|state| state.client.store_verified_state()).await;
             self.persisted_height.fetch_max(height.0, Ordering::Release);
         }

@@ -12,6 +12,7 @@ pub mod restart;
 mod restart_backups;
 mod restart_consent;
 mod restart_evidence;
+mod restart_gateways;
 mod restart_keys;
 mod restart_proposals;
 mod revocation;

@@ -258,7 +258,7 @@ fn gateway_stores_the_height_of_a_cached_result_in_a_new_profile() {
 }
 
 /// The paths of the profile's verified height, that height's epoch, and the epoch chain.
-fn list_profile_caches(workspace: &Workspace, devnet: &Devnet) -> [PathBuf; 3] {
+pub(super) fn list_profile_caches(workspace: &Workspace, devnet: &Devnet) -> [PathBuf; 3] {
     ["verified-height", "verified-epoch", "epochs"]
         .map(|name| workspace.get_path(&format!("net/{name}-{:.16}", devnet.get_genesis_root())))
 }

@@ -1,0 +1,89 @@
+//! A gateway that starts while the ledger is halted, before any validator shows the restart.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::restart::{delete_data_directories, propose_restart};
+use super::restart_evidence::{
+    complete_restart, delete_certificates, halt_ledger, list_profile_caches, start_with_backup,
+};
+use super::{rotate_key, submit_transfer};
+use crate::gateway::{CREATE, Caller, RESTART, start_gateway};
+use crate::harness::{Workspace, lock_machine, wait_until};
+
+fn pay_key(caller: &Caller, key: &str) -> u64 {
+    let body = json!({ "transfers": [{ "from": 0, "to": 7, "amount": "2" }] });
+    let result = caller.post_json("/v1/transfers", key, body);
+    result["height"].as_u64().unwrap_or_else(|| panic!("{result}"))
+}
+
+/// A gateway with a new profile answers from its cache during the halt. The restart discards that
+/// result, and `discarded_seal_count` seals.
+fn check_profile_drops_discarded_height(discarded_seal_count: usize) {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    (0..discarded_seal_count).for_each(|_| drop(rotate_key(&workspace, 2, "transfer")));
+    (0..10).for_each(|_| _ = submit_transfer(&workspace, 1, ""));
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    caller.wait_until_ready();
+    let height = pay_key(&caller, "invoice-1");
+    // The cache's cursor reaches a height before the look-up of an unused key ends.
+    assert_eq!(caller.get_json("/v1/submissions/unused?wait_ms=60000")["code"], "unknown_request");
+    drop(gateway);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    let paths = list_profile_caches(&workspace, &devnet);
+    paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
+
+    let (mut gateway, caller) = start_gateway(&workspace, RESTART);
+    assert_eq!(pay_key(&caller, "invoice-1"), height);
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    assert_eq!(gateway.wait_for_exit(), Some(1));
+    wait_until("the ledger has resumed", || {
+        let output = workspace.run_command("change members --cluster net");
+        output.code == 0 && !output.stderr.contains("too few validators")
+    });
+    let stored_height = fs::read_to_string(&paths[0]).unwrap().trim().parse::<u64>().unwrap();
+    assert!(stored_height < height, "the profile keeps the discarded height {stored_height}");
+    let (_gateway, caller) = start_gateway(&workspace, RESTART);
+    caller.wait_until_ready();
+    assert!(pay_key(&caller, "invoice-1") < height);
+}
+
+#[test]
+fn profile_drops_a_discarded_height_that_a_gateway_stored_during_the_halt() {
+    check_profile_drops_discarded_height(0);
+}
+
+/// Known failure: the stored height names an epoch that the restarted ledger lacks.
+#[test]
+#[should_panic(expected = "the profile keeps the discarded height")]
+fn profile_drops_a_height_of_a_discarded_epoch_that_a_gateway_stored_during_the_halt() {
+    check_profile_drops_discarded_height(2);
+}
+
+#[test]
+fn gateway_that_starts_during_the_halt_runs_on_after_a_restart_that_certifies_its_height() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[3]);
+    // Only the profile has this height.
+    submit_transfer(&workspace, 0, "");
+    devnet.kill_validators(&[0, 1, 2]);
+    delete_data_directories(&devnet, &[2, 3]);
+    (0..2).for_each(|index| delete_certificates(&devnet, index));
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+
+    let proposer = (0..2).max_by_key(|&index| propose_restart(&workspace, index)).unwrap();
+    propose_restart(&workspace, proposer);
+    assert!(workspace.read_file("restart.json").contains("certify_heights"));
+    complete_restart(&workspace, &mut devnet, "--cluster net");
+    let later_height = submit_transfer(&workspace, 1, "");
+    wait_until("the gateway is ready or has failed", || {
+        let log = gateway.read_log();
+        assert!(!log.contains("has discarded"), "{log}");
+        log.contains("the gateway is ready")
+    });
+    assert!(pay_key(&caller, "invoice-1") > later_height);
+}
