@@ -44,6 +44,7 @@ struct Search {
     /// A call that has ended frees its file.
     file: Weak<PaymentFile>,
     token: Arc<Token>,
+    /// Closed once the call has timed out, which cancels the search.
     result: oneshot::Sender<Result<SimilarRows, Problem>>,
 }
 
@@ -122,9 +123,13 @@ impl Worker {
                 let is_visible = |&transfer: &Transfer| {
                     token.check_debits(&[Operation::Transfer(transfer)]).is_ok()
                 };
-                _ = result.send(index.as_ref().map_err(Problem::clone).and_then(|index| {
-                    find_similar_rows(index, &file, is_visible).map_err(describe_failure)
-                }));
+                let found = index.as_ref().map_err(Problem::clone).and_then(|index| {
+                    find_similar_rows(index, &file, is_visible, || result.is_closed())
+                        .map_err(describe_failure)
+                });
+                if let Some(found) = found.transpose() {
+                    _ = result.send(found);
+                }
             }
         }
     }

@@ -44,7 +44,10 @@ pub(crate) enum Identity<'a> {
     },
     Run(RunId),
     /// A file that is paid as one keyed call, with the transfers that its caller may know of.
-    KeyedFile(&'a dyn Fn(&Transfer) -> bool),
+    KeyedFile {
+        is_visible: &'a dyn Fn(&Transfer) -> bool,
+        is_cancelled: &'a dyn Fn() -> bool,
+    },
 }
 
 /// What stands against paying a file as one keyed call.
@@ -72,17 +75,21 @@ impl Findings {
 }
 
 /// Compares `file`, whose idempotency key is unused, with the payments that `is_visible` accepts.
+/// Stops early, and returns `None`, once `is_cancelled` is true. It must then stay true.
 pub fn find_similar_rows(
     index: &Index,
     file: &PaymentFile,
     is_visible: impl Fn(&Transfer) -> bool,
-) -> Result<SimilarRows> {
+    is_cancelled: impl Fn() -> bool,
+) -> Result<Option<SimilarRows>> {
     index.read_snapshot(|| {
         let payments = file.payments.iter().collect_vec();
-        let findings = search_index(index, file, &payments, Identity::KeyedFile(&is_visible))?;
+        let identity = Identity::KeyedFile { is_visible: &is_visible, is_cancelled: &is_cancelled };
+        let findings = search_index(index, file, &payments, identity)?;
         let lines = (findings.pairs.iter().chain(&findings.conflicts))
             .map(|(row_index, saved)| (file.rows[*row_index].line_number, saved.time.height));
-        Ok(SimilarRows { lines: lines.sorted().collect(), gap: index.find_gap()? })
+        let rows = SimilarRows { lines: lines.sorted().collect(), gap: index.find_gap()? };
+        Ok((!is_cancelled()).then_some(rows))
     })
 }
 
@@ -209,14 +216,14 @@ fn list_candidates(
         Identity::Run(_) => (true, true),
         Identity::Call { has_key, .. } => (true, !has_key),
         // Earlier releases recorded no id of such a file, so an id does not declare its reference new.
-        Identity::KeyedFile(_) => (kind != FingerprintKind::Reference, !is_by_amount_alone),
+        Identity::KeyedFile { .. } => (kind != FingerprintKind::Reference, !is_by_amount_alone),
     };
     let is_candidate =
         |saved: &SavedTransfer| -> Result<bool> {
             match identity {
                 Identity::Run(id) => Ok(saved.get_run() != Some(id)),
                 // Only another file can have lost a row's reference.
-                Identity::KeyedFile(is_visible) => Ok(is_visible(&saved.transfer)
+                Identity::KeyedFile { is_visible, .. } => Ok(is_visible(&saved.transfer)
                     && (!is_by_amount_alone || saved.get_run().is_some())),
                 // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
                 Identity::Call { digest, .. }
@@ -240,7 +247,9 @@ fn list_candidates(
         let (max_count, start) =
             (found.len().saturating_add(limit), compute_position(query.after.next(), 0));
         index.visit_transfers(query.fingerprint, namespace, start..i64::MAX, |saved| {
-            if found.len() == max_count {
+            if found.len() == max_count
+                || matches!(identity, Identity::KeyedFile { is_cancelled, .. } if is_cancelled())
+            {
                 return Ok(ControlFlow::Break(()));
             }
             if query.accepts_reference(&saved)

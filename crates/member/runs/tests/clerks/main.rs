@@ -6,6 +6,7 @@
 //! - A new file that resembles nothing is not refused.
 //! - The advice of a refusal leads to exit code 0, and a dry run shows the amount that is then paid.
 
+mod cancellation;
 mod commands;
 mod corrections;
 mod id_spellings;
