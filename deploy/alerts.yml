@@ -189,6 +189,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot pay"
           action: "Its /ready names the cause."
+      - alert: SilverbrookGatewayCallLogFails
+        expr: silverbrook_gateway_call_log_failed == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} refuses the calls of a token because of its call log"
+          action: "Rotate the call log, or free space on its disk. The gateway's log has any write error."
       - alert: SilverbrookGatewayKeysPruned
         expr: silverbrook_gateway_keys_pruned == 1
         for: 0m
