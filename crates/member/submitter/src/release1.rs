@@ -103,6 +103,12 @@ pub(crate) async fn wait_for_current_index(state: &State, calls: &[PendingCall])
 }
 
 impl KeylessIndex {
+    /// Whether the index may lack pruned transfers although it has no gap. The database that covers
+    /// them has only the keys of one gateway.
+    pub fn may_omit_pruned_transfers(&self) -> bool {
+        self.covered_height > Height(0)
+    }
+
     /// Makes the indexer read the heights above `height` again.
     pub fn rewind_to(&mut self, height: Height) {
         self.height = self.height.min(height);

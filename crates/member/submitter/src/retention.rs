@@ -63,9 +63,13 @@ impl State {
         })
     }
 
-    /// A key that may be a hash is refused for its age only if the cache may have deleted its record.
+    /// A key that may be a hash is refused for its age only if the cache may lack its record.
     fn is_past_retention(&self, time_ms: u64, may_be_hash: bool) -> bool {
-        if may_be_hash && self.view.borrow().cursor.legacy_height == Height(0) {
+        let cursor = self.view.borrow().cursor;
+        if may_be_hash
+            && cursor.legacy_height == Height(0)
+            && !cursor.keyless_index.is_some_and(|index| index.may_omit_pruned_transfers())
+        {
             return self.cache.get_deleted_times_ms().contains(&time_ms);
         }
         time_ms < self.cache.get_horizon_ms().max(self.get_cutoff_ms())
@@ -145,6 +149,14 @@ mod tests {
         history_days: Option<u64>,
         lead_days: i64,
     ) -> bool {
+        is_key_with_lead_refused(retention_days, history_days, 24 * lead_days).await
+    }
+
+    async fn is_key_with_lead_refused(
+        retention_days: u64,
+        history_days: Option<u64>,
+        lead_hours: i64,
+    ) -> bool {
         let (_ledger, client, signer) = start_ledger([Behaviour::Honest; 4]).await;
         let (directory, now_ms) = (tempfile::tempdir().unwrap(), get_unix_time_ms());
         let cache = KeyCache::open(directory.path()).unwrap();
@@ -153,7 +165,7 @@ mod tests {
         let submitter = Submitter::start(client, signer, cache, config).unwrap();
         let gap = history_days.map(|days| Gap { after: Height(0), end_ms: now_ms - days * DAY_MS });
         submitter.state.view.send_modify(|view| view.cursor.gap = gap);
-        let key_time_ms = now_ms.checked_add_signed(lead_days * DAY_MS as i64);
+        let key_time_ms = now_ms.checked_add_signed(lead_hours * 3_600_000);
         submitter.state.is_key_pruned(key_time_ms, false, None, None).unwrap()
     }
 
@@ -166,6 +178,29 @@ mod tests {
         assert!(is_key_refused(64, None, 61).await);
         assert!(!is_key_refused(30, Some(65), -4).await);
         assert!(!is_key_refused(30, Some(1), 0).await);
+    }
+
+    #[tokio::test]
+    async fn new_key_is_paid_23_hours_before_its_date_and_refused_25_hours_before() {
+        for retention_days in [1, 30] {
+            assert!(!is_key_with_lead_refused(retention_days, None, 23).await);
+            assert!(is_key_with_lead_refused(retention_days, None, 25).await);
+        }
+    }
+
+    /// The payment is at the end of the gap. Each history is longer than its key retention.
+    #[tokio::test]
+    async fn key_that_was_paid_23_hours_before_its_date_is_refused_after_pruning() {
+        for (retention_days, history_days) in [(1, 2), (7, 8), (30, 31), (30, 65)] {
+            let lead_hours = 23 - 24 * history_days as i64;
+            assert!(
+                is_key_with_lead_refused(retention_days, Some(history_days), lead_hours).await,
+                "paid twice with {history_days} days"
+            );
+        }
+        // Only the allowance for postdating refuses a key of this age.
+        assert!(is_key_with_lead_refused(30, Some(2), -25).await);
+        assert!(!is_key_with_lead_refused(30, Some(2), -23).await);
     }
 
     /// Known failure: release 2 has paid the key 10 days before its date, and that history is pruned.

@@ -9,7 +9,7 @@ use walkdir::WalkDir;
 use super::payments::HALF_PAID_SUBMIT;
 use super::{Fixtures, assert_contains};
 use crate::gateway::runs::{expect_refusal, post_run};
-use crate::gateway::{CREATE, start_gateway};
+use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
@@ -186,12 +186,7 @@ fn gateway_compares_a_run_with_the_retained_history() {
 fn concurrent_keys_wait_for_the_cache_that_has_the_pruned_keys() {
     let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(3));
     let _devnet = start_pruned_devnet(&workspace, " --key first").0;
-    wait_until("the history is pruned", || {
-        workspace
-            .run_command("feed --cluster net --member 0 --cursor 1-0")
-            .stderr
-            .contains("pruned")
-    });
+    wait_for_pruned_feed(&workspace);
     let commands = [1, 2, 3, 4].map(|index| format!("{TRANSFER} --key new-{index}"));
     for mut process in commands.map(|command| workspace.start_command(&command)) {
         assert_eq!(process.expect_json(0)["saved_earlier"], false);
@@ -216,6 +211,34 @@ fn file_of_a_pruned_run_is_finished_by_a_host_that_read_it_and_refused_by_anothe
     fs::rename(&copy, &index).unwrap();
     let flags = workspace.expect_advice(HALF_PAID_SUBMIT, "retry");
     assert_eq!(workspace.expect_json(0, &format!("{HALF_PAID_SUBMIT} {flags}"))["paid_now"], 6);
+}
+
+/// Release 1 has paid these transfers, and this gateway's database lacks their request.
+#[test]
+fn old_uuid_of_a_pruned_payment_of_release_1_is_refused_in_each_format() {
+    let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = start_pruned_devnet(&workspace, "").0;
+    wait_for_pruned_feed(&workspace);
+    let (_process, caller) =
+        start_gateway(&workspace, &format!("{RESTART} --key-retention-days 1"));
+    let transfer = serde_json::json!({ "from": 0, "to": 2, "amount": "3", "reference": "7001" });
+    // After the creation of that database, and before the key retention.
+    let time_ms = expected["opened"]["timestamp_ms"].as_u64().unwrap();
+    let uuid = uuid::Builder::from_unix_timestamp_millis(time_ms, &rand::random()).into_uuid();
+    for key in [uuid.to_string(), uuid.simple().to_string()] {
+        let body = serde_json::json!({ "transfers": [transfer] });
+        let result = caller.post_json("/v1/transfers", &key, body);
+        assert_eq!(result["code"], "history_pruned", "{key} is paid twice: {result}");
+    }
+}
+
+fn wait_for_pruned_feed(workspace: &Workspace) {
+    wait_until("the history is pruned", || {
+        workspace
+            .run_command("feed --cluster net --member 0 --cursor 1-0")
+            .stderr
+            .contains("pruned")
+    });
 }
 
 /// Also returns the result of the transfer, with `transfer_options`, after which validators prune.
