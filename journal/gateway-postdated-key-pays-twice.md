@@ -17,7 +17,7 @@ Recording such keys again in later requests was rejected: it fails for a member 
 
 **Hashes.** A hash of 32 digits may read as an old UUIDv7. Such a key without hyphens is now paid if the cache proves it unused: the cache missed no history after
 the key's time, and that time is outside the range of those that it has deleted. A key that was used 30 days after its time is never deleted, so hashes do not widen that range.
-A cache from format 3 or earlier proves nothing about old keys.
+A cache from format 3 or earlier proves nothing about old keys, and neither does [one beside the data of release 1](gateway-old-uuid-of-release-1-pays-twice.md).
 
 **Open.** A hash that reads as a postdated UUIDv7 gets 410. It equals such a UUID digit for digit, so a rebuilt cache would pay it again on its date.
 Treating only the form without hyphens as a hash would make a rebuilt cache refuse every UUIDv7 in that form. A narrower range of refused dates would trade
@@ -27,4 +27,5 @@ a true refusal for a double payment. `hash_that_reads_as_a_postdated_uuid_is_pai
 MD5 hash in 45,000 without a prefix gets 410, instead of one in 200,000.
 
 **Test.** `key_that_was_paid_before_its_date_is_refused_after_the_default_pruning`, `key_that_was_paid_before_its_date_is_refused_after_a_shorter_history`,
-`postdated_key_of_a_payer_with_a_longer_retention_is_refused_after_pruning`, `hash_that_reads_as_an_old_uuid_is_paid`.
+`postdated_key_of_a_payer_with_a_longer_retention_is_refused_after_pruning`, `hash_that_reads_as_an_old_uuid_is_paid`,
+`new_key_is_paid_23_hours_before_its_date_and_refused_25_hours_before`, `key_that_was_paid_23_hours_before_its_date_is_refused_after_pruning`.

@@ -8,6 +8,6 @@
 
 **Fix.** The submitter keeps the header's digest with its verified height and its cursor, and continues if the restart lists it. The key cache's cursor has one more field, which counts as absent in an earlier cache.
 
-**Limit.** A gateway that starts during the halt, with a verified height above its stored cursor, knows no digest of that height. It still exits once, and continues at its next start.
+A gateway that starts during the halt [takes the digest from its profile](gateway-start-in-halt-calls-kept-height-discarded.md).
 
 **Test.** `gateway_runs_on_after_a_restart_that_certifies_its_last_height`.

@@ -8,6 +8,6 @@
 
 **Fix.** The submitter stores a cached result's height before it returns it. At its start it stores the cache's height, if the client knows the cache's epoch.
 
-**Cost.** Such a height is stored without its epoch. If a restart discards it, or has discarded it and no validator has shown that yet, commands wait until the `verified-*` files are deleted.
+That height [needs its epoch too](gateway-start-in-halt-stores-discarded-height.md).
 
 **Test.** `gateway_stores_the_height_of_a_cached_result_in_a_new_profile`.

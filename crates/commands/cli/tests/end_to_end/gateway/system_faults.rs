@@ -35,6 +35,8 @@ fn gateway_is_not_ready_without_its_call_log_or_a_quorum() {
     assert_eq!(pay_key("second")["code"], "not_ready");
     caller.wait_until_unready("call log");
     assert!(String::from_utf8(caller.get_bytes("/metrics")).unwrap().contains("call_log_failed 1"));
+    let alert_rules = include_str!("../../../../../../deploy/alerts.yml");
+    assert!(alert_rules.contains("expr: silverbrook_gateway_call_log_failed == 1"));
     link_log("rotated.log");
     caller.wait_until_ready();
     assert_eq!(caller.get_json("/v1/submissions/second")["code"], "unknown_request");
