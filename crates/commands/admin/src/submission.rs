@@ -56,7 +56,6 @@ impl SubmissionArguments {
             Instant::now() + self.timeout,
         );
         (latest.members.check_change(change, now_ms))
-            .and_then(|_| client.epochs().check_new_proposal(&change.proposal))
             .with_input_context("the ledger would refuse this change")?;
         let next = latest.descriptor.apply_proposal(&change.proposal, now_ms)?;
         let next_validators = next.iterate_validators().map(|(validator, _)| validator);

@@ -140,7 +140,7 @@ impl Batch {
         Ok(verify_signatures(&self.requests, members)?)
     }
 
-    /// [`Self::check`], and the limit on removals, which finalized seals of earlier releases may exceed.
+    /// [`Self::check`], and the rules that finalized seals of earlier releases may break.
     pub fn check_for_vote(
         &self,
         members: &MemberRegistry,
@@ -148,7 +148,7 @@ impl Batch {
     ) -> Result<(), BatchError> {
         self.check(members, timestamp_ms)?;
         for change in self.seal.iter().flat_map(|seal| &seal.changes) {
-            members.scheme().check_removals(change).map_err(SealError::from)?;
+            members.scheme().check_new_proposal(&change.proposal).map_err(SealError::from)?;
         }
         Ok(())
     }

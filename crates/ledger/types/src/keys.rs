@@ -9,10 +9,11 @@ use rayon::prelude::*;
 
 use crate::bls::{self, SIGNATURE_DOMAIN, VotingKeys, parse_vote};
 use crate::ed25519_batch::{DecompressedKey, verify_batch};
+use crate::epoch::KeyHistory;
 use crate::{
-    ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, Digest, Ed25519PublicKey,
-    Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord, RequestScheme,
-    SignatureScheme, ValidatorIndex, ValidatorPublicKey, ValidatorSigner,
+    ApprovedChange, BlsPublicKey, BlsSignature, ChangeError, ChangeProposal, Digest,
+    Ed25519PublicKey, Ed25519Signature, EpochDescriptor, GenesisRoot, MemberIndex, MemberRecord,
+    RequestScheme, SignatureScheme, ValidatorIndex, ValidatorPublicKey, ValidatorSigner,
 };
 
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -135,6 +136,7 @@ pub(crate) struct EpochKeys {
     genesis_root: GenesisRoot,
     descriptor: Arc<EpochDescriptor>,
     voting_keys: VotingKeys,
+    pub(crate) key_history: Arc<KeyHistory>,
     /// By member. Only an epoch whose requests are checked decompresses its keys.
     request_keys: OnceLock<Vec<Option<DecompressedKey>>>,
 }
@@ -159,7 +161,9 @@ impl EpochKeys {
             min_sig::PublicKey::deserialize(&record.validator_key?.voting_key.0).ok().map(Arc::new)
         });
         let voting_keys = VotingKeys::new(voting_keys.collect());
-        Self { genesis_root, voting_keys, descriptor, request_keys: OnceLock::new() }
+        let previous = previous.map(|previous| (&*previous.descriptor, &previous.key_history));
+        let key_history = Arc::new(KeyHistory::new(&descriptor, previous));
+        Self { genesis_root, voting_keys, key_history, descriptor, request_keys: OnceLock::new() }
     }
 
     pub(crate) fn find_invalid_voting_key(&self) -> Option<ValidatorIndex> {
@@ -250,7 +254,8 @@ impl RequestScheme for EpochKeys {
         changes.iter().map(check_change).collect()
     }
 
-    fn check_removals(&self, change: &ApprovedChange) -> Result<(), ChangeError> {
-        self.descriptor.check_removals(&change.proposal)
+    fn check_new_proposal(&self, proposal: &ChangeProposal) -> Result<(), ChangeError> {
+        self.descriptor.check_removals(proposal)?;
+        self.key_history.check_new_keys(proposal)
     }
 }

@@ -94,7 +94,7 @@ impl MemberRegistry {
     /// Checks that a seal with the timestamp `now_ms` could consist of `change`.
     pub fn check_change(&self, change: &ApprovedChange, now_ms: u64) -> Result<(), ChangeError> {
         let results = self.scheme.check_changes(std::slice::from_ref(change), now_ms);
-        results.into_iter().chain([self.scheme.check_removals(change)]).collect()
+        results.into_iter().chain([self.scheme.check_new_proposal(&change.proposal)]).collect()
     }
 
     /// The seal of those `changes` that are valid together at `timestamp_ms`. Returns `None` if

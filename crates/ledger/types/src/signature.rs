@@ -4,7 +4,10 @@ use borsh::BorshSerialize;
 
 use crate::digest::define_bytes;
 use crate::limits::FORMAT_VERSION;
-use crate::{ApprovedChange, ChangeError, Digest, Epoch, GenesisRoot, MemberIndex, ValidatorIndex};
+use crate::{
+    ApprovedChange, ChangeError, ChangeProposal, Digest, Epoch, GenesisRoot, MemberIndex,
+    ValidatorIndex,
+};
 
 define_bytes!(Ed25519PublicKey[32]);
 define_bytes!(Ed25519Signature[64]);
@@ -114,6 +117,6 @@ pub trait RequestScheme: Send + Sync {
         changes: &[ApprovedChange],
         now_ms: u64,
     ) -> Vec<Result<(), ChangeError>>;
-    /// The rule that finalized seals of earlier releases may break.
-    fn check_removals(&self, change: &ApprovedChange) -> Result<(), ChangeError>;
+    /// The rules on removals and retired keys, which finalized seals of earlier releases may break.
+    fn check_new_proposal(&self, proposal: &ChangeProposal) -> Result<(), ChangeError>;
 }

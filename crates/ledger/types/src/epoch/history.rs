@@ -33,7 +33,7 @@ pub struct EpochState {
     pub members: MemberRegistry,
     /// The seal of the previous epoch. `None` in epoch 0.
     pub previous_seal: Option<CertifiedSeal>,
-    keys: Arc<EpochKeys>,
+    pub(super) keys: Arc<EpochKeys>,
 }
 
 impl EpochHistory {

@@ -21,5 +21,6 @@ pub use clock::*;
 pub use descriptor::*;
 pub use error::*;
 pub use history::*;
+pub(crate) use key_history::KeyHistory;
 pub use seal::*;
 pub use unfinalized::*;

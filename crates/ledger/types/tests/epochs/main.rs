@@ -307,14 +307,27 @@ fn member_cannot_pause_the_ledger_often_but_can_always_revoke() {
     assert_eq!(rotate(&chain), Ok(()));
 }
 
-// A known failure: voters check a change against the keys of its own epoch only.
 #[test]
-#[should_panic(expected = "voters accept a retired key")]
 fn voters_refuse_a_change_that_installs_a_retired_key() {
     let mut chain = TestChain::new(4, true);
     chain.rotate_key("new");
     let change = chain.approve_change(OWN, vec![chain.create_rotation(0, "transfer")], [0]);
-    chain.check_change(&change).expect_err("voters accept a retired key");
+    let expected = ChangeError::RetiredKey(FIRST);
+    assert_eq!(chain.check_change(&change), Err(expected.clone()));
+    let latest = chain.epochs.get_latest();
+    let seal = Seal { epoch: latest.epoch(), changes: vec![change.clone()], ..Seal::default() };
+    let (batch, members) = (Batch::from_seal(seal), &latest.members);
+    assert_eq!(batch.check_for_vote(members, chain.now_ms), Err(SealError::from(expected).into()));
+
+    // An earlier release may have finalized such a seal.
+    assert_eq!(batch.check(members, chain.now_ms), Ok(()));
+    chain.seal_change(change);
+    chain.create_reader().append_seals(&chain.epochs.list_all_seals()).unwrap();
+
+    // The key of a discarded epoch is not retired.
+    let key = derive_key("new", 0).get_public_key();
+    assert_eq!(chain.epochs.find_key_holder(key), Some(FIRST));
+    assert_eq!(chain.epochs.copy_through(Epoch(0)).find_key_holder(key), None);
 }
 
 #[test]

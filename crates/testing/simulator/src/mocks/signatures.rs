@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use silverbrook_types::{
-    Action, ApprovedChange, BlsSignature, Certificate, CertifiedSeal, ChangeError, Committee,
-    Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, LedgerId, MemberIndex, MemberRegistry,
-    Request, RequestScheme, Signable, SignatureScheme, SignedRequest, ValidatorIndex,
-    ValidatorSigner,
+    Action, ApprovedChange, BlsSignature, Certificate, CertifiedSeal, ChangeError, ChangeProposal,
+    Committee, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, LedgerId, MemberIndex,
+    MemberRegistry, Request, RequestScheme, Signable, SignatureScheme, SignedRequest,
+    ValidatorIndex, ValidatorSigner,
 };
 
 use super::{CpuMeter, Ledger};
@@ -223,7 +223,7 @@ impl RequestScheme for MockSignatureScheme {
         vec![Ok(()); changes.len()]
     }
 
-    fn check_removals(&self, _: &ApprovedChange) -> Result<(), ChangeError> {
+    fn check_new_proposal(&self, _: &ChangeProposal) -> Result<(), ChangeError> {
         Ok(())
     }
 

@@ -109,7 +109,6 @@ pub(super) async fn submit_change(
         .members
         .check_change(&change, now_ms.saturating_sub(MAX_CLOCK_DRIFT_MS))
         .map_err(refuse)?;
-    api.handles.identity.epochs.check_new_proposal(&change.proposal).map_err(refuse)?;
     api.handles.driver.send(Input::Change(latest.epoch(), Arc::new(change)));
     let mut epochs = api.handles.membership.subscribe_epoch();
     timeout_at(compute_deadline(query.wait_ms), epochs.wait_for(|&epoch| epoch > latest.epoch()))
