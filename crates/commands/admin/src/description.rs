@@ -25,9 +25,18 @@ pub(crate) fn describe_change(
         };
     let mut text =
         format!("Change {}\nto the ledger {}:\n", change.compute_digest(), change.genesis_root);
-    for action in &proposal.actions {
-        _ = writeln!(text, "  - {}", describe_action(action, proposal.authority, name_member));
-    }
+    let descriptions = match proposal.actions[..] {
+        [Action::SetTransferKey { member, .. }, Action::RevokeTransferKey { member: revoked }]
+            if member == revoked =>
+        {
+            let member = name_member(member);
+            vec![format!("Leave {member} without a transfer key.")]
+        }
+        ref actions => Vec::from_iter(
+            actions.iter().map(|action| describe_action(action, proposal.authority, name_member)),
+        ),
+    };
+    descriptions.iter().for_each(|description| _ = writeln!(text, "  - {description}"));
     let approvers = match (proposal.authority, descriptor.filter(|_| is_latest)) {
         (Authority::Member(member), _) => name_member(member),
         (Authority::Quorum, None) => "more than two thirds of the members".into(),

@@ -116,9 +116,27 @@ impl RotateArguments {
 impl RevokeArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (session, member, files) = self.own.open_session(false)?;
-        let actions = vec![Action::RevokeTransferKey { member }];
-        let applied =
-            self.own.request_change(&session, &files, Authority::Member(member), actions).await?;
+        let (latest, authority) = (session.fetch_latest_epoch(), Authority::Member(member));
+        let record = latest.descriptor.get_member(member)?;
+        let mut actions = vec![Action::RevokeTransferKey { member }];
+        // The rules refuse to revoke an absent key, but only a change voids the pending rotations. This
+        // one sets a key and revokes it, so that key is never in force.
+        let is_revoked = record.transfer_key.is_none();
+        if is_revoked {
+            let (genesis_root, member_name) = (latest.committee.genesis_root(), &record.name);
+            let purpose = KeyPurpose { genesis_root, member_name, authority };
+            actions.insert(0, KeyRole::Transfer.create_action(&rand::random(), member, purpose));
+        }
+        let result = self.own.request_change(&session, &files, authority, actions).await;
+        let applied = result.inspect_err(|_| {
+            if is_revoked {
+                tracing::warn!(
+                    "the transfer key of member {member} was already revoked. A repeat only voids pending \
+                     rotations, and counts as a key change. If the ledger refuses that, run this command \
+                     again once such a rotation is applied"
+                );
+            }
+        })?;
         applied.iter().try_for_each(print_json)
     }
 }

@@ -9,7 +9,7 @@ use silverbrook_api::paths;
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::*;
 
-use super::{CLUSTER, rotate_key, submit_transfer};
+use super::{CLUSTER, apply_change, rotate_key, submit_transfer};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 const PROPOSE: &str =
@@ -56,18 +56,38 @@ fn quorum_rotation_does_not_apply_after_a_revocation_and_an_own_rotation() {
     check_refusal();
 }
 
-// A known failure: the ledger's rules refuse the revocation of an absent key.
 #[test]
-#[should_panic(expected = "the pending rotation was applied")]
 fn repeated_revocation_voids_a_pending_rotation() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    let _devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    let apply = |name| format!("change apply {name}.json {CLUSTER}");
     workspace.expect_json(0, REVOKE);
     workspace.expect_json(0, PROPOSE);
-    workspace.run_command(REVOKE);
-    let output = workspace.run_command(&format!("change apply change.json {CLUSTER}"));
-    drop((devnet, workspace));
-    assert_ne!(output.code, 0, "the pending rotation was applied");
+    workspace.expect_json(0, REVOKE);
+    workspace.expect_error(2, &apply("change"), "revoked after this change was proposed");
+
+    workspace
+        .expect_json(0, "rotate-key --cluster net --member 0 --key transfer --output own.json");
+    let log = workspace.run_command(&format!("{REVOKE} --output offline.json")).stderr;
+    assert!(log.contains("without a transfer key"), "{log}");
+    workspace.expect_json(0, &apply("offline"));
+    workspace.expect_error(2, &apply("own"), "sequence number");
+    let members = workspace.expect_json(0, "change members --cluster net");
+    assert!(members["members"][0]["transfer_key"].is_null(), "{members}");
+    rotate_key(&workspace, 0, "transfer");
+    submit_transfer(&workspace, 0, "");
+}
+
+#[test]
+fn repeated_revocation_of_a_frozen_member_does_not_block_the_quorum() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet_of_size(1, "--accounts 8");
+    apply_change(&workspace, "--freeze 0");
+    workspace.expect_json(0, REVOKE);
+    workspace.expect_json(0, PROPOSE);
+    workspace.expect_error(2, REVOKE, "was already revoked");
+    workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
+    workspace.expect_json(0, REVOKE);
 }
 
 #[test]
