@@ -20,7 +20,8 @@ pub(crate) struct ChangeFile {
     pub format_version: FormatVersion,
     pub genesis_root: GenesisRoot,
     pub proposal: ChangeProposal,
-    /// For a quorum's rotation: the Unix time of this file.
+    /// The Unix time of a quorum's rotation of a validator key, if no voting validator has confirmed the
+    /// member's sequence number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_at_ms: Option<u64>,
     /// For a restart: the epoch chain, and the certificate of the height that it names.
@@ -69,9 +70,8 @@ impl ChangeFile {
         };
         let proposal =
             create_proposal().with_input_context("the ledger would refuse this change")?;
-        let is_rotation = matches!(proposal.actions[..], [_, Action::UseSequence { .. }]);
         Ok(Self {
-            created_at_ms: is_rotation.then(get_unix_time_ms),
+            created_at_ms: None,
             format_version: FormatVersion,
             genesis_root,
             proposal,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use silverbrook_cli_support::error::ensure_input;
 use silverbrook_cli_support::files::{print_json, write_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
-use silverbrook_client::ClientError;
+use silverbrook_client::{ClientError, get_unix_time_ms};
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
 
 use crate::approval::select_approvals;
@@ -14,7 +14,7 @@ use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::pending_key::PendingKey;
 use crate::proposal::publish_proposal;
 use crate::restart::write_key_replacement;
-use crate::submission::{AppliedChange, SubmissionArguments};
+use crate::submission::{AppliedChange, SubmissionArguments, is_latest_epoch_active};
 
 #[derive(clap::Args)]
 pub struct RotateArguments {
@@ -168,8 +168,14 @@ impl OwnChangeArguments {
     ) -> anyhow::Result<Option<AppliedChange>> {
         let (latest, member) =
             (session.fetch_latest_epoch(), actions[0].get_member().unwrap_or_default());
-        let change = ChangeFile::new(&latest, authority, actions, self.validity)?;
+        let mut change = ChangeFile::new(&latest, authority, actions, self.validity)?;
         if let Some(output) = &self.output {
+            if let [Action::SetValidatorKey { .. }, Action::UseSequence { .. }] =
+                change.proposal.actions[..]
+                && !(session.refresh_epochs() && is_latest_epoch_active(&session.client).await)
+            {
+                change.created_at_ms = Some(get_unix_time_ms());
+            }
             return publish_proposal(&change, &latest.descriptor, output).map(|()| None);
         }
         let approval = files.approve_change(

@@ -172,6 +172,13 @@ fn check_working_quorum(
     Ok(())
 }
 
+/// Whether a validator that votes is in the client's latest epoch. One that has lost its disk may lack seals.
+pub(crate) async fn is_latest_epoch_active(client: &Client) -> bool {
+    let latest = client.epochs().get_latest();
+    let statuses = fetch_statuses(client, latest.committee.validators()).await;
+    statuses.values().any(|status| status.can_vote && status.epoch >= latest.epoch().0)
+}
+
 async fn wait_for_status(
     client: &Client,
     validator: ValidatorIndex,

@@ -389,7 +389,12 @@ fn read_key_replacement(path: &Path, epochs: &EpochHistory) -> Result<[Action; 2
     };
     let get_sequence =
         |state: &EpochState| state.descriptor.get_sequence(Authority::Member(*member));
-    // A new host cannot read the sequence number from a halted ledger, so the file's time counts too.
+    let sequence = get_sequence(&epochs.get_latest()).with_input_context(path.display())?;
+    let file_sequence = match *others {
+        [Action::UseSequence { sequence, .. }] => sequence,
+        _ => 0,
+    };
+    // A new host cannot read the sequence number from a halted ledger, so only its file has a time.
     let find_sequence_at = |unix_ms| {
         let timestamp_ms = epochs.get_clock().to_timestamp_ms(unix_ms);
         let states = epochs.iterate_epochs();
@@ -398,20 +403,15 @@ fn read_key_replacement(path: &Path, epochs: &EpochHistory) -> Result<[Action; 2
             .last();
         get_sequence(&*state?).ok()
     };
-    let file_sequence = match *others {
-        [Action::UseSequence { sequence, .. }] => Some(sequence),
-        _ => None,
-    };
+    let past_time_ms =
+        created_at_ms.filter(|&unix_ms| unix_ms <= get_unix_time_ms() + MAX_PROPOSAL_LEAD_MS);
     ensure_input!(
-        created_at_ms.is_none_or(|created_at_ms| {
-            file_sequence.max(find_sequence_at(created_at_ms))
-                >= find_sequence_at(get_unix_time_ms())
-        }),
-        "{}: {}",
+        file_sequence >= sequence || past_time_ms.and_then(find_sequence_at) == Some(sequence),
+        "{}: {}. If the file is newer than that, first copy `epochs-*` from beside a current profile \
+         to the member's, or correct its host's clock",
         path.display(),
         ChangeError::Superseded(*member)
     );
-    let sequence = get_sequence(&epochs.get_latest()).with_input_context(path.display())?;
     Ok([action.clone(), Action::UseSequence { member: *member, sequence }])
 }
 

@@ -1,6 +1,7 @@
 //! A restart needs only the admin keys.
 
 use std::fs;
+use std::time::Instant;
 
 use super::members::move_validator;
 use super::restart::{
@@ -15,7 +16,10 @@ use super::{
     CLUSTER, apply_change, audit_ledger, create_profile, rotate_key, submit_transfer,
     wait_until_voting,
 };
-use crate::harness::{Workspace, find_free_ports, lock_machine};
+use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
+
+const HOUR_MS: i64 = 3_600_000;
+const WRITE_KEY_FILE: &str = "rotate-key --member 1 --key validator --by-quorum --output";
 
 fn delete_validator_key(workspace: &Workspace, index: usize) {
     fs::remove_file(workspace.get_path(&format!("net/validator-{index}/validator.key"))).unwrap();
@@ -189,20 +193,72 @@ fn restart_takes_no_voided_key_and_voids_a_pending_rotation() {
     workspace.expect_error(2, &format!("change apply own.json {CLUSTER}"), "sequence number");
 }
 
-// Known failure: the file equals one that a new host wrote after the rotation.
+/// Adds `offset_ms` to the time in the key file `name`, as a wrong clock would.
+fn shift_creation_time(workspace: &Workspace, name: &str, offset_ms: i64) {
+    let mut change: serde_json::Value = workspace.read_file(name).parse().unwrap();
+    change["created_at_ms"] = (change["created_at_ms"].as_i64().unwrap() + offset_ms).into();
+    workspace.write_file(name, change.to_string());
+}
+
+/// Member 1 writes `voided.json` during a halt, and then rotates its key. Also returns the milliseconds
+/// that both took, and the proposal of a restart without the argument of `--replace-key`.
+fn void_unconfirmed_key_file(workspace: &Workspace) -> (Devnet, i64, String) {
+    let devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let started_at = Instant::now();
+    workspace.expect_json(0, &format!("{WRITE_KEY_FILE} voided.json {CLUSTER}"));
+    let _validators = [0, 1, 2, 3].map(|index| devnet.start_validator(workspace, index, &[]));
+    rotate_key(workspace, 1, "validator");
+    let elapsed_ms = started_at.elapsed().as_millis() as i64;
+    wait_for_height(workspace, 0, submit_transfer(workspace, 0, ""));
+    (devnet, elapsed_ms, format!("{} --replace-key", format_proposal(0)))
+}
+
 #[test]
-#[should_panic(expected = "exit 0")]
 fn restart_refuses_a_voided_key_from_a_host_whose_clock_is_ahead() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
-    let rotate = "rotate-key --member 1 --key validator --by-quorum --output voided.json";
-    workspace.expect_json(0, &format!("{rotate} {CLUSTER}"));
-    let mut change: serde_json::Value =
-        serde_json::from_str(&workspace.read_file("voided.json")).unwrap();
-    change["created_at_ms"] = (change["created_at_ms"].as_u64().unwrap() + 3_600_000).into();
-    fs::write(workspace.get_path("voided.json"), change.to_string()).unwrap();
+    wait_until("the file of a running ledger does not depend on its host's clock", || {
+        workspace.expect_json(0, &format!("{WRITE_KEY_FILE} voided.json {CLUSTER}"));
+        !workspace.read_file("voided.json").contains("created_at_ms")
+    });
     rotate_key(&workspace, 1, "validator");
     halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[]);
     let proposal = format!("{} --replace-key voided.json", format_proposal(0));
     workspace.expect_error(2, &proposal, "may be stolen too");
+}
+
+#[test]
+fn restart_takes_a_key_from_a_new_host_with_a_wrong_clock_and_copied_epochs() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _, proposal) = void_unconfirmed_key_file(&workspace);
+    workspace.expect_error(2, &format!("{proposal} voided.json"), "may be stolen too");
+    delete_validator_key(&workspace, 1);
+    let profile = create_profile(&workspace, &devnet, "new-host", 1);
+    let write_key_file = |offset_ms| {
+        let flags = format!("key.json {profile} --key-file net/validator-1/validator.key");
+        workspace.expect_json(0, &format!("{WRITE_KEY_FILE} {flags}"));
+        shift_creation_time(&workspace, "key.json", offset_ms);
+    };
+    for offset_ms in [-HOUR_MS, HOUR_MS] {
+        write_key_file(offset_ms);
+        workspace.expect_error(2, &format!("{proposal} key.json"), "copy `epochs-*`");
+    }
+    let name = format!("epochs-{:.16}", devnet.get_genesis_root());
+    let [from, to] = ["net", "new-host"].map(|directory| workspace.get_path(directory).join(&name));
+    fs::copy(from, to).unwrap();
+    for offset_ms in [-HOUR_MS, HOUR_MS] {
+        write_key_file(offset_ms);
+        workspace.expect_json(0, &format!("{proposal} key.json"));
+    }
+}
+
+// Known failure: the file equals one that a new host wrote after the rotation.
+#[test]
+#[should_panic(expected = "exit 0")]
+fn restart_refuses_a_voided_key_from_an_earlier_halt_and_a_clock_that_was_ahead() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (_devnet, elapsed_ms, proposal) = void_unconfirmed_key_file(&workspace);
+    shift_creation_time(&workspace, "voided.json", elapsed_ms);
+    workspace.expect_error(2, &format!("{proposal} voided.json"), "may be stolen too");
 }
