@@ -25,4 +25,4 @@ pub use config::{DEFAULT_SILENCE_TIMEOUT, NetworkConfig, NetworkError, PeerConfi
 pub use counters::Counters;
 pub use inbox::{Event, Inbox, Inboxes};
 pub use network::Network;
-pub use public::{MAX_PUBLIC_REQUEST_BYTES, PublicHandler, call_public_handler};
+pub use public::{PublicHandler, SMALL_PUBLIC_REQUEST_BYTES, call_public_handler};

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use silverbrook_fair_semaphore::FairSemaphore;
 use silverbrook_tcp::connect_to_host;
+use silverbrook_types::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -19,8 +20,10 @@ use crate::rate_limiter::RateLimiter;
 
 /// No TLS record starts with this byte.
 const REQUEST_MARKER: u8 = b'S';
-/// A longer request is cut.
-pub const MAX_PUBLIC_REQUEST_BYTES: usize = 32 << 10;
+/// Every caller may buffer a request of this size at once.
+pub const SMALL_PUBLIC_REQUEST_BYTES: usize = 32 << 10;
+/// The callers that may buffer more, up to `MAX_MESSAGE_BYTES`. A longer request is cut.
+const MAX_LARGE_REQUESTS: usize = 4;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SERVED_BYTES_PER_SECOND: usize = 8 << 20;
 
@@ -32,6 +35,7 @@ pub(crate) struct PublicServer {
     /// Address prefixes get `rate_limiter` in turn.
     queue: FairSemaphore<IpAddr>,
     rate_limiter: Mutex<RateLimiter>,
+    large_requests: FairSemaphore<IpAddr>,
 }
 
 /// Calls the [`PublicHandler`] of the validator at `address`. A longer response is cut at `max_bytes`.
@@ -52,7 +56,8 @@ pub async fn call_public_handler(
 impl PublicServer {
     pub fn new(handler: PublicHandler) -> Self {
         let rate_limiter = Mutex::new(RateLimiter::new(MAX_SERVED_BYTES_PER_SECOND));
-        Self { handler, queue: FairSemaphore::new(1), rate_limiter }
+        let large_requests = FairSemaphore::new(MAX_LARGE_REQUESTS);
+        Self { handler, queue: FairSemaphore::new(1), rate_limiter, large_requests }
     }
 
     /// Returns false, with nothing read, if `socket` does not start with a public request.
@@ -64,12 +69,18 @@ impl PublicServer {
                 return Ok(false);
             }
             socket.read_u8().await?;
-            let request = read_limited(socket, MAX_PUBLIC_REQUEST_BYTES).await?;
+            let mut request = read_limited(socket, SMALL_PUBLIC_REQUEST_BYTES + 1).await?;
+            let mut memory_permit = None;
+            if request.len() > SMALL_PUBLIC_REQUEST_BYTES {
+                memory_permit = Some(self.large_requests.acquire(prefix).await);
+                request.extend(read_limited(socket, MAX_MESSAGE_BYTES - request.len()).await?);
+            }
             let permit = self.queue.acquire(prefix).await;
             let mut rate_limiter = self.rate_limiter.lock().await;
             // A caller that was aborted has not waited for its overdraft.
             rate_limiter.acquire(0).await;
             let response = (self.handler)(&request);
+            drop((request, memory_permit));
             rate_limiter.acquire(response.len()).await;
             drop((rate_limiter, permit));
             socket.write_all(&response).await.map(|()| true)

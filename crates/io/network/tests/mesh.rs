@@ -363,6 +363,21 @@ async fn public_handler_answers_a_caller_without_a_key() {
     assert_eq!(response.unwrap(), b"abcab");
 }
 
+#[tokio::test]
+async fn concurrent_large_public_requests_arrive_whole() {
+    let configs = create_configs(1).await;
+    let address = configs[0].1.local_addr().unwrap().to_string();
+    let _nodes = start_nodes(configs);
+    let calls = tokio::task::JoinSet::from_iter((0..8).map(|index| {
+        let (address, request) = (address.clone(), vec![index; (32 << 10) + (1 << index) - 1]);
+        async move {
+            let response = silverbrook_network::call_public_handler(&address, &request, 1 << 20);
+            assert!(response.await.unwrap() == request.repeat(2), "request {index} was cut");
+        }
+    }));
+    calls.join_all().await;
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn queued_queries_of_one_address_do_not_exclude_another() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use rand::seq::SliceRandom;
-use silverbrook_network::{MAX_PUBLIC_REQUEST_BYTES, call_public_handler};
+use silverbrook_network::{SMALL_PUBLIC_REQUEST_BYTES, call_public_handler};
 use silverbrook_storage::Storage;
 use silverbrook_types::{
     AddressRecord, CertifiedSeal, Committee, Digest, Epoch, EpochHistory, EpochPage,
@@ -353,11 +353,11 @@ async fn fetch_last_header(address: &str, epochs: &EpochHistory) -> Option<Final
     Some(epochs.verify_certificate(borsh::from_slice(&response).ok()?).ok()?.statement)
 }
 
-/// Encodes the longest prefix of `seals` that fits in one public request.
+/// Encodes the first of `seals`, and as many more as fit in a small public request.
 fn encode_offer(seals: &[CertifiedSeal]) -> Vec<u8> {
     let mut offer = OFFER_PREFIX.to_vec();
     for seal in seals.iter().map(encode) {
-        if offer.len() + seal.len() > MAX_PUBLIC_REQUEST_BYTES {
+        if offer != OFFER_PREFIX && offer.len() + seal.len() > SMALL_PUBLIC_REQUEST_BYTES {
             break;
         }
         offer.extend(seal);
@@ -371,9 +371,7 @@ mod tests {
 
     use super::{OFFER_PREFIX, encode_offer};
 
-    // A known failure: the seal exceeds `MAX_PUBLIC_REQUEST_BYTES`.
     #[test]
-    #[should_panic(expected = "the seal is not offered")]
     fn seal_with_the_approvals_of_500_members_is_offered() {
         let approvals = (0..500).map(|index| Approval {
             member: MemberIndex(index),

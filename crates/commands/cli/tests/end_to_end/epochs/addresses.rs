@@ -8,7 +8,7 @@ use silverbrook_storage::Storage;
 use silverbrook_types::*;
 
 use super::members::move_validator;
-use super::{apply_change, rotate_key, submit_transfer, wait_until_voting};
+use super::{CLUSTER, apply_change, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 #[test]
@@ -166,8 +166,37 @@ fn validators_that_all_move_while_stopped_meet_at_their_configured_addresses() {
 
 #[test]
 fn wiped_validator_rejoins_peers_that_have_all_moved_and_rotated_their_keys() {
+    check_wiped_validator_rejoins(|_, _| {});
+}
+
+#[test]
+fn wiped_validator_rejoins_moved_peers_after_a_large_seal() {
+    check_wiped_validator_rejoins(apply_large_change);
+}
+
+/// Applies a change of over 32 KiB, whose last action alone has an effect.
+fn apply_large_change(workspace: &Workspace, devnet: &Devnet) {
+    let flags = "--member 0 --key validator --by-quorum --output change.json";
+    workspace.expect_json(0, &format!("rotate-key {CLUSTER} {flags}"));
+    let mut change: serde_json::Value = workspace.read_file("change.json").parse().unwrap();
+    let (member, genesis_root) = (MemberIndex(0), devnet.get_genesis_root().parse().unwrap());
+    let member_name = &KeyPurpose::format_index_name(member);
+    let purpose = KeyPurpose { genesis_root, member_name, authority: Authority::Quorum };
+    let actions = Vec::from_iter((0..120).map(|seed| {
+        let key = Box::new(NewValidatorKey::new(&ValidatorKeys::from_seed(&[seed; 32]), purpose));
+        Action::SetValidatorKey { member, key }
+    }));
+    assert!(encode(&actions).len() > 32 << 10);
+    let values = actions.iter().map(|action| serde_json::to_value(action).unwrap());
+    change["proposal"]["actions"].as_array_mut().unwrap().splice(0..0, values);
+    workspace.write_file("change.json", change.to_string());
+    workspace.expect_json(0, &format!("change apply change.json {CLUSTER}"));
+}
+
+fn check_wiped_validator_rejoins(apply_first_change: fn(&Workspace, &Devnet)) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
+    apply_first_change(&workspace, &devnet);
     for index in 0..3 {
         devnet.kill_validators(&[index]);
         let url = move_validator(&workspace, index, index, find_free_ports(2).unwrap());
