@@ -133,7 +133,13 @@ impl Supervisor {
     /// Stops the node if `result` is an error.
     pub fn check(&self, result: Result<(), NodeError>) {
         if let Err(error) = result {
-            tracing::error!(%error, "stopping");
+            match error {
+                // `run_node` may resolve this and start again. Otherwise it returns the error.
+                NodeError::DiscardedSeal { epoch, .. } => {
+                    tracing::warn!(%epoch, "stopping, because the peers follow another history")
+                }
+                _ => tracing::error!(%error, "stopping"),
+            }
             self.0.first_error.lock().get_or_insert(error);
             self.request_stop();
         }

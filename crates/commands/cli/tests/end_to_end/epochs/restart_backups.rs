@@ -69,6 +69,8 @@ fn check_backup_of_superseded_restart(has_unfinalized_heights: bool) {
             validator.read_log().contains("moved a superseded restart")
         });
         wait_until_voting(&workspace, devnet.get_field(3, "api_url"));
+        let log = validator.read_log();
+        assert!(!log.contains("move data_dir aside"), "{log}");
     }
     let height = submit_transfer(&workspace, 0, "");
     wait_for_height(&workspace, 0, height);
