@@ -9,3 +9,4 @@
 **Fix.** The leader checks it for a forwarded change, and each voter for a proposed seal. Finalized heights, the epoch chain and `history verify` do not.
 
 **Test.** `leader_and_voters_refuse_too_many_removals_but_a_finalized_seal_verifies`.
+On four real validators, one built without the check was banned as leader and as forwarder, and the others went on saving. Four such validators sealed the change.

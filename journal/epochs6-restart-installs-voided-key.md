@@ -8,6 +8,6 @@
 
 **Fix.** The file has the time of its creation. `change propose` refuses it if the chain has a later change of that member, which its sequence number does not cover.
 
-**Limit.** Files of earlier builds have no time, and pass.
+**Limit.** Wrong clocks and the files of earlier builds needed [a further fix](reads6-time-repair-installs-voided-key.md).
 
 **Test.** `restart_takes_no_voided_key_and_voids_a_pending_rotation`.

@@ -29,7 +29,10 @@ every fix has this cost or a second round. A restart takes one more timeout roun
 
 Validator 3 took no part in that height, and an image restores every file, including any list of approvals. Signatures are deterministic, and the approval of member 0 predates the height. So 1 to 3 have the same disks and inputs in both, and resume in the second too, which is a fork.
 
-Waiting for every approver does not help: if only 1 to 3 approve, validator 0 can still install the restart and vote. Nor does a second round of approvals, which 0 to 2 complete without member 3. Only waiting for validator 0 does, which refuses the first execution, and so every restart with one validator down.
+Waiting for every approver does not help: if only 1 to 3 approve, validator 0 can still install the restart and vote. Nor does a second round of approvals, which 0 to 2 complete without member 3. A nonce or a counter on disk is rolled back with the image, and a fresh nonce shows only that 1 to 3 run now, as they do in both executions.
+
+So any rule that prevents this fork needs a message from validator 0, and refuses the first execution too: no restart would resume with one validator down. With 400 members, every restart would then need `--without-validator`, and members that give it in the second execution fork all the same.
+Nor would that rule make images safe. If the hosts of 1 and 2 are both restored with their `data_dir`, the same fork needs no restart, because 1 to 3 are then a quorum that has forgotten the height. Two faulty disks of four exceed `f` in either case.
 `host_whose_image_has_its_old_voting_log_gets_no_second_vote` is a known failure.
 
 **Test.** `hosts_that_are_restored_from_images_and_approve_again_get_no_second_vote`, and `ledger_resumes_under_one_restart_without_a_lost_height_or_a_second_vote`

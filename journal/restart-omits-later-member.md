@@ -17,6 +17,9 @@
 
 **Cost.** The list cannot show whether the admission was applied. If it was not, and no other change of the quorum followed, a member that has lost its disk needs `--discard-through`.
 
-**Open.** The list is absent if an earlier build approved, if the key is on a read-only medium, or if the key is restored without it. If that holds for a quorum, every file and message of theirs equals those of a ledger that nobody joined, whose restart must pass. So no fix remains but the third option.
+**Open.** The list is absent if an earlier build approved, if the key is on a read-only medium, or if the key is restored without it. If that holds for a quorum, every file and message of theirs equals those of a ledger that nobody joined, whose restart must pass. The newcomer is down in both cases, so no peer tells them apart either. Any rule that refuses the first therefore refuses the second, as the third option does.
+
+Treating an absent list as a possible admission, with an empty one written beside each new key, is such a rule. It would ask for `--discard-through` on every ledger of an earlier release and for every key that was restored alone, and would still trust a list that was restored from before the admission.
+Refusing to approve an admission unless the list can be written covers only the read-only medium, by making that medium unusable.
 
 **Tests.** `restart_from_before_a_member_joined_waits_for_its_validator`, `admission_that_was_never_applied_needs_consent_only_after_a_lost_disk`, and the known failure `restart_from_before_a_member_joined_is_refused_without_the_list_of_admissions`.
