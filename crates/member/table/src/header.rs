@@ -12,6 +12,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_LINES: usize = 20;
 /// A line above the header with this many numbers in required columns may be a row.
 const MIN_NUMERIC_VALUES: usize = 2;
+/// A label with one value, such as `Total,1700`, is a title.
+const MIN_ROW_VALUES: usize = 3;
 /// `ref` and `link` resemble `reference` and `linked`; `region` and `line` do not.
 const MIN_NAME_SIMILARITY: f64 = 0.84;
 /// Too many other names, such as `paid`, contain `id`.
@@ -100,17 +102,25 @@ impl Header {
         let record = create_reader(line, self.delimiter).records().next().and_then(Result::ok);
         // The last required column is the amount, which has notations with text.
         let mut accounts = self.list_required_values(line).into_iter().rev().skip(1);
+        let fields = line.split(char::from(self.delimiter));
+        // A quoted title may contain delimiters, so it takes a further value to overrule quotes.
         !(self.matches_row(line) && accounts.all(resembles_number)
-            || self.matches_mistyped_row(record.iter().flatten())
-            || self.matches_mistyped_row(line.split(char::from(self.delimiter))))
+            || self.matches_mistyped_row(record.iter().flatten(), MIN_ROW_VALUES)
+            || self.matches_mistyped_row(fields, self.schema.required.len() + 1))
     }
 
     /// Whether [`MIN_NUMERIC_VALUES`] required values of `fields` may be numbers. The first or the last
-    /// suffices if the line fills the required columns and a further one. A line that starts with a label
-    /// must have the length of a row.
-    fn matches_mistyped_row<'a>(&self, fields: impl Iterator<Item = &'a str>) -> bool {
+    /// suffices if the line has every required value, and `min_value_count` in all. A line that starts
+    /// with a label must have that many fields, or those of the header.
+    fn matches_mistyped_row<'a>(
+        &self,
+        fields: impl Iterator<Item = &'a str>,
+        min_value_count: usize,
+    ) -> bool {
         let fields: Vec<_> = fields.map(|field| field.trim().trim_matches('"').trim()).collect();
-        if fields.len() < self.names.len() && fields.first().is_none_or(|first| is_label(first)) {
+        if fields.len() < min_value_count.min(self.names.len())
+            && fields.first().is_none_or(|first| is_label(first))
+        {
             return false;
         }
         let indexes = self.schema.required.iter().filter_map(|column| self.find_column(column));
@@ -118,7 +128,7 @@ impl Header {
             indexes.map(|it| fields.get(it).copied().unwrap_or_default()).collect();
         let is_filled = values.iter().all(|value| !(value.is_empty() || is_date(value)))
             && fields.iter().take(self.names.len()).filter(|it| !it.is_empty()).count()
-                > values.len();
+                >= min_value_count;
         values.iter().filter(|value| may_be_mistyped_number(value)).count() >= MIN_NUMERIC_VALUES
             || is_filled
                 && values.first().into_iter().chain(values.last()).any(|it| resembles_number(it))

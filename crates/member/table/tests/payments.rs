@@ -120,7 +120,7 @@ fn padded_title_is_skipped() {
         "Period;2027-01;2027-03;",
         "From;2027-01-01;until;2027-01-31",
         "Run;12;Total;1700",
-        "Payments;January;2027;",
+        "Payments;January 2027;;",
         "2027;;;",
     ] {
         let text = format!("{title}\nfrom;to;amount;reference\n0;1;7;Rent\n");
@@ -329,17 +329,36 @@ proptest! {
     }
 }
 
-// A known failure: the line has the form of a title such as `Total;12;1700`.
 #[test]
-#[should_panic(expected = "the line is skipped")]
 fn short_row_that_starts_with_a_word_is_not_taken_for_a_title() {
-    let result = parse_payments("Main;1;500\nfrom;to;amount;reference\n0;1;7;Rent\n");
-    assert!(result.is_err(), "the line is skipped");
+    for header in ["from;to;amount", "from;to;amount;reference", "from;to;amount;reference;linked"]
+    {
+        for row in ["Main;1;500", "Main;Acme;500", "Main;Acme;500;", "0;Acme;five", "Q1;2027;5,00"]
+        {
+            assert_refused(format!("Fees\n{row}\n{header}\n"), "line 2: no header above the data");
+        }
+    }
 }
 
-// A known failure: the title has the form of a row with two mistyped accounts.
 #[test]
-#[should_panic(expected = "no header above the data")]
-fn title_that_fills_every_column_is_skipped() {
-    parse_payments("Payments;January;2027;Acme\nfrom;to;amount;reference\n0;1;7;Rent\n").unwrap();
+fn title_with_the_form_of_a_row_is_refused_with_its_line_number() {
+    for title in ["Payments;January;2027;Acme", "Payments;January;2027;", "2027-01-09;1;1700"] {
+        let text = format!("{title}\nfrom;to;amount;reference\n0;1;7;Rent\n");
+        assert_refused(&text, "line 1: no header above the data");
+        assert_refused(&text, "delete this line if it is a title");
+    }
+}
+
+#[test]
+fn title_in_one_or_two_cells_is_skipped() {
+    for title in [
+        "\"Payments, January, 2027\"",
+        "\"Payments, January, 2027\",,,",
+        "\"Run 12, 3 payments, 1700 EUR\"",
+        "Q1,2027",
+        "Total,1700,,",
+    ] {
+        let text = format!("{title}\nfrom,to,amount,reference\n0,1,7,Rent\n");
+        assert_eq!(parse_payments(text).map(|rows| rows.len()), Ok(1), "{title}");
+    }
 }
