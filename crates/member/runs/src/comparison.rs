@@ -2,6 +2,7 @@
 //!
 //! A row's queries select the candidates, and [`compare_row`] judges each.
 
+use itertools::Itertools;
 use silverbrook_types::{Height, KeyDigest, Reference};
 
 use crate::fingerprint::{Fingerprint, FingerprintKind, ReferenceClass, classify_reference};
@@ -16,7 +17,10 @@ use crate::spelling::{
     Charset, Spelling, has_ascii_characters, list_misreadings, list_other_forms,
     may_have_lost_letters, remove_accents,
 };
-use crate::spreadsheet::{compute_date_series, is_stable_text, round_long_integer, split_seconds};
+use crate::spreadsheet::{
+    compute_notation, is_stable_text, is_whole_value, list_cell_values, list_reorderings,
+    round_long_integer,
+};
 use crate::{PaymentFile, PaymentRow};
 
 /// A search, which all rows with the same parameters share.
@@ -28,8 +32,8 @@ pub(crate) struct Query {
     pub excludes_stable_ids: bool,
     /// So is one with an id of this series.
     pub excluded_id_series: Option<IdSeries>,
-    /// So is one with a reference of this series of dates.
-    pub excluded_date_series: Option<KeyDigest>,
+    /// So is one with a reference in this notation.
+    pub excluded_notation: Option<KeyDigest>,
     /// The user has already decided about the transfers through this height.
     pub after: Height,
 }
@@ -52,8 +56,8 @@ pub(crate) enum Omission {
 impl Query {
     /// Whether `saved`, which has the fingerprint, is a result apart from its id and height.
     pub fn accepts_reference(&self, saved: &SavedTransfer) -> bool {
-        if self.excluded_date_series.is_some()
-            && self.excluded_date_series == compute_date_series(&saved.get_reference().to_string())
+        if self.excluded_notation.is_some()
+            && self.excluded_notation == compute_notation(&saved.get_reference().to_string())
         {
             return false;
         }
@@ -126,32 +130,32 @@ pub(crate) fn iterate_queries(
             })
         });
         let by_amount = by_amount.chain(by_rounding);
-        // The queries of these spellings find an equal or rewritten reference of the series.
-        let date_series = compute_date_series(&reference).map(|series| {
-            let minute = split_seconds(&reference).map_or(&*reference, |(minute, _)| minute);
-            let spellings = [
-                Spelling::new(&reference),
-                Spelling::from_joined_text(&reference),
-                Spelling::new(minute),
-            ];
-            (series, spellings.map(|it| Fingerprint::from_reference(&row.transfer, &it)))
-        });
-        by_id.chain(by_reference).chain(list_encoding_searches(row)).chain(by_amount).map(
-            move |(fingerprint, omission)| {
-                let is_by_contents = fingerprint.kind() != FingerprintKind::Id;
-                let query = Query {
-                    fingerprint,
-                    omission,
-                    excludes_stable_ids: is_by_contents
-                        && own_id.is_some_and(|id| id.recorded.is_stable),
-                    excluded_id_series: id_series.filter(|_| is_by_contents),
-                    excluded_date_series: date_series
-                        .and_then(|(series, own)| (!own.contains(&fingerprint)).then_some(series)),
-                    after,
-                };
-                (row_index, query)
-            },
-        )
+        let compute_fingerprint = |it: &Spelling| Fingerprint::from_reference(&row.transfer, it);
+        let notation = compute_notation(&reference);
+        let by_order = notation.iter().flat_map(|_| list_reorderings(&reference));
+        let by_order = by_order.map(|spelling| compute_fingerprint(&spelling)).collect_vec();
+        // Any number of references in its notation may share the row's amount, or a part of its value.
+        let partial_values = (notation.iter().filter(|_| !is_whole_value(&reference)))
+            .flat_map(|_| list_cell_values(&reference))
+            .map(|value| compute_fingerprint(&Spelling::new(&value)))
+            .collect_vec();
+        let by_order = by_order.into_iter().map(|fingerprint| (fingerprint, Omission::None));
+        let by_reference = by_reference.chain(by_order).chain(list_encoding_searches(row));
+        by_id.chain(by_reference).chain(by_amount).map(move |(fingerprint, omission)| {
+            let is_by_contents = fingerprint.kind() != FingerprintKind::Id;
+            let query = Query {
+                fingerprint,
+                omission,
+                excludes_stable_ids: is_by_contents
+                    && own_id.is_some_and(|id| id.recorded.is_stable),
+                excluded_id_series: id_series.filter(|_| is_by_contents),
+                excluded_notation: notation.filter(|_| {
+                    omission == Omission::WholeReference || partial_values.contains(&fingerprint)
+                }),
+                after,
+            };
+            (row_index, query)
+        })
     })
 }
 

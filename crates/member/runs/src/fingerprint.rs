@@ -2,7 +2,7 @@
 //!
 //! A paid transfer is indexed under its fingerprints, and a row searches for those of every transfer
 //! that it may repeat: one with the same id; one with the same payee and reference; and one with the
-//! same payee and amount, unless two stable references tell them apart.
+//! same payee and amount, unless two references that are stable or in one notation tell them apart.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use silverbrook_types::{KeyDigest, Reference, Transfer};

@@ -3,7 +3,8 @@
 //! A wrong encoding keeps the ASCII characters. It replaces the others without regard to their script or
 //! case, whereas the next invoice of a series keeps both. Such a match only refuses a row.
 
-use std::collections::HashSet;
+use std::cell::OnceCell;
+use std::collections::{BTreeSet, HashSet};
 use std::rc::Rc;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
@@ -18,7 +19,7 @@ use crate::payment::Payment;
 use crate::record::SavedTransfer;
 use crate::row_id::{compute_text_checksum, get_text_checksum};
 use crate::similarity::Findings;
-use crate::spelling::{Spelling, has_ascii_characters, list_all_readings};
+use crate::spelling::{Spelling, has_ascii_characters, is_mark, list_all_readings};
 
 type Conflict = (usize, Rc<SavedTransfer>);
 
@@ -30,6 +31,8 @@ pub(crate) struct NonAsciiText {
     first_indices: Vec<usize>,
     /// Of the letters. All scripts without case count as one, because Japanese mixes three.
     scripts: Vec<Script>,
+    /// Of `characters` in every encoding, in lower case.
+    readings: OnceCell<BTreeSet<String>>,
 }
 
 impl NonAsciiText {
@@ -48,7 +51,12 @@ impl NonAsciiText {
             first_indices: first_indices.collect(),
             scripts: scripts.sorted().dedup().collect(),
             characters,
+            readings: OnceCell::new(),
         }
+    }
+
+    fn join_characters(&self) -> String {
+        self.characters.iter().map(|&(character, _)| character).collect()
     }
 
     /// The first index, the script and the case of each character.
@@ -59,13 +67,25 @@ impl NonAsciiText {
 
     /// For two texts with the same ASCII characters.
     pub fn may_be_misreading(&self, other: &Self) -> bool {
-        self.scripts != other.scripts && !self.scripts.is_empty() && !other.scripts.is_empty()
-            || self.first_indices == other.first_indices
-                && self.characters.iter().zip(&other.characters).any(
-                    |(&(left, adjoins_ascii), &(right, _))| {
-                        !has_same_class(left, right, adjoins_ascii)
-                    },
-                )
+        if self.scripts != other.scripts && !self.scripts.is_empty() && !other.scripts.is_empty() {
+            return true;
+        }
+        let mut differences = (self.characters.iter().zip(&other.characters))
+            .map(|(&(left, adjoins_ascii), &(right, _))| (left, right, adjoins_ascii))
+            .filter(|(left, right, _)| left.to_uppercase().ne(right.to_uppercase()));
+        // Two words may differ in case too, as `Газ` and `ГВС` do, so that only suggests a misreading.
+        self.first_indices == other.first_indices
+            && (differences
+                .clone()
+                .any(|(left, right, adjoins_ascii)| !has_same_class(left, right, adjoins_ascii))
+                || differences.any(|(left, right, _)| left.is_uppercase() != right.is_uppercase())
+                    && self.get_readings().contains(&other.join_characters().to_lowercase()))
+    }
+
+    fn get_readings(&self) -> &BTreeSet<String> {
+        self.readings.get_or_init(|| {
+            list_all_readings(&self.join_characters()).iter().map(|it| it.to_lowercase()).collect()
+        })
     }
 }
 
@@ -73,15 +93,14 @@ impl NonAsciiText {
 /// Windows agree on those, and differ in the others.
 fn has_same_class(left: char, right: char, adjoins_ascii: bool) -> bool {
     let script = get_script(left);
-    left.to_uppercase().eq(right.to_uppercase())
-        || (script, left.is_uppercase()) == (get_script(right), right.is_uppercase())
-            && !(adjoins_ascii && script == Some(Script::Latin) && left.max(right) > 'ÿ')
+    script == get_script(right)
+        && !(adjoins_ascii && script == Some(Script::Latin) && left.max(right) > 'ÿ')
 }
 
 /// `None` for a symbol or punctuation.
 fn get_script(character: char) -> Option<Script> {
     let has_case = character.is_lowercase() || character.is_uppercase();
-    character.is_alphabetic().then(|| match has_case {
+    (character.is_alphabetic() || is_mark(character)).then(|| match has_case {
         true => CodePointMapData::<Script>::new().get(character),
         false => Script::Unknown,
     })
@@ -104,7 +123,7 @@ pub(crate) fn list_misreading_queries(
                 omission,
                 excludes_stable_ids,
                 excluded_id_series: None,
-                excluded_date_series: None,
+                excluded_notation: None,
                 after: file.get_checked_height(payment),
             };
             queries.push((row_index, query));
@@ -159,14 +178,20 @@ fn find_misread_references(
     transfers: &[Rc<SavedTransfer>],
 ) -> Vec<Conflict> {
     let texts = transfers.iter().map(|it| (NonAsciiText::new(&it.get_reference().to_string()), it));
-    // Two texts with the same classes stand for all, since a row equals at most one of them.
-    let by_classes = (texts.unique_by(|(text, _)| text.characters.clone()))
-        .into_group_map_by(|(text, _)| text.list_classes());
-    let texts = by_classes.into_values().flat_map(|texts| texts.into_iter().take(2));
-    let texts = texts.sorted_by_key(|(_, saved)| saved.get_position()).collect_vec();
+    let texts = texts.unique_by(|(text, _)| text.characters.clone()).collect_vec();
+    let by_letters = texts.iter().into_group_map_by(|it| it.0.join_characters().to_lowercase());
+    // Two texts with the same classes stand for all but its readings, since a row equals at most one of them.
+    let by_classes = texts.iter().into_group_map_by(|(text, _)| text.list_classes());
+    let samples = by_classes.into_values().flat_map(|texts| texts.into_iter().take(2));
+    let samples = samples.sorted_by_key(|(_, saved)| saved.get_position()).collect_vec();
     let find_conflict = |&row_index: &usize| {
         let own = NonAsciiText::new(&file.rows[row_index].reference.to_string());
-        let &(_, saved) = texts.iter().rfind(|(text, _)| own.may_be_misreading(text))?;
+        let is_misread = |(text, _): &&(NonAsciiText, _)| own.may_be_misreading(text);
+        let &(_, saved) = samples.iter().copied().rfind(is_misread).or_else(|| {
+            // No sample has needed the readings unless a text differs in case.
+            let found = own.readings.get()?.iter().filter_map(|reading| by_letters.get(reading));
+            found.flatten().copied().find(is_misread)
+        })?;
         Some((row_index, saved.clone()))
     };
     row_indices.iter().filter_map(find_conflict).collect()

@@ -7,8 +7,8 @@ use crate::fingerprint::Fingerprint;
 use crate::misreading::NonAsciiText;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
 use crate::spreadsheet::{
-    compute_date_series, has_rewritten_seconds, is_whole_value, list_cell_values, list_separators,
-    parse_decimal, split_seconds,
+    compute_notation, has_rewritten_seconds, is_whole_value, list_cell_values, list_reorderings,
+    list_separators, parse_decimal, spell_without_seconds, split_seconds,
 };
 
 /// How closely a row resembles a payment.
@@ -43,7 +43,7 @@ impl ReferenceForms {
     }
 
     /// For references that are equal without their separators.
-    fn compare_separators(&self, other: &Self, is_amount_equal: bool) -> Option<Match> {
+    fn compare_separators(&self, other: &Self) -> Option<Match> {
         let [numbers, other_numbers] =
             [self, other].map(|forms| forms.spelling.iterate_numbers().collect_vec());
         let is_compact = |forms: &Self| forms.text.trim().chars().all(char::is_alphanumeric);
@@ -53,8 +53,8 @@ impl ReferenceForms {
         {
             return Some(Match::Close);
         }
-        // `1-12` and `11-2` are two invoices of one series, unless the amount agrees too.
-        (is_amount_equal || numbers.len() != other_numbers.len()).then_some(Match::Loose)
+        // `1-12` and `11-2` are two invoices of one series.
+        (numbers.len() != other_numbers.len()).then_some(Match::Loose)
     }
 
     /// Whether a wrong encoding, or a filter for ASCII, may have made one text of the other.
@@ -89,9 +89,15 @@ impl ReferenceForms {
 
     /// Whether a spreadsheet may store both as one number or date.
     fn has_common_value(&self, other: &Self) -> bool {
-        let series = compute_date_series(&self.text);
-        if series.is_some() && series == compute_date_series(&other.text) {
-            return has_rewritten_seconds(&self.text, &other.text);
+        let notation = compute_notation(&self.text);
+        if notation.is_some() && notation == compute_notation(&other.text) {
+            if list_reorderings(&self.text).contains(&spell_without_seconds(&other.text))
+                || has_rewritten_seconds(&self.text, &other.text)
+            {
+                return true;
+            } else if !(is_whole_value(&self.text) && is_whole_value(&other.text)) {
+                return false;
+            }
         }
         let (values, other_values) = (self.list_values(), other.list_values());
         other_values.contains(&self.spelling)
@@ -108,8 +114,10 @@ pub(crate) fn compare_references(
     let (left, right) = (ReferenceForms::new(left)?, ReferenceForms::new(right)?);
     let found = if left.spelling == right.spelling {
         Some(Match::Close)
-    } else if left.joined == right.joined {
-        left.compare_separators(&right, is_amount_equal)
+    } else if left.joined == right.joined
+        && let Some(found) = left.compare_separators(&right)
+    {
+        Some(found)
     } else {
         let is_misread = || {
             let texts = [&left.text, &right.text];
@@ -138,15 +146,15 @@ pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> boo
     })
 }
 
-/// Two references that [`compare_references`] relates share one of these, unless one is misread in a
-/// code page. Each comes with whether it omits letters, and so can only lead to a reference that has lost them.
+/// Two references that [`compare_references`] relates share one of these, unless one is reordered or misread in
+/// a code page. Each comes with whether it omits letters, and so can only lead to a reference that has lost them.
 pub(crate) fn list_reference_fingerprints(
     transfer: &Transfer,
     reference: &Reference,
 ) -> Vec<(Fingerprint, bool)> {
     let Some(forms) = ReferenceForms::new(reference) else { return Vec::new() };
     let (ascii, values) = (Spelling::from_ascii_characters(&forms.text), forms.list_values());
-    let minute = split_seconds(&forms.text).map(|(minute, _)| Spelling::new(minute));
+    let minute = split_seconds(&forms.text).map(|(minute, ..)| Spelling::new(minute));
     let mut spellings = vec![(&forms.spelling, false)];
     for spelling in std::iter::once(&forms.joined).chain(&values).chain(&minute).chain([&ascii]) {
         if spellings.iter().all(|&(other, _)| other != spelling) {
@@ -186,7 +194,7 @@ mod tests {
             ("ＩＮＶ－１７", "INV-17\u{a0}", close, close),
             ("4711.00 ", "4711", close, close),
             ("INV-1-12", "INV-112", loose, loose),
-            ("INV-1-12", "INV-11-2", loose, None),
+            ("INV-1-12", "INV-11-2", None, None),
             ("Zähler 7", "Z?hler 7", loose, loose),
             ("Zähler 7", "ZÃ¤hler 7", loose, loose),
             ("Zähler 7", "Z_hler 7", loose, loose),

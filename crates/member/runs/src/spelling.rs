@@ -79,6 +79,16 @@ impl Spelling {
         })
     }
 
+    /// Puts `numbers` in place of the first ones.
+    pub fn replace_numbers(&self, numbers: &[&str]) -> Self {
+        let mut numbers = numbers.iter().copied();
+        let convert_token = |token: &Token| match token {
+            Token::Number(digits) => Token::Number(numbers.next().unwrap_or(digits).to_owned()),
+            Token::Word(word) => Token::Word(word.clone()),
+        };
+        Self(self.0.iter().map(convert_token).collect())
+    }
+
     /// If `folded` has only spaces, `original` is the one token.
     fn split_text(folded: &str, original: &str) -> Self {
         let is_same_class = |left: &u8, right: &u8| left.is_ascii_digit() == right.is_ascii_digit();
@@ -164,6 +174,10 @@ pub(crate) fn list_misreadings(text: &str) -> Vec<Spelling> {
         })
         .filter(|spelling| !own.contains(spelling))
         .collect()
+}
+
+pub(crate) fn is_mark(character: char) -> bool {
+    GeneralCategoryGroup::Mark.contains(CodePointMapData::<GeneralCategory>::new().get(character))
 }
 
 pub(crate) fn has_ascii_characters(text: &str) -> bool {
@@ -255,8 +269,7 @@ fn fold_text(text: &str) -> String {
         return fold_ascii_text(text);
     }
     let blank_punctuation = |character: char| {
-        let category = CodePointMapData::<GeneralCategory>::new().get(character);
-        let is_kept = character.is_alphanumeric() || GeneralCategoryGroup::Mark.contains(category);
+        let is_kept = character.is_alphanumeric() || is_mark(character);
         // Unicode counts the ordinal indicators and the modifier apostrophes as letters.
         if is_kept && !matches!(character, 'º' | 'ª' | 'ʼ' | 'ʻ') { character } else { ' ' }
     };

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use jiff::civil::{Date, date};
 use silverbrook_types::KeyDigest;
 
+use crate::row_id::is_integer;
 use crate::spelling::Spelling;
 
 /// A spreadsheet keeps this many digits of a number.
@@ -99,39 +100,74 @@ pub(crate) fn list_separators(text: &str) -> Vec<&str> {
     text.split(|it: char| it.is_ascii_digit()).filter(|part| !part.is_empty()).collect()
 }
 
-/// Equal for dates in one notation that have further numbers, as `2027-01-09-001` and `2027-01-10-002` do.
-/// A spreadsheet makes one of the other only as [`has_rewritten_seconds`] describes. If day and month may be
-/// swapped, the date must be equal too.
-pub(crate) fn compute_date_series(text: &str) -> Option<KeyDigest> {
-    if is_stable_text(text) || list_dates(text).is_empty() {
+/// Equal for references that differ only in their numbers or month, as `2027/001` and `2027/002` do. A
+/// spreadsheet makes one of the other only if they have one value, or as [`list_reorderings`] and
+/// [`has_rewritten_seconds`] describe. `None` if it may round `text`, or does not parse it.
+pub(crate) fn compute_notation(text: &str) -> Option<KeyDigest> {
+    if is_stable_text(text) && !is_integer(text) {
         return None;
     }
     let numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
-    let (numbers, count) = (numbers.collect_vec(), count_date_numbers(&Spelling::new(text)));
-    let (date, _) = numbers.split_at_checked(count).filter(|(_, further)| !further.is_empty())?;
-    let lengths = date.iter().map(|number| number.len()).collect_vec();
-    let ambiguous_date = (lengths.len() == 3 && lengths[0] != 4).then_some(date);
-    Some(KeyDigest::compute("date series", &(list_separators(text), lengths, ambiguous_date)))
+    let numbers = numbers.collect_vec();
+    let is_number = !text.trim_start_matches('-').contains(['-', '/', ':'])
+        && numbers.iter().skip(1).rev().skip(1).all(|group| group.len() == 3);
+    let digit_count = numbers.concat().trim_start_matches('0').len();
+    if digit_count == 0 || is_number && digit_count > MIN_EXPONENT_NOTATION.ilog10() as usize {
+        return None;
+    }
+    // Rounding shortens a fraction, and a date format adds or drops the century.
+    let fraction_length = numbers[1..].last().filter(|_| is_number).map(|digits| digits.len());
+    let has_century = numbers.len() > 1 && numbers.iter().any(|digits| is_year(digits));
+    // The name of a month counts only by its case.
+    let is_whole = is_whole_value(text);
+    let pattern = text.chars().map(|character| match character {
+        letter if is_whole && letter.is_uppercase() => 'M',
+        letter if is_whole && letter.is_lowercase() => 'm',
+        other => other,
+    });
+    let pattern: String = pattern.dedup().collect();
+    Some(KeyDigest::compute("notation", &(list_separators(&pattern), fraction_length, has_century)))
 }
 
-/// The text of a timestamp through its minute, and its seconds in nanoseconds.
-pub(crate) fn split_seconds(text: &str) -> Option<(&str, u64)> {
+/// The spellings of `text` through its minute, with day, month and year in each other order. No date format
+/// swaps day and month after the year.
+pub(crate) fn list_reorderings(text: &str) -> Vec<Spelling> {
+    let spelling = spell_without_seconds(text);
+    let numbers = spelling.iterate_numbers().take(count_date_numbers(&spelling)).collect_vec();
+    let orders = numbers.iter().copied().permutations(numbers.len());
+    (orders.filter(|order| *order != numbers && !(order[0] == numbers[0] && is_year(order[0]))))
+        .map(|order| spelling.replace_numbers(&order))
+        .collect()
+}
+
+pub(crate) fn spell_without_seconds(text: &str) -> Spelling {
+    Spelling::new(split_seconds(text).map_or(text, |(minute, ..)| minute))
+}
+
+fn is_year(digits: &str) -> bool {
+    matches!(digits.parse(), Ok(1900..=2099))
+}
+
+/// The text of a timestamp through its minute, its seconds in nanoseconds, and the text after them.
+pub(crate) fn split_seconds(text: &str) -> Option<(&str, u64, &str)> {
     let (index, _) = text.match_indices(':').nth(1).filter(|_| !is_stable_text(text))?;
     let (minute, remainder) = (&text[..index], &text[index + 1..]);
     // In `15:30+01:00`, the second colon belongs to the offset.
     minute.rsplit(':').next()?.parse::<u8>().ok()?;
     let seconds = remainder.split(|it| !matches!(it, '0'..='9' | '.' | ',')).next()?;
-    Some((minute, (parse_decimal(seconds)? * 1e9).round() as u64))
+    Some((minute, (parse_decimal(seconds)? * 1e9).round() as u64, &remainder[seconds.len()..]))
 }
 
-/// Whether two timestamps are in one minute, and the seconds of one are the other's, padded, rounded or zeroed.
+/// Whether two timestamps differ only in their seconds, and those of one are the other's, padded, rounded or zeroed.
 pub(crate) fn has_rewritten_seconds(left: &str, right: &str) -> bool {
-    let [Some((left_minute, left)), Some((right_minute, right))] = [left, right].map(split_seconds)
+    let [Some((left_minute, left, left_suffix)), Some((right_minute, right, right_suffix))] =
+        [left, right].map(split_seconds)
     else {
         return false;
     };
     let mut units = (0..=9).map(|exponent| 10u64.pow(exponent)).chain([60_000_000_000]);
     Spelling::new(left_minute) == Spelling::new(right_minute)
+        && left_suffix == right_suffix
         && units.any(|unit| {
             left.abs_diff(right) < unit && (left.is_multiple_of(unit) || right.is_multiple_of(unit))
         })

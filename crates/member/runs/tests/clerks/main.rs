@@ -15,6 +15,7 @@ mod job;
 mod ledger;
 mod office;
 mod races;
+mod recurring;
 mod resemblance;
 mod retries;
 mod scenarios;

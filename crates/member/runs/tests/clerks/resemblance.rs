@@ -10,7 +10,7 @@ use crate::ledger::DAY;
 use crate::office::create_call;
 use crate::retries::{Host, format_file};
 
-const RESEMBLES: Result<usize, &str> = Err("resemble earlier payments");
+pub const RESEMBLES: Result<usize, &str> = Err("resemble earlier payments");
 
 /// Pays 5 to account 3.
 pub fn create_transfer(reference: &str) -> Call {
@@ -18,7 +18,7 @@ pub fn create_transfer(reference: &str) -> Call {
 }
 
 /// Each of `cells` is the reference and id of a row. Either is paid first, and the other then has `--skip-paid`.
-async fn expect_in_both_orders(cells: [&str; 2], expected: Result<usize, &str>) {
+pub async fn expect_in_both_orders(cells: [&str; 2], expected: Result<usize, &str>) {
     for [first, second] in [cells, [cells[1], cells[0]]] {
         let host = Host::new();
         host.expect_rows("a", &format!("0,3,5,{first}"), Ok(1)).await;
@@ -253,7 +253,8 @@ async fn timestamp_with_rewritten_seconds_is_refused() {
         (["15:30:45.123456", "15:30:45.123"], RESEMBLES),
         (["15:30:45.1237Z", "15:30:45.1240Z"], RESEMBLES),
         (["15:30:45", "15:30:00"], RESEMBLES),
-        (["1-12", "11-2"], RESEMBLES),
+        (["1-12", "11-2"], Ok(1)),
+        (["15:30:45-001", "15:30:45-002"], Ok(1)),
         (["15:30:45", "15:30:46"], Ok(1)),
         (["15:30:45.123", "15:30:45.124"], Ok(1)),
         (["15:30:45", "15:45:00"], Ok(1)),
@@ -311,9 +312,7 @@ async fn timestamp_that_was_rounded_to_the_next_minute_is_refused() {
     expect_in_both_orders(["2027-01-09 15:30:59.9996", "2027-01-09 15:31:00.000"], RESEMBLES).await;
 }
 
-// A known failure: words of one length that differ in case count as a misreading.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "resemble earlier payments")]
 async fn abbreviation_is_paid_after_a_word_of_its_length() {
     expect_in_both_orders(["Газ 2027-01", "ГВС 2027-01"], Ok(1)).await;
 }

@@ -117,8 +117,8 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
         ("0,3,5,Α-17", "b --skip-paid", "0,3,5,Β-17", Ok(1)),
         ("0,3,5,INV-2027-0153", "b", "0,3,5,INV20270153", resembles),
         ("0,3,5,INV-2027-0153", "b --skip-paid", "0,3,5,INV20270153", Ok(0)),
-        ("0,3,5,0004711", "b --skip-paid", "0,3,5,0004712", resembles),
-        ("0,3,5,January 2027", "b --skip-paid", "0,3,5,February 2027", resembles),
+        ("0,3,5,0004711", "b --skip-paid", "0,3,5,0004712", Ok(1)),
+        ("0,3,5,January 2027", "b --skip-paid", "0,3,5,February 2027", Ok(1)),
         ("0,3,5,1/2/27", "b --skip-paid", "0,3,5,2/1/27", resembles),
         ("0,3,5,2027-02", "b --skip-paid", "0,3,5,INV-2", resembles),
         ("0,3,5,543058439932118923", "b --skip-paid", "0,3,5,543058439932119000", resembles),
@@ -134,7 +134,7 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
         ("0,3,5,2027010900000010", "b --skip-paid", "0,3,5,2027010900000011", resembles),
         ("0,3,5,INV-1,0015", "b", "0,3,5,INV-2,15", resembles),
         ("0,3,5,,XyZaA", "b --skip-paid", "0,3,5,,XyZaa", resembles),
-        ("0,3,5,INV-1-12", "b --skip-paid", "0,3,5,INV-11-2", resembles),
+        ("0,3,5,INV-1-12", "b --skip-paid", "0,3,5,INV-11-2", Ok(1)),
     ] {
         let host = Host::new();
         host.expect_rows("a", first, Ok(first.lines().count())).await;
