@@ -6,7 +6,8 @@ NFC form.
 **Cause.** References were compared as lists of ASCII tokens, which every separator ends.
 
 **Fix.** `reference.rs` compares the texts themselves, and fingerprints only select candidates. A reference is also indexed without its
-separators. The old fingerprint stays, since pruned runs' samples hold it. `1-12` and `11-2` are [two references](files7-recurring-references-refused.md).
+separators. The old fingerprint stays, since pruned runs' samples hold it. `1-12` and `11-2` resemble each other only with equal amounts and
+[without a word](files7-recurring-references-refused.md), and `--skip-paid` never pairs them.
 One coarse guard key for both spellings was rejected: a run sends a key once, so an unrelated row would
 have used it up.
 

@@ -16,6 +16,7 @@ use crate::guard::list_call_keys;
 use crate::record::{Header, compute_transfer_id};
 use crate::sender::{RequestEnd, Sender};
 use crate::similarity::{Identity, search_index};
+use crate::skipped_rows::list_skip_markers;
 use crate::{
     Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, PaymentRow, RunError, RunName, SavedCall,
 };
@@ -64,6 +65,9 @@ pub async fn pay_call(
     let referenced = convert_to_file(call).filter(has_reference);
     if let Some(file) = &referenced {
         guard_keys.extend(list_call_keys(&file.rows, key));
+    } else if !options.intent.skips_paid {
+        // Precedes the first read, which an outage fails.
+        index.mark_call_started(key)?;
     }
     let (mut previous_id, mut first_expiry_ms) = (None, None);
     let has_key =
@@ -172,18 +176,28 @@ async fn find_payment(
     let includes_other_hosts = file.is_some() && !has_key;
     let digest =
         KeyDigest::compute("command", &(key, name.as_ref().map(RunName::compute_second_id)));
+    if has_key && let Some(skipped) = index.find_skipped_call(key, digest)? {
+        return match skips_paid {
+            true => Ok(Some(skipped)),
+            false => Err(Doubt::from_unreported_call(&skipped, call).into()),
+        };
+    }
     if let Some(last) = index.find_call(key)? {
         let is_unreported = !index.is_reported(&last.request_id.0)?;
         let is_in_doubt = is_unreported
             && (includes_other_hosts || attempt.is_some_and(|time| time.height < last.time.height));
+        let is_superseded = attempt.is_some_and(|time| time.height >= last.time.height)
+            || !is_unreported && index.is_call_started(key)?
+            || index.is_reported(&compute_superseded_id(&last).0)?;
         let was_skipped = !is_unreported && index.may_be_retried(&last.request_id.0, digest)?;
-        let is_superseded = !(has_key && was_skipped)
-            && (attempt.is_some_and(|time| time.height >= last.time.height)
-                || index.is_reported(&compute_superseded_id(&last).0)?);
         if skips_paid && !is_superseded && (is_in_doubt || includes_other_hosts || was_skipped) {
             index.mark_skipped(&last.request_id.0, digest)?;
             return Ok(Some(last));
-        } else if is_in_doubt || has_key && was_skipped {
+        }
+        // Another host may have returned `last` under this key, which the ledger does not record.
+        let may_be_skipped =
+            skips_paid && is_unreported && file.as_ref().is_some_and(|it| !has_reference(it));
+        if is_in_doubt || may_be_skipped {
             return Err(Doubt::from_unreported_call(&last, call).into());
         }
     }
@@ -194,7 +208,7 @@ async fn find_payment(
 
     let Some(file) = file.filter(has_reference) else { return Ok(None) };
     index.synchronize_feed(ledger, checked.height).await?;
-    let pairs = index.read_snapshot(|| {
+    let findings = index.read_snapshot(|| {
         let identity = Identity::Call { has_key, digest };
         let findings = search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
         if !(findings.is_empty() || skips_paid && findings.is_paired()) {
@@ -205,8 +219,10 @@ async fn find_payment(
         {
             return Err(Doubt::from_unchecked_call(gap).into());
         }
-        Ok(findings.pairs)
+        Ok(findings)
     })?;
+    index.mark_all_reported(&list_skip_markers(&file, &findings))?;
+    let pairs = findings.pairs;
     for (_, saved) in &pairs {
         index.mark_transfer_skipped(saved, digest)?;
     }

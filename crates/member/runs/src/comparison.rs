@@ -19,7 +19,7 @@ use crate::spelling::{
 };
 use crate::spreadsheet::{
     compute_notation, is_stable_text, is_whole_value, list_cell_values, list_reorderings,
-    round_long_integer,
+    round_long_integer, spell_without_seconds,
 };
 use crate::{PaymentFile, PaymentRow};
 
@@ -132,7 +132,9 @@ pub(crate) fn iterate_queries(
         let by_amount = by_amount.chain(by_rounding);
         let compute_fingerprint = |it: &Spelling| Fingerprint::from_reference(&row.transfer, it);
         let notation = compute_notation(&reference);
-        let by_order = notation.iter().flat_map(|_| list_reorderings(&reference));
+        let by_order = notation.iter().flat_map(|_| {
+            list_reorderings(&spell_without_seconds(&reference, row.transfer.amount))
+        });
         let by_order = by_order.map(|spelling| compute_fingerprint(&spelling)).collect_vec();
         // Any number of references in its notation may share the row's amount, or a part of its value.
         let partial_values = (notation.iter().filter(|_| !is_whole_value(&reference)))

@@ -9,7 +9,7 @@ use silverbrook_types::{AccountId, Call, Height, KeyDigest, KeyedCall, KeyedRequ
 
 use crate::call::{convert_to_file, has_reference};
 use crate::error::Result;
-use crate::payment::iterate_reference_keys;
+use crate::payment::{iterate_id_guard_keys, iterate_reference_keys};
 use crate::record::Checkpoint;
 use crate::reference::list_reference_fingerprints;
 use crate::row_id::{RecordedId, SHORT_KEY_BYTES};
@@ -97,13 +97,26 @@ pub(crate) fn list_group_keys(rows: &[PaymentRow]) -> Vec<KeyDigest> {
     iterate_reference_keys(rows).chain(unstable.map(compute_amount_key).unique()).collect()
 }
 
-/// These replace the keys of the linked group `rows` if those exceed `max_count`. They exclude every keyless
-/// call with a reference. If the group's payees fit, they exclude no guard for a few other payees.
-pub(crate) fn list_oversized_group_keys(rows: &[PaymentRow], max_count: usize) -> Vec<KeyDigest> {
+/// These replace the `own_keys` of the linked group `rows` if those exceed `max_count`. They exclude every keyless
+/// call with a reference, and every guard with one of the group's ids. As far as they fit, they exclude no
+/// guard for a few other payees: with any other ids, or else without ids.
+pub(crate) fn list_oversized_group_keys(
+    rows: &[PaymentRow],
+    own_keys: &[KeyDigest],
+    max_count: usize,
+) -> Vec<KeyDigest> {
     let payees = rows.iter().map(|row| Some(row.transfer.to)).unique().chain([None]);
-    let keys =
-        (0..=u8::MAX).map(compute_call_guard).chain(payees.map(compute_payee_key)).collect_vec();
-    if keys.len() <= max_count { keys } else { iterate_overflow_keys().collect() }
+    let keys = (0..=u8::MAX).map(compute_call_guard).chain(payees.map(compute_payee_key));
+    let id_keys = iterate_id_guard_keys(rows).unique().filter(|key| own_keys.contains(key));
+    let choices = [id_keys.collect(), Vec::from_iter(find_any_id_key(rows))];
+    (choices.into_iter().map(|id_keys| keys.clone().chain(id_keys).collect_vec()))
+        .find(|keys| keys.len() <= max_count)
+        .unwrap_or_else(|| iterate_overflow_keys().collect())
+}
+
+/// The key that all `rows` with an id share.
+fn find_any_id_key(rows: &[PaymentRow]) -> Option<KeyDigest> {
+    iterate_id_guard_keys(rows).next().map(|_| KeyDigest::compute("any id guard", &()))
 }
 
 /// Every keyless call with a reference has one of these, and so has every guard with row keys.
@@ -168,6 +181,7 @@ fn list_row_keys(file: &PaymentFile) -> Vec<KeyDigest> {
     let keys = iterate_reference_keys(&file.rows)
         .chain(payees.into_iter().map(compute_payee_key))
         .chain(file.rows.iter().map(compute_amount_key))
+        .chain(find_any_id_key(&file.rows))
         .chain([compute_keyed_call_guard()]);
     let keys = keys.unique().take(MAX_ROW_KEYS + 1).collect_vec();
     if keys.len() <= MAX_ROW_KEYS {

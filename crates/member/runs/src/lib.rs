@@ -38,6 +38,7 @@ mod row_id;
 mod run;
 mod sender;
 mod similarity;
+mod skipped_rows;
 mod spelling;
 mod spreadsheet;
 

@@ -128,10 +128,14 @@ pub(crate) fn create_empty_call(key: KeyDigest) -> Call {
 /// Keys for each payee and reference, and each id, of a linked group. A file's row and another payment
 /// both carry one, so the ledger orders the second only if its command has seen the first.
 pub(crate) fn iterate_reference_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
-    let ids = rows.iter().filter_map(parse_row_id).flat_map(|id| id.list_guard_fingerprints());
-    let by_id = ids.map(|fingerprint| KeyDigest::compute("id guard", &fingerprint));
     let keys = rows.iter().flat_map(|row| list_reference_keys(&row.transfer, &row.reference));
-    keys.chain(by_id).unique()
+    keys.chain(iterate_id_guard_keys(rows)).unique()
+}
+
+/// Those of [`iterate_reference_keys`] that stand for an id.
+pub(crate) fn iterate_id_guard_keys(rows: &[PaymentRow]) -> impl Iterator<Item = KeyDigest> {
+    let ids = rows.iter().filter_map(parse_row_id).flat_map(|id| id.list_guard_fingerprints());
+    ids.map(|fingerprint| KeyDigest::compute("id guard", &fingerprint))
 }
 
 /// Two transfers to one payee whose references resemble each other share one of these.
@@ -162,7 +166,12 @@ fn list_contents<'a>(rows: impl Iterator<Item = (&'a Transfer, Reference)>) -> V
 }
 
 fn parse_row_id(row: &PaymentRow) -> Option<RowId> {
-    row.id.as_deref().filter(|text| parse_generated_id(text).is_none()).map(RowId::new)
+    get_user_id(row).map(RowId::new)
+}
+
+/// `None` also for a generated id.
+pub(crate) fn get_user_id(row: &PaymentRow) -> Option<&str> {
+    row.id.as_deref().filter(|text| parse_generated_id(text).is_none())
 }
 
 fn format_generated_id(key: KeyDigest, contents: KeyDigest) -> String {

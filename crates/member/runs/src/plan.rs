@@ -20,6 +20,7 @@ use crate::payment::{Payment, compute_contents};
 use crate::record::SavedTransfer;
 use crate::run::RowRecord;
 use crate::similarity::{Findings, Identity, search_index, search_transfers};
+use crate::skipped_rows::{list_skip_markers, move_reused_pairs};
 use crate::{Index, PaymentFile, PaymentRow, RunError, RunName};
 
 /// What the flags say about a file.
@@ -41,6 +42,8 @@ pub(crate) struct Plan {
     pub records: Vec<Option<RowRecord>>,
     /// For each payment. That of a paid one is unspecified.
     pub keys: Vec<KeyDigest>,
+    /// For the rows that a payment outside the run stands for.
+    pub skip_markers: Vec<KeyDigest>,
 }
 
 /// What remains after rule 1.
@@ -82,7 +85,7 @@ pub(crate) fn plan_run(
     let groups = saved_rows.split_inclusive(|saved| !saved.transfer.linked);
     let (paid, rejected): (Vec<_>, Vec<_>) =
         groups.partition(|group| group[0].outcome.is_payment());
-    let mut plan = Plan { records: vec![None; file.rows.len()], keys: Vec::new() };
+    let mut plan = Plan { records: vec![None; file.rows.len()], ..Plan::default() };
 
     let Unmatched { missing, mut edited, earlier } =
         plan.match_identities(file, run, &paid, &rejected);
@@ -100,6 +103,7 @@ pub(crate) fn plan_run(
         index.find_uncovered_gap()?
     } else {
         outside = search_outside()?;
+        move_reused_pairs(index, file, &mut outside)?;
         let corrected = list_corrected(plan.list_unpaid(file, &outside), &rejected);
         let similar = match file.origin {
             Some(_) => search_transfers(file, &corrected, &earlier),
@@ -128,6 +132,7 @@ pub(crate) fn plan_run(
     for (row_index, saved) in edited.pairs.iter().chain(&outside.pairs) {
         plan.records[*row_index] = Some(RowRecord::new(saved));
     }
+    plan.skip_markers = list_skip_markers(file, outside);
 
     plan.assign_keys(file, run, &paid);
     plan.match_rejections(file, rejected);

@@ -1,14 +1,15 @@
 //! When two references of one payee may name one invoice.
 
 use itertools::Itertools;
-use silverbrook_types::{Reference, Transfer};
+use silverbrook_types::{Amount, Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
 use crate::misreading::NonAsciiText;
 use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
 use crate::spreadsheet::{
-    compute_notation, has_rewritten_seconds, is_whole_value, list_cell_values, list_reorderings,
-    list_separators, parse_decimal, spell_without_seconds, split_seconds,
+    abbreviate_month, compute_notation, has_rewritten_seconds, is_stable_text, is_whole_value,
+    list_cell_values, list_reorderings, list_separators, parse_decimal, spell_without_seconds,
+    split_month,
 };
 
 /// How closely a row resembles a payment.
@@ -43,7 +44,7 @@ impl ReferenceForms {
     }
 
     /// For references that are equal without their separators.
-    fn compare_separators(&self, other: &Self) -> Option<Match> {
+    fn compare_separators(&self, other: &Self, is_amount_equal: bool) -> Option<Match> {
         let [numbers, other_numbers] =
             [self, other].map(|forms| forms.spelling.iterate_numbers().collect_vec());
         let is_compact = |forms: &Self| forms.text.trim().chars().all(char::is_alphanumeric);
@@ -53,8 +54,10 @@ impl ReferenceForms {
         {
             return Some(Match::Close);
         }
-        // `1-12` and `11-2` are two invoices of one series.
-        (numbers.len() != other_numbers.len()).then_some(Match::Loose)
+        // `INV-1-12` and `INV-11-2` are two invoices. So are `1-12` and `11-2`, unless the amount agrees too.
+        (numbers.len() != other_numbers.len()
+            || is_amount_equal && ![self, other].iter().all(|it| is_stable_text(&it.text)))
+        .then_some(Match::Loose)
     }
 
     /// Whether a wrong encoding, or a filter for ASCII, may have made one text of the other.
@@ -87,11 +90,26 @@ impl ReferenceForms {
             && left.iterate_numbers().sorted().eq(right.iterate_numbers().sorted())
     }
 
+    /// Whether `other` may be this month without its century. Unlike `INV-27` after `INV-2027`, it then has
+    /// a shorter word or another separator too.
+    fn has_abbreviation(&self, other: &Self) -> bool {
+        let months = split_month(&self.spelling).zip(split_month(&other.spelling));
+        months.is_some_and(|((word, year), (other_word, other_year))| {
+            year == 2000 + other_year
+                && word.starts_with(other_word)
+                && list_separators(&self.text) != list_separators(&other.text)
+        })
+    }
+
     /// Whether a spreadsheet may store both as one number or date.
     fn has_common_value(&self, other: &Self) -> bool {
+        if self.has_abbreviation(other) || other.has_abbreviation(self) {
+            return true;
+        }
         let notation = compute_notation(&self.text);
         if notation.is_some() && notation == compute_notation(&other.text) {
-            if list_reorderings(&self.text).contains(&spell_without_seconds(&other.text))
+            let [left, right] = [self, other].map(|it| spell_without_seconds(&it.text, Amount(0)));
+            if list_reorderings(&left).contains(&right)
                 || has_rewritten_seconds(&self.text, &other.text)
             {
                 return true;
@@ -115,7 +133,7 @@ pub(crate) fn compare_references(
     let found = if left.spelling == right.spelling {
         Some(Match::Close)
     } else if left.joined == right.joined
-        && let Some(found) = left.compare_separators(&right)
+        && let Some(found) = left.compare_separators(&right, is_amount_equal)
     {
         Some(found)
     } else {
@@ -154,9 +172,13 @@ pub(crate) fn list_reference_fingerprints(
 ) -> Vec<(Fingerprint, bool)> {
     let Some(forms) = ReferenceForms::new(reference) else { return Vec::new() };
     let (ascii, values) = (Spelling::from_ascii_characters(&forms.text), forms.list_values());
-    let minute = split_seconds(&forms.text).map(|(minute, ..)| Spelling::new(minute));
+    let minute =
+        forms.text.contains(':').then(|| spell_without_seconds(&forms.text, transfer.amount));
+    let month = abbreviate_month(&forms.spelling);
     let mut spellings = vec![(&forms.spelling, false)];
-    for spelling in std::iter::once(&forms.joined).chain(&values).chain(&minute).chain([&ascii]) {
+    for spelling in
+        std::iter::once(&forms.joined).chain(&values).chain(&minute).chain(&month).chain([&ascii])
+    {
         if spellings.iter().all(|&(other, _)| other != spelling) {
             let omits_letters = std::ptr::eq(spelling, &ascii)
                 && Charset::classify_text(&forms.text).has_intact_letters();
@@ -195,6 +217,7 @@ mod tests {
             ("4711.00 ", "4711", close, close),
             ("INV-1-12", "INV-112", loose, loose),
             ("INV-1-12", "INV-11-2", None, None),
+            ("1-12", "11-2", loose, None),
             ("Zähler 7", "Z?hler 7", loose, loose),
             ("Zähler 7", "ZÃ¤hler 7", loose, loose),
             ("Zähler 7", "Z_hler 7", loose, loose),
@@ -225,6 +248,20 @@ mod tests {
                 !lists.iter().flatten().map(|(fingerprint, _)| fingerprint).all_unique();
             assert!(is_shared || expected.is_none(), "{left} and {right}");
         }
+    }
+
+    #[test]
+    fn timestamps_of_one_minute_share_it_only_with_an_equal_amount() {
+        let count_distinct = |amounts: [u64; 2]| {
+            let lists = ["2027-01-09 15:30:10", "2027-01-09 15:30:20"].iter().zip(amounts).map(
+                |(text, amount)| {
+                    let transfer = Transfer { amount: Amount(amount), ..Transfer::default() };
+                    list_reference_fingerprints(&transfer, &text.parse().unwrap())
+                },
+            );
+            lists.flatten().unique().count()
+        };
+        assert_eq!(count_distinct([1, 2]), count_distinct([1, 1]) + 1);
     }
 
     #[test]

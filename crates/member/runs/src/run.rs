@@ -218,6 +218,9 @@ impl<L: Ledger> RunPayment<'_, L> {
             Ok((index.create_checkpoint(checked.height, ledger.get_time_ms(), call_count)?, name))
         })?;
         self.result.name = name.clone();
+        if !options.is_dry_run {
+            index.mark_all_reported(&std::mem::take(&mut self.cache.plan.skip_markers))?;
+        }
         let plan = &self.cache.plan;
         // Once a request is saved, a rejection stands, so that the outcomes are those of file order.
         let is_final = |payment: &Payment| {
@@ -249,7 +252,7 @@ impl<L: Ledger> RunPayment<'_, L> {
                 let mut call_count = payment.count_calls() + reference_keys.len();
                 let is_oversized = call_count > MAX_PAYMENT_CALLS;
                 if is_oversized {
-                    self.reference_keys.extend(list_overflow_keys(file, payment));
+                    self.reference_keys.extend(list_overflow_keys(file, payment, &reference_keys));
                     // No other payment of this size then shares its request, and so its keys.
                     call_count = MAX_PAYMENT_CALLS;
                 }
@@ -364,7 +367,7 @@ impl<L: Ledger> RunPayment<'_, L> {
         let (payment, key) =
             (&self.file.payments[due.payment_index], self.result.keys[due.payment_index]);
         let keys = match due.is_oversized {
-            true => list_overflow_keys(self.file, payment),
+            true => list_overflow_keys(self.file, payment, &due.reference_keys),
             false => due.reference_keys.clone(),
         };
         let guards = keys.into_iter().map(create_empty_call);
@@ -415,9 +418,14 @@ impl<L: Ledger> RunPayment<'_, L> {
     }
 }
 
-fn list_overflow_keys(file: &PaymentFile, payment: &Payment) -> Vec<KeyDigest> {
+fn list_overflow_keys(
+    file: &PaymentFile,
+    payment: &Payment,
+    own_keys: &[KeyDigest],
+) -> Vec<KeyDigest> {
     list_oversized_group_keys(
         file.get_rows(payment),
+        own_keys,
         MAX_PAYMENT_CALLS.saturating_sub(payment.count_calls()),
     )
 }

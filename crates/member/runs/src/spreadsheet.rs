@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use itertools::Itertools;
 use jiff::civil::{Date, date};
-use silverbrook_types::KeyDigest;
+use silverbrook_types::{Amount, KeyDigest};
 
 use crate::row_id::is_integer;
 use crate::spelling::Spelling;
@@ -17,7 +17,7 @@ const MIN_EXPONENT_NOTATION: u128 = 100_000_000_000;
 const MANTISSA_DIGITS: u32 = 6;
 /// The date whose serial number is 0.
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
-/// In English, German, French, Spanish, Italian, Portuguese, Dutch and the Nordic languages.
+/// In English, German, French, Spanish, Italian, Portuguese, Dutch and the Scandinavian languages.
 const MONTHS: [&str; 12] = [
     "january jänner janvier enero gennaio janeiro januari",
     "february février febrero febbraio fevereiro februari",
@@ -32,6 +32,8 @@ const MONTHS: [&str; 12] = [
     "november novembre noviembre novembro",
     "december dezember décembre diciembre dicembre dezembro desember",
 ];
+/// The letters of the shortest abbreviation of a month.
+const MIN_MONTH_LENGTH: usize = 3;
 /// The words that follow digits in a number or time that a spreadsheet parses.
 const SUFFIX_WORDS: [&str; 5] = ["e", "t", "z", "am", "pm"];
 
@@ -129,27 +131,41 @@ pub(crate) fn compute_notation(text: &str) -> Option<KeyDigest> {
     Some(KeyDigest::compute("notation", &(list_separators(&pattern), fraction_length, has_century)))
 }
 
-/// The spellings of `text` through its minute, with day, month and year in each other order. No date format
-/// swaps day and month after the year.
-pub(crate) fn list_reorderings(text: &str) -> Vec<Spelling> {
-    let spelling = spell_without_seconds(text);
-    let numbers = spelling.iterate_numbers().take(count_date_numbers(&spelling)).collect_vec();
+/// `spelling` with day, month and year in each other order. No date format swaps day and month after the year.
+pub(crate) fn list_reorderings(spelling: &Spelling) -> Vec<Spelling> {
+    let numbers = spelling.iterate_numbers().take(count_date_numbers(spelling)).collect_vec();
     let orders = numbers.iter().copied().permutations(numbers.len());
     (orders.filter(|order| *order != numbers && !(order[0] == numbers[0] && is_year(order[0]))))
         .map(|order| spelling.replace_numbers(&order))
         .collect()
 }
 
-pub(crate) fn spell_without_seconds(text: &str) -> Spelling {
-    Spelling::new(split_seconds(text).map_or(text, |(minute, ..)| minute))
+/// Puts `amount` in place of any seconds, since only equal amounts relate two timestamps of a minute.
+pub(crate) fn spell_without_seconds(text: &str, amount: Amount) -> Spelling {
+    let minute = split_seconds(text).map(|(minute, ..)| format!("{minute} {amount}"));
+    Spelling::new(minute.as_deref().unwrap_or(text))
 }
 
 fn is_year(digits: &str) -> bool {
     matches!(digits.parse(), Ok(1900..=2099))
 }
 
+/// The word and the year of a text that may be a month in any language, as `luty 2027` and `lut.27` are.
+pub(crate) fn split_month(spelling: &Spelling) -> Option<(&str, u16)> {
+    let word = spelling.iterate_words().exactly_one().ok()?;
+    let year = spelling.iterate_numbers().exactly_one().ok()?.parse().ok()?;
+    (word.chars().count() >= MIN_MONTH_LENGTH && matches!(year, 10..=99 | 2010..=2099))
+        .then_some((word, year))
+}
+
+/// The shortest form in which a spreadsheet saves such a month.
+pub(crate) fn abbreviate_month(spelling: &Spelling) -> Option<Spelling> {
+    let (word, year) = split_month(spelling)?;
+    Some(Spelling::new(&format!("{word:.MIN_MONTH_LENGTH$} {}", year % 100)))
+}
+
 /// The text of a timestamp through its minute, its seconds in nanoseconds, and the text after them.
-pub(crate) fn split_seconds(text: &str) -> Option<(&str, u64, &str)> {
+fn split_seconds(text: &str) -> Option<(&str, u64, &str)> {
     let (index, _) = text.match_indices(':').nth(1).filter(|_| !is_stable_text(text))?;
     let (minute, remainder) = (&text[..index], &text[index + 1..]);
     // In `15:30+01:00`, the second colon belongs to the offset.
@@ -212,7 +228,7 @@ fn find_month(word: &str) -> Option<i16> {
         months.flat_map(|(names, month)| names.split(' ').map(move |name| (name, month))).collect()
     });
     let (name, &month) = NAMES.range(word..).next()?;
-    (word.chars().count() >= 3 && name.starts_with(word)).then_some(month)
+    (word.chars().count() >= MIN_MONTH_LENGTH && name.starts_with(word)).then_some(month)
 }
 
 #[cfg(test)]

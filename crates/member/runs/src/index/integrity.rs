@@ -56,6 +56,22 @@ impl Index {
                 *sum = sum.wrapping_add(compute_checksum(&entry));
             }
         }
+        self.add_range_sums(sums)
+    }
+
+    /// Deletes the entries from the position `start` on. A damaged range still differs from its sum.
+    pub(super) fn delete_fingerprints(&self, start: i64) -> Result<()> {
+        let deletion = "DELETE FROM fingerprints WHERE position >= ? RETURNING *";
+        let (mut statement, mut sums) = (self.connection.prepare(deletion)?, HashMap::new());
+        for entry in statement.query_map([start], |row| Entry::try_from(row))? {
+            let entry = entry?;
+            let sum: &mut u64 = sums.entry(entry.0 >> RANGE_BITS).or_default();
+            *sum = sum.wrapping_sub(compute_checksum(&entry));
+        }
+        self.add_range_sums(sums)
+    }
+
+    fn add_range_sums(&self, sums: HashMap<i64, u64>) -> Result<()> {
         sums.into_iter().try_for_each(|(range, added)| {
             let sum = encode_value(&self.read_range_sum(range)?.wrapping_add(added));
             self.execute_statement("REPLACE INTO fingerprint_sums VALUES (?, ?)", (range, sum))

@@ -97,6 +97,16 @@ impl Index {
         self.execute_statement("INSERT OR IGNORE INTO reported VALUES (?)", [id])
     }
 
+    /// Like [`Self::mark_reported`], in one transaction.
+    pub(crate) fn mark_all_reported(&self, ids: &[KeyDigest]) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.run_transaction(TransactionBehavior::Immediate, || {
+            ids.iter().try_for_each(|id| self.mark_reported(&id.0))
+        })
+    }
+
     /// Records that the user has seen the final result of a call with `key`.
     pub(crate) fn mark_call_reported(
         &self,
@@ -105,8 +115,18 @@ impl Index {
     ) -> Result<()> {
         self.run_transaction(TransactionBehavior::Immediate, || {
             saved.into_iter().try_for_each(|saved| self.mark_reported(&saved.request_id.0))?;
+            self.execute_statement("DELETE FROM reported WHERE id = ?", [compute_start_id(key).0])?;
             self.execute_statement("DELETE FROM attempts WHERE key = ?", [key.0])
         })
+    }
+
+    /// Records that a command means a call with `key` as a new payment, until such a call is reported.
+    pub(crate) fn mark_call_started(&self, key: KeyDigest) -> Result<()> {
+        self.mark_reported(&compute_start_id(key).0)
+    }
+
+    pub(crate) fn is_call_started(&self, key: KeyDigest) -> Result<bool> {
+        self.is_reported(&compute_start_id(key).0)
     }
 
     pub(crate) fn is_reported(&self, id: &[u8]) -> Result<bool> {
@@ -150,11 +170,32 @@ impl Index {
 
     /// The last applied call with `key`.
     pub(crate) fn find_call(&self, key: KeyDigest) -> Result<Option<SavedCall>> {
-        let fingerprint = Fingerprint::from_id(key);
+        self.find_last_call(key, |_| Ok(true))
+    }
+
+    /// The call with `key` that `--skip-paid` has counted as the payment of the command with `digest`.
+    pub(crate) fn find_skipped_call(
+        &self,
+        key: KeyDigest,
+        digest: KeyDigest,
+    ) -> Result<Option<SavedCall>> {
+        self.find_last_call(key, |saved| self.is_reported(&[saved.request_id.0, digest.0].concat()))
+    }
+
+    fn find_last_call(
+        &self,
+        key: KeyDigest,
+        accepts: impl Fn(&SavedCall) -> Result<bool>,
+    ) -> Result<Option<SavedCall>> {
+        let (fingerprint, mut found) = (Fingerprint::from_id(key), None);
         self.read_snapshot(|| self.check_fingerprints([fingerprint]))?;
         let query = "SELECT value FROM fingerprints LEFT JOIN calls USING (position)
                      WHERE fingerprint = ? AND namespace = ? ORDER BY fingerprints.position DESC";
-        self.read_value(query, (fingerprint.0, Namespace::CallKey as u8))
+        self.visit_values(query, (fingerprint.0, Namespace::CallKey as u8), |saved| {
+            found = accepts(&saved)?.then_some(saved);
+            Ok(if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(found)
     }
 
     pub(crate) fn read_progress(&self) -> Result<Progress> {
@@ -269,4 +310,8 @@ impl Index {
         }
         Ok(())
     }
+}
+
+fn compute_start_id(key: KeyDigest) -> KeyDigest {
+    KeyDigest::compute("started call", &key)
 }

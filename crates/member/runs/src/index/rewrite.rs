@@ -18,8 +18,8 @@ use crate::{Ledger, LedgerTime, RunSummary, SavedCall};
 
 /// SQLite's `user_version`, which format version 3 left at 0.
 const FORMAT_VERSION: u32 = 4;
-/// In the table `reported` once the index has the fingerprints of minutes and of programs' long references.
-const FINGERPRINTS_MARKER: &[u8] = b"fingerprints 2";
+/// In the table `reported` once the index has the fingerprints of this build.
+const FINGERPRINTS_MARKER: &[u8] = b"fingerprints 3";
 /// Transfers are rewritten this many at a time.
 const BATCH_SIZE: u32 = 1 << 18;
 
@@ -36,6 +36,11 @@ impl Index {
         }
         self.apply_update(|update| {
             if !is_current()? {
+                // Format version 3 has no checksums. Later entries stay, because they show a lost row.
+                if read_version()? == 0 {
+                    let deletion = "DELETE FROM fingerprints; DELETE FROM fingerprint_sums";
+                    self.connection.execute_batch(deletion)?;
+                }
                 update.rewrite_entries()?;
                 self.list_stored_runs()?.iter().try_for_each(|run| self.write_run(run))?;
                 self.mark_reported(FINGERPRINTS_MARKER)?;
@@ -74,6 +79,7 @@ impl Index {
         let start = [compute_position(height.next(), 0)];
         self.execute_statement("DELETE FROM transfers WHERE position >= ?", start)?;
         self.execute_statement("DELETE FROM calls WHERE position >= ?", start)?;
+        self.delete_fingerprints(start[0])?;
         let mut update = Update::new(self)?;
         let Progress { lane_height, feed_height, gap, feed_gap, covered_height } =
             &mut update.progress;
@@ -82,7 +88,6 @@ impl Index {
         {
             *value = height.min(*value);
         }
-        update.rewrite_entries()?;
         update.write_changes()
     }
 
@@ -116,10 +121,9 @@ impl Index {
 }
 
 impl Update<'_> {
-    /// Stores each transfer and call again, with its fingerprints.
+    /// Stores each transfer and call again, and adds the fingerprints that it lacks.
     fn rewrite_entries(&mut self) -> Result<()> {
         let (index, mut last_position) = (self.index, Some(-1));
-        index.connection.execute_batch("DELETE FROM fingerprints; DELETE FROM fingerprint_sums")?;
         while let Some(after) = last_position {
             let query = "SELECT value FROM transfers WHERE position > ? ORDER BY position LIMIT ?";
             let transfers: Vec<SavedTransfer> = index.list_values(query, (after, BATCH_SIZE))?;

@@ -170,6 +170,13 @@ impl MockLedger {
         }
     }
 
+    /// Adds a transfer of another member to the feed.
+    pub fn receive_transfer(&self, call: Call) {
+        self.execute_keyless_call(call);
+        let mut state = self.state.borrow_mut();
+        state.feed.last_mut().unwrap().entries[0].request.member = MemberIndex(1);
+    }
+
     /// Makes the heights so far those of release 1, which had no lanes.
     pub fn upgrade_from_release_1(&self) {
         let mut state = self.state.borrow_mut();

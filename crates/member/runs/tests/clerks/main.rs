@@ -18,7 +18,9 @@ mod races;
 mod recurring;
 mod resemblance;
 mod retries;
+mod rewrites;
 mod scenarios;
+mod skips;
 
 use std::collections::BTreeMap;
 

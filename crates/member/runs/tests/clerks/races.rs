@@ -50,6 +50,23 @@ async fn linked_group_in_flight_is_stopped_by_its_last_row() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn linked_group_in_flight_is_stopped_by_its_id_with_another_payee() {
+    for row_count in [100, 400, 1024] {
+        let format_row = |it| format!("0,4,1,Grid fee {it},a-{it},{}", it < row_count);
+        let rows = (1..=row_count).map(format_row).join("\n");
+        overtake_rows(&rows, "INV-1", "a-2", Err("resemble")).await;
+        overtake_rows(&rows, "INV-1", "b-2", Ok(row_count)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_linked_group_shares_no_id_key_with_an_earlier_row() {
+    let group =
+        (1..=400).map(|it| format!("0,4,1,Grid fee {it},наем-{it},{}", it < 400)).join("\n");
+    Host::new().expect_rows("a", &format!("0,3,5,Rent,такса-2\n{group}"), Ok(401)).await;
+}
+
 /// Pays a linked group of 400 rows to `payee`, while a gateway pays account 3 every 50 ms for 60 s.
 async fn pay_group_under_load(payee: u32) {
     let host = Host::new();

@@ -2,7 +2,8 @@
 
 use itertools::Itertools;
 
-use crate::resemblance::{RESEMBLES, expect_in_both_orders};
+use crate::ledger::DAY;
+use crate::resemblance::{RESEMBLES, create_transfer, expect_in_both_orders};
 use crate::retries::Host;
 
 /// Each reference is paid without a flag, and only once.
@@ -97,4 +98,30 @@ async fn rewriting_that_keeps_the_separators_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn paid_id_is_refused_with_another_reference_of_its_notation() {
     expect_in_both_orders(["2027-01-09-001,fee-1", "2027-01-09-002,FEE-1"], RESEMBLES).await;
+}
+
+// A known failure: the ledger has only the digest of an id, and so not its notation.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "resemble earlier payments")]
+async fn next_id_without_a_word_is_paid() {
+    expect_in_both_orders([",2027-0001", ",2027-0002"], Ok(1)).await;
+}
+
+// A known failure: a spreadsheet may rewrite the first reference, and its form afterwards is unknown.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "resemble earlier payments")]
+async fn reference_in_another_notation_is_paid() {
+    expect_in_both_orders(["maj 2027", "czerwiec 2027"], Ok(1)).await;
+}
+
+// A known failure: a pruned link of the feed does not show who signed its transfers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the validators pruned")]
+async fn first_run_is_paid_after_only_received_transfers_were_pruned() {
+    let host = Host::new();
+    host.ledger.receive_transfer(create_transfer("INV-1"));
+    tokio::time::sleep(2 * DAY).await;
+    host.ledger.receive_transfer(create_transfer("INV-2"));
+    host.ledger.prune_history(DAY);
+    host.expect_rows("a", "0,4,1,Fee", Ok(1)).await;
 }

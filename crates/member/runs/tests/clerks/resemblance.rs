@@ -1,5 +1,6 @@
 //! Which earlier payments refuse a row, and which of them `--skip-paid` counts as that row.
 
+use futures_util::FutureExt;
 use itertools::Itertools;
 use silverbrook_runs::*;
 use silverbrook_types::Call;
@@ -150,7 +151,7 @@ async fn next_id_is_paid_after_a_row_of_a_gateway() {
 }
 
 /// Whether `transfer --skip-paid` pays, or with `key` would pay.
-async fn retry_transfer(Host { ledger, index }: &Host, call: &Call, key: Option<&str>) -> bool {
+pub async fn retry_transfer(Host { ledger, index }: &Host, call: &Call, key: Option<&str>) -> bool {
     let name = key.map(|key| key.parse().unwrap());
     let intent = Intent { name, skips_paid: true, ..Intent::default() };
     let end = if key.is_some() {
@@ -237,6 +238,38 @@ async fn retry_of_an_unpaid_transfer_does_not_return_an_older_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retry_of_a_transfer_that_could_not_read_the_ledger_pays() {
+    for (reference, expected) in [("", true), ("INV-1", false)] {
+        let (host, call) = (Host::new(), create_transfer(reference));
+        // The index lacks this payment, as it does if an outage follows the result.
+        assert!(retry_transfer(&host, &call, None).await);
+        let options = create_options(Intent::default());
+        let attempt = pay_call(&host.ledger, &host.index, &call, options, drop);
+        assert!(attempt.now_or_never().is_none());
+        assert_eq!(retry_transfer(&host, &call, None).await, expected, "{reference:?}");
+        assert!(!retry_transfer(&host, &call, None).await, "{reference:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn month_that_was_abbreviated_in_any_language_is_refused() {
+    for (references, expected) in [
+        (["luty 2027", "lut.27"], RESEMBLES),
+        (["Февраль 2027", "фев.27"], RESEMBLES),
+        (["Май 2027", "май.27"], RESEMBLES),
+        (["Şubat 2027", "Şub.27"], RESEMBLES),
+        (["helmikuu 2027", "helmi.27"], RESEMBLES),
+        (["2027. február", "27.febr"], RESEMBLES),
+        (["luty 2028", "lut.27"], Ok(1)),
+        (["červen 2027", "červenec 2027"], Ok(1)),
+        (["INV-2027", "INV-27"], Ok(1)),
+        (["Gas 27", "Gasse 27"], Ok(1)),
+    ] {
+        expect_in_both_orders(references, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_row_of_a_request_is_skipped_by_one_transfer() {
     let host = Host::new();
     host.expect_rows("a", "0,3,5\n0,3,5", Ok(2)).await;
@@ -253,7 +286,7 @@ async fn timestamp_with_rewritten_seconds_is_refused() {
         (["15:30:45.123456", "15:30:45.123"], RESEMBLES),
         (["15:30:45.1237Z", "15:30:45.1240Z"], RESEMBLES),
         (["15:30:45", "15:30:00"], RESEMBLES),
-        (["1-12", "11-2"], Ok(1)),
+        (["1-12", "11-2"], RESEMBLES),
         (["15:30:45-001", "15:30:45-002"], Ok(1)),
         (["15:30:45", "15:30:46"], Ok(1)),
         (["15:30:45.123", "15:30:45.124"], Ok(1)),
