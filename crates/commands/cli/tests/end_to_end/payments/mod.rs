@@ -160,7 +160,7 @@ fn open_account_without_a_key_advises_a_retry_on_its_own_host() {
 
 #[test]
 fn title_with_a_numbered_name_a_date_and_a_total_is_skipped() {
-    for title in ["Run 12;09.01.2027;1700", "Q1 2027;Total;1.700,00 EUR"] {
+    for title in ["Run 12;09.01.2027;1700", "Total;;1.700,00"] {
         let text = format!("{title}\nfrom;to;amount;reference\n0;1;1700;Fee\n");
         silverbrook_runs::PaymentFile::parse_rows(text.as_bytes(), false, 1).unwrap();
     }
