@@ -1,6 +1,7 @@
 //! The finalized batches: typed reads, and the reason why a height cannot be read.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rangemap::RangeSet;
@@ -19,9 +20,12 @@ use crate::restart::find_highest_stored_height;
 use crate::retention::Retention;
 use crate::segment::SegmentWriter;
 use crate::storage::MARKER_NAME;
+use crate::watermark::is_watermark_lost;
 use crate::{Result, StorageError, codec};
 
 pub(crate) const HISTORY_NAME: &str = "history";
+const APPEND_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_APPEND_POLLS: usize = 10;
 
 /// Consecutive batches from peers. They are invisible until
 /// [`Storage::install_history`](crate::Storage::install_history), and deleted if dropped before.
@@ -60,6 +64,11 @@ impl History {
 
     /// Opens the history of a validator that may be running, up to its highest readable height.
     pub fn open_read_only(root: &Directory) -> Result<Self> {
+        Self::open_with_retry(root, || std::thread::sleep(APPEND_POLL_INTERVAL))
+    }
+
+    /// Calls `wait_for_append` between attempts, while only other files show the highest height.
+    pub fn open_with_retry(root: &Directory, wait_for_append: impl Fn()) -> Result<Self> {
         check_restore_finished(root)?;
         // A damaged marker still marks a data directory, whose intact files must remain accessible.
         let marker = tolerate_loss(read_value::<()>(root, MARKER_NAME))?;
@@ -68,9 +77,17 @@ impl History {
             return Err(StorageError::NotDataDirectory { path: root.path.clone() });
         }
         let mut history = Self::open_without_marker(root)?;
-        // The watermark is lost with the history's directory, but the other files still show heights.
-        if history.list_held().is_empty() {
-            history.log.watermark = find_highest_stored_height(root)?;
+        if history.list_held().is_empty() || is_watermark_lost(root)? {
+            let highest_height = find_highest_stored_height(root)?;
+            // A running validator writes a batch after its proof.
+            for _ in 0..MAX_APPEND_POLLS {
+                if get_last_height(&history.list_held()) >= highest_height {
+                    break;
+                }
+                wait_for_append();
+                history = Self::open_without_marker(root)?;
+            }
+            history.log.watermark = highest_height;
         }
         Ok(history)
     }

@@ -22,10 +22,10 @@ use crate::history::{HISTORY_NAME, History, encode_batch};
 use crate::index::{INDEX_NAME, Index};
 use crate::lanes::TableCache;
 use crate::recovery::recover_history;
-use crate::restart::move_data_above_unbound_restarts;
+use crate::restart::{find_highest_stored_height, move_data_above_unbound_restarts};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::voting_log::{self, VotingLog};
-use crate::watermark::HistoryWatermark;
+use crate::watermark::{HistoryWatermark, is_watermark_lost};
 use crate::workers::Workers;
 use crate::{Recovered, Result, Snapshot, SnapshotChunk, StorageError};
 
@@ -130,6 +130,7 @@ impl Storage {
         root.create()?;
         let lock = root.lock()?;
         let marker = tolerate_loss(read_value::<()>(&root, MARKER_NAME))?;
+        let has_lost_watermark = is_watermark_lost(&root)?;
         // These come first because they free space.
         for name in [".", HISTORY_NAME, SNAPSHOTS_NAME, INDEX_NAME, EVIDENCE_NAME] {
             root.get_child(name).prepare()?;
@@ -143,11 +144,16 @@ impl Storage {
         if voting_log.state.extension.owner.is_none() {
             move_data_above_unbound_restarts(&root)?;
         }
-        let batches = HeightLog::open(root.get_child(HISTORY_NAME), options.history_segment_bytes)?;
+        let mut batches =
+            HeightLog::open(root.get_child(HISTORY_NAME), options.history_segment_bytes)?;
+        let proofs = HeightLog::open(root.get_child(PROOFS_NAME), options.proof_segment_bytes)?;
+        if has_lost_watermark {
+            batches.watermark = find_highest_stored_height(&root)?;
+        }
         let watermark = HistoryWatermark::create(&batches.directory, batches.watermark)?;
         let store = Arc::new(Store {
             history: History::new(&root, batches)?,
-            proofs: HeightLog::open(root.get_child(PROOFS_NAME), options.proof_segment_bytes)?,
+            proofs,
             snapshots: Snapshots(root.get_child(SNAPSHOTS_NAME)),
             index: Index::open(root.get_child(INDEX_NAME), options.index_buffer_entries)?,
             lookup_cache: BatchCache::new(),

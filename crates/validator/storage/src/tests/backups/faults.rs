@@ -8,6 +8,8 @@ use silverbrook_types::*;
 use tempfile::TempDir;
 
 use crate::disk::Directory;
+use crate::frame::FrameWriter;
+use crate::history::History;
 use crate::tests::backups::{restore_defective, restore_heights, update_backup};
 use crate::tests::faults::run_with_fault;
 use crate::tests::fixture::*;
@@ -19,6 +21,15 @@ fn open_restored(ledger: &Ledger, backup: &Path) -> (Storage, TempDir) {
     let restored = TempDir::new().unwrap();
     restore_backup(backup, &ledger.epochs, restored.path()).unwrap();
     (ledger.open(restored.path()).0, restored)
+}
+
+/// Release 2 has format version 3, and no watermark that would show the number of lost heights.
+fn convert_to_release_2(ledger: &Ledger, data: &Path) {
+    fs::remove_file(data.join("history/watermark")).unwrap();
+    let root = Directory::new(data, ledger.get_root());
+    let mut marker = FrameWriter::create_with_version(&root, 3).unwrap();
+    marker.append_frame(&[]).unwrap();
+    marker.publish("ledger").unwrap();
 }
 
 #[test]
@@ -274,8 +285,7 @@ fn damaged_active_segment_fails_the_update_of_copies_that_have_its_first_heights
     let whole = archives.path().join("whole");
     export_archive(data, epochs, (None, None), &whole, IGNORE_PROGRESS).unwrap();
     drop(storage);
-    // Release 2 has no watermark, which would show the number of lost heights.
-    fs::remove_file(data.join("history/watermark")).unwrap();
+    convert_to_release_2(&ledger, data);
     edit_file(&data.join("history/active.log"), |bytes| bytes[48] ^= 1);
     for error in update_copies() {
         assert!(matches!(error, Some(StorageError::DamagedTail { height: 1, .. })), "{error:?}");
@@ -353,17 +363,69 @@ fn lost_history_directory_fails_backups_and_exports_also_after_a_start() {
     }
 }
 
-// A known failure: only the proofs show the lost height, as after a crash of an earlier release.
 #[test]
-#[should_panic(expected = "the backup omits height 2")]
 fn loss_of_the_watermark_and_the_last_segment_fails_a_backup() {
-    let ledger = Ledger::generate(2, 1);
-    let Validator { storage, directory, .. } = Validator::new(&ledger, 1..2, 1);
-    let (data, backup) = (directory.path(), TempDir::new().unwrap());
-    drop(storage);
-    ledger.finalize(&ledger.open(data).0, 2..=2);
-    for name in ["history/active.log", "history/watermark"] {
-        fs::remove_file(data.join(name)).unwrap();
+    let ledger = Ledger::generate_with_interval(62, 1, 30_000);
+    for (is_pruned, is_whole, is_started) in
+        itertools::iproduct!([false, true], [false, true], [false, true])
+    {
+        let source = Validator::new(&ledger, 1..61, 50);
+        if is_pruned {
+            assert!(source.archive_and_prune(PRUNE_ALL).first_height > Height(1));
+        }
+        let Validator { storage, directory, archives, .. } = source;
+        let (data, backup) = (directory.path(), TempDir::new().unwrap());
+        drop(storage);
+        ledger.finalize(&ledger.open(data).0, 61..=62);
+        for name in ["history/active.log", "history/watermark"] {
+            fs::remove_file(data.join(name)).unwrap();
+        }
+        if is_whole {
+            fs::remove_dir_all(data.join("history")).unwrap();
+        }
+        let started = is_started.then(|| ledger.open(data).0);
+        let error = create_backup(data, &ledger.epochs, backup.path()).unwrap_err().to_string();
+        assert!(error.contains("to 62 are missing"), "{error}");
+        verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS).unwrap_err();
+        let exported = extend_archives(data, &ledger.epochs, archives.path(), IGNORE_PROGRESS);
+        assert!(matches!(exported, Err(StorageError::Missing { .. })), "{exported:?}");
+
+        let storage = started.unwrap_or_else(|| ledger.open(data).0);
+        assert_eq!(storage.find_lost_tail().map(|heights| heights.end), Some(Height(63)));
+        ledger.finalize(&storage, 1..=62);
+        assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(62));
     }
-    create_backup(data, &ledger.epochs, backup.path()).expect_err("the backup omits height 2");
+}
+
+/// Stores height 1, and only the proof of height 2, as a crash between the two writes leaves it.
+fn create_interrupted_append(ledger: &Ledger) -> Validator<'_> {
+    let source = Validator::new(ledger, 1..2, 1);
+    source.storage.install_proof(Height(2), &ledger.create_proof(2)).unwrap();
+    source
+}
+
+#[test]
+fn crash_between_a_proof_and_its_batch_does_not_fail_a_backup() {
+    let ledger = Ledger::generate(2, 1);
+    for is_earlier_release in [false, true] {
+        let Validator { storage, directory, .. } = create_interrupted_append(&ledger);
+        let (data, backup) = (directory.path(), TempDir::new().unwrap());
+        drop(storage);
+        if is_earlier_release {
+            convert_to_release_2(&ledger, data);
+        }
+        assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(1));
+        assert_eq!(ledger.open(data).0.find_lost_tail(), None);
+    }
+}
+
+#[test]
+fn backup_without_a_watermark_waits_for_the_batch_that_a_validator_is_writing() {
+    let ledger = Ledger::generate(2, 1);
+    let source = create_interrupted_append(&ledger);
+    let data = source.directory.path();
+    fs::remove_file(data.join("history/watermark")).unwrap();
+    let root = Directory::new(data, ledger.get_root());
+    let history = History::open_with_retry(&root, || ledger.finalize(&source.storage, 2..=2));
+    assert_eq!(history.unwrap().get_finalized_height(), Height(2));
 }
