@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use silverbrook_state::{LazyState, State};
-use silverbrook_storage::{Snapshot, Storage, is_snapshot_due};
+use silverbrook_storage::{Snapshot, Storage, StorageError, is_snapshot_due};
 use silverbrook_types::{FinalityCertificate, FinalityHeader, FinalizedBatch, Height};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
@@ -164,10 +164,15 @@ impl CertifiedState {
             Some(snapshot) if snapshot.height == Height(0) => {
                 Self::new(snapshot, identity.epochs.get_genesis_certificate().into_inner())?
             }
-            Some(snapshot) => {
-                let certificate = storage.read_certificate(snapshot.height)?;
-                Self::new(snapshot, certificate)?
-            }
+            Some(snapshot) => match storage.read_certificate(snapshot.height) {
+                // The replay needs only the later batches, and checks the root at `height`.
+                Err(StorageError::Missing { .. }) if snapshot.height < height => {
+                    let batches = read_batches(storage, snapshot.height, height);
+                    let next = storage.read_certificate(snapshot.height.next())?;
+                    return Self::new_unchecked(snapshot, next)?.apply_batches(storage, batches);
+                }
+                certificate => Self::new(snapshot, certificate?)?,
+            },
         };
         start.replay_history(storage, height)
     }
@@ -190,15 +195,22 @@ impl CertifiedState {
 
     /// Applies the stored batches up to `height`.
     pub fn replay_history(self, storage: &Storage, height: Height) -> Result<Self, NodeError> {
-        let heights = (self.height().0 + 1..=height.0).map(Height);
-        self.apply_batches(storage, heights.map(|height| Ok(storage.read_batch(height)?)))
+        let batches = read_batches(storage, self.height(), height);
+        self.apply_batches(storage, batches)
     }
 
     fn new(snapshot: Snapshot, certificate: FinalityCertificate) -> Result<Self, NodeError> {
+        let current = Self::new_unchecked(snapshot, certificate)?;
+        check_root(&current.state, &current.certificate.statement).map(|()| current)
+    }
+
+    fn new_unchecked(
+        snapshot: Snapshot,
+        certificate: FinalityCertificate,
+    ) -> Result<Self, NodeError> {
         let Snapshot { height, accounts, quotas } = snapshot;
         let state = State::new(accounts, quotas)
             .map_err(|error| NodeError::State { height, reason: error.to_string() })?;
-        check_root(&state, &certificate.statement)?;
         let snapshot_header = certificate.statement;
         let operations_since_snapshot = rand::random_range(0..MAX_SNAPSHOT_OFFSET_OPERATIONS);
         Ok(Self { state, certificate, snapshot_header, operations_since_snapshot })
@@ -234,6 +246,14 @@ impl CertifiedState {
         check_root(&self.state, &self.certificate.statement)?;
         Ok(self)
     }
+}
+
+fn read_batches(
+    storage: &Storage,
+    after_height: Height,
+    last_height: Height,
+) -> impl Iterator<Item = Result<Arc<FinalizedBatch>, NodeError>> {
+    (after_height.next().0..=last_height.0).map(|height| Ok(storage.read_batch(Height(height))?))
 }
 
 pub(crate) fn apply_finalized_batch(

@@ -1,13 +1,14 @@
 //! State sync, archives and backups.
 
 mod disasters;
+mod lost_heights;
 pub mod pruning;
 mod repeated_restarts;
 
 use rustix::process::Signal;
 use serde_json::json;
 
-pub use self::disasters::{run_with_file_limit, save_transfers};
+pub use self::disasters::{damage_batch, run_with_file_limit, save_transfers};
 pub use self::repeated_restarts::{install_restart_with_options, wait_until_ready};
 use crate::harness::{Workspace, lock_machine, wait_until};
 

@@ -1,8 +1,37 @@
-//! `history verify` on the history that the first release wrote.
+//! `history verify` and a repair on the history that the first release wrote.
 
 use serde_json::{Value, json};
 
 use super::{Fixtures, assert_contains};
+use crate::epochs::CLUSTER;
+use crate::harness::{lock_machine, wait_until};
+use crate::storage::damage_batch;
+
+/// The fixture's snapshot of height 1 is far below the deduplication window of a new transfer.
+#[test]
+fn validator_starts_although_the_batch_of_its_snapshot_is_damaged() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 1 --amount 1"));
+    let read =
+        format!("balance {CLUSTER} --account 1 --validator 0 --min-height {}", saved["height"]);
+    let expected = workspace.expect_json(0, &read)["balance"].take();
+    devnet.kill_validators(&[0]);
+    for entry in workspace.get_path("net/validator-0/data/snapshots").read_dir().unwrap().flatten()
+    {
+        if entry.file_name().to_str() > Some("0000000000001.snapshot") {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    damage_batch(&devnet, 0, 1);
+    let mut validator = devnet.start_validator(&workspace, 0, &[]);
+    let export = "history export --config net/validator-0/node.toml --output archives/";
+    wait_until("the validator has fetched height 1", || {
+        assert!(validator.is_running(), "{}", validator.read_log());
+        workspace.run_command(export).code == 0
+    });
+    assert_eq!(workspace.expect_json(0, &read)["balance"], expected);
+}
 
 #[test]
 fn consecutive_archives_replay_to_the_audited_root_and_a_partial_check_says_so() {

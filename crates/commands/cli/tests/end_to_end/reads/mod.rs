@@ -5,7 +5,7 @@ mod archives;
 mod audits;
 mod forgeries;
 mod quotas;
-mod requests;
+pub mod requests;
 mod system_faults;
 mod verified_height;
 

@@ -27,7 +27,7 @@ impl<'a> RequestSender<'a> {
         }
     }
 
-    fn post_request(&self, validator: usize, request: &Request, wait_ms: u64) -> Vec<u8> {
+    pub fn post_request(&self, validator: usize, request: &Request, wait_ms: u64) -> Vec<u8> {
         let signed =
             request.clone().sign(self.devnet.get_genesis_root().parse().unwrap(), &self.key);
         let url = format!(
@@ -67,7 +67,7 @@ pub fn create_request(call: Call, checked_height: u64, lifetime_ms: u64) -> Requ
     Request::from_calls(key, expiry_ms, Lane::Keys, Height(checked_height), salt, [call])
 }
 
-fn create_payment(key: Option<KeyDigest>, text_reference: &str) -> Call {
+pub fn create_payment(key: Option<KeyDigest>, text_reference: &str) -> Call {
     let (from, to, mut call) = (AccountId(0), AccountId(1), Call { key, ..Call::default() });
     let transfer = Transfer { from, to, amount: Amount(500), reference: 0, linked: false };
     call.push_transfer(transfer, Reference::Text(text_reference.parse().unwrap()));

@@ -14,7 +14,7 @@ use crate::epochs::{CLUSTER, rotate_key, submit_transfer};
 use crate::harness::{BINARY, Devnet, Workspace, find_free_ports, lock_machine, wait_until};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
-const BACKUP: &str = "backup create --config net/validator-0/node.toml --output backup";
+pub const BACKUP: &str = "backup create --config net/validator-0/node.toml --output backup";
 const EXPORT: &str = "history export --config net/validator-0/node.toml --output archives/";
 
 /// The balance of the account that `submit_transfer` credits, from validator `index`.
@@ -43,7 +43,7 @@ pub fn run_with_file_limit(workspace: &Workspace, command: &str, block_count: u3
 }
 
 /// Flips a bit in the stored batch at `height`, whose frame ends with that height.
-fn damage_batch(devnet: &Devnet, index: usize, height: u64) {
+pub fn damage_batch(devnet: &Devnet, index: usize, height: u64) {
     for entry in fs::read_dir(format!("{}/history", devnet.get_field(index, "data_dir"))).unwrap() {
         let path = entry.unwrap().path();
         if path.ends_with("watermark") {
@@ -63,8 +63,12 @@ fn damage_batch(devnet: &Devnet, index: usize, height: u64) {
 
 /// Destroys every data directory, restores validator 0 alone, and restarts the ledger. Returns the
 /// restored height.
-fn restart_from_backup(workspace: &Workspace, devnet: &mut Devnet) -> u64 {
+pub fn restart_from_backup(workspace: &Workspace, devnet: &mut Devnet) -> u64 {
     devnet.kill_validators(&[0, 1, 2, 3]);
+    restart_stopped_ledger(workspace, devnet)
+}
+
+fn restart_stopped_ledger(workspace: &Workspace, devnet: &mut Devnet) -> u64 {
     (0..4).for_each(|index| fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
     let restored = workspace.expect_json(0, &format!("backup restore {CONFIG} --backup backup"));
     approve_highest_restart(workspace);
@@ -121,14 +125,36 @@ fn validators_that_each_start_with_another_damaged_batch_resume_without_a_stale_
     }
 }
 
+/// Returns the height of the last transfer, which is above `height`.
+fn save_transfers_above(workspace: &Workspace, height: u64) -> u64 {
+    std::iter::repeat_with(|| save_transfers(workspace, 1)).find(|&saved| saved > height).unwrap()
+}
+
+/// Stops the restarted validators, exchanges `net` with `other-net`, and starts them again.
+fn swap_branches(workspace: &Workspace, devnet: &mut Devnet) {
+    (0..4).for_each(|_| drop(devnet.stop_restarted_validator()));
+    for (from, to) in [("net", "swapped"), ("other-net", "net"), ("swapped", "other-net")] {
+        fs::rename(workspace.get_path(from), workspace.get_path(to)).unwrap();
+    }
+    (0..4).for_each(|index| devnet.restart_validator(workspace, index));
+}
+
 #[test]
 fn archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let mut devnet = workspace.start_devnet("--accounts 8");
     save_transfers(&workspace, 2);
     workspace.expect_json(0, BACKUP);
-    // These outnumber the empty batches with which validator 3 rejoins after the restart.
-    save_transfers(&workspace, 20);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    let mut copy = workspace.start_process(["cp", "-a", "net", "other-net"].into_iter());
+    assert_eq!(copy.wait_for_exit(), Some(0));
+    restart_stopped_ledger(&workspace, &mut devnet);
+    let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 1 --to 2 --amount 9"));
+    let saved_height = saved["height"].as_u64().unwrap();
+
+    // A rejoin orders any number of empty batches, so the discarded branch runs once that is known.
+    swap_branches(&workspace, &mut devnet);
+    save_transfers_above(&workspace, saved_height);
     workspace.expect_json(0, EXPORT);
     let discarded_height = save_transfers(&workspace, 1);
     let discarded = "archives/discarded.archive";
@@ -136,10 +162,8 @@ fn archives_and_backups_of_discarded_heights_do_not_stand_for_the_new_ones() {
     workspace.expect_json(0, &format!("{export} --output {discarded}"));
     workspace.expect_json(0, &format!("{BACKUP}-late"));
 
-    restart_from_backup(&workspace, &mut devnet);
-    let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 1 --to 2 --amount 9"));
-    assert!(saved["height"].as_u64() < Some(discarded_height));
-    audit_and_archive(&workspace, &devnet, save_transfers(&workspace, 21));
+    swap_branches(&workspace, &mut devnet);
+    audit_and_archive(&workspace, &devnet, save_transfers_above(&workspace, discarded_height));
     let id = saved["request_id"].as_str().unwrap();
     workspace.expect_json(0, &format!("request {CLUSTER} --archive archives --member 1 --id {id}"));
     for command in
