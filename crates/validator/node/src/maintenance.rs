@@ -104,9 +104,11 @@ fn scan_storage(storage: &Storage, supervisor: &Supervisor) -> Result<(), Storag
 
 fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), StorageError> {
     let (config, epochs) = (&handles.config, &handles.identity.epochs);
+    // A reader of archives appends their seals to its chain, and a restart may have discarded those.
+    let copy_epochs = || epochs.copy_through(epochs.get_latest().epoch());
     let progress = |_| check_stop(&handles.supervisor);
     // What earlier runs archived may be pruned even if this export fails.
-    let exported = extend_archives(&config.data_dir, epochs, archive_directory, &progress);
+    let exported = extend_archives(&config.data_dir, &copy_epochs(), archive_directory, &progress);
     let mut policy = config.storage.create_prune_policy();
     // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
     let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
@@ -118,7 +120,8 @@ fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), St
     if handles.storage.is_pruning_deferred(policy.now_ms)? {
         (policy.max_age_days, policy.max_bytes) = (None, None);
     }
-    let pruned = prune_history(&config.data_dir, epochs, archive_directory, policy, &progress);
+    let pruned =
+        prune_history(&config.data_dir, &copy_epochs(), archive_directory, policy, &progress);
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
