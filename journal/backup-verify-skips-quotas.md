@@ -4,6 +4,7 @@
 
 **Cause.** That change copied the directory, but did not add it to the files that `verify` reads.
 
-**Fix.** `verify` reads it and names a damaged file. `create` repairs it.
+**Fix.** `verify` reads it and names a damaged file. `create` repairs it, and fails like `verify` if the validator has no intact copy.
+A deleted file passes, because a validator that did not apply the seal never had one.
 
-**Test:** `damage_to_any_file_of_a_backup_is_found_and_then_repaired`.
+**Test:** `damage_to_any_file_of_a_backup_is_found_and_then_repaired` and `update_names_a_file_of_quotas_that_it_cannot_repair`.

@@ -32,8 +32,8 @@ impl Storage {
             self.read_aggregate().map(|found| found.map_or(0, |(_, bytes)| bytes.len()));
         let mut result = self
             .repair_voting_log()
-            .and(history.log.repair_active())
-            .and(self.store.proofs.repair_active());
+            .and(self.repair_log(&history.log))
+            .and(self.repair_log(&self.store.proofs));
         for size in itertools::chain!([aggregate_size], snapshot_sizes, proof_sizes, batch_sizes) {
             let byte_count = *size.as_ref().unwrap_or(&0);
             result = result.and(size.map(drop));
@@ -42,6 +42,14 @@ impl Storage {
             }
         }
         result
+    }
+
+    /// A deleted data directory is not created again, because it would lack its lock and its marker.
+    fn repair_log(&self, log: &HeightLog) -> Result<()> {
+        if self.store.root.path.is_dir() {
+            log.directory.create()?;
+        }
+        log.repair_active()
     }
 
     /// Reads without the lock, so that no vote waits. A concurrent append may then look like damage,

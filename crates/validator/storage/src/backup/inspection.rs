@@ -61,6 +61,8 @@ impl Inspection {
         expected.extend(history.list_pruned().gaps(&heights));
         let evidence = history.root.get_child(EVIDENCE_NAME);
         let mut damaged_files = list_damaged_values(&evidence, &list_evidence_files(&evidence)?)?;
+        let quotas = history.root.get_child(QUOTAS_NAME);
+        damaged_files.extend(list_damaged_values(&quotas, &list_quota_files(&quotas)?)?);
         damaged_files.extend(list_damaged_values(&history.root, &[AGGREGATE_NAME])?);
         let snapshot = recovered.snapshot;
         Ok(Self { history, snapshots, height, snapshot, expected, damaged_files })
@@ -85,8 +87,6 @@ impl Inspection {
             ADDRESSES_NAME,
         ];
         let mut damaged_files = list_damaged_values(root, &markers)?;
-        let quotas = root.get_child(QUOTAS_NAME);
-        damaged_files.extend(list_damaged_values(&quotas, &list_quota_files(&quotas)?)?);
         for log in [batches, &proofs] {
             for heights in log.find_damaged_segments()? {
                 let name = format_range_name(&heights, segment::EXTENSION);

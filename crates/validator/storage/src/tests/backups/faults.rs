@@ -343,6 +343,28 @@ fn running_validator_writes_a_deleted_active_segment_again() {
 }
 
 #[test]
+fn running_validator_creates_its_deleted_directories_again() {
+    let ledger = Ledger::generate(3, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
+    for name in ["history", "proofs"] {
+        fs::remove_dir_all(source.directory.path().join(name)).unwrap();
+    }
+    source.storage.scan_files(|_| std::ops::ControlFlow::Continue(())).unwrap();
+    ledger.finalize(&source.storage, 3..=3);
+    assert_eq!(update_backup(&ledger, &source, backup.path()).unwrap().height, Height(3));
+}
+
+#[test]
+fn update_names_a_file_of_quotas_that_it_cannot_repair() {
+    let ledger = Ledger::generate(2, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    fs::write(backup.path().join("quotas").join("0".repeat(64)), "damaged").unwrap();
+    let error = update_backup(&ledger, &source, backup.path()).unwrap_err().to_string();
+    assert!(error.contains("000 is damaged"), "{error}");
+}
+
+#[test]
 fn lost_history_directory_fails_backups_and_exports_also_after_a_start() {
     let ledger = Ledger::generate(3, 1);
     for is_started in [false, true] {
