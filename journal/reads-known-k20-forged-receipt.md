@@ -13,6 +13,8 @@ header for each height, and a quorum whose validator serves them can sign a whol
 A colluder's archive then still vouched for the forgery. So `verify --archive` also recomputes the proved leaf from the archived batch, whose
 receipt root the archive reader has checked. One height from any source suffices, with no replay.
 
+The result still showed `audited_height` for any receipt, as if the audit covered its transfers. It now has `operations_proved`, which is true only after that recomputation, and `verify` warns otherwise.
+
 **Open.** With `--path`, or only a colluding validator, the forgery passes. Three designs were rejected:
 
 - A path from the transfer to the proved operations digest. Its leaves are not hashed, so the first sibling is another member's transfer in clear.
@@ -27,5 +29,5 @@ It takes a circuit with salted leaves, or with the receipt root as a public valu
 **A minted state.** No audit can fail because of one. A quorum signs it offline, and every byte that an auditor gets is the same as without it.
 Whoever is shown that certificate refutes it with `verify --url`, and `history verify` refutes an archive that holds it.
 
-**Test.** `forged_receipt_root_differs_from_the_header_of_an_honest_validator` and `forged_receipt_is_refused_with_an_archive_of_its_forgers`.
+**Test.** `forged_receipt_root_differs_from_the_header_of_an_honest_validator` and `forged_receipt_is_refused_with_an_archive_of_its_forgers`. `path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails` checks the result.
 `forged_receipt_root_is_refused_by_the_path_alone` is a known failure.

@@ -29,6 +29,15 @@ pub struct CertifiedHeight {
     pub evidence: Vec<HeightEvidence>,
 }
 
+/// What the audited history has confirmed about a height.
+#[derive(Default)]
+pub struct Inclusion {
+    /// `None` if no bundle was asked for.
+    pub audited_height: Option<Height>,
+    /// Whether the proof covers the operations under the header's receipt root.
+    pub are_operations_proved: bool,
+}
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Audited history (without these, the result rests on the quorum)")]
 #[command(group = clap::ArgGroup::new("history").args(["url", "bundle"]).multiple(true))]
@@ -56,15 +65,14 @@ pub struct InclusionArguments {
 }
 
 impl InclusionArguments {
-    /// Calls `verify_path` with the path of `height`. Returns the audited height, or `None` if no
-    /// bundle was asked for.
+    /// Calls `verify_path` with the path of `height`, if a bundle was asked for.
     pub fn verify_height(
         &self,
         genesis_root: GenesisRoot,
         height: Height,
         certified: Option<&CertifiedHeight>,
         verify_path: impl FnOnce(&AuditReport, Option<&[u8]>) -> Result<(), InclusionError>,
-    ) -> anyhow::Result<Option<Height>> {
+    ) -> anyhow::Result<Inclusion> {
         let endpoint =
             self.url.as_deref().map(Endpoint::new).transpose().with_input_context("--url")?;
         let create_output = |path| OutputFile::create(path, has_header("SBKHPATH"));
@@ -73,7 +81,7 @@ impl InclusionArguments {
         let bundle = Bundle::decode(&match (&self.bundle, &endpoint) {
             (Some(path), _) => read_limited_file(path, MAX_BUNDLE_BYTES)?,
             (None, Some(endpoint)) => block_on(fetch_bundle(endpoint, read))?,
-            (None, None) => return Ok(None),
+            (None, None) => return Ok(Inclusion::default()),
         })?;
         let epochs = bundle.start_history(genesis_root)?;
         let report = bundle.verify_with(&epochs)?;
@@ -85,39 +93,43 @@ impl InclusionArguments {
                 .context(InclusionError::MissingPath(height))?;
         }
         verify_path(&report, path.as_deref())?;
+        let mut are_operations_proved = false;
         // A path does not cover the header's receipt root or timestamp.
         if let Some(CertifiedHeight { header, .. }) = certified
             && height > Height(0)
             && let endpoint = endpoint.filter(|_| height < report.height)
-            && let Some(stored) = self.read_header(endpoint.as_ref(), &epochs, height)?
+            && let Some((stored, is_proved)) =
+                self.read_header(endpoint.as_ref(), &epochs, height)?
         {
             ensure!(stored == *header, InclusionError::OtherHeader(height));
+            are_operations_proved = is_proved && report.has_path(height);
         }
         if let Some(output) = output {
             output.commit_bytes(&path.unwrap_or_default())?;
         }
-        Ok(Some(report.height))
+        Ok(Inclusion { audited_height: Some(report.height), are_operations_proved })
     }
 
     /// The header of `height` in the archives, whose batch must be the proved one, or else at the validator.
+    /// Also returns whether its operations were compared with its history leaf.
     fn read_header(
         &self,
         endpoint: Option<&Endpoint>,
         epochs: &EpochHistory,
         height: Height,
-    ) -> anyhow::Result<Option<FinalityHeader>> {
+    ) -> anyhow::Result<Option<(FinalityHeader, bool)>> {
         if let Some(archives) = &self.archive
             && let Some((finalized, header)) =
                 search_archives(archives, epochs, Some(height), |batch| Some(*batch.header()))?
         {
             verify_operations(&finalized)?;
-            return Ok(Some(header));
+            return Ok(Some((header, finalized.history.is_some())));
         }
         let Some(endpoint) = endpoint else { return Ok(None) };
         let path = format!("{}?from={height}&limit=1", paths::HEADERS);
         let fetch_headers = async || endpoint.get_borsh(&path, MAX_PATH_BYTES).await;
         let mut headers: Vec<FinalityHeader> = block_on(retry_call(self.timeout, fetch_headers))?;
-        Ok(Some(headers.pop().ok_or(InclusionError::OtherHeader(height))?))
+        Ok(Some((headers.pop().ok_or(InclusionError::OtherHeader(height))?, false)))
     }
 
     /// A path needs a credential: the evidence of its own height, or else the token of a profile.

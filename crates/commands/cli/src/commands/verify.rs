@@ -48,34 +48,43 @@ impl Arguments {
 
     fn verify_claim(&self) -> anyhow::Result<Value> {
         let Self { genesis_root, ref inclusion, .. } = *self;
-        let (mut description, audited_height) = match &self.file {
+        let (mut description, included) = match &self.file {
             Some(path) => {
                 let file = ProofFile::decode(&read_limited_file(path, ProofFile::MAX_BYTES)?)?;
                 let claim = file.verify(genesis_root)?;
                 let (description, header) = describe_claim(&claim);
                 let certified = CertifiedHeight { header, evidence: extract_evidence(&claim)? };
-                let audited_height = inclusion.verify_height(
+                let included = inclusion.verify_height(
                     genesis_root,
                     header.height,
                     Some(&certified),
                     |report, path| report.verify_header(&header, path),
                 )?;
-                (description, audited_height)
+                (description, included)
             }
             None => {
                 let (height, root) =
                     self.height.zip(self.state_root).context("give FILE or --height")?;
-                let audited_height =
+                let included =
                     inclusion.verify_height(genesis_root, height, None, |report, path| {
                         report.verify_inclusion(height, root, path)
                     })?;
                 (
                     json!({ "valid": true, "kind": "header", "height": height, "state_root": root }),
-                    audited_height,
+                    included,
                 )
             }
         };
-        description["audited_height"] = json!(audited_height);
+        description["audited_height"] = json!(included.audited_height);
+        if description["kind"] == "receipt" {
+            description["operations_proved"] = included.are_operations_proved.into();
+            if included.audited_height.is_some() && !included.are_operations_proved {
+                tracing::warn!(
+                    "the audit covers the state root of this height, but the receipt's transfers rest \
+                     on the quorum's signatures; --archive checks them against the proof"
+                );
+            }
+        }
         Ok(description)
     }
 }

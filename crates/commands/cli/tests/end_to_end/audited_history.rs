@@ -55,6 +55,15 @@ fn path_comes_from_a_synced_validator_a_file_or_archives_and_a_missing_one_fails
         assert!(result["audited_height"].as_u64() >= audited_height.as_u64(), "{arguments}");
     }
     assert!(workspace.expect_json(0, &format!("{verify} 0.receipt"))["audited_height"].is_null());
+    for (source, expected) in [
+        ("--path path".into(), false),
+        (url.clone(), false),
+        (format!("--archive archive {url}"), true),
+    ] {
+        let result =
+            workspace.expect_json(0, &format!("{verify} 0.receipt --bundle bundle {source}"));
+        assert_eq!(result["operations_proved"], expected, "{source}");
+    }
     for (arguments, message) in [
         ("0.receipt --bundle bundle".into(), "history path: there is none"),
         ("0.receipt --bundle bundle --archive archive".into(), "the archives lack height"),
