@@ -80,6 +80,8 @@ pub struct Records {
     pub pruned_before_ms: u64,
     /// A validator that claims absence hides them.
     pub seals: Vec<CertifiedSeal>,
+    /// How long each validator takes to answer a read of the epochs.
+    pub epoch_delays: [Duration; 4],
     /// By height, with the keys that the height added.
     lanes: Vec<(LaneState, Option<KeyedRequest>)>,
 }
@@ -137,6 +139,7 @@ impl MockLedger {
         let records = Mutex::new(Records {
             pruned_before_ms: 0,
             seals: Vec::new(),
+            epoch_delays: Default::default(),
             urls: Vec::new(),
             lanes: vec![(LaneState { header, table: LaneTable::default() }, None)],
             behaviours,
@@ -336,6 +339,10 @@ impl MockLedger {
 }
 
 async fn handle_epochs_read(Extension((ledger, index)): Validator) -> Vec<u8> {
+    let delay = ledger.records.lock().epoch_delays[index];
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
     let records = ledger.records.lock();
     let seals = if records.behaviours[index] == Behaviour::ClaimsAbsence {
         Vec::new()

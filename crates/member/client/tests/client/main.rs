@@ -176,6 +176,8 @@ async fn check_expiry_by_retired_quorum(has_all_urls: bool, timeout: Duration) {
     let seal = ledger.retire_keys([0, 1]);
     ledger.records.lock().seals.push(seal);
     ledger.records.lock().behaviours = [ClaimsAbsence, ClaimsAbsence, ClaimsAbsence, NotReady];
+    // A client that stops after the answers of a majority misses the seal.
+    ledger.records.lock().epoch_delays[3] = Duration::from_millis(300);
     let mut urls = Vec::from_iter(client.endpoints().iter().map(Endpoint::url));
     if !has_all_urls {
         urls[3].clear();
