@@ -13,7 +13,8 @@ state root, which only the holder of a file of that height has. A certificate wo
 balances or all earlier batches.
 
 **Open.** No other encoding of a path helps. Its verifier must hash the leaf up to the proved root, and the leaf is a function of public values and of the batch's members, accounts, amounts
-and outcomes. So any digest or intermediate state that replaces the operations digest tests a guess equally well, as does the header's history root. A reference cannot be the salt, because the circuit does not read it.
+and outcomes. So any digest or intermediate state that replaces the operations digest tests a guess equally well, as does the header's history root for whoever has the siblings. A reference cannot be the salt, because the circuit does not read it.
+A zero-knowledge proof of inclusion could hide the leaf and the siblings, but that is a new circuit too, and this proof system does not blind its traces.
 
 The salt must enter the proved statement: through a new circuit, or as random rejected transfers that the leader adds to each batch. The latter needs no new keys, but it was not built. It is a new
 rules version with unsigned operations, which every replay, receipt and feed must skip, and state roots would still confirm guesses.

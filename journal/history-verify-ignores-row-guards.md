@@ -8,5 +8,6 @@
 Clients of earlier releases send no row guards, so their histories need no option. Only upgraded clients on earlier validators do.
 
 **Result.** Eight races of `submit` and `transfer --key` on validators of 9e58f39 paid 16 times: the audit failed, and counted 8 with the option. On upgraded validators they paid 8 times, and it passed.
+A repeat with six races gave 11 payments and a count of 5, against 6 and a pass.
 
 **Test:** `row_that_ignores_a_row_guard_is_detected_or_counted`.

@@ -46,7 +46,7 @@ A second, model-made reading found that this was probably not the cause. A state
 deduplication window, so its gap lies below any unexpired request, and three heights cannot overfill the index.
 Two other ways to a `Pending` after 60 s remain. Provers run at nice 13, and stalls of 54 s were seen on a machine
 busy with other work. And the pool did not keep a request that it had already seen in an unfinalized block, so if that
-block was abandoned, the call waited until its deadline. The pool now keeps it.
+block was abandoned, the call waited until its deadline. The pool now keeps it. Which cause it was remains unknown.
 
 ## How long a reused id is a conflict
 

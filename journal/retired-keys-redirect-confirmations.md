@@ -15,6 +15,8 @@ the others only after 2 s, or once all known ones have failed. A known host that
 The addresses in a cache of an earlier build count as confirmed.
 
 **Open.** While a client reaches no correct validator, the forger sends the same bytes as the one live validator of a ledger whose others have moved. No client can pay on that ledger and refuse this one.
+Refusing both is possible, and is what 0c2a195 did. It stops an ordinary member whose peers have moved, to exclude an attacker who already holds a quorum of one epoch's keys and is the client's only contact.
+Nor would it make retired keys harmless: their holders can answer at [their own addresses](retired-keys-sign-for-stale-client.md).
 
 **Test.** `retired_keys_do_not_move_a_validator_to_a_forging_host`, `cached_addresses_of_retired_keys_do_not_hide_the_validators_that_have_returned` and `profile_with_one_live_url_pays_also_after_that_validator_stops`.
 `client_that_reaches_no_correct_validator_refuses_the_addresses_of_retired_keys` is a known failure.

@@ -27,3 +27,4 @@ refusing without all URLs, would only give up that ledger.
 **Test.** `one_validator_with_retired_keys_does_not_forge_a_balance_while_the_others_are_down`, `own_or_named_validator_or_two_others_confirm_the_epoch`,
 `validators_without_the_route_of_epochs_confirm_only_epoch_0` and
 `one_validator_with_the_seal_prevents_a_false_expiry_by_a_quorum_of_retired_keys`. `quorum_that_hides_its_seal_does_not_prove_that_an_executed_request_expired` is a known failure.
+In the test before it, the seal arrives 300 ms after the other answers. Without that delay, it passed without the wait for all validators.

@@ -13,9 +13,15 @@ Taking the last proof as the watermark was rejected: proofs are written first, s
 
 **Cost.** One unsynced write of 20 bytes for each group of finalized heights, and one synced file at each start. It was not timed.
 
-**Lost watermark.** If the history has no heights, backups and exports take the highest height of the other files. Test: `lost_history_directory_fails_backups_and_exports_also_after_a_start`.
+**Lost watermark.** With the watermark the lost heights went unnoticed again, and validators that had all lost `history/` were ready at height 0. Every start of format version 4 writes the file, so its absence
+beside such a `ledger` file is a loss. The highest proof, snapshot, index file or aggregate then takes its place, in a start, a backup and an export, also on a pruned ledger. A running validator writes a batch after its proof, so a
+reader waits up to 1 s for that batch. Tests: `loss_of_the_watermark_and_the_last_segment_fails_a_backup`, `lost_history_directory_fails_backups_and_exports_also_after_a_start`,
+`crash_between_a_proof_and_its_batch_does_not_fail_a_backup` and `backup_without_a_watermark_waits_for_the_batch_that_a_validator_is_writing`.
 
-**Open.** If earlier segments remain, the loss resembles an ordinary crash of an earlier release. `loss_of_the_watermark_and_the_last_segment_fails_a_backup` is a known failure.
+**Limit.** A directory that only an earlier release has opened has no watermark. If it keeps some heights, a lost end leaves the same files as a crash between a group's proofs and its batches, which must not fail the backup before an upgrade.
+
+**Requests below the watermark.** On 1 and on 4 validators that had all lost their batches, raw requests stayed `pending`, and every read of accounts, headers and feeds got 503. The voting record permits no other batch at a lost height.
+While the voting log still held the batches, the validators finalized the same ones again. Test: `validators_that_have_all_lost_their_history_save_no_request_at_a_lost_height`.
 
 **Refuted.** A backup has no `active.log`. `verify` and `restore` failed for all four faults in each of its history segments, and `verify` for every damaged file. It passed only deletions of files that the rest replaces.
 `history verify` and `export` failed for every damaged archive, and `export` wrote a deleted one again. That ledger had not pruned, and had no index, evidence or address files.
