@@ -226,7 +226,10 @@ impl<'a> KeyAccess<'a> {
             let status = self.find_first_use(Some(call)).await?;
             return Ok(matches!(status, KeyStatus::Resolved(Resolution::Pruned)).then_some(status));
         };
-        let resolution = match store.wait_for_resolution(&location, self.get_timeout()).await? {
+        let resolution = match store
+            .wait_for_resolution(&self.gateway.client, &location, self.get_timeout())
+            .await?
+        {
             Some(Resolution::Expired) => return Ok(None),
             Some(Resolution::Saved(record)) if !location.has_call(call) => {
                 Some(Resolution::Conflict(record))
@@ -239,7 +242,10 @@ impl<'a> KeyAccess<'a> {
     async fn find_first_use(&self, call: Option<&Call>) -> Result<KeyStatus> {
         let status_if_unused = match self.find_release1_call()? {
             Some((store, location)) => {
-                match store.wait_for_resolution(&location, self.get_timeout()).await? {
+                match store
+                    .wait_for_resolution(&self.gateway.client, &location, self.get_timeout())
+                    .await?
+                {
                     Some(Resolution::Expired) => KeyStatus::Resolved(Resolution::Expired),
                     resolution => return Ok(resolution.into()),
                 }

@@ -13,7 +13,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use silverbrook_atomic_file::replace_file;
-use silverbrook_client::{Client, ClientError};
+use silverbrook_client::{Client, ClientError, find_fork_height};
 use silverbrook_submitter::{
     CallRecord, IdempotencyKey, MAX_CACHED_FILES, Release1Database, Resolution, convert_to_release1,
 };
@@ -24,6 +24,7 @@ use tokio::sync::SetOnce;
 use uuid::Uuid;
 
 use crate::GatewayError;
+use crate::reads::MIN_READ_TIMEOUT;
 use crate::release1_journals::SealedJournals;
 
 const DATABASE_DIRECTORY: &str = "database";
@@ -153,6 +154,7 @@ impl Release1Store {
     /// `None` if the request is still unresolved after `timeout`.
     pub async fn wait_for_resolution(
         &self,
+        client: &Client,
         location: &Location,
         timeout: Duration,
     ) -> Result<Option<Resolution>> {
@@ -162,7 +164,19 @@ impl Release1Store {
         {
             return Ok(None);
         }
-        Ok(Some(match read_value(&self.resolutions, &request_id.0)? {
+        let mut stored = read_value(&self.resolutions, &request_id.0)?;
+        // A restart may have discarded the result, or certified it again. Only the ledger shows which.
+        if let Some(StoredResolution::Saved { height, .. }) = stored
+            && find_fork_height(client.epochs(), None)
+                .is_some_and(|fork_height| height > fork_height)
+        {
+            let lookup = Box::pin(resolve_request(client, self.read_request(request_id)?));
+            match tokio::time::timeout(timeout.max(MIN_READ_TIMEOUT), lookup).await {
+                Ok(resolution) => stored = resolution,
+                Err(_) => return Ok(None),
+            }
+        }
+        Ok(Some(match stored {
             Some(StoredResolution::Saved { height, timestamp_ms, first_index, outcomes }) => {
                 Resolution::Saved(Arc::new(CallRecord {
                     height,

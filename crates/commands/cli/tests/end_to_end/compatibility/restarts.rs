@@ -9,7 +9,8 @@ use silverbrook_types::{Epoch, Height, ValidatorIndex};
 
 use super::{Fixtures, SUBMIT, assert_contains, list_versions, open_storage};
 use crate::epochs::{CLUSTER, submit_transfer};
-use crate::harness::{find_free_ports, lock_machine, wait_until};
+use crate::gateway::{RESTART, start_gateway};
+use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
 use crate::storage::{install_restart_with_options, save_transfers};
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
@@ -197,10 +198,8 @@ fn discarded_batches_that_release_2_imported_are_moved_out_of_the_history() {
     );
 }
 
-#[test]
-fn rows_of_a_release_1_journal_are_paid_after_a_restart_has_discarded_them() {
-    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
-    let workspace = &fixtures.workspace;
+/// Restarts the ledger of `fixtures/v1` from its genesis, after the loss of all disks.
+fn discard_heights_of_release_1(workspace: &Workspace) {
     for index in 0..4 {
         fs::remove_dir_all(workspace.get_path(&format!("net/validator-{index}/data"))).unwrap();
     }
@@ -209,6 +208,13 @@ fn rows_of_a_release_1_journal_are_paid_after_a_restart_has_discarded_them() {
     let generate = "devnet --dir net --accounts-file accounts.csv --generate-only --base-port";
     assert_eq!(workspace.run_command(&format!("{generate} {port}")).code, 0);
     install_restart_with_options(workspace, " --discard-through 100");
+}
+
+#[test]
+fn rows_of_a_release_1_journal_are_paid_after_a_restart_has_discarded_them() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy());
+    let workspace = &fixtures.workspace;
+    discard_heights_of_release_1(workspace);
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
     // The index follows the restart before it meets the journal.
     workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 3 --amount 9 --key first"));
@@ -221,4 +227,19 @@ fn rows_of_a_release_1_journal_are_paid_after_a_restart_has_discarded_them() {
     workspace.write_file("payments.csv", "from,to,amount,reference\n0,2,10,1\n");
     let result = workspace.expect_json(0, &format!("{SUBMIT} --skip-paid"));
     assert_eq!((&result["saved_earlier"], get_balance()), (&json!(0), initial_balance + 10));
+}
+
+#[test]
+fn key_of_a_gateway_of_release_1_is_paid_once_after_a_restart_has_discarded_it() {
+    let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
+    discard_heights_of_release_1(&workspace);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    caller.wait_until_ready();
+    let lookup = caller.get_json("/v1/submissions/open?wait_ms=60000");
+    assert_eq!(lookup["code"], "request_expired", "{lookup}");
+    let [first, second] = [(); 2].map(|()| caller.post_json("/v1/accounts", "open", ""));
+    assert_eq!(first["results"][0]["status"], "applied", "{first}");
+    assert_ne!(first["request_id"], expected["opened"]["request_id"]);
+    assert_eq!(first, second);
 }
