@@ -232,6 +232,17 @@ fn old_uuid_of_a_pruned_payment_of_release_1_is_refused_in_each_format() {
     }
 }
 
+#[test]
+fn gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy_version(2));
+    let _devnet = start_pruned_devnet(&workspace, "").0;
+    wait_for_pruned_feed(&workspace);
+    let (_process, caller) = start_gateway(&workspace, RESTART);
+    let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 1, "amount": "9" }] });
+    let result = caller.post_json("/v1/transfers", "invoice-5", body);
+    assert_eq!(result["results"][0]["status"], "applied", "{result}");
+}
+
 fn wait_for_pruned_feed(workspace: &Workspace) {
     wait_until("the history is pruned", || {
         workspace
