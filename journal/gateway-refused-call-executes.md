@@ -18,9 +18,14 @@ height after the repair has left the validators' key window, and has an idle led
 cases, but would delay the refusals of each new gateway.
 
 **Open.** A gateway may know nothing of the limits under which another has signed: `held_request_of_an_unknown_writer_does_not_execute_after_a_refusal`.
-A limit that is raised and restored by hand leaves the same tokens file, so no reading of that file is enough. Nor is asking the validators, since a faulty one may hide the request.
-Short of replacing the member's key, only time or a later use of the idempotency key excludes that request. Waiting would turn every ordinary 403 into a 504 first.
-Using the key needs an operation in the member's statement, and every other gateway would then answer a corrected call with 409. Both break ordinary use, so neither was built.
+Until that request is ordered, the gateway sees the same as if it did not exist: a faulty validator may hide it, and a limit that is raised and restored by hand leaves the same tokens file.
+The file's modification time does not help, because the edit may be on another host's copy. So a true 403 must exclude the request, in both cases alike. The ledger excludes it only after a change of the
+member's key, a use of the idempotency key, or a wait until its checked height has left the key window.
+
+- A change of the key needs the admin key, and stops the member's other gateways.
+- A use of the idempotency key needs an operation in the member's statement, and every gateway would then answer a corrected call with 409.
+- The wait was built, with the barrier of the time repair before every refusal, and undone. On an idle devnet of four validators, a call above `max_call_amount` got 504 at the default `wait_ms` in 3 of 3 attempts.
+  With a longer wait it got its 403 after 11.4 and 11.9 s, instead of 2 ms. A caller that repeats the call after a 504 starts a new wait.
 
 **Cost.** For 130 s after limits are narrowed, such a call waits for its `wait_ms` and gets 504 instead of 403. After a repair, the first refusal takes about 20 s.
 
