@@ -5,7 +5,7 @@ use silverbrook_types::{Amount, Reference, Transfer};
 
 use crate::fingerprint::Fingerprint;
 use crate::misreading::NonAsciiText;
-use crate::spelling::{Charset, Spelling, join_text, list_misreadings};
+use crate::spelling::{Charset, Spelling, list_misreadings};
 use crate::spreadsheet::{
     abbreviate_month, compute_notation, has_rewritten_seconds, is_stable_text, is_whole_value,
     list_cell_values, list_reorderings, list_separators, parse_decimal, spell_without_seconds,
@@ -47,11 +47,7 @@ impl ReferenceForms {
     fn compare_separators(&self, other: &Self, is_amount_equal: bool) -> Option<Match> {
         let [numbers, other_numbers] =
             [self, other].map(|forms| forms.spelling.iterate_numbers().collect_vec());
-        let is_compact = |forms: &Self| forms.text.trim().chars().all(char::is_alphanumeric);
-        if numbers == other_numbers
-            || (is_compact(self) || is_compact(other))
-                && join_text(&self.text) == join_text(&other.text)
-        {
+        if numbers == other_numbers {
             return Some(Match::Close);
         }
         // `INV-1-12` and `INV-11-2` are two invoices. So are `1-12` and `11-2`, unless the amount agrees too.
@@ -73,11 +69,18 @@ impl ReferenceForms {
             )
     }
 
-    /// `2027.01` and `2027.1` have one spelling, but the second may be what a spreadsheet left of `2027.10`.
+    /// A spelling omits signs and the leading zeros of a fraction, which tell `FCR+` from `FCR-`, and `1.05`
+    /// from `1.5`. A spreadsheet only drops a sign at the start.
     fn is_other_number(&self, other: &Self) -> bool {
-        parse_decimal(&self.text)
-            .zip(parse_decimal(&other.text))
-            .is_some_and(|(left, right)| left != right)
+        let [left, right] = [self, other].map(|Self { text, .. }| {
+            let parts = text.split(|it| !matches!(it, '0'..='9' | '.' | ','));
+            let numbers = parts.map(|part| part.trim_matches(['.', ','])).filter_map(parse_decimal);
+            (text.trim_start_matches('+').matches('+').count(), numbers.collect_vec())
+        });
+        match parse_decimal(&self.text).zip(parse_decimal(&other.text)) {
+            Some((left, right)) => left != right,
+            None => left.0 != right.0 || left.1.len() == right.1.len() && left.1 != right.1,
+        }
     }
 
     /// Whether both have the same words, and the same numbers in any order, apart from a time of midnight.
@@ -157,7 +160,7 @@ pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> boo
     ReferenceForms::new(left).zip(ReferenceForms::new(right)).is_some_and(|(left, right)| {
         left.has_same_tokens(&right)
             && left.has_common_value(&right)
-            && !left.is_other_number(&right)
+            && !(left.spelling == right.spelling && left.is_other_number(&right))
             && list_separators(&left.text) != list_separators(&right.text)
             && [&left, &right].iter().all(|it| is_whole_value(&it.text))
             && [&left, &right].iter().all(|it| it.list_values().iter().all_equal())
@@ -206,8 +209,8 @@ mod tests {
         let (close, loose) = (Some(Match::Close), Some(Match::Loose));
         for (left, right, expected, expected_with_other_amount) in [
             ("INV-2027-0153", "inv 2027/153", close, close),
-            ("INV-2027-0153", "INV20270153", close, close),
-            ("RF18 5390 0754 7034", "RF18539007547034", close, close),
+            ("INV-2027-0153", "INV20270153", loose, loose),
+            ("RF18 5390 0754 7034", "RF18539007547034", loose, loose),
             ("O'Neill 12", "ONeill 12", close, close),
             ("Müller 7", "MU\u{308}LLER 7", close, close),
             ("Straße 7", "STRASSE 7", close, close),

@@ -116,7 +116,7 @@ async fn ids_of_every_row_and_script_decide_before_contents() {
         ("0,3,5,,ZÃ¤hler-1", "b", "0,3,5,,Zähler-1", resembles),
         ("0,3,5,Α-17", "b --skip-paid", "0,3,5,Β-17", Ok(1)),
         ("0,3,5,INV-2027-0153", "b", "0,3,5,INV20270153", resembles),
-        ("0,3,5,INV-2027-0153", "b --skip-paid", "0,3,5,INV20270153", Ok(0)),
+        ("0,3,5,INV-2027-0153", "b --skip-paid", "0,3,5,INV20270153", resembles),
         ("0,3,5,0004711", "b --skip-paid", "0,3,5,0004712", Ok(1)),
         ("0,3,5,January 2027", "b --skip-paid", "0,3,5,February 2027", Ok(1)),
         ("0,3,5,1/2/27", "b --skip-paid", "0,3,5,2/1/27", resembles),

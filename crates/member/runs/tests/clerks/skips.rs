@@ -2,7 +2,9 @@
 
 use silverbrook_runs::*;
 
-use crate::resemblance::{RESEMBLES, create_options, create_transfer, retry_transfer};
+use crate::resemblance::{
+    RESEMBLES, create_options, create_transfer, expect_in_both_orders, retry_transfer,
+};
 use crate::retries::Host;
 
 #[tokio::test(start_paused = true)]
@@ -32,6 +34,20 @@ async fn payment_that_a_transfer_has_skipped_is_not_skipped_for_another_invoice(
     assert!(!retry_transfer(&host, &create_transfer("INV-1"), None).await);
     host.expect_rows("a --skip-paid", "0,3,5,INV-2", RESEMBLES).await;
     host.expect_rows("a --skip-paid", "0,3,5,INV-1", Ok(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reference_with_another_sign_or_number_is_not_skipped() {
+    for (references, expected) in [
+        (["aFRR+ 2027-01", "aFRR- 2027-01"], RESEMBLES),
+        (["Band 1.05 MW", "Band 1.5 MW"], RESEMBLES),
+        (["Lot 17-1", "Lot171"], RESEMBLES),
+        (["+4930123", "4930123"], Ok(0)),
+        (["Fee 09.01.2027", "Fee 9.1.2027"], Ok(0)),
+        (["Fee 01.2027", "FEE 1/2027"], Ok(0)),
+    ] {
+        expect_in_both_orders(references, expected).await;
+    }
 }
 
 // A known failure: a run that skips every row sends nothing, so only its own host knows of it.
