@@ -125,3 +125,16 @@ async fn first_run_is_paid_after_only_received_transfers_were_pruned() {
     host.ledger.prune_history(DAY);
     host.expect_rows("a", "0,4,1,Fee", Ok(1)).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known failure: timestamps with one minute, payee and amount are compared pairwise"]
+async fn equal_amounts_of_one_minute_are_checked_in_linear_time() {
+    let (host, mut durations) = (Host::new(), Vec::new());
+    for second in [10, 20] {
+        let mut rows = (0..500).map(|it| format!("0,3,5,2027-01-09 15:30:{second}.{it:03}7"));
+        let start = std::time::Instant::now();
+        host.expect_rows(&format!("run-{second}"), &rows.join("\n"), Ok(500)).await;
+        durations.push(start.elapsed());
+    }
+    assert!(durations[1] < 5 * durations[0], "{durations:?}");
+}
