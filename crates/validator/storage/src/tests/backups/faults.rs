@@ -441,6 +441,20 @@ fn crash_between_a_proof_and_its_batch_does_not_fail_a_backup() {
     }
 }
 
+// Known failure: the files equal those after a crash between a proof and its batch.
+#[test]
+#[should_panic(expected = "the backup omits height 2")]
+fn lost_last_segment_of_an_earlier_release_fails_a_backup() {
+    let ledger = Ledger::generate(2, 1);
+    let Validator { storage, directory, .. } = Validator::new(&ledger, 1..2, 1);
+    let (data, backup) = (directory.path(), TempDir::new().unwrap());
+    drop(storage);
+    ledger.finalize(&ledger.open(data).0, 2..=2);
+    convert_to_release_2(&ledger, data);
+    fs::remove_file(data.join("history/active.log")).unwrap();
+    create_backup(data, &ledger.epochs, backup.path()).expect_err("the backup omits height 2");
+}
+
 #[test]
 fn backup_without_a_watermark_waits_for_the_batch_that_a_validator_is_writing() {
     let ledger = Ledger::generate(2, 1);
