@@ -28,6 +28,11 @@ pub enum ClientError {
          that epoch {epoch} is the latest"
     )]
     UnconfirmedEpoch { epoch: Epoch, answer_count: usize, required_count: usize },
+    #[error(
+        "this host has read payments of epoch {stored}, but the validators show only epoch {latest} \
+         and no restart; start the validators that have their data"
+    )]
+    MissingEpoch { stored: Epoch, latest: Epoch },
     #[error(transparent)]
     Request(#[from] RequestError),
     #[error("the limit of {0} pending operations is reached; nothing was sent, so retry later")]

@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
 use silverbrook_client::{
     Client, ClientError, EpochId, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
-    find_fork_height,
+    find_diverging_restart, find_fork_height,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
@@ -103,11 +103,16 @@ impl Ledger for ClientLedger {
         stored: Option<EpochId>,
     ) -> Result<Option<Height>, ClientError> {
         let epochs = self.client.epochs();
-        let is_known = || stored.is_none_or(|stored| epochs.get_epoch(stored.number).is_ok());
-        if !is_known() {
-            self.client.confirm_latest_epoch().await?;
+        if let Some(stored) = stored {
+            self.client.confirm_stored_epoch(stored).await?;
+            if let Some((restart_height, _)) = find_diverging_restart(epochs, stored) {
+                let lane_gap = self.read_lane(Height(0), Duration::ZERO).await?.gap;
+                let gaps = [lane_gap, self.read_feed(Height(0), Some(1)).await?.gap];
+                let pruned_height = gaps.into_iter().flatten().map(|gap| gap.height).max();
+                return Ok(Some(restart_height.min(pruned_height.unwrap_or_default())));
+            }
         }
-        Ok(if is_known() { find_fork_height(epochs, stored) } else { Some(Height(0)) })
+        Ok(find_fork_height(epochs, stored))
     }
 
     async fn read_lane(

@@ -101,3 +101,19 @@ fn retry_that_overtakes_a_request_of_release_1_pays_once() {
     pay_without_key(&workspace, &devnet);
     assert_ne!(retry["results"][0]["status"], "applied", "paid twice");
 }
+
+/// Known failure: the index of release 1's operations is built from the feed, which has only transfers.
+#[test]
+#[should_panic(expected = "opened a second account")]
+fn key_with_which_release_1_opened_an_account_opens_no_other() {
+    let (_machine, Fixtures { workspace, expected, .. }) = (lock_machine(), Fixtures::copy());
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    std::fs::remove_dir_all(workspace.get_path("data")).unwrap();
+    let (_process, caller) = start_gateway(&workspace, CREATE);
+    let retry = caller.post_json("/v1/accounts", "open", "");
+    let is_first_result = retry["results"] == expected["opened"]["results"];
+    assert!(
+        is_first_result || retry["code"] == "history_pruned",
+        "opened a second account: {retry}"
+    );
+}

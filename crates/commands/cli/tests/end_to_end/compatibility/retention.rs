@@ -8,9 +8,11 @@ use walkdir::WalkDir;
 
 use super::payments::HALF_PAID_SUBMIT;
 use super::{Fixtures, assert_contains};
+use crate::epochs::rotate_key;
 use crate::gateway::runs::{expect_refusal, post_run};
 use crate::gateway::{CREATE, RESTART, start_gateway};
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
+use crate::storage::install_restart_with_options;
 
 const TRANSFER: &str = "transfer --cluster net --from 0 --to 1 --amount 5 --timeout 300";
 const CONFIG: &str = "--config net/validator-3/node.toml";
@@ -241,6 +243,79 @@ fn gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned() {
     let body = serde_json::json!({ "transfers": [{ "from": 0, "to": 1, "amount": "9" }] });
     let result = caller.post_json("/v1/transfers", "invoice-5", body);
     assert_eq!(result["results"][0]["status"], "applied", "{result}");
+}
+
+/// The host reads the fixture's history before the validators prune it.
+#[test]
+fn restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
+    let workspace = &fixtures.workspace;
+    let pay_key = |key: &str| format!("{TRANSFER} --key {key} --reference {key}");
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    workspace.expect_json(0, &pay_key("first"));
+    drop(devnet);
+    let (devnet, second) = start_pruned_devnet(workspace, " --key second --reference second");
+    wait_for_pruned_feed(workspace);
+    create_last_backup(workspace, &second["height"]);
+    rotate_key(workspace, 2, "transfer");
+    workspace.expect_json(0, &pay_key("discarded"));
+    drop(devnet);
+    restart_from_last_backup(&fixtures);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+
+    // The first command may only truncate its key cache.
+    workspace.run_command(&pay_key("first"));
+    for (key, is_saved_earlier) in [("first", true), ("discarded", false), ("new", false)] {
+        let output = workspace.run_command(&pay_key(key));
+        assert_eq!(output.code, 0, "the host has lost its pruned payments: {}", output.stderr);
+        assert!(output.stdout.contains(&format!("\"saved_earlier\":{is_saved_earlier}")), "{key}");
+    }
+}
+
+/// Known failure: a cache cannot show that it has followed the earlier restart, so it also deletes the
+/// keys above that one. Those that are pruned cannot be read again.
+#[test]
+#[should_panic(expected = "the cache has deleted kept keys")]
+fn restart_that_discards_a_seal_keeps_the_keys_above_an_earlier_restart() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version("3-restarted"));
+    let workspace = &fixtures.workspace;
+    let pay_key = |key| format!("{TRANSFER} --key {key} --repeat --ignore-pruned-keys");
+    let devnet = workspace.start_devnet("--accounts 8");
+    create_last_backup(workspace, &workspace.expect_json(0, &pay_key("kept"))["height"]);
+    rotate_key(workspace, 2, "transfer");
+    workspace.expect_json(0, &pay_key("discarded"));
+    drop(devnet);
+    restart_from_last_backup(&fixtures);
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let mut log = String::new();
+    wait_until("the key cache is truncated", || {
+        log = workspace.run_command(&pay_key("kept")).stderr;
+        log.contains("left the key cache")
+    });
+    assert!(log.contains("so 1 keys above"), "the cache has deleted kept keys: {log}");
+}
+
+/// In `fixtures/v3-restarted`, only validator 0 has the aggregate that a backup needs.
+fn create_last_backup(workspace: &Workspace, height: &serde_json::Value) {
+    let source = "--cluster net --validator 0 --timeout 300";
+    workspace.expect_json(0, &format!("balance {source} --account 0 --min-height {height}"));
+    workspace
+        .expect_json(0, "backup create --config net/validator-0/node.toml --output last-backup");
+}
+
+/// All disks are lost, and the host deletes its profile's caches, as after any discarded seal.
+fn restart_from_last_backup(fixtures: &Fixtures) {
+    let workspace = &fixtures.workspace;
+    for index in 0..4 {
+        fs::remove_dir_all(workspace.get_path(&format!("net/validator-{index}/data"))).unwrap();
+    }
+    let config = "--config net/validator-0/node.toml";
+    workspace.expect_json(0, &format!("backup restore {config} --backup last-backup"));
+    for name in ["epochs", "verified-epoch", "verified-height"] {
+        let path = workspace.get_path(&format!("net/{name}-{:.16}", fixtures.genesis_root));
+        fs::remove_file(path).unwrap();
+    }
+    install_restart_with_options(workspace, " --discard-through 100");
 }
 
 fn wait_for_pruned_feed(workspace: &Workspace) {

@@ -87,3 +87,30 @@ fn gateway_that_starts_during_the_halt_runs_on_after_a_restart_that_certifies_it
     });
     assert!(pay_key(&caller, "invoice-1") > later_height);
 }
+
+#[test]
+fn validators_without_their_data_make_no_host_delete_its_payments() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    rotate_key(&workspace, 2, "transfer");
+    let (gateway, caller) = start_gateway(&workspace, CREATE);
+    pay_key(&caller, "invoice-1");
+    assert_eq!(caller.get_json("/v1/submissions/unused?wait_ms=60000")["code"], "unknown_request");
+    drop(gateway);
+    let runs = "runs --cluster net --member 0";
+    workspace.expect_json(0, runs);
+    devnet.kill_validators(&[0, 1, 2, 3]);
+    delete_data_directories(&devnet, &[0, 1, 2]);
+    (0..3).for_each(|index| devnet.restart_validator(&workspace, index));
+    fs::remove_file(&list_profile_caches(&workspace, &devnet)[2]).unwrap();
+
+    let (gateway, _) = start_gateway(&workspace, RESTART);
+    wait_until("the gateway waits for its epoch", || {
+        let log = gateway.read_log();
+        assert!(!log.contains("left the key cache"), "{log}");
+        log.contains("and no restart")
+    });
+    wait_until("the command names the missing epoch", || {
+        workspace.run_command(&format!("{runs} --timeout 5")).stderr.contains("and no restart")
+    });
+}
