@@ -16,7 +16,7 @@ use crate::guard::list_call_keys;
 use crate::record::{Header, compute_transfer_id};
 use crate::sender::{RequestEnd, Sender};
 use crate::similarity::{Identity, search_index};
-use crate::skipped_rows::list_skip_markers;
+use crate::skipped_rows::{list_skip_markers, move_reused_pairs};
 use crate::{
     Doubt, Index, Intent, Ledger, LedgerTime, PaymentFile, PaymentRow, RunError, RunName, SavedCall,
 };
@@ -210,7 +210,9 @@ async fn find_payment(
     index.synchronize_feed(ledger, checked.height).await?;
     let findings = index.read_snapshot(|| {
         let identity = Identity::Call { has_key, digest };
-        let findings = search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
+        let mut findings =
+            search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
+        move_reused_pairs(index, &file, &mut findings)?;
         if !(findings.is_empty() || skips_paid && findings.is_paired()) {
             return Err(Doubt::from_similar_call(index, &findings)?.into());
         }
@@ -221,7 +223,7 @@ async fn find_payment(
         }
         Ok(findings)
     })?;
-    index.mark_all_reported(&list_skip_markers(&file, &findings))?;
+    index.mark_all_reported(&list_skip_markers(index, &file, &findings)?)?;
     let pairs = findings.pairs;
     for (_, saved) in &pairs {
         index.mark_transfer_skipped(saved, digest)?;

@@ -132,7 +132,7 @@ pub(crate) fn plan_run(
     for (row_index, saved) in edited.pairs.iter().chain(&outside.pairs) {
         plan.records[*row_index] = Some(RowRecord::new(saved));
     }
-    plan.skip_markers = list_skip_markers(file, outside);
+    plan.skip_markers = list_skip_markers(index, file, outside)?;
 
     plan.assign_keys(file, run, &paid);
     plan.match_rejections(file, rejected);

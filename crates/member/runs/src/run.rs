@@ -261,15 +261,20 @@ impl<L: Ledger> RunPayment<'_, L> {
         }
         (self.result.rows, self.result.keys, self.result.height) =
             (rows, plan.keys.clone(), checked.height);
-        if options.is_dry_run || due.is_empty() {
-            return Ok(Some(RunEnd::Finished));
-        }
         let due_rows = due.iter().flat_map(|due| file.payments[due.payment_index].rows.clone());
         let unpaid_rows = unpaid.iter().flat_map(|payment| payment.rows.clone());
         let is_partial =
             !unpaid_rows.map(|index| prediction.outcomes[index].is_payment()).all_equal();
-        if is_partial && !options.allows_partial && self.latencies.is_empty() {
-            return Ok(Some(RunEnd::Partial));
+        let is_finished = options.is_dry_run || due.is_empty();
+        if is_finished || is_partial && !options.allows_partial && self.latencies.is_empty() {
+            // The balances are newer than the plan, so rows that it counts as unpaid may be debited.
+            if !prediction.outcomes.iter().all(|outcome| outcome.is_payment()) {
+                index.synchronize_runs(ledger).await?;
+                if !index.list_rows(name.id, checked.height)?.is_empty() {
+                    return Ok(None);
+                }
+            }
+            return Ok(Some(if is_finished { RunEnd::Finished } else { RunEnd::Partial }));
         }
         let concurrency = options.concurrency.unwrap_or(match prediction.is_order_independent {
             true => select_concurrency(&due, due_rows.count()),

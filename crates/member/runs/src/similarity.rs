@@ -16,6 +16,7 @@ use crate::name::RunId;
 use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
 use crate::record::{Namespace, SavedTransfer, compute_position, compute_transfer_id};
+use crate::skipped_rows::is_payment_counted;
 use crate::{Index, LedgerTime, PaymentFile, RunSummary};
 
 /// A search first reads this many more transfers than it has rows, since some have other amounts.
@@ -203,7 +204,8 @@ fn count_queries(
 }
 
 /// The newest results of `query`, up to `limit` of each namespace, in ledger order. The query's own
-/// namespace is not read, so the cost does not grow with the history of a recurring row.
+/// namespace is not read, so the cost does not grow with the history of a recurring row. Those that
+/// `--skip-paid` has counted for another command come first and are exempt from `limit`, so that a pair prefers any other.
 fn list_candidates(
     index: &Index,
     query: Query,
@@ -242,7 +244,7 @@ fn list_candidates(
         (!(compares_ids && query.excludes_stable_ids)).then_some(Namespace::StableId),
         reads_keys.then_some(Namespace::IdempotencyKey),
     ];
-    let mut found = Vec::new();
+    let (mut found, mut counted) = (Vec::new(), Vec::new());
     for namespace in namespaces.into_iter().flatten() {
         let (max_count, start) =
             (found.len().saturating_add(limit), compute_position(query.after.next(), 0));
@@ -256,13 +258,25 @@ fn list_candidates(
                 && !(compares_ids && query.excludes_id(&saved))
                 && is_candidate(&saved)?
             {
-                found.push(Rc::new(saved));
+                let is_own = match identity {
+                    Identity::Call { digest, .. } => {
+                        index.is_skipped(&saved.request_id.0, digest)?
+                    }
+                    _ => false,
+                };
+                let list = if !is_own && is_payment_counted(index, &saved)? {
+                    &mut counted
+                } else {
+                    &mut found
+                };
+                list.push(Rc::new(saved));
             }
             Ok(ControlFlow::Continue(()))
         })?;
     }
-    found.sort_by_key(|saved| saved.get_position());
-    Ok(found)
+    let sort_transfers =
+        |list: Vec<Rc<SavedTransfer>>| list.into_iter().sorted_by_key(|saved| saved.get_position());
+    Ok(sort_transfers(counted).chain(sort_transfers(found)).collect())
 }
 
 /// The newest pruned run that has each fingerprint among its samples.

@@ -138,6 +138,10 @@ impl Index {
         self.mark_reported(&[id, &digest.0].concat())
     }
 
+    pub(crate) fn is_skipped(&self, id: &[u8], digest: KeyDigest) -> Result<bool> {
+        self.is_reported(&[id, &digest.0].concat())
+    }
+
     /// Like [`Self::mark_skipped`]. If the request of `saved` may hold other payments, reports `saved` alone.
     pub(crate) fn mark_transfer_skipped(
         &self,
@@ -156,7 +160,7 @@ impl Index {
     /// Whether the command with `digest` may be a retry of the request or transfer `id`: this host has not
     /// reported it, or has reported it as this command's.
     pub(crate) fn may_be_retried(&self, id: &[u8], digest: KeyDigest) -> Result<bool> {
-        Ok(!self.is_reported(id)? || self.is_reported(&[id, &digest.0].concat())?)
+        Ok(!self.is_reported(id)? || self.is_skipped(id, digest)?)
     }
 
     /// Records that a call with `key` may execute above `time`.
@@ -179,7 +183,7 @@ impl Index {
         key: KeyDigest,
         digest: KeyDigest,
     ) -> Result<Option<SavedCall>> {
-        self.find_last_call(key, |saved| self.is_reported(&[saved.request_id.0, digest.0].concat()))
+        self.find_last_call(key, |saved| self.is_skipped(&saved.request_id.0, digest))
     }
 
     fn find_last_call(

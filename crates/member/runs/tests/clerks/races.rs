@@ -67,6 +67,25 @@ async fn large_linked_group_shares_no_id_key_with_an_earlier_row() {
     Host::new().expect_rows("a", &format!("0,3,5,Rent,такса-2\n{group}"), Ok(401)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn request_that_is_saved_during_a_retry_causes_no_rejection() {
+    for delay_ms in (0..200).step_by(5) {
+        let host = Host::new();
+        host.expect_rows("funds", "0,2,10", Ok(1)).await;
+        host.ledger.stall_ordering(Duration::from_secs(2));
+        let killed = host.expect_rows("a", "2,3,5,INV-1", Ok(1));
+        tokio::time::timeout(Duration::from_millis(1900), killed).await.unwrap_err();
+        let retry = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            host.expect_rows("a", "2,3,5,INV-1\n2,3,5,INV-2", Ok(1)).await;
+        };
+        tokio::select! {
+            () = retry => {}
+            () = host.ledger.run_beside(std::future::pending()) => {}
+        }
+    }
+}
+
 /// Pays a linked group of 400 rows to `payee`, while a gateway pays account 3 every 50 ms for 60 s.
 async fn pay_group_under_load(payee: u32) {
     let host = Host::new();

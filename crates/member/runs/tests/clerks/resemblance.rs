@@ -273,7 +273,9 @@ async fn month_that_was_abbreviated_in_any_language_is_refused() {
 async fn each_row_of_a_request_is_skipped_by_one_transfer() {
     let host = Host::new();
     host.expect_rows("a", "0,3,5\n0,3,5", Ok(2)).await;
-    for (reference, expected) in [("INV-1", false), ("INV-2", false), ("INV-3", true)] {
+    for (reference, expected) in
+        [("INV-1", false), ("INV-1", false), ("INV-2", false), ("INV-3", true)]
+    {
         let actual = retry_transfer(&host, &create_transfer(reference), None).await;
         assert_eq!(actual, expected, "{reference}");
     }

@@ -1,5 +1,6 @@
 //! What `--skip-paid` has counted as one invoice stays that invoice.
 
+use futures_util::FutureExt;
 use silverbrook_runs::*;
 
 use crate::resemblance::{
@@ -48,6 +49,51 @@ async fn reference_with_another_sign_or_number_is_not_skipped() {
     ] {
         expect_in_both_orders(references, expected).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_uncounted_payment_is_skipped_for_one_invoice() {
+    let format_rows =
+        |numbers: &[u32]| numbers.iter().map(|it| format!("0,3,5,INV-{it}\n")).collect::<String>();
+    let host = Host::new();
+    host.expect_rows("manual", &"0,3,5\n".repeat(9), Ok(9)).await;
+    for numbers in [&[1][..], &[1], &[1, 2], &[3, 1], &[4], &[5], &[6], &[7], &[8], &[9], &[1]] {
+        host.expect_rows("a --skip-paid", &format_rows(numbers), Ok(0)).await;
+    }
+    host.expect_rows("a --skip-paid", &format_rows(&[10]), RESEMBLES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_that_a_run_has_skipped_is_not_skipped_for_a_transfer_or_an_id() {
+    let host = Host::new();
+    host.expect_rows("manual", "0,3,5", Ok(1)).await;
+    host.expect_rows("a --skip-paid", "0,3,5,INV-1", Ok(0)).await;
+    let intent = Intent { skips_paid: true, ..Intent::default() };
+    let call = create_transfer("INV-2");
+    let result = check_keyed_call(&host.ledger, &host.index, &call, &intent).await;
+    assert!(matches!(result, Err(RunError::Doubt(_))), "{result:?}");
+    host.expect_rows("b --skip-paid", "0,3,5,,fee-2", RESEMBLES).await;
+    host.expect_rows("b --skip-paid", "0,3,5,INV-1,fee-1", Ok(0)).await;
+}
+
+// A known failure: the attempt may itself have been a retry of the other host's transfer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry returned the older transfer")]
+async fn retry_after_an_outage_does_not_return_the_transfer_of_another_host() {
+    let (first_host, call) = (Host::new(), create_transfer(""));
+    assert!(retry_transfer(&first_host, &call, None).await);
+    let host = Host { ledger: first_host.ledger, ..Host::new() };
+    let attempt =
+        pay_call(&host.ledger, &host.index, &call, create_options(Intent::default()), drop);
+    assert!(attempt.now_or_never().is_none());
+    assert!(retry_transfer(&host, &call, None).await, "the retry returned the older transfer");
+}
+
+// A known failure: a text with a word and two numbers has the form of most references.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn abbreviated_date_with_a_day_is_refused_in_any_language() {
+    expect_in_both_orders(["9 lutego 2027", "09.lut.27"], RESEMBLES).await;
 }
 
 // A known failure: a run that skips every row sends nothing, so only its own host knows of it.
