@@ -1,5 +1,6 @@
 //! Maintenance of the data directory: scans for damage, lost snapshots and proofs, archives and pruning.
 
+mod archive_worker;
 mod lost_proofs;
 
 use std::ops::ControlFlow;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use silverbrook_storage::{Storage, StorageError, extend_archives, prune_history};
 
+use self::archive_worker::ArchiveWorker;
 use crate::driver_handle::DriverHandle;
 use crate::identity::Identity;
 use crate::metrics::Metrics;
@@ -21,6 +23,7 @@ const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// A terabyte takes 35 hours.
 const SCAN_BYTES_PER_SECOND: f64 = 8e6;
+const ARCHIVE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_IDLE_MS: u64 = 24 * 3_600_000;
 /// The scan pauses after reading this much.
 const SCAN_STEP_BYTES: usize = 1 << 20;
@@ -56,8 +59,10 @@ pub(crate) fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError>
     let (config, shared) = (&handles.config.storage, handles.clone());
     let Some(directory) = config.archive_dir.clone() else { return Ok(()) };
     let interval = Duration::from_secs(config.archive_interval_seconds.get().into());
+    let failures = handles.metrics.maintenance_failures.clone();
+    let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, failures)?;
     spawn_periodic_task(handles, "archiver", interval, move |_| {
-        archive_history(&shared, &directory)
+        archive_history(&shared, &worker, &directory)
     })
 }
 
@@ -102,13 +107,24 @@ fn scan_storage(storage: &Storage, supervisor: &Supervisor) -> Result<(), Storag
     })
 }
 
-fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), StorageError> {
+fn archive_history(
+    handles: &Handles,
+    worker: &ArchiveWorker,
+    archive_directory: &Path,
+) -> Result<(), StorageError> {
     let (config, epochs) = (&handles.config, &handles.identity.epochs);
     // A reader of archives appends their seals to its chain, and a restart may have discarded those.
-    let copy_epochs = || epochs.copy_through(epochs.get_latest().epoch());
-    let progress = |_| check_stop(&handles.supervisor);
+    let copy_inputs = || {
+        (
+            config.data_dir.clone(),
+            epochs.copy_through(epochs.get_latest().epoch()),
+            archive_directory.to_owned(),
+        )
+    };
     // What earlier runs archived may be pruned even if this export fails.
-    let exported = extend_archives(&config.data_dir, &copy_epochs(), archive_directory, &progress);
+    let (data_dir, chain, archives) = copy_inputs();
+    let exported =
+        worker.run_task(move |progress| extend_archives(&data_dir, &chain, &archives, progress));
     let mut policy = config.storage.create_prune_policy();
     // Ages count back from the newest batch, so an idle ledger needs an empty one for the next run.
     let newest = handles.storage.read_certificate(handles.storage.get_finalized_height());
@@ -120,8 +136,9 @@ fn archive_history(handles: &Handles, archive_directory: &Path) -> Result<(), St
     if handles.storage.is_pruning_deferred(policy.now_ms)? {
         (policy.max_age_days, policy.max_bytes) = (None, None);
     }
-    let pruned =
-        prune_history(&config.data_dir, &copy_epochs(), archive_directory, policy, &progress);
+    let (data_dir, chain, archives) = copy_inputs();
+    let pruned = worker
+        .run_task(move |progress| prune_history(&data_dir, &chain, &archives, policy, progress));
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");

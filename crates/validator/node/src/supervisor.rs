@@ -57,6 +57,21 @@ impl Supervisor {
         priority: Priority,
         body: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
     ) -> Result<(), NodeError> {
+        let thread = self.spawn_detached_thread(name, priority, body)?;
+        let mut threads = self.0.threads.lock();
+        threads.retain(|thread| !thread.is_finished());
+        threads.push(thread);
+        Ok(())
+    }
+
+    /// Like [`Self::spawn_thread`], but [`Self::join_threads`] does not wait for it. So `body` may block
+    /// indefinitely, and must not hold the lock of `data_dir`.
+    pub fn spawn_detached_thread(
+        &self,
+        name: &'static str,
+        priority: Priority,
+        body: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
+    ) -> Result<JoinHandle<()>, NodeError> {
         let supervisor = self.clone();
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
             priority.apply_to_thread();
@@ -68,11 +83,7 @@ impl Supervisor {
             }));
             supervisor.check(result.unwrap_or(Err(NodeError::Panic(name))));
         });
-        let thread = thread.map_err(|error| NodeError::from_system("start a thread", error))?;
-        let mut threads = self.0.threads.lock();
-        threads.retain(|thread| !thread.is_finished());
-        threads.push(thread);
-        Ok(())
+        thread.map_err(|error| NodeError::from_system("start a thread", error))
     }
 
     /// Runs `task` on `runtime` until it ends or the node stops.
