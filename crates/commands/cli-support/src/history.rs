@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use silverbrook_client::{CallError, HistoryReader};
+use silverbrook_client::{CallError, Client, ClientError, HeightRecord, HistoryReader};
 use silverbrook_types::{Height, ValidatorIndex};
 
 use crate::arguments::parse_seconds;
@@ -12,6 +12,7 @@ use crate::error::InputError;
 use crate::session::{LedgerArguments, Session};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct HistoryArguments {
@@ -73,6 +74,41 @@ pub fn warn_if_pruned(pruned_height: Option<Height>) {
         tracing::warn!(
             "the transfers through height {height} are not listed; they need --archive with those heights"
         );
+    }
+}
+
+/// Reads the next page of a listing through `client`. A cursor names no epoch, so this fails if a restart
+/// has discarded the highest header that `client` verified for the earlier pages.
+pub async fn read_next_page<T>(
+    client: &Client,
+    read_page: impl AsyncFn() -> Result<T, ClientError>,
+) -> anyhow::Result<T> {
+    loop {
+        let restart_count = client.epochs().list_restarts().len();
+        let verified = client.get_highest_header().as_ref().map(HeightRecord::from_header);
+        let mut read = std::pin::pin!(read_page());
+        let result = loop {
+            // The read may wait for a discarded height until its timeout.
+            let result = tokio::time::timeout(RESTART_CHECK_INTERVAL, &mut read).await;
+            if let Some(record) = verified
+                && let Some(height) = record.find_discarding_restart(client.epochs())
+            {
+                anyhow::bail!(
+                    "the ledger was restarted after height {height}, but this command had verified \
+                     height {}; drop every entry above height {height}, and read again from height {} \
+                     at the latest",
+                    record.height,
+                    height.next()
+                );
+            }
+            if let Ok(result) = result {
+                break result;
+            }
+        };
+        // Otherwise the page may be of heights that the new restart has discarded.
+        if client.epochs().list_restarts().len() == restart_count {
+            return Ok(result?);
+        }
     }
 }
 

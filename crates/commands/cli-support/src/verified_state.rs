@@ -74,15 +74,8 @@ impl Drop for StateGuard {
 impl StateFiles {
     fn discard_height_above_restart(&mut self, client: &Client) {
         let Some(height) = self.height.get_value().map(Height) else { return };
-        let Some(HeightRecord { epoch, header_digest: digest, .. }) =
-            read_header_file(&self.height_epoch_path, height)
-        else {
-            return;
-        };
-        let later_seals = client.epochs().list_seals(epoch, Epoch(u32::MAX));
-        let mut changes = later_seals.iter().flat_map(|link| &link.seal.changes);
-        if let Some(restart) = changes.find(|change| !change.proposal.keeps_header(height, digest))
-            && let Some(restart_height) = restart.proposal.find_unchanged_height()
+        if let Some(record) = read_header_file(&self.height_epoch_path, height)
+            && let Some(restart_height) = record.find_discarding_restart(client.epochs())
         {
             tracing::warn!(
                 "the ledger was restarted after height {restart_height}, but this profile had \

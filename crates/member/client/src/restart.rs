@@ -23,6 +23,25 @@ pub struct HeightRecord {
     pub header_digest: Option<Digest>,
 }
 
+impl HeightRecord {
+    pub fn from_header(header: &FinalityHeader) -> Self {
+        Self {
+            height: header.height,
+            epoch: header.epoch,
+            header_digest: Some(header.compute_digest()),
+        }
+    }
+
+    /// If a restart in `epochs` may have discarded this height, the last height that it left unchanged.
+    pub fn find_discarding_restart(&self, epochs: &EpochHistory) -> Option<Height> {
+        let seals = epochs.list_seals(self.epoch, Epoch(u32::MAX));
+        let mut changes = seals.iter().flat_map(|link| &link.seal.changes);
+        let restart = changes
+            .find(|change| !change.proposal.keeps_header(self.height, self.header_digest))?;
+        restart.proposal.find_unchanged_height()
+    }
+}
+
 impl EpochId {
     /// `None` if `epochs` has not reached `number`.
     pub fn find(epochs: &EpochHistory, number: Epoch) -> Option<Self> {

@@ -170,9 +170,7 @@ fn is_header_kept(
     height: Height,
     digest: Option<Digest>,
 ) -> bool {
-    let seals = epochs.list_seals(epoch, Epoch(u32::MAX));
-    let mut changes = seals.iter().flat_map(|link| &link.seal.changes);
-    changes.all(|change| change.proposal.keeps_header(height, digest))
+    HeightRecord { height, epoch, header_digest: digest }.find_discarding_restart(epochs).is_none()
 }
 
 /// A restart ends an epoch without a batch, so on an idle ledger only a status shows it.

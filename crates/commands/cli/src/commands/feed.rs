@@ -12,7 +12,7 @@ use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference};
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::ArchiveArguments;
 use crate::files::{StandardOutput, print_json};
-use crate::history::{HistoryArguments, warn_if_pruned};
+use crate::history::{HistoryArguments, read_next_page, warn_if_pruned};
 use crate::session::Session;
 
 /// A validator that is silent or cut off is replaced about this long after a call starts.
@@ -57,18 +57,17 @@ impl Arguments {
         let (session, reader) = self.history.open_reader(self.source.archive.as_deref())?;
         let summary = match &self.source.archive {
             Some(path) => self.print_from_archives(&session, path).await?,
-            None => {
-                self.print_from_validators(&reader, session.resolve_member(self.member)?).await?
-            }
+            None => self.print_from_validators(&session, &reader).await?,
         };
         print_json(&summary)
     }
 
     async fn print_from_validators(
         &self,
+        session: &Session,
         reader: &HistoryReader,
-        member: MemberIndex,
     ) -> anyhow::Result<Summary> {
+        let member = session.resolve_member(self.member)?;
         let mut query = FeedQuery {
             cursor: self.cursor,
             to_height: if self.follow { None } else { Some(reader.read_height().await?) },
@@ -78,7 +77,7 @@ impl Arguments {
         };
         let mut pruned_height = None;
         loop {
-            let page = reader.read_feed(member, &query).await?;
+            let page = read_next_page(&session.client, || reader.read_feed(member, &query)).await?;
             warn_if_pruned(page.pruned_height);
             pruned_height = pruned_height.or(page.pruned_height);
             print_entries(page.entries)?;

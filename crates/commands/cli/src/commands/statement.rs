@@ -18,7 +18,7 @@ use crate::archive_replay::{ArchiveReplay, is_opened_in_archives};
 use crate::arguments::{ArchiveArguments, resolve_time_zone};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, StandardOutput, print_json};
-use crate::history::{HistoryArguments, warn_if_pruned};
+use crate::history::{HistoryArguments, read_next_page, warn_if_pruned};
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -163,7 +163,7 @@ impl Arguments {
         };
         let summary = match &self.source.archive {
             Some(path) => self.copy_from_archives(&session, path, period, &mut writer).await?,
-            None => self.copy_from_validators(&reader, period, &mut writer).await?,
+            None => self.copy_from_validators(&session, &reader, period, &mut writer).await?,
         };
         let format_bound = |point, offset_ms| match point {
             LedgerPoint::Time(time_ms) => Some(format_time(time_ms + offset_ms, &writer.time_zone)),
@@ -185,6 +185,7 @@ impl Arguments {
 
     async fn copy_from_validators(
         &self,
+        session: &Session,
         reader: &HistoryReader,
         period: Period,
         writer: &mut EntryWriter<'_>,
@@ -204,7 +205,10 @@ impl Arguments {
             wait_ms: Some(self.history.timeout.as_millis() as u64),
             ..StatementQuery::default()
         };
-        let mut page = reader.read_statement(self.account, query).await?;
+        let read_page = |query| {
+            read_next_page(&session.client, move || reader.read_statement(self.account, query))
+        };
+        let mut page = read_page(query).await?;
         let summary = Summary {
             from_height: page.from_height,
             to_height: heights.last,
@@ -217,7 +221,7 @@ impl Arguments {
         writer.write_entries(&page.entries)?;
         while page.next_cursor.is_some() {
             (query.from_height, query.cursor) = (Some(summary.from_height), page.next_cursor);
-            page = reader.read_statement(self.account, query).await?;
+            page = read_page(query).await?;
             writer.write_entries(&page.entries)?;
         }
         let balance = i128::from(summary.opening_balance.0) + writer.change;
