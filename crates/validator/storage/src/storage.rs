@@ -24,7 +24,7 @@ use crate::lanes::TableCache;
 use crate::recovery::recover_history;
 use crate::restart::{find_highest_stored_height, move_data_above_unbound_restarts};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
-use crate::voting_log::{self, VotingLog};
+use crate::voting_log::{self, VotingLog, VotingState};
 use crate::watermark::{HistoryWatermark, is_watermark_lost};
 use crate::workers::Workers;
 use crate::{Recovered, Result, Snapshot, SnapshotChunk, StorageError};
@@ -105,7 +105,7 @@ impl Default for Options {
 
 impl Storage {
     /// Prepares `directory` for a validator that has never voted on this ledger. A validator that
-    /// lost its directory must only [`open`](Self::open) a new one.
+    /// lost its directory must only [`open`](Self::open) a new one. It may be repeated until then.
     pub fn init(
         directory: &Path,
         genesis_root: GenesisRoot,
@@ -114,8 +114,10 @@ impl Storage {
         let root = Directory::new(directory, genesis_root);
         root.create()?;
         let _lock = root.lock()?;
-        check_unused(&root)?;
-        VotingLog::init(&root, identity_key)?;
+        if !is_unopened(&root, identity_key) {
+            check_unused(&root)?;
+            VotingLog::init(&root, identity_key)?;
+        }
         write_value(&root, MARKER_NAME, &()).map(drop)
     }
 
@@ -394,6 +396,14 @@ impl Storage {
             Ok(())
         }
     }
+}
+
+/// Whether `root` has the voting log that [`Storage::init`] wrote for `owner`. Every open raises its generation.
+fn is_unopened(root: &Directory, owner: Ed25519PublicKey) -> bool {
+    !root.path.join(HISTORY_NAME).exists()
+        && VotingState::read(root).is_ok_and(|(state, generation)| {
+            generation == 0 && state.extension.owner == Some(owner)
+        })
 }
 
 /// Fails if `root` holds a validator's state.

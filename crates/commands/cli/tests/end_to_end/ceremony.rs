@@ -49,6 +49,11 @@ fn members_launch_a_ledger_and_trade_with_their_profiles() {
     );
     let wrong_root = format!("init --dir m0 --genesis genesis --genesis-root {}", "0".repeat(64));
     workspace.expect_error(2, &wrong_root, "but --genesis-root is");
+    // The files that an `init` leaves if it is killed before it writes node.toml.
+    let marker = workspace.read_file("m1/validator.unused");
+    workspace.expect_json(0, &format!("{init} --dir m1"));
+    workspace.write_file("m1/validator.unused", marker);
+    std::fs::remove_file(workspace.get_path("m1/node.toml")).unwrap();
     let _nodes = [0, 1, 2, 3].map(|index| {
         assert_eq!(workspace.expect_json(0, &format!("{init} --dir m{index}"))["index"], index);
         workspace.start_command(&format!("node --config m{index}/node.toml"))
