@@ -20,6 +20,7 @@ use silverbrook_types::{Action, Authority, ChangeProposal, Ed25519PublicKey, Mem
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::submission::SubmissionArguments;
 
+const ROOT_UID: u32 = 0;
 const KEY_FILE_ADVICE: &str =
     "Nothing was replaced. Give `rotate-key` another path as --key-file, or move this file away";
 
@@ -112,6 +113,14 @@ impl<'a> PendingKey<'a> {
                 .with_context(|| {
                     format!("cannot give {} the owner of the old key", pending_path.display())
                 })?;
+        } else if self.role != KeyRole::Admin && pending_path.metadata()?.uid() == ROOT_UID {
+            // The old key is lost, so only the directory shows the service's user.
+            let directory = pending_path.with_file_name(".").metadata()?;
+            if directory.uid() != ROOT_UID {
+                chown(pending_path, Some(directory.uid()), Some(directory.gid())).with_context(
+                    || format!("cannot give {} the owner of its directory", pending_path.display()),
+                )?;
+            }
         }
         Ok(seed)
     }

@@ -1,5 +1,7 @@
 //! A rotation destroys no key that is needed, and installs none that may be stolen.
 
+use std::os::unix::fs::{MetadataExt, chown};
+
 use rustix::process::Signal;
 use silverbrook_api::paths;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file, write_key_file};
@@ -11,6 +13,22 @@ use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
 
 const KEY: &str = "net/validator-0/transfer.key";
 const PENDING_KEY: &str = "net/validator-0/transfer.key.new";
+
+#[test]
+fn replacement_of_a_lost_key_belongs_to_the_owner_of_its_directory() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    // Only root can give a directory away. For any other user, the owner is that user.
+    let own_id = rustix::process::geteuid();
+    let expected_id = if own_id.is_root() { 54321 } else { own_id.as_raw() };
+    chown(workspace.get_path("net/validator-0"), Some(expected_id), None).unwrap();
+    for role in ["transfer", "validator"] {
+        let path = workspace.get_path(&format!("net/validator-0/{role}.key"));
+        std::fs::remove_file(&path).unwrap();
+        rotate_key(&workspace, 0, role);
+        assert_eq!(path.metadata().unwrap().uid(), expected_id, "{role}");
+    }
+}
 
 #[test]
 fn rotation_installs_no_leftover_key_that_may_be_stolen() {
