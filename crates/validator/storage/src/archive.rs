@@ -168,6 +168,36 @@ impl ArchiveFile {
         Ok(self.heights.start..self.heights.end.min(last_height.next().0))
     }
 
+    /// Its last height, if `restart` omits it. `kept_epochs` is the chain that `restart` ends. A height
+    /// that follows `restart`, or that an earlier restart has discarded, does not count.
+    pub fn find_omitted_height(
+        &self,
+        kept_epochs: &EpochHistory,
+        restart: &ChangeProposal,
+    ) -> Result<Option<Height>> {
+        if self.seals.iter().flat_map(list_proposals).contains(restart) {
+            return Ok(None);
+        }
+        let kept_epoch = kept_epochs.get_latest().epoch();
+        let epochs = kept_epochs.copy_through(kept_epoch);
+        let Ok(mut heights) = self.adopt_seals(&epochs) else {
+            return Ok(Some(Height(self.heights.end - 1)));
+        };
+        let Some(height) = heights.next_back().map(Height) else { return Ok(None) };
+        if epochs.get_latest().epoch() > kept_epoch
+            || restart.find_restart().is_some_and(|(restart_height, _)| restart_height < height)
+        {
+            return Ok(Some(height));
+        }
+        if restart.keeps_header(height, None) {
+            return Ok(None);
+        }
+        let mut reader = ArchiveReader::open(&self.path, &epochs)?;
+        reader.skip_below(height)?;
+        let digest = reader.next().transpose()?.map(|last| last.header().compute_digest());
+        Ok((!restart.keeps_header(height, digest)).then_some(height))
+    }
+
     /// The last of its heights whose header `link` has certified as a restart. That header commits to all
     /// earlier ones, so they are in the present history.
     fn find_certified_height(&self, link: &CertifiedSeal) -> Result<Option<Height>> {

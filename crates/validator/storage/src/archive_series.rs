@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{EpochHistory, FinalizedBatch, Height};
+use silverbrook_types::{ChangeProposal, EpochHistory, FinalizedBatch, Height};
 
 use crate::archive::{
     ArchiveFile, RestartOrder, compute_restart_order, report_progress, write_archive,
 };
 use crate::backup::check_not_backup;
-use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name};
+use crate::disk::{Directory, TEMPORARY_SUFFIX, format_range_name, parse_range_name};
 use crate::frame::has_magic;
 use crate::height_log::HeightLog;
 use crate::history::{History, encode_batch, get_last_height};
@@ -100,12 +100,8 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
         return Ok(vec![(path.to_owned(), ArchiveReader::open(path, epochs)?.get_heights())]);
     }
     let mut files = Vec::new();
-    for name in Directory::new(path, epochs.genesis_root()).list()? {
-        // As in a shell, the pattern matches no hidden file, such as the metadata that macOS leaves.
-        let path = path.join(&name);
-        if !name.starts_with('.') && path.extension().is_some_and(|found| found == EXTENSION) {
-            files.push((Reverse(ArchiveFile::open(&path, epochs)?.get_restart_order()), path));
-        }
+    for path in list_archive_paths(path, epochs)? {
+        files.push((Reverse(ArchiveFile::open(&path, epochs)?.get_restart_order()), path));
     }
     // All restarts must be known before an archive of the heights that they discarded is read.
     files.sort();
@@ -119,6 +115,34 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
     }
     archives.sort_by_key(|(_, heights)| (heights.start, heights.end));
     Ok(archives)
+}
+
+fn list_archive_paths(directory: &Path, epochs: &EpochHistory) -> Result<Vec<PathBuf>> {
+    let names = Directory::new(directory, epochs.genesis_root()).list()?.into_iter();
+    // As in a shell, the pattern matches no hidden file, such as the metadata that macOS leaves.
+    let paths = names.filter(|name| !name.starts_with('.')).map(|name| directory.join(name));
+    Ok(paths.filter(|path| path.extension().is_some_and(|found| found == EXTENSION)).collect())
+}
+
+/// The greatest height in `archive_directory` that `restart` omits. `kept_epochs` is the chain that
+/// `restart` ends. The name of an unreadable file stands for its heights.
+pub fn find_omitted_archive_height(
+    archive_directory: &Path,
+    kept_epochs: &EpochHistory,
+    restart: &ChangeProposal,
+) -> Result<Option<Height>> {
+    let heights = list_archive_paths(archive_directory, kept_epochs)?.into_iter().map(|path| {
+        let file = ArchiveFile::open(&path, kept_epochs);
+        file.and_then(|file| file.find_omitted_height(kept_epochs, restart)).unwrap_or_else(
+            |error| {
+                tracing::warn!("only the name of {} shows its heights: {error}", path.display());
+                let range = path.file_name()?.to_str()?.split('.').next()?;
+                let heights = parse_range_name(&format!("{range}.{EXTENSION}"), EXTENSION)?;
+                Some(Height(heights.end - 1)).filter(|&height| !restart.keeps_header(height, None))
+            },
+        )
+    });
+    Ok(heights.max().flatten())
 }
 
 /// Fails if only their expiries would decide between two restarts that exclude each other, because
@@ -207,6 +231,15 @@ pub fn import_archives(
             first_height = first_height.min(height);
         }
         copier.finish()?;
+    }
+    if let Some(end) = archives.iter().map(|(_, heights)| heights.end).max()
+        && end > held_end
+    {
+        tracing::warn!(
+            "heights {held_end} to {} are not imported, because they are above the history of \
+             data_dir; only a peer or a later backup can supply them",
+            end.previous()
+        );
     }
     defer_pruning(&root)?;
     history.set_first_height(first_height)?;

@@ -48,8 +48,8 @@ pub use archive::{
     ArchiveDefect, ArchiveReader, ArchiveSummary, Progress, export_archive, verify_archive,
 };
 pub use archive_series::{
-    ExportSummary, ImportSummary, check_archive_checksums, extend_archives, import_archives,
-    list_archives, search_archives,
+    ExportSummary, ImportSummary, check_archive_checksums, extend_archives,
+    find_omitted_archive_height, import_archives, list_archives, search_archives,
 };
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};
 pub use blobs::{read_certified_aggregate, read_evidence_file};

@@ -7,7 +7,9 @@ use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::session::Session;
 use silverbrook_client::find_restart_height;
 use silverbrook_node::{NodeConfig, fetch_peer_epochs, read_genesis};
-use silverbrook_storage::{ApprovedRestart, LockedDirectory, StoredLedger};
+use silverbrook_storage::{
+    ApprovedRestart, LockedDirectory, StoredLedger, find_omitted_archive_height,
+};
 use silverbrook_types::{Epoch, EpochHistory, FinalityHeader, Height, ValidatorIndex};
 
 use super::proof::VerifiedRestart;
@@ -122,6 +124,14 @@ impl StoppedValidator {
             );
         }
         let mut losses = self.list_losses(change, restart, evidence);
+        if let Some(directory) = &self.config.storage.archive_dir {
+            let height =
+                find_omitted_archive_height(directory, &restart.kept_epochs, &change.proposal)
+                    .with_input_context(
+                        "archive_dir may hold later heights; repair it, or unset it in --config",
+                    )?;
+            losses.extend(height.map(|height| (height, format!("{} holds", directory.display()))));
+        }
         let signed_headers =
             self.directory.list_signed_headers(evidence.index).with_input_context("data_dir")?;
         if let Some(height) = restart.find_replaced_height(&signed_headers) {

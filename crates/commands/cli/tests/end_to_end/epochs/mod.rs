@@ -1,6 +1,7 @@
 //! Keys, members and rules change on a running ledger.
 
 mod addresses;
+mod archive_directory;
 mod circuit;
 mod disaster;
 mod faults;
@@ -12,6 +13,7 @@ pub mod restart;
 mod restart_backups;
 mod restart_consent;
 mod restart_evidence;
+mod restart_feeds;
 mod restart_gateways;
 mod restart_keys;
 mod restart_proposals;

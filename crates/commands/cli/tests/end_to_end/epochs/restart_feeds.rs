@@ -1,0 +1,64 @@
+//! A feed's cursor across a restart of the ledger.
+
+use super::restart::propose_restart;
+use super::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
+use super::submit_transfer;
+use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
+
+const FEED: &str = "feed --cluster net --member 0 --timeout 300";
+
+/// Halts the ledger at `height`, and restarts it. Returns the height of the restart.
+fn restart_ledger(workspace: &Workspace, devnet: &mut Devnet, height: u64, lost: &[usize]) -> u64 {
+    halt_ledger(workspace, devnet, height, lost);
+    let proposer = (0..4).max_by_key(|&index| propose_restart(workspace, index)).unwrap();
+    let restart_height = propose_restart(workspace, proposer);
+    complete_restart(workspace, devnet, "--discard-through 1000");
+    restart_height
+}
+
+fn wait_for_line_or_exit(feed: &mut Process, height: u64) {
+    wait_until("the feed prints the transfer or exits", || {
+        !feed.is_running() || feed.read_log().contains(&format!(r#""next_cursor":"{height}-"#))
+    });
+}
+
+/// Returns the height of the first transfer above `height`.
+fn submit_transfers_past(workspace: &Workspace, height: u64) -> u64 {
+    std::iter::repeat_with(|| submit_transfer(workspace, 0, ""))
+        .find(|&saved| saved > height)
+        .unwrap()
+}
+
+#[test]
+fn running_feed_continues_across_a_restart_unless_it_discards_a_verified_height() {
+    for lost in [&[0, 1, 2, 3][..], &[]] {
+        let (_machine, workspace) = (lock_machine(), Workspace::new());
+        let (mut devnet, _) = start_with_backup(&workspace);
+        let mut feed = workspace.start_command(&format!("{FEED} --follow"));
+        let height = submit_transfer(&workspace, 0, "");
+        wait_for_line_or_exit(&mut feed, height);
+        let restart_height = restart_ledger(&workspace, &mut devnet, height, lost);
+        wait_for_line_or_exit(&mut feed, submit_transfers_past(&workspace, height));
+        assert_eq!(feed.is_running(), lost.is_empty(), "{}", feed.read_log());
+        if !lost.is_empty() {
+            assert_eq!(feed.wait_for_exit(), Some(1));
+            assert!(feed.read_log().contains(&format!("restarted after height {restart_height}")));
+        }
+    }
+}
+
+/// A known failure: a cursor names no epoch.
+#[test]
+#[should_panic(expected = "the feed has accepted a cursor of discarded heights")]
+fn stored_cursor_of_a_discarded_height_is_refused() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = submit_transfer(&workspace, 0, "");
+    let output = workspace.run_command(FEED).stdout;
+    let summary: serde_json::Value = output.lines().last().unwrap().parse().unwrap();
+    let cursor = summary["next_cursor"].as_str().unwrap();
+    restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
+    submit_transfers_past(&workspace, height);
+    let code = workspace.run_command(&format!("{FEED} --cursor {cursor}")).code;
+    assert_ne!(code, 0, "the feed has accepted a cursor of discarded heights");
+}
