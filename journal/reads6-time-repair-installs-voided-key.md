@@ -6,9 +6,9 @@
 
 **Cause.** `read_key_replacement` let the file's time override its sequence number, and ignored the epochs that were ahead of the proposer's clock.
 
-**Fix.** The file's sequence number must reach the member's latest. A file that was written while a voting validator confirmed the epoch has no time, so no clock matters. A file without a number counts as number 0.
+**Fix.** The file's sequence number must reach the member's latest. A file that was written while a voting quorum confirmed the epoch has no time, so no clock matters. A file without a number counts as number 0.
 
-**Open.** A new host cannot read the number from a halted ledger. Its file has a time, which can stand in for an outdated number unless it is in the future. So a file that was written while no validator answered, on a clock that was ahead past the member's next key change, still passes. It equals the valid file of a new host, so no rule on the file tells them apart. Refusing both would stop the documented recovery of a lost host for every member that has ever changed a key.
+**Open.** A new host cannot read the number from a halted ledger. Its file has a time, which can stand in for an outdated number unless it is in the future. So a file that was written while no quorum voted, on a clock that was ahead past the member's next key change, still passes. It equals the valid file of a new host, so no rule on the file tells them apart. Refusing both would stop the documented recovery of a lost host for every member that has ever changed a key.
 
 **Cost.** The valid file of a host without current epochs is refused if its time is in the future or before the member's last key change. The error says to copy `epochs-*`, after which no clock matters.
 

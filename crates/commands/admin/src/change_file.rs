@@ -20,7 +20,7 @@ pub(crate) struct ChangeFile {
     pub format_version: FormatVersion,
     pub genesis_root: GenesisRoot,
     pub proposal: ChangeProposal,
-    /// The Unix time of a quorum's rotation of a validator key, if no voting validator has confirmed the
+    /// The Unix time of a quorum's rotation of a validator key, if no voting quorum has confirmed the
     /// member's sequence number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_at_ms: Option<u64>,

@@ -397,10 +397,14 @@ fn read_key_replacement(path: &Path, epochs: &EpochHistory) -> Result<[Action; 2
     // A new host cannot read the sequence number from a halted ledger, so only its file has a time.
     let find_sequence_at = |unix_ms| {
         let timestamp_ms = epochs.get_clock().to_timestamp_ms(unix_ms);
-        let states = epochs.iterate_epochs();
-        let state = states
-            .take_while(|state| state.committee.start_header().timestamp_ms <= timestamp_ms)
-            .last();
+        let has_started = |state: &EpochState| {
+            // The header that a restart starts from is older than the halt.
+            let restart_ms = (state.previous_seal.as_ref())
+                .and_then(|link| link.seal.find_binding_restart()?.find_restart_time_ms());
+            state.committee.start_header().timestamp_ms <= timestamp_ms
+                && restart_ms.is_none_or(|restart_ms| restart_ms <= unix_ms)
+        };
+        let state = epochs.iterate_epochs().take_while(|state| has_started(state)).last();
         get_sequence(&*state?).ok()
     };
     let past_time_ms =

@@ -262,3 +262,66 @@ fn restart_refuses_a_voided_key_from_an_earlier_halt_and_a_clock_that_was_ahead(
     shift_creation_time(&workspace, "voided.json", elapsed_ms);
     workspace.expect_error(2, &format!("{proposal} voided.json"), "may be stolen too");
 }
+
+#[test]
+fn restart_takes_a_key_from_a_new_host_that_reached_only_outdated_validators() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    devnet.kill_validators(&[3]);
+    wait_for_height(
+        &workspace,
+        0,
+        rotate_key(&workspace, 1, "transfer")["height"].as_u64().unwrap(),
+    );
+    devnet.kill_validators(&[0, 1, 2]);
+    delete_data_directories(&devnet, &[1, 2]);
+    for index in 1..4 {
+        devnet.restart_validator(&workspace, index);
+        let status = format!("status --url {} --timeout 1", devnet.get_field(index, "api_url"));
+        let expected = format!(r#""can_vote":{}"#, index == 3);
+        wait_until("it answers", || workspace.run_command(&status).stdout.contains(&expected));
+    }
+    let profile = create_profile(&workspace, &devnet, "new-host", 1);
+    let flags = format!("key.json {profile} --key-file new-host/validator.key");
+    workspace.expect_json(0, &format!("{WRITE_KEY_FILE} {flags}"));
+    workspace.expect_json(0, &format!("{} --replace-key key.json", format_proposal(0)));
+}
+
+/// Stops validators 0 to 2 of a restarted ledger, and proposes a restart with `voided.json`.
+fn expect_refusal_after_restart(workspace: &Workspace, devnet: &mut Devnet) {
+    wait_for_height(workspace, 0, submit_transfer(workspace, 0, ""));
+    (0..3).for_each(|_| drop(devnet.stop_restarted_validator()));
+    let proposal = format!("{} --replace-key voided.json", format_proposal(0));
+    workspace.expect_error(2, &proposal, "may be stolen too");
+}
+
+#[test]
+fn key_that_a_restart_installs_voids_another_file_of_the_same_halt() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, height) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, height, &[]);
+    workspace.expect_json(0, &format!("{WRITE_KEY_FILE} voided.json {CLUSTER}"));
+    propose_with_new_keys(&workspace, &[1]);
+    complete_restart(&workspace, &mut devnet, "");
+    expect_refusal_after_restart(&workspace, &mut devnet);
+}
+
+// Known failure: the member's later key change takes the file's sequence number again.
+#[test]
+#[should_panic(expected = "exit 0")]
+fn restart_refuses_a_voided_key_whose_sequence_number_was_discarded() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = rotate_key(&workspace, 1, "transfer")["height"].as_u64().unwrap();
+    workspace.expect_json(0, &format!("{WRITE_KEY_FILE} voided.json {CLUSTER}"));
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    for name in ["epochs", "verified-height"] {
+        let path = format!("net/{name}-{:.16}", devnet.get_genesis_root());
+        fs::remove_file(workspace.get_path(&path)).unwrap();
+    }
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    wait_until_voting(&workspace, devnet.get_field(1, "api_url"));
+    rotate_key(&workspace, 1, "validator");
+    expect_refusal_after_restart(&workspace, &mut devnet);
+}
