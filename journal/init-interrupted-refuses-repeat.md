@@ -6,4 +6,4 @@
 
 **Fix.** It keeps a voting log of the same key that no validator has opened. It never rewrites one, and still refuses a directory that was opened.
 
-**Test:** `members_launch_a_ledger_and_trade_with_their_profiles`.
+**Tests:** `members_launch_a_ledger_and_trade_with_their_profiles` and `init_is_repeatable_until_a_validator_has_opened_data_dir`.

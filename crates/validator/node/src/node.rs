@@ -42,7 +42,7 @@ pub struct Node {
     runtimes: Vec<Runtime>,
 }
 
-/// Prepares `data_dir` for a validator's first start. Fails if it already holds state.
+/// Prepares `data_dir` for a validator's first start. Fails if a validator has opened it.
 ///
 /// Never call it for a validator that has run before: it could contradict its earlier votes. On an
 /// empty `data_dir` that was not initialized, a validator recovers safely from its peers.

@@ -134,10 +134,18 @@ fn stop_answers_the_calls_that_are_waiting() {
 }
 
 #[test]
+fn init_is_repeatable_until_a_validator_has_opened_data_dir() {
+    let cluster = Cluster::create(1);
+    let config = &cluster.configs[0];
+    init_data_dir(config).unwrap();
+    Node::start(config.clone()).unwrap().stop().unwrap();
+    assert!(matches!(init_data_dir(config), Err(NodeError::Storage(_))));
+}
+
+#[test]
 fn start_refuses_wrong_files_and_names_them() {
     let cluster = Cluster::create(1);
     let config = &cluster.configs[0];
-    assert!(matches!(init_data_dir(config), Err(NodeError::Storage(_))));
     let without_peers = NodeConfig { peers: vec![], ..config.clone() };
     assert!(get_start_error(&without_peers).contains("peers has 0 addresses"));
 
