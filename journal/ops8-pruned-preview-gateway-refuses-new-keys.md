@@ -4,8 +4,8 @@
 
 **Cause.** At its first start, the preview recorded all time before its key retention as a gap, even on a new ledger. Later releases refuse unknown keys after a gap of any age. They read the gap to close it, which fails once the member's first key is pruned.
 
-**Fix.** A cache of an earlier format drops a gap that ends before 2027-01-08, because no build put a key on the ledger before that day.
+**Tried and undone.** A cache of an earlier format dropped a gap that ended before the day of the first build with keys. That passed the test, but it rests on the calendar: on a ledger whose clocks were ever set back, such a gap holds keys, and dropping it pays them twice. A refusal with a way out is the smaller fault.
 
-**Limit.** If the preview's first start was more than its key retention after that day, the gap may hold keys, and the refusal is right. Import the archives on one validator, or give `--ignore-pruned-keys`.
+**Open.** After pruning, neither the cache nor the ledger shows that the member had no key in the gap. Import the archives on one validator, or give `--ignore-pruned-keys` if this gateway has run since the launch.
 
-**Test:** `gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned`, `legacy_cache_keeps_only_a_gap_that_can_have_a_key`.
+**Test:** the known failure `gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned`.

@@ -16,8 +16,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the calls that a validator causes by reporting an epoch that does not exist.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
-/// 2027-01-08. No build before that day put a key on the ledger.
-const FIRST_KEY_TIME_MS: u64 = 1_799_366_400_000;
 
 impl LaneCursor {
     pub(crate) fn get_epoch_number(&self) -> Epoch {
@@ -44,12 +42,6 @@ pub(crate) fn recover_cache(
         cursor.legacy_timestamp_ms = cursor.legacy_timestamp_ms.max(cursor.timestamp_ms);
         cursor.namespace_height = find_cached_namespace_height(cache, epochs)?;
         cursor.rewind_to(Height(0));
-    }
-    // The preview's first start skipped the time before its key retention, even on a new ledger.
-    if cursor.legacy_height > Height(0)
-        && cursor.timestamp_ms.max(cursor.legacy_timestamp_ms) >= FIRST_KEY_TIME_MS
-    {
-        cursor.gap.take_if(|gap| gap.end_ms <= FIRST_KEY_TIME_MS);
     }
     if let Some(height) = find_fork_height(epochs, cursor.epoch) {
         truncate_cache(cache, &mut cursor, height, epochs)?;
@@ -223,25 +215,9 @@ mod tests {
     use silverbrook_types::Call;
 
     use super::*;
-    use crate::cache::Gap;
     use crate::{Owner, Resolution, Submission, Submitter, SubmitterConfig};
 
     const TIMEOUT: Duration = Duration::from_secs(60);
-
-    #[tokio::test]
-    async fn legacy_cache_keeps_only_a_gap_that_can_have_a_key() {
-        let (_ledger, client, _) = start_ledger([Behaviour::Honest; 4]).await;
-        for (end_ms, is_kept) in [(FIRST_KEY_TIME_MS - 1, false), (FIRST_KEY_TIME_MS + 1, true)] {
-            let directory = tempfile::tempdir().unwrap();
-            let cache = KeyCache::open(directory.path()).unwrap();
-            let mut cursor = LaneCursor::default();
-            (cursor.height, cursor.timestamp_ms) = (Height(9), FIRST_KEY_TIME_MS + 1000);
-            cursor.gap = Some(Gap { after: Height(0), end_ms });
-            cache.append_records(&[], &mut cursor).unwrap();
-            let (recovered, _) = recover_cache(&cache, client.epochs()).unwrap();
-            assert_eq!(recovered.gap.is_some(), is_kept, "{end_ms}");
-        }
-    }
 
     #[tokio::test]
     async fn legacy_cache_reads_the_kept_part_of_a_pruned_lane_again() {
