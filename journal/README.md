@@ -167,6 +167,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [The retry of a file of rejected rows was refused](clients5-rejected-file-retry-refused.md)
 - [`--skip-paid` took one invoice of a day for another](clients5-skip-paid-drops-dated-reference.md)
 - [`--skip-paid` took `2027.020` for `2027.002`](clients5-skip-paid-drops-decimal-reference.md)
+- [A key with which release 1 opened an account opens another on a new gateway](clients8-release-1-open-account-key-opens-second-account.md)
 - [A backlog of concurrent requests was copied to a second validator](concurrent-backlog-is-copied.md)
 - [A validator that caught up across epochs muted the leader](core-catch-up-across-epochs-mutes-leader.md)
 - [Anonymous calls gave members and probes 429 behind a proxy](core-changes-route-drains-rate-limit.md)
@@ -184,7 +185,10 @@ time. The current rules and figures are in [docs/](../docs).
 - [One member's waiting calls stopped every other member's payments](core3-one-member-takes-all-waiters.md)
 - [Two queued requests with one id both executed](core3-queued-reused-id-pays-twice.md)
 - [A reused request id made a validator refuse all requests](core5-dropped-reused-id-cuts-off-validator.md)
+- [A seal above 32 KiB was not offered](core5-large-seal-not-offered.md)
 - [A validator never found peers that had all moved and rotated their keys](core5-moved-rotated-peers-unreachable.md)
+- [A damaged batch at the newest snapshot's height prevented every start](core8-damaged-snapshot-batch-blocks-start.md)
+- [A hung archive volume stopped a validator at its next key rotation](core8-hung-archive-volume-stops-rotated-validator.md)
 - [Validators answered from the index of discarded heights](disk-restart-keeps-discarded-index.md)
 - [A reused request id executed again](disk-reused-request-id-pays-again.md)
 - [An unreadable sector was never repaired](disk-unreadable-sector-never-repaired.md)
@@ -192,7 +196,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A frozen member could not revoke its stolen key](epochs-frozen-member-cannot-revoke.md)
 - [After a time repair, a running gateway paid nothing](epochs-gateway-stuck-after-time-repair.md)
 - [`init` commented out the addresses that it was given](epochs-init-comments-out-addresses.md)
-- [A repeated revocation voids no pending rotation](epochs-repeated-revocation-voids-nothing.md)
+- [A repeated revocation voided no pending rotation](epochs-repeated-revocation-voids-nothing.md)
 - [A restart was approved away from its validator](epochs-restart-approved-without-data-dir.md)
 - [A restart named a height whose state nobody had](epochs-restart-at-height-without-state.md)
 - [A restart dropped a saved height that both intact validators had signed](epochs-restart-drops-signed-height.md)
@@ -203,7 +207,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A rotation destroyed another key](epochs-rotate-overwrites-other-key.md)
 - [A rotation put a revoked key back in force](epochs-rotate-reinstates-revoked-key.md)
 - [Clients kept calling a lost host](epochs-stale-address-after-recovery.md)
-- [Voters accept a seal that installs a retired key](epochs-voters-accept-retired-key.md)
+- [Voters accepted a seal that installs a retired key](epochs-voters-accept-retired-key.md)
 - [Voters accepted a seal that removes too many validators](epochs-voters-accept-too-many-removals.md)
 - [Cached addresses hid a profile's updated URLs](epochs6-cached-addresses-hide-updated-urls.md)
 - [One refusing validator blocked a client that relied on published addresses](epochs6-one-refusing-validator-blocks-client.md)
@@ -248,10 +252,25 @@ time. The current rules and figures are in [docs/](../docs).
 - [After one `transfer --skip-paid`, the other rows of that request were paid again](files6-second-skip-pays-twice.md)
 - [`--skip-paid` dropped `GEN Feb 2027` after `GEN Jan 2027`](files6-skip-paid-drops-month-words.md)
 - [The retry of an unpaid `transfer` returned an older payment](files6-skip-paid-returns-older-transfer.md)
+- [A misread id is paid again in another case, or from a later linked row](files7-misread-id-in-another-case.md)
+- [The first file of a member that had only received was refused after pruning](files7-receiving-member-refused-after-pruning.md)
+- [The next reference of a series was refused](files7-recurring-references-refused.md)
+- [A short row above the header was dropped](files7-short-row-above-header-dropped.md)
+- [A month was paid again after a spreadsheet had abbreviated it](files8-abbreviated-month-paid-twice.md)
+- [An upgrade gave a damaged payment index new checksums](files8-index-rewrite-hides-damage.md)
+- [A repeated `transfer --key --skip-paid` paid](files8-keyed-skip-repeated-pays.md)
+- [A large linked group and a gateway's row with one of its ids were both paid](files8-large-group-id-paid-twice.md)
+- [The retry of a killed run listed funded rows as rejected](files8-retry-predicts-false-rejections.md)
+- [Timestamps of one minute made a check quadratic](files8-same-minute-references-stall-runs.md)
+- [After an outage, `transfer --skip-paid` returned an older payment](files8-skip-paid-after-outage.md)
+- [`--skip-paid` took `aFRR- 2027-01` for the paid `aFRR+ 2027-01`](files8-skip-paid-drops-other-sign.md)
+- [`--skip-paid` counted one payment for a new invoice in every run](files8-skip-paid-reuses-one-payment.md)
+- [The guide blamed validators for a restart that `audit --follow` reported](follower-across-a-restart.md)
 - [A gateway that started on an idle ledger called a kept height discarded](gate6-idle-gateway-calls-kept-height-discarded.md)
 - [`/ready` stayed 200 while a full call log refused every token](gate6-ready-with-full-call-log.md)
 - [Two slow exports still delay others' balances and runs](gate6-slow-exports-still-stall-runs.md)
 - [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
+- [No alert fired when the call log refused one token](gateway-call-log-has-no-alert.md)
 - [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
 - [A confirmation that a key is unpaid could miss the newest height](gateway-confirmation-misses-height.md)
 - [A tokens file that was cut short lifted limits](gateway-cut-tokens-file-lifts-limits.md)
@@ -261,6 +280,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [An empty file in the key cache stopped every start](gateway-empty-cache-file-stops-gateway.md)
 - [Another token's UUID with another body was paid after its 409](gateway-foreign-uuid-paid-after-409.md)
 - [Two spellings of one key were two payments](gateway-key-spelling-pays-twice.md)
+- [An old UUIDv7 without hyphens was paid again beside the data of release 1](gateway-old-uuid-of-release-1-pays-twice.md)
 - [A paid call got 503 `overloaded`](gateway-overloaded-after-payment.md)
 - [A paid key got 403 after its token was restricted](gateway-paid-key-gets-403.md)
 - [A paying token could fill the call log for all tokens](gateway-paying-token-fills-call-log.md)
@@ -274,19 +294,27 @@ time. The current rules and figures are in [docs/](../docs).
 - [`POST /v1/runs` had a comparison of its own](gateway-run-repays-normalized-reference.md)
 - [A small run waited behind all dry runs of another token](gateway-run-waits-behind-dry-runs.md)
 - [Waiting runs exhausted the gateway's memory](gateway-runs-exhaust-memory.md)
+- [A gateway that started during a halt called a kept height discarded](gateway-start-in-halt-calls-kept-height-discarded.md)
+- [A gateway that started during a halt left a discarded height in its profile](gateway-start-in-halt-stores-discarded-height.md)
+- [A gateway went on with a search whose call had timed out](gateway-timed-out-search-continues.md)
 - [Concurrent runs were dropped once `wait_ms` had passed](gateway2-concurrent-runs-dropped.md)
 - [A UUID's URN paid twice, and two quoted keys count as one](gateway2-key-spellings.md)
 - [The last contributor to genesis can choose the first leaders](genesis-last-contributor-chooses-leaders.md)
 - [One member's address kept every other validator from starting](guards-advertised-address-stops-every-restart.md)
 - [A public history path revealed transfers](guards-public-history-path-reveals-transfers.md)
 - [`history verify` accepted batches that validators refuse](history-verify-ignores-row-guards.md)
+- [An interrupted `init` refused its repeat](init-interrupted-refuses-repeat.md)
 - [Junk provers made honest validators complain of an honest leader](junk-provers-cause-complaints.md)
 - [A quorum's pending rotation undid a revocation](keys-quorum-rotation-survives-revocation.md)
 - [A slightly fast clock gave a false `no_quorum`](keys2-fast-clock-false-no-quorum.md)
 - [A rotation installed a pending key that was stolen](keys2-rotation-installs-stolen-pending-key.md)
+- [A key file with a discarded sequence number survives a later key change](keys9-discarded-sequence-keeps-key-file-valid.md)
+- [An outdated validator made `--replace-key` refuse a valid file](keys9-outdated-voter-voids-new-key-file.md)
+- [A restart's key did not void another key file of the same halt](keys9-restart-voids-no-key-file-of-its-halt.md)
 - [Load during a large genesis proof stalled validators and exhausted memory](large-genesis-under-load.md)
 - [A few small requests starved a large one](large-request-starved.md)
 - [A command that started before a restarted ledger waited for a discarded height](late-restart-blocks-command.md)
+- [A running validator did not restore a deleted `history/`](late8-running-validator-never-restores-history-directory.md)
 - [A light member waits for one request of each heavy member](light-member-behind-equal-requests.md)
 - [A closed data directory stayed locked](lock-inherited-by-child.md)
 - [A new leader proposed in a round that already had votes](new-leader-round-already-voted.md)
@@ -306,6 +334,14 @@ time. The current rules and figures are in [docs/](../docs).
 - [A gateway reported a height as discarded that a restart had kept](ops5-gateway-calls-kept-height-discarded.md)
 - [A gateway wrote a discarded height back to its profile](ops5-gateway-restores-discarded-height.md)
 - [A member that joined later could not generate its key for a restart](ops5-joined-member-cannot-replace-key-for-restart.md)
+- [Scheduled archiving gave a wiped validator a discarded seal](ops8-archiver-adopts-discarded-seal.md)
+- [A restart that discarded a seal erased the pruned payments of every host](ops8-discarded-seal-erases-pruned-payments.md)
+- [Validators without their data made a host erase its payments](ops8-empty-validators-erase-key-cache.md)
+- [`feed --follow` skipped transfers after a restart that discarded heights](ops8-feed-follow-skips-after-restart.md)
+- [A gateway of the preview refused every new key after pruning and an upgrade](ops8-pruned-preview-gateway-refuses-new-keys.md)
+- [A gateway reported a discarded payment of release 1 as applied](ops8-release-1-gateway-reports-discarded-payment.md)
+- [`submit` counted release 1's discarded rows as paid](ops8-release-1-journal-counts-discarded-rows.md)
+- [A restart discarded archived heights without consent](ops8-restart-ignores-own-archives.md)
 - [Three kinds of id were misjudged](payments5-id-spellings-misjudged.md)
 - [A quoted, mistyped row above the header was dropped](payments5-quoted-row-above-header-dropped.md)
 - [A correction in the whole file was still paid twice](payments5-whole-file-correction-pays-twice.md)
@@ -332,7 +368,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [Junk tokens gave members' new tokens 429 behind a proxy](reads2-invalid-tokens-drain-rate-limit.md)
 - [One stopped validator made every read without a start fail](reads2-other-validator-down-fails-reads.md)
 - [A gateway's cached result did not reach its profile](reads6-cached-result-not-in-profile.md)
-- [`--replace-key` accepts a voided key file when clocks differ (open)](reads6-time-repair-installs-voided-key.md)
+- [`--replace-key` accepted a voided key file when clocks differed](reads6-time-repair-installs-voided-key.md)
 - [A recovered validator recovered again after a missed seal](record-intact-validator-recovers-again-and-halts.md)
 - [A long pause multiplied the leader timeout](record-pause-inflates-leader-timeout.md)
 - [One stale peer made a validator with a valid key exit with code 2](record-stale-peer-makes-validator-exit-2.md)
@@ -344,6 +380,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A proof that was made again after a key rotation was not served](remade-proof-is-not-served.md)
 - [One change could remove every validator that held the last heights](removal-of-a-quorum-strands-heights.md)
 - [The approver of an abandoned restart did not vote until the next seal](restart-abandoned-approver-never-votes.md)
+- [A member cannot approve a restart that discards the rotation of its admin key](restart-discards-admin-key-rotation.md)
 - [A proposer's false header halted the restarted ledger](restart-false-header-halts-again.md)
 - [A host that was restored from an image voted twice after a restart](restart-image-approves-twice.md)
 - [A member approved a restart with a validator key that its host lacks](restart-installs-key-that-host-lacks.md)
@@ -351,6 +388,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A member without its validator key could not take part in a restart](restart-needs-validator-key.md)
 - [A restart lost heights that only a later member held](restart-omits-later-member.md)
 - [Approving two restarts signed two headers of one height](restart-signs-two-headers.md)
+- [A validator that left a superseded restart logged a fatal error](restart-superseded-logs-fatal-error.md)
 - [Commands failed without a cause while a restarted ledger waited](restart-wait-fails-commands.md)
 - [An approver voted in the ended epoch once its volume was back](restart2-approver-votes-with-remounted-volume.md)
 - [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
@@ -365,6 +403,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [Retired keys redirected a client's confirmations](retired-keys-redirect-confirmations.md)
 - [A client accepted the signatures of retired keys](retired-keys-sign-for-stale-client.md)
 - [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
+- [A lost key's replacement was unreadable if root ran `rotate-key`](rotation-by-root-of-a-lost-key.md)
 - [A row in flight in `submit` and under a key was paid twice](row-in-flight-in-two-lanes.md)
 - [A test of the client raced with its route](silent-validator-test-race.md)
 - [A failed update invalidated a good backup](storage-failed-update-records-lost-heights.md)
@@ -388,3 +427,4 @@ time. The current rules and figures are in [docs/](../docs).
 - [Scattered damage halted the ledger with stale reads](store-scattered-damage-halts-with-stale-reads.md)
 - [The voting log grew across starts](store-voting-log-grows-across-restarts.md)
 - [A repeated `transfer --skip-paid` paid again](transfer-skip-paid-twice-pays-again.md)
+- [One 500 under power loss was not reproduced](validator-500-under-power-loss.md)
