@@ -198,7 +198,10 @@ async fn find_payment(
         let may_be_skipped =
             skips_paid && is_unreported && file.as_ref().is_some_and(|it| !has_reference(it));
         if is_in_doubt || may_be_skipped {
-            return Err(Doubt::from_unreported_call(&last, call).into());
+            return Err(match skips_paid {
+                true => Doubt::from_refused_skip(&last, call).into(),
+                false => Doubt::from_unreported_call(&last, call).into(),
+            });
         }
     }
     let gap = index.read_progress()?.gap;

@@ -10,7 +10,7 @@ use crate::id_variants::{IdSeries, differs_by_design, has_letter_suffix};
 use crate::payment::Payment;
 use crate::record::SavedTransfer;
 use crate::reference::{
-    Match, compare_references, is_rewritten_reference, list_reference_fingerprints,
+    Match, compare_references, is_rewritten_reference, list_reference_searches,
 };
 use crate::row_id::{IdKind, RowId, is_integer};
 use crate::spelling::{
@@ -49,6 +49,8 @@ pub(crate) enum Omission {
     MisreadReference,
     /// The same for an id.
     MisreadId,
+    /// The century, and all but the first letters, of a reference that may be a month.
+    MonthSuffix,
     /// The last digits of a reference that rounds to this value.
     RoundedDigits(u128),
 }
@@ -77,7 +79,7 @@ impl Query {
                 round_long_integer(&saved.get_reference().to_string()) == Some(value)
             }
             Omission::MisreadId => saved.id_kind.is_some(),
-            Omission::None | Omission::WholeReference => true,
+            Omission::None | Omission::WholeReference | Omission::MonthSuffix => true,
         }
     }
 
@@ -89,7 +91,10 @@ impl Query {
 
     /// The samples of a pruned run that stand for a result, as [`Self::accepts_reference`] selects those.
     pub fn iterate_samples(&self) -> impl Iterator<Item = Fingerprint> {
-        let has_all_letters = matches!(self.omission, Omission::None | Omission::WholeReference);
+        let has_all_letters = matches!(
+            self.omission,
+            Omission::None | Omission::WholeReference | Omission::MonthSuffix
+        );
         std::iter::once(self.fingerprint)
             .chain(has_all_letters.then(|| self.fingerprint.mark_partial()))
     }
@@ -106,10 +111,7 @@ pub(crate) fn iterate_queries(
         let own_id = payment.get_row_id(row_index);
         let id = own_id.or_else(|| payment.iterate_row_ids().next());
         let by_id = id.copied().into_iter().flat_map(iterate_id_searches);
-        let by_reference = list_reference_fingerprints(&row.transfer, &row.reference);
-        let by_reference = by_reference.into_iter().map(|(fingerprint, omits_letters)| {
-            (fingerprint, if omits_letters { Omission::NonAsciiLetters } else { Omission::None })
-        });
+        let by_reference = list_reference_searches(&row.transfer, &row.reference).into_iter();
         let by_amount = classify_reference(&row.reference).flat_map(move |class| {
             let omission =
                 class.leading_digits.map_or(Omission::WholeReference, |_| Omission::None);

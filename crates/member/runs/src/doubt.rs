@@ -71,6 +71,20 @@ pub(crate) struct DoubtBuilder<'a> {
 impl Doubt {
     /// An equal command was applied as `earlier`, and may have been interrupted.
     pub fn from_unreported_call(earlier: &SavedCall, call: &Call) -> Self {
+        Self::from_equal_call(earlier, call).add_call_choices(true)
+    }
+
+    /// The same for a command whose `--skip-paid` cannot count `earlier`.
+    pub(crate) fn from_refused_skip(earlier: &SavedCall, call: &Call) -> Self {
+        let mut doubt = Self::from_equal_call(earlier, call);
+        doubt.details.push(
+            "--skip-paid cannot tell whether this is a retry of it. If it is, it is paid: send nothing"
+                .to_owned(),
+        );
+        doubt.add_call_choices(false)
+    }
+
+    fn from_equal_call(earlier: &SavedCall, call: &Call) -> Self {
         let transfers = call.operations.iter().filter_map(Operation::as_transfer);
         let amount: u128 = transfers.map(|transfer| u128::from(transfer.amount.0)).sum();
         let cause = format!(
@@ -79,7 +93,7 @@ impl Doubt {
             format_time(earlier.time.timestamp_ms),
             earlier.time.height
         );
-        Self::new(cause).add_call_choices(true)
+        Self::new(cause)
     }
 
     pub(crate) fn from_pruned_attempt(attempt: LedgerTime) -> Self {

@@ -10,11 +10,13 @@ use itertools::Itertools;
 use silverbrook_types::{AccountId, Amount};
 
 use crate::PaymentFile;
-use crate::comparison::{Query, compare_row, has_other_id, has_related_reference, iterate_queries};
+use crate::comparison::{
+    Omission, Query, compare_row, has_other_id, has_related_reference, iterate_queries,
+};
 use crate::fingerprint::FingerprintKind;
 use crate::payment::Payment;
 use crate::record::SavedTransfer;
-use crate::reference::Match;
+use crate::reference::{Match, list_month_abbreviations};
 use crate::similarity::Findings;
 
 /// A row is compared with this many results of a query for a pair. The others can only refuse it.
@@ -39,6 +41,8 @@ struct Hits<'a> {
 }
 
 type CreditKey = (Query, AccountId, Amount);
+/// Ends with an item of [`list_month_abbreviations`].
+type MonthKey = (Query, Amount, String, bool);
 
 struct Pairing<'a> {
     file: &'a PaymentFile,
@@ -84,6 +88,18 @@ pub(crate) fn pair_payments(
     findings
 }
 
+/// Any number of unrelated words may share the fingerprint of a month, so a row looks up its own among them.
+fn group_months(candidates: &Candidates) -> HashMap<MonthKey, Vec<&Rc<SavedTransfer>>> {
+    let results = (candidates.iter().filter(|(query, _)| query.omission == Omission::MonthSuffix))
+        .flat_map(|(&query, transfers)| transfers.iter().map(move |saved| (query, saved)));
+    let entries = results.flat_map(|(query, saved)| {
+        list_month_abbreviations(&saved.get_reference()).into_iter().map(
+            move |(word, has_century)| ((query, saved.transfer.amount, word, has_century), saved),
+        )
+    });
+    entries.into_group_map()
+}
+
 impl Pairing<'_> {
     /// Pairs all rows of a payment, or none.
     fn pair_rows(
@@ -119,6 +135,10 @@ impl Pairing<'_> {
         query: Query,
         evidence: Evidence,
     ) -> Option<(CreditKey, usize)> {
+        // An abbreviated month only refuses a row.
+        if query.omission == Omission::MonthSuffix {
+            return None;
+        }
         let (row, kind) = (&self.file.rows[row_index], query.fingerprint.kind());
         let best_evidence = match kind {
             FingerprintKind::Id => Evidence::Id,
@@ -166,6 +186,7 @@ impl Pairing<'_> {
             }
         }
         let (rows, mut conflicts, mut results) = (&self.file.rows, Vec::new(), HashMap::new());
+        let months = group_months(candidates);
         for Hits { payment, queries } in unpaired {
             for &(row_index, query) in queries {
                 let (row, kind) = (&rows[row_index], query.fingerprint.kind());
@@ -180,7 +201,18 @@ impl Pairing<'_> {
                 let id = row.id.as_ref().filter(|_| kind == FingerprintKind::Id);
                 let result = results
                     .entry((query, id, &row.reference, row.transfer.to, row.transfer.amount))
-                    .or_insert_with(|| candidates[&query].iter().rfind(is_conflict));
+                    .or_insert_with(|| {
+                        if query.omission != Omission::MonthSuffix {
+                            return candidates[&query].iter().rfind(is_conflict);
+                        }
+                        let keys = (list_month_abbreviations(&row.reference).into_iter()).map(
+                            |(word, has_century)| (query, row.transfer.amount, word, !has_century),
+                        );
+                        keys.filter_map(|key| months.get(&key))
+                            .flatten()
+                            .copied()
+                            .rfind(is_conflict)
+                    });
                 conflicts.extend(result.map(|saved| (row_index, saved.clone())));
             }
         }

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use silverbrook_types::{Amount, Reference, Transfer};
 
+use crate::comparison::Omission;
 use crate::fingerprint::Fingerprint;
 use crate::misreading::NonAsciiText;
 use crate::spelling::{Charset, Spelling, list_misreadings};
@@ -173,25 +174,56 @@ pub(crate) fn list_reference_fingerprints(
     transfer: &Transfer,
     reference: &Reference,
 ) -> Vec<(Fingerprint, bool)> {
+    let mut fingerprints = Vec::new();
+    for (fingerprint, omission) in list_reference_searches(transfer, reference) {
+        if fingerprints.iter().all(|&(other, _)| other != fingerprint) {
+            fingerprints.push((fingerprint, omission == Omission::NonAsciiLetters));
+        }
+    }
+    fingerprints
+}
+
+/// Each of [`list_reference_fingerprints`], with what it omits. That of a month may occur twice.
+pub(crate) fn list_reference_searches(
+    transfer: &Transfer,
+    reference: &Reference,
+) -> Vec<(Fingerprint, Omission)> {
     let Some(forms) = ReferenceForms::new(reference) else { return Vec::new() };
     let (ascii, values) = (Spelling::from_ascii_characters(&forms.text), forms.list_values());
     let minute =
         forms.text.contains(':').then(|| spell_without_seconds(&forms.text, transfer.amount));
     let month = abbreviate_month(&forms.spelling);
-    let mut spellings = vec![(&forms.spelling, false)];
-    for spelling in
-        std::iter::once(&forms.joined).chain(&values).chain(&minute).chain(&month).chain([&ascii])
+    let ascii_omission = match Charset::classify_text(&forms.text).has_intact_letters() {
+        true => Omission::NonAsciiLetters,
+        false => Omission::None,
+    };
+    let whole = [&forms.spelling, &forms.joined].into_iter().chain(&values).chain(&minute);
+    let partial = month.iter().map(|it| (it, Omission::MonthSuffix));
+    let mut spellings = Vec::new();
+    for (spelling, omission) in
+        whole.map(|it| (it, Omission::None)).chain(partial).chain([(&ascii, ascii_omission)])
     {
-        if spellings.iter().all(|&(other, _)| other != spelling) {
-            let omits_letters = std::ptr::eq(spelling, &ascii)
-                && Charset::classify_text(&forms.text).has_intact_letters();
-            spellings.push((spelling, omits_letters));
+        if !spellings.contains(&(spelling, Omission::None)) {
+            spellings.push((spelling, omission));
         }
     }
-    let convert = |(spelling, omits_letters)| {
-        (Fingerprint::from_reference(transfer, spelling), omits_letters)
-    };
+    let convert =
+        |(spelling, omission)| (Fingerprint::from_reference(transfer, spelling), omission);
     spellings.into_iter().map(convert).collect()
+}
+
+/// Each word that the abbreviated form of a month may have, with whether `reference` has its century. A month
+/// and its abbreviation share one word, and differ in the century.
+pub(crate) fn list_month_abbreviations(reference: &Reference) -> Vec<(String, bool)> {
+    let Some(forms) = ReferenceForms::new(reference) else { return Vec::new() };
+    match split_month(&forms.spelling) {
+        None => Vec::new(),
+        Some((word, ..100)) => vec![(word.to_owned(), false)],
+        Some((word, _)) => {
+            let ends = word.char_indices().map(|(index, letter)| index + letter.len_utf8());
+            ends.map(|end| (word[..end].to_owned(), true)).collect()
+        }
+    }
 }
 
 /// The integer in `text`, if a spreadsheet has added a fraction of zeros to one.

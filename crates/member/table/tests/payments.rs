@@ -340,6 +340,14 @@ fn short_row_that_starts_with_a_word_is_not_taken_for_a_title() {
     }
 }
 
+// A known failure: without a plain number, the line has the form of the title `Fees;January;12 rows`.
+#[test]
+#[should_panic(expected = "the line was skipped")]
+fn row_without_any_plain_number_is_not_taken_for_a_title() {
+    let result = parse_payments("Main;Acme;500 EUR\nfrom;to;amount\n0;1;7\n");
+    assert!(result.is_err(), "the line was skipped");
+}
+
 #[test]
 fn title_with_the_form_of_a_row_is_refused_with_its_line_number() {
     for title in ["Payments;January;2027;Acme", "Payments;January;2027;", "2027-01-09;1;1700"] {

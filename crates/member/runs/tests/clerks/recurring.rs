@@ -126,6 +126,24 @@ async fn first_run_is_paid_after_only_received_transfers_were_pruned() {
     host.expect_rows("a", "0,4,1,Fee", Ok(1)).await;
 }
 
+/// A pairwise comparison of these rows takes several hundred times as long as the first run.
+#[tokio::test(start_paused = true)]
+async fn words_with_a_common_prefix_and_year_are_checked_in_linear_time() {
+    let (host, mut durations) = (Host::new(), Vec::new());
+    for (first_letter, year) in [('а', 2027), ('б', 2027), ('в', 27), ('г', 27), ('д', 2027)] {
+        let mut rows = (('к'..='я').cartesian_product('к'..='я'))
+            .map(|(second, third)| format!("0,3,5,Счет{first_letter}{second}{third} {year}"));
+        let start = std::time::Instant::now();
+        host.expect_rows(&format!("run-{}", durations.len()), &rows.join("\n"), Ok(22 * 22)).await;
+        durations.push(start.elapsed());
+        let limit = 30 * durations[0] + std::time::Duration::from_secs(5);
+        assert!(start.elapsed() < limit, "{durations:?}");
+    }
+    for reference in ["Счетакл.27", "Счета.27", "Счетвклм.2027"] {
+        host.expect_rows("again", &format!("0,3,5,{reference}"), RESEMBLES).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 #[ignore = "known failure: timestamps with one minute, payee and amount are compared pairwise"]
 async fn equal_amounts_of_one_minute_are_checked_in_linear_time() {

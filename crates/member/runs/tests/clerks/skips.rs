@@ -141,3 +141,15 @@ async fn keyed_skip_is_refused_on_another_host() {
     let other_host = Host { ledger: host.ledger, ..Host::new() };
     assert!(matches!(check_with_key(&other_host).await, Err(RunError::Doubt(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_skip_does_not_advise_a_skip() {
+    let host = Host::new();
+    skip_with_key(&host).await;
+    let other_host = Host { ledger: host.ledger, ..Host::new() };
+    let message = check_with_key(&other_host).await.unwrap_err().to_string();
+    assert!(
+        message.contains("send nothing") && !message.contains("give: --skip-paid"),
+        "{message}"
+    );
+}
