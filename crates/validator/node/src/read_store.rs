@@ -166,7 +166,9 @@ impl CertifiedState {
             }
             Some(snapshot) => match storage.read_certificate(snapshot.height) {
                 // The replay needs only the later batches, and checks the root at `height`.
-                Err(StorageError::Missing { .. }) if snapshot.height < height => {
+                Err(StorageError::Missing { .. } | StorageError::Pruned { .. })
+                    if snapshot.height < height =>
+                {
                     let batches = read_batches(storage, snapshot.height, height);
                     let next = storage.read_certificate(snapshot.height.next())?;
                     return Self::new_unchecked(snapshot, next)?.apply_batches(storage, batches);

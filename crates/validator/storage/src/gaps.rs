@@ -70,6 +70,7 @@ impl Storage {
 
     /// Adds the proof of a finalized height. The caller has verified it.
     pub fn install_proof(&self, height: Height, proof: &SignedProof) -> Result<()> {
+        self.create_log_directory(&self.store.proofs)?;
         let mut copier = self.store.proofs.start_copy();
         copier.append(height.0, &encode(proof))?;
         copier.finish()
@@ -81,6 +82,7 @@ impl Storage {
     }
 
     pub fn stage_history(&self) -> Result<StagedHistory> {
+        self.create_log_directory(&self.store.history.log)?;
         SegmentWriter::create(&self.store.history.log.directory).map(StagedHistory)
     }
 

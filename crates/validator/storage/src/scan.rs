@@ -44,12 +44,14 @@ impl Storage {
         result
     }
 
-    /// A deleted data directory is not created again, because it would lack its lock and its marker.
     fn repair_log(&self, log: &HeightLog) -> Result<()> {
-        if self.store.root.path.is_dir() {
-            log.directory.create()?;
-        }
+        self.create_log_directory(log)?;
         log.repair_active()
+    }
+
+    /// A deleted data directory is not created again, because it would lack its lock and its marker.
+    pub(crate) fn create_log_directory(&self, log: &HeightLog) -> Result<()> {
+        if self.store.root.path.is_dir() { log.directory.create() } else { Ok(()) }
     }
 
     /// Reads without the lock, so that no vote waits. A concurrent append may then look like damage,
@@ -66,19 +68,22 @@ impl Storage {
 
     /// Whether a snapshot of `height` should be written now: the newest one was damaged, or a batch
     /// after it is pruned, missing or a day old. Pruning ends at a snapshot, also on a quiet ledger.
+    /// An older snapshot also needs its own batch, whose certificate is part of an offer of state sync.
     pub fn needs_snapshot(&self, height: Height) -> Result<bool> {
         let history = &self.store.history;
         let newest = self.list_snapshots()?.into_iter().rfind(|&found| found <= height);
         let replayed = newest.unwrap_or_default().next().0..height.next().0;
+        let own_height = newest.filter(|&found| Height(0) < found && found < height);
+        let required = own_height.map_or(replayed.start, |found| found.0)..replayed.end;
         let first_height = history.get_first_height();
         let damaged = self.store.snapshots.list_damaged()?;
         let read_timestamp = |height| {
             history.read_certificate(height).map(|certificate| certificate.statement.timestamp_ms)
         };
         Ok(height >= first_height
-            && (replayed.start < first_height.0
+            && (required.start < first_height.0
                 || damaged.iter().any(|height| replayed.contains(&height.0))
-                || history.log.get_stored().gaps(&replayed).next().is_some()
+                || history.log.get_stored().gaps(&required).next().is_some()
                 || !replayed.is_empty()
                     && read_timestamp(Height(replayed.start))? + DAY_MS <= read_timestamp(height)?))
     }

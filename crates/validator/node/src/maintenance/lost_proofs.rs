@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use silverbrook_executor::execute_batch;
+use silverbrook_state::State;
+use silverbrook_storage::Snapshot;
 use silverbrook_types::{BatchProof, Height, Signed};
 
 use super::Handles;
@@ -37,9 +39,17 @@ fn prove_heights(handles: &Handles, heights: Range<Height>) -> Result<(), NodeEr
     let Handles { config, identity, storage, supervisor, .. } = handles;
     let base_height = storage.list_snapshots()?.into_iter().rfind(|&height| height < heights.start);
     let snapshot = storage.read_snapshot(base_height.unwrap_or_default())?;
-    let mut state =
-        CertifiedState::restore(config, identity, storage, snapshot, heights.start.previous())?
-            .state;
+    let previous_height = heights.start.previous();
+    let mut state = match snapshot {
+        // The batch at `height` may be lost too. The loop checks the root of the next height.
+        Some(Snapshot { height, accounts, quotas }) if height == previous_height => {
+            State::new(accounts, quotas)
+                .map_err(|error| NodeError::State { height, reason: error.to_string() })?
+        }
+        snapshot => {
+            CertifiedState::restore(config, identity, storage, snapshot, previous_height)?.state
+        }
+    };
     let thread_count = config.threads.get_prover_count();
     let pool = supervisor.build_pool("proof_repair", Priority::Aggregating, thread_count)?;
     let is_due = |height: &Height| {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use itertools::Itertools;
 use rangemap::RangeSet;
 use rayon::prelude::*;
-use silverbrook_state::State;
+use silverbrook_state::{LazyState, State};
 use silverbrook_types::{Epoch, EpochHistory, Height, LedgerId};
 
 use super::{BACKUP_NAME, BackupSummary, HEIGHTS_NAME, read_recorded_heights};
@@ -195,14 +195,19 @@ impl Inspection {
         let Some(Snapshot { height, accounts, quotas }) = self.snapshot.clone() else {
             return Ok(None);
         };
-        let expected_root = match height {
-            Height(0) => Some(ledger.genesis_state_root),
-            height => {
-                self.history.find_certificate(height)?.map(|found| found.statement.state_root)
-            }
+        let state = State::new(accounts, quotas).ok();
+        let is_certified = if height == Height(0) {
+            state.is_some_and(|state| state.root() == ledger.genesis_state_root)
+        } else if let Some(certificate) = self.history.find_certificate(height)? {
+            state.is_some_and(|state| state.root() == certificate.statement.state_root)
+        } else {
+            // Recovery has read the next batch, whose root depends on the whole snapshot.
+            let next = self.history.read_batch(height.next())?;
+            state.map(LazyState::new).is_some_and(|mut state| {
+                state.apply_batch(&next.batch.collect_input(), &next.outcomes).is_ok()
+                    && state.into_state().root() == next.header().state_root
+            })
         };
-        let is_certified =
-            State::new(accounts, quotas).is_ok_and(|state| Some(state.root()) == expected_root);
         Ok((!is_certified).then(|| self.snapshots.0.path.join(snapshot::format_name(height))))
     }
 }

@@ -45,6 +45,27 @@ fn list_readable_heights(ledger: &Ledger, data_directory: &Path) -> (u64, Vec<u6
 }
 
 #[test]
+fn restore_checks_a_snapshot_without_its_own_batch_against_the_next_batch() {
+    let ledger = Ledger::generate(60, 5);
+    for is_certified in [true, false] {
+        let source = Validator::new(&ledger, 1..61, 10);
+        if !is_certified {
+            let Snapshot { height, mut accounts, quotas } =
+                source.storage.read_snapshot(Height(10)).unwrap().unwrap();
+            accounts[0].balance.0 += 1;
+            source.storage.write_snapshot(height, &quotas, accounts.into_iter()).unwrap();
+        }
+        let [backup, restored] = [(); 2].map(|()| TempDir::new().unwrap());
+        update_backup(&ledger, &source, backup.path()).unwrap();
+        super::scan::repair::damage_height(backup.path(), &ledger, 10);
+        let result = restore_backup(backup.path(), &ledger.epochs, restored.path());
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("heights 10 to 10 are missing"), "{message}");
+        assert_eq!(message.contains("10.snapshot is damaged"), !is_certified, "{message}");
+    }
+}
+
+#[test]
 fn backup_is_incremental_and_restores_all_but_the_safety_record() {
     let ledger = Ledger::generate(60, 5);
     let (directory, output) = (ledger.init(), TempDir::new().unwrap());

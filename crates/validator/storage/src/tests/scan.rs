@@ -37,6 +37,26 @@ fn scan_turns_damage_into_a_gap_and_a_request_for_a_snapshot() {
     assert_eq!(list_files(&snapshots), ["0000000000050.snapshot"].map(std::path::Path::new));
 }
 
+/// An offer of state sync includes the certificate of its snapshot.
+#[test]
+fn snapshot_without_its_own_batch_is_replaced() {
+    let ledger = Ledger::generate(50, 3);
+    let [damaged, pruned] = [(); 2].map(|()| Validator::new(&ledger, 1..51, 10));
+    assert!(!damaged.storage.needs_snapshot(Height(50)).unwrap());
+    repair::damage_height(damaged.directory.path(), &ledger, 10);
+    damaged.storage.scan_files(|_| ControlFlow::Continue(())).unwrap();
+    let root = crate::disk::Directory::new(pruned.directory.path(), ledger.get_root());
+    crate::history::History::open_read_only(&root).unwrap().set_first_height(Height(11)).unwrap();
+    drop(pruned.storage);
+    for storage in [damaged.storage, ledger.open(pruned.directory.path()).0] {
+        assert!(storage.read_certificate(Height(10)).is_err());
+        assert!(!storage.needs_snapshot(Height(10)).unwrap(), "it would have the same height");
+        assert!(storage.needs_snapshot(Height(50)).unwrap());
+        ledger.write_snapshot(&storage, 50).unwrap();
+        assert!(!storage.needs_snapshot(Height(50)).unwrap());
+    }
+}
+
 #[test]
 fn pruned_validator_that_starts_without_a_snapshot_can_catch_up_from_genesis() {
     let ledger = Ledger::generate(50, 3);

@@ -1,16 +1,19 @@
 //! `history verify` and a repair on the history that the first release wrote.
 
-use serde_json::{Value, json};
+use std::fs;
 
-use super::{Fixtures, assert_contains};
+use serde_json::{Value, json};
+use silverbrook_storage::{Options, StorageError};
+use silverbrook_types::Height;
+
+use super::{Fixtures, assert_contains, open_storage};
 use crate::epochs::CLUSTER;
-use crate::harness::{lock_machine, wait_until};
+use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
 use crate::storage::damage_batch;
 
-/// The fixture's snapshot of height 1 is far below the deduplication window of a new transfer.
-#[test]
-fn validator_starts_although_the_batch_of_its_snapshot_is_damaged() {
-    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+/// Saves a transfer, stops validator 0, and leaves it the fixture's snapshot of height 1, which is far
+/// below the deduplication window. Returns the command that reads a balance there, and its result.
+fn stop_with_first_snapshot(workspace: &Workspace) -> (Devnet, String, Value) {
     let devnet = workspace.start_devnet("--accounts-file accounts.csv");
     let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 1 --amount 1"));
     let read =
@@ -20,9 +23,16 @@ fn validator_starts_although_the_batch_of_its_snapshot_is_damaged() {
     for entry in workspace.get_path("net/validator-0/data/snapshots").read_dir().unwrap().flatten()
     {
         if entry.file_name().to_str() > Some("0000000000001.snapshot") {
-            std::fs::remove_file(entry.path()).unwrap();
+            fs::remove_file(entry.path()).unwrap();
         }
     }
+    (devnet, read, expected)
+}
+
+#[test]
+fn validator_starts_although_the_batch_of_its_snapshot_is_damaged() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let (devnet, read, expected) = stop_with_first_snapshot(&workspace);
     damage_batch(&devnet, 0, 1);
     let mut validator = devnet.start_validator(&workspace, 0, &[]);
     let export = "history export --config net/validator-0/node.toml --output archives/";
@@ -31,6 +41,48 @@ fn validator_starts_although_the_batch_of_its_snapshot_is_damaged() {
         workspace.run_command(export).code == 0
     });
     assert_eq!(workspace.expect_json(0, &read)["balance"], expected);
+}
+
+#[test]
+fn validator_starts_although_the_batch_of_its_snapshot_is_pruned() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let (devnet, read, expected) = stop_with_first_snapshot(&workspace);
+    let open = || open_storage(&workspace, Options::default()).1;
+    let storage = open();
+    let mut staged = storage.stage_history().unwrap();
+    (2..=3).for_each(|height| staged.push(&storage.read_batch(Height(height)).unwrap()).unwrap());
+    storage.install_history(staged).unwrap();
+    drop(storage);
+    let segment = "net/validator-0/data/history/0000000000001-0000000000003.log";
+    fs::remove_file(workspace.get_path(segment)).unwrap();
+    open().mark_gaps_pruned(Height(2)).unwrap();
+    assert!(matches!(open().read_batch(Height(1)), Err(StorageError::Pruned { .. })));
+
+    let mut validator = devnet.start_validator(&workspace, 0, &[]);
+    wait_until("the validator starts", || {
+        assert!(validator.is_running(), "{}", validator.read_log());
+        validator.read_log().contains("started")
+    });
+    assert_eq!(workspace.expect_json(0, &read)["balance"], expected);
+}
+
+#[test]
+fn lost_proof_is_replaced_from_a_snapshot_whose_batch_is_damaged() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    let open = || open_storage(&workspace, Options::default()).1;
+    let first_proof = open().read_proof(Height(1)).unwrap().unwrap();
+    let (devnet, ..) = stop_with_first_snapshot(&workspace);
+    devnet.kill_validators(&[1, 2, 3]);
+    fs::remove_file(workspace.get_path("net/validator-0/data/aggregate")).unwrap();
+    fs::remove_dir_all(workspace.get_path("net/validator-0/data/proofs")).unwrap();
+    open().install_proof(Height(1), &first_proof).unwrap();
+    damage_batch(&devnet, 0, 1);
+    let validator = devnet.start_validator(&workspace, 0, &[]);
+    wait_until("the validator proves height 2 again", || {
+        let log = validator.read_log();
+        assert!(!log.contains("cannot replace a lost proof"), "{log}");
+        log.contains("proved a height again")
+    });
 }
 
 #[test]

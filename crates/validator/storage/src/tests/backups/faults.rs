@@ -355,6 +355,35 @@ fn running_validator_creates_its_deleted_directories_again() {
 }
 
 #[test]
+fn backfill_creates_the_deleted_directories_before_a_scan() {
+    let ledger = Ledger::generate(3, 1);
+    let Validator { storage, directory, .. } = Validator::new(&ledger, 1..3, 1);
+    for name in ["history", "proofs"] {
+        fs::remove_dir_all(directory.path().join(name)).unwrap();
+    }
+    ledger.install(&storage, 1..2);
+    storage.install_proof(Height(2), &ledger.create_proof(2)).unwrap();
+    assert_eq!(&storage.read_batch(Height(2)).unwrap(), ledger.get_batch(2));
+
+    fs::remove_dir_all(directory.path()).unwrap();
+    assert!(storage.stage_history().is_err() && !directory.path().exists());
+}
+
+// Known failure: a backup does not record its quota files, and a validator may never have had one.
+#[test]
+#[should_panic(expected = "the backup lacks a quota file")]
+fn deleted_quota_file_fails_the_verification_of_a_backup() {
+    let ledger = Ledger::generate(2, 1);
+    let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
+    let header = ledger.get_batch(2).header();
+    source.storage.write_replaced_quotas(header, &[], &[1]).unwrap();
+    update_backup(&ledger, &source, backup.path()).unwrap();
+    fs::remove_file(backup.path().join("quotas").join(header.parent.to_string())).unwrap();
+    verify_backup(backup.path(), &ledger.epochs, IGNORE_PROGRESS)
+        .expect_err("the backup lacks a quota file");
+}
+
+#[test]
 fn update_names_a_file_of_quotas_that_it_cannot_repair() {
     let ledger = Ledger::generate(2, 1);
     let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
