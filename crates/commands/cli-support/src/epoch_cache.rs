@@ -14,7 +14,14 @@ const FORMAT: BinaryFormat =
 
 type Contents = (Vec<CertifiedSeal>, KnownAddresses);
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum CacheMode {
+    ReadWrite,
+    ReadOnly,
+}
+
 pub struct EpochCache {
+    pub mode: CacheMode,
     path: PathBuf,
     epochs: EpochHistory,
     /// The latest epoch and the digests of the address books in the file.
@@ -35,13 +42,15 @@ impl EpochCache {
         };
         let addresses = read_addresses().unwrap_or_default();
         let stored = (epochs.get_latest().epoch(), compute_digests(&addresses));
-        (Self { path, epochs: epochs.clone(), stored }, addresses)
+        (Self { mode: CacheMode::ReadWrite, path, epochs: epochs.clone(), stored }, addresses)
     }
 
     /// Writes the file if anything is new. A command still works without it.
     pub fn store(&mut self, addresses: KnownAddresses) {
         let current = (self.epochs.get_latest().epoch(), compute_digests(&addresses));
-        if std::mem::replace(&mut self.stored, current) != current {
+        if self.mode == CacheMode::ReadWrite
+            && std::mem::replace(&mut self.stored, current) != current
+        {
             let contents = (self.epochs.list_all_seals(), addresses);
             // Another process may have stored later seals since this one started.
             if read_contents(&self.path, self.epochs.genesis_root())

@@ -11,7 +11,7 @@ use silverbrook_types::{
 };
 
 use crate::cluster_directory::{ClusterDirectory, ClusterManifest};
-use crate::epoch_cache::EpochCache;
+use crate::epoch_cache::{CacheMode, EpochCache};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{get_parent, read_json, read_toml};
 use crate::genesis_directory::GenesisDirectory;
@@ -57,16 +57,23 @@ impl LedgerArguments {
         self.open_offline_session()?.check_epochs()
     }
 
-    /// With an `archive`, which carries the seals that it needs, the session is offline.
+    /// With an `archive`, which carries the seals that it needs, the session is offline. It caches no
+    /// seal, because a restart may have discarded one of the archive.
     pub fn open_read_session(&self, archive: Option<&Path>) -> Result<Session, InputError> {
-        if archive.is_some() { self.open_offline_session() } else { self.open_session() }
+        if archive.is_some() { self.load_session(CacheMode::ReadOnly) } else { self.open_session() }
     }
 
     /// Has only the cached epochs until [`Session::fetch_latest_epoch`] is called.
     pub fn open_offline_session(&self) -> Result<Session, InputError> {
+        self.load_session(CacheMode::ReadWrite)
+    }
+
+    fn load_session(&self, mode: CacheMode) -> Result<Session, InputError> {
         match (&self.cluster, &self.profile) {
-            (Some(directory), _) => Session::load_cluster(&ClusterDirectory(directory.clone())),
-            (None, Some(path)) => Session::load_profile(path),
+            (Some(directory), _) => {
+                Session::load_cluster(&ClusterDirectory(directory.clone()), mode)
+            }
+            (None, Some(path)) => Session::load_profile(path, mode),
             (None, None) => Err(InputError("give --cluster DIR or --profile FILE".to_owned())),
         }
     }
@@ -75,10 +82,10 @@ impl LedgerArguments {
 impl Session {
     /// Like [`LedgerArguments::open_session`].
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
-        Self::load_cluster(directory)?.check_epochs()
+        Self::load_cluster(directory, CacheMode::ReadWrite)?.check_epochs()
     }
 
-    fn load_cluster(directory: &ClusterDirectory) -> Result<Self, InputError> {
+    fn load_cluster(directory: &ClusterDirectory, mode: CacheMode) -> Result<Self, InputError> {
         let manifest: ClusterManifest = read_json(&directory.get_manifest_path())?;
         let urls = manifest.validators.into_iter().map(|entry| entry.api_url);
         let profile = Profile {
@@ -90,10 +97,10 @@ impl Session {
             preferred_validator: None,
             validator_urls: ValidatorUrls::All(urls.collect()),
         };
-        Self::new(profile, &directory.0, KeySource::Cluster(directory.clone()))
+        Self::new(profile, &directory.0, KeySource::Cluster(directory.clone()), mode)
     }
 
-    fn load_profile(path: &Path) -> Result<Self, InputError> {
+    fn load_profile(path: &Path, mode: CacheMode) -> Result<Self, InputError> {
         let mut profile: Profile = read_toml(path)?;
         let directory = get_parent(path);
         profile.genesis_file = directory.join(profile.genesis_file);
@@ -103,10 +110,15 @@ impl Session {
             *file = directory.join(&*file);
         }
         let key_path = profile.transfer_key_file.clone();
-        Self::new(profile, directory, KeySource::Profile(key_path))
+        Self::new(profile, directory, KeySource::Profile(key_path), mode)
     }
 
-    fn new(profile: Profile, directory: &Path, keys: KeySource) -> Result<Self, InputError> {
+    fn new(
+        profile: Profile,
+        directory: &Path,
+        keys: KeySource,
+        mode: CacheMode,
+    ) -> Result<Self, InputError> {
         let Profile { genesis_root, genesis_file, preferred_validator, .. } = profile;
         let genesis: GenesisDescriptor = read_json(&genesis_file)?;
         ensure_input!(
@@ -117,7 +129,8 @@ impl Session {
         );
         let urls = profile.validator_urls.into_list(genesis.members.len())?;
         let epochs = EpochHistory::new(genesis).with_input_context(genesis_file.display())?;
-        let (epoch_cache, addresses) = EpochCache::load(directory, &epochs);
+        let (mut epoch_cache, addresses) = EpochCache::load(directory, &epochs);
+        epoch_cache.mode = mode;
         let mut client =
             Client::with_epochs(epochs, &urls).with_input_context(directory.display())?;
         client.restore_addresses(addresses);

@@ -13,7 +13,7 @@ use crate::epochs::CLUSTER;
 use crate::harness::{Devnet, Workspace};
 
 /// Returns the option for a profile of `member`, in a directory of its own.
-fn write_profile(workspace: &Workspace, devnet: &Devnet, member: usize) -> String {
+pub fn write_profile(workspace: &Workspace, devnet: &Devnet, member: usize) -> String {
     let urls = [0, 1, 2, 3].map(|index| devnet.get_field(index, "api_url"));
     let profile = format!(
         "genesis_root = '{}'\ngenesis_file = '../net/genesis.json'\n\

@@ -5,9 +5,10 @@ use std::fs;
 use silverbrook_types::encode;
 
 use super::disasters::{BACKUP, restart_from_backup, save_transfers};
-use crate::epochs::{rotate_key, submit_transfer};
+use crate::epochs::{CLUSTER, rotate_key, submit_transfer};
 use crate::harness::{Workspace, lock_machine, wait_until};
 use crate::reads::requests::{RequestSender, create_payment, create_request};
+use crate::reads::write_profile;
 
 const CONFIG: &str = "--config net/validator-0/node.toml";
 
@@ -99,4 +100,28 @@ fn scheduled_archiving_adds_no_seal_to_the_chain_of_the_validator() {
     let url = devnet.get_field(0, "api_url");
     let status = workspace.run_command(&format!("status --url {url} --timeout 60")).stdout;
     assert!(status.contains(r#""epoch":0"#), "{status}");
+}
+
+#[test]
+fn archive_with_a_discarded_seal_does_not_block_the_profile_that_has_read_it() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let mut devnet = workspace.start_devnet("--accounts 8");
+    save_transfers(&workspace, 1);
+    workspace.expect_json(0, BACKUP);
+    rotate_key(&workspace, 1, "transfer");
+    let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 1 --amount 1"));
+    save_transfers(&workspace, 1);
+    workspace.expect_json(0, &format!("history export {CONFIG} --output discarded.archive"));
+    restart_from_backup(&workspace, &mut devnet);
+    for index in 0..4 {
+        let status = format!("status --url {} --timeout 1", devnet.get_field(index, "api_url"));
+        wait_until("the validator is ready", || workspace.run_command(&status).code == 0);
+    }
+
+    let profile = format!("{} --timeout 300", write_profile(&workspace, &devnet, 0));
+    let id = saved["request_id"].as_str().unwrap();
+    for command in ["statement --account 0".to_owned(), format!("request --id {id} --member 0")] {
+        workspace.expect_json(0, &format!("{command} {profile} --archive discarded.archive"));
+    }
+    workspace.expect_json(0, &format!("balance {profile} --account 0"));
 }
