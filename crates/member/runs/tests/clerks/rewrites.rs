@@ -33,6 +33,16 @@ async fn upgrade_adds_missing_fingerprints() {
     host.expect_rows("b", "0,3,5,INV-1", RESEMBLES).await;
 }
 
+// A known failure: an earlier build adds payments without the newer fingerprints, and leaves the marker of the upgrade.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Ok(1)")]
+async fn fingerprints_that_a_rollback_omitted_are_added() {
+    let directory = tempfile::tempdir().unwrap();
+    let statements = ["DELETE FROM fingerprints", "DELETE FROM fingerprint_sums"];
+    let host = reopen_index(directory.path(), &statements).await;
+    host.expect_rows("b", "0,3,5,INV-1", RESEMBLES).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn lost_row_is_noticed_after_an_upgrade() {
     let directory = tempfile::tempdir().unwrap();
