@@ -6,7 +6,7 @@ use silverbrook_types::{Amount, Reference, Transfer};
 use crate::comparison::Omission;
 use crate::fingerprint::Fingerprint;
 use crate::misreading::NonAsciiText;
-use crate::spelling::{Charset, Spelling, list_misreadings};
+use crate::spelling::{Charset, Spelling, list_misreadings, list_signs};
 use crate::spreadsheet::{
     abbreviate_month, compute_notation, has_rewritten_seconds, is_stable_text, is_whole_value,
     list_cell_values, list_reorderings, list_separators, parse_decimal, spell_without_seconds,
@@ -71,13 +71,9 @@ impl ReferenceForms {
     }
 
     /// A spelling omits signs and the leading zeros of a fraction, which tell `FCR+` from `FCR-`, and `1.05`
-    /// from `1.5`. A spreadsheet only drops a sign at the start.
+    /// from `1.5`. A spreadsheet only drops the plus before a number.
     fn is_other_number(&self, other: &Self) -> bool {
-        let [left, right] = [self, other].map(|Self { text, .. }| {
-            let parts = text.split(|it| !matches!(it, '0'..='9' | '.' | ','));
-            let numbers = parts.map(|part| part.trim_matches(['.', ','])).filter_map(parse_decimal);
-            (text.trim_start_matches('+').matches('+').count(), numbers.collect_vec())
-        });
+        let [left, right] = [self, other].map(|it| (list_signs(&it.text), list_decimals(&it.text)));
         match parse_decimal(&self.text).zip(parse_decimal(&other.text)) {
             Some((left, right)) => left != right,
             None => left.0 != right.0 || left.1.len() == right.1.len() && left.1 != right.1,
@@ -125,6 +121,12 @@ impl ReferenceForms {
         other_values.contains(&self.spelling)
             || values.iter().any(|value| *value == other.spelling || other_values.contains(value))
     }
+}
+
+/// The numbers in `text`, with each point or comma read as a decimal mark.
+pub(crate) fn list_decimals(text: &str) -> Vec<f64> {
+    let parts = text.split(|it| !matches!(it, '0'..='9' | '.' | ','));
+    parts.map(|part| part.trim_matches(['.', ','])).filter_map(parse_decimal).collect()
 }
 
 /// `None` if the references differ, or either is missing.

@@ -19,6 +19,8 @@ use silverbrook_types::KeyDigest;
 
 /// The Latin letters with diacritics that European languages use are below this code point.
 const LATIN_END: char = '\u{250}';
+/// The punctuation that is no sign in any position.
+const SEPARATORS: &str = "/\\_:;#'’\"";
 static CODE_PAGES: [&Encoding; 7] =
     [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, WINDOWS_1253, WINDOWS_1254, WINDOWS_1257, MACINTOSH];
 
@@ -129,6 +131,26 @@ impl Charset {
 /// The letters and digits of `text`, in NFKC and lower case.
 pub(crate) fn join_text(text: &str) -> String {
     fold_text(text).replace(' ', "")
+}
+
+/// The characters that a [`Spelling`] omits although they may carry a meaning, as in `FCR+`, `-5`, `.5` and
+/// `<5`. Each follows the count of the letters and nonzero digits before it.
+pub(crate) fn list_signs(text: &str) -> Vec<(usize, char)> {
+    let text = ComposingNormalizerBorrowed::new_nfkc().normalize(text);
+    let is_in_token = |character: char| character.is_alphanumeric() || is_mark(character);
+    let (mut signs, mut prefix) = (Vec::new(), String::new());
+    for (left, character, right) in " ".chars().chain(text.chars()).chain([' ']).tuple_windows() {
+        let is_separator = match character {
+            '.' | ',' => is_in_token(left) || !right.is_numeric(),
+            '-' | '\u{2010}'..='\u{2015}' => is_in_token(left) && is_in_token(right),
+            _ => character.is_whitespace() || SEPARATORS.contains(character),
+        };
+        if !(is_separator || is_in_token(character)) {
+            signs.push((join_text(&prefix).chars().filter(|&it| it != '0').count(), character));
+        }
+        prefix.push(character);
+    }
+    signs
 }
 
 /// The composed and the decomposed form of `text`, if they differ from it.
