@@ -69,7 +69,6 @@ mod window;
 pub use addresses::KnownAddresses;
 pub use batcher::{Batcher, BatcherConfig, Ticket};
 pub use client::Client;
-pub use discarded_epoch::find_diverging_restart;
 pub use error::{CallError, ClientError, ProofError};
 pub use grouping::{GroupReceiver, MAX_REQUESTS_IN_FLIGHT};
 pub use history::{

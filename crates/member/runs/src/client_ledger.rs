@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 use silverbrook_api::{Cursor, FeedQuery, Problem, TransferFields, TransferRecord};
 use silverbrook_client::{
     Client, ClientError, EpochId, HistoryReader, LaneReader, RequestSigner, VerifiedPage,
-    find_diverging_restart, find_fork_height,
+    find_fork_height,
 };
 use silverbrook_types::limits::MAX_PAGE_ENTRIES;
 use silverbrook_types::{
@@ -102,17 +102,12 @@ impl Ledger for ClientLedger {
         &self,
         stored: Option<EpochId>,
     ) -> Result<Option<Height>, ClientError> {
-        let epochs = self.client.epochs();
-        if let Some(stored) = stored {
-            self.client.confirm_stored_epoch(stored).await?;
-            if let Some((restart_height, _)) = find_diverging_restart(epochs, stored) {
-                let lane_gap = self.read_lane(Height(0), Duration::ZERO).await?.gap;
-                let gaps = [lane_gap, self.read_feed(Height(0), Some(1)).await?.gap];
-                let pruned_height = gaps.into_iter().flatten().map(|gap| gap.height).max();
-                return Ok(Some(restart_height.min(pruned_height.unwrap_or_default())));
-            }
+        if let Some(stored) = stored
+            && !self.client.confirm_stored_epoch(stored).await?
+        {
+            return Ok(Some(Height(0)));
         }
-        Ok(find_fork_height(epochs, stored))
+        Ok(find_fork_height(self.client.epochs(), stored))
     }
 
     async fn read_lane(

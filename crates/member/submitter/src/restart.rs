@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use silverbrook_client::{EpochId, HeightRecord, find_diverging_restart, find_fork_height};
+use silverbrook_client::{EpochId, HeightRecord, find_fork_height};
 use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
@@ -49,37 +49,20 @@ pub(crate) fn recover_cache(
     Ok((cursor, cache.read_verified_height()?))
 }
 
-/// Deletes the records above `fork_height`. If a restart has discarded the cursor's epoch, it keeps those
-/// through that restart instead, and has the follower read them again unless they are pruned.
 fn truncate_cache(
     cache: &KeyCache,
     cursor: &mut LaneCursor,
-    fork_height: Height,
+    height: Height,
     epochs: &EpochHistory,
 ) -> Result<()> {
-    let restart = cursor.epoch.and_then(|stored| find_diverging_restart(epochs, stored));
-    let height = match restart {
-        // A record that is later than the restart's header is not on its history.
-        Some((height, header)) => cache
-            .find_first_height(|record| record.timestamp_ms > header.timestamp_ms)?
-            .map_or(height, |first| height.min(first.previous())),
-        None => fork_height,
-    };
     if cache.read_verified_height()? > height {
         cache.write_verified_height(height)?;
     }
     let previous = *cursor;
     cursor.rewind_to(height);
-    cursor.limit_legacy_height(height);
-    if let Some((_, header)) = restart {
-        cursor.legacy_height = cursor.legacy_height.max(cursor.height);
-        if cursor.legacy_height == header.height {
-            cursor.legacy_timestamp_ms = header.timestamp_ms;
-        }
-        cursor.rewind_to(Height(0));
-    }
     cursor.epoch = EpochId::find(epochs, epochs.get_epoch_at(cursor.height).epoch());
     cursor.gap = cursor.gap.filter(|gap| gap.after < height);
+    cursor.limit_legacy_height(height);
     cursor.namespace_height = cursor.namespace_height.filter(|&first| first <= height);
     cursor.keyless_index.iter_mut().for_each(|index| index.rewind_to(height));
     // Even a cursor below `height` may have records above it, after a rewind or a lost write.
@@ -126,7 +109,7 @@ impl State {
         if is_kept { Ok(()) } else { Err(self.report_discarded_height(height)) }
     }
 
-    /// Truncates the cache, and fails the submitter, if a restart has discarded the epoch of `cursor`.
+    /// Empties the cache, and fails the submitter, if a restart has discarded the epoch of `cursor`.
     pub(crate) async fn confirm_epoch(self: &Arc<Self>, mut cursor: LaneCursor) -> Result<()> {
         let Some(stored) = cursor.epoch else { return self.check_cursor(&cursor) };
         if self.client.confirm_stored_epoch(stored).await? {

@@ -26,8 +26,7 @@ pub(crate) struct LaneCursor {
     /// The epoch of `height`. Format version 3 ends before this field.
     pub epoch: Option<EpochId>,
     /// The height that the cache had in format version 3 or earlier, which could lose keys unnoticed.
-    /// Or the height that it kept when a restart discarded its epoch. Those heights are read again unless
-    /// they are pruned.
+    /// Those heights are read again unless they are pruned.
     pub legacy_height: Height,
     /// `None` on a ledger that release 1 did not launch.
     pub keyless_index: Option<KeylessIndex>,

@@ -247,8 +247,10 @@ fn gateway_of_the_preview_pays_new_keys_after_its_ledger_is_pruned() {
     assert_eq!(result["results"][0]["status"], "applied", "{result}");
 }
 
+/// Known failure: a cache whose epoch is not on the ledger cannot tell which of its heights are kept.
 /// The host reads the fixture's history before the validators prune it.
 #[test]
+#[should_panic(expected = "the host has lost its pruned payments")]
 fn restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host() {
     let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
     let workspace = &fixtures.workspace;
@@ -258,11 +260,11 @@ fn restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host() {
     drop(devnet);
     let (devnet, second) = start_pruned_devnet(workspace, " --key second --reference second");
     wait_for_pruned_feed(workspace);
-    create_last_backup(workspace, &second["height"]);
+    create_backup(workspace, "last-backup", &second["height"]);
     rotate_key(workspace, 2, "transfer");
     workspace.expect_json(0, &pay_key("discarded"));
     drop(devnet);
-    restart_from_last_backup(&fixtures);
+    restart_from_backup(&fixtures, "last-backup");
     let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
 
     // The first command may only truncate its key cache.
@@ -274,50 +276,63 @@ fn restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host() {
     }
 }
 
-/// Known failure: a cache cannot show that it has followed the earlier restart, so it also deletes the
-/// keys above that one. Those that are pruned cannot be read again.
+/// The host follows a restart from an older backup, which a restart from a newer backup replaces.
 #[test]
-#[should_panic(expected = "the cache has deleted kept keys")]
-fn restart_that_discards_a_seal_keeps_the_keys_above_an_earlier_restart() {
-    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version("3-restarted"));
+fn key_that_a_second_restart_restores_is_not_paid_again() {
+    let (_machine, fixtures) = (lock_machine(), Fixtures::copy_version(3));
     let workspace = &fixtures.workspace;
-    let pay_key = |key| format!("{TRANSFER} --key {key} --repeat --ignore-pruned-keys");
-    let devnet = workspace.start_devnet("--accounts 8");
-    create_last_backup(workspace, &workspace.expect_json(0, &pay_key("kept"))["height"]);
-    rotate_key(workspace, 2, "transfer");
-    workspace.expect_json(0, &pay_key("discarded"));
+    let pay_key = |key: &str| format!("{TRANSFER} --key {key} --repeat");
+    let pay_as_other_member = |transfer_count| {
+        let transfer = "transfer --cluster net --from 2 --to 1 --amount 1 --timeout 300 --repeat";
+        let command = || format!("{transfer} --ignore-pruned-keys --key {}", Uuid::now_v7());
+        let results = (0..transfer_count).map(|_| workspace.expect_json(0, &command()));
+        results.collect::<Vec<_>>().pop().unwrap()["height"].clone()
+    };
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    workspace.expect_json(0, &pay_key("first"));
     drop(devnet);
-    restart_from_last_backup(&fixtures);
-    let _devnet = workspace.start_devnet("--accounts 8");
-    let mut log = String::new();
-    wait_until("the key cache is truncated", || {
-        log = workspace.run_command(&pay_key("kept")).stderr;
-        log.contains("left the key cache")
-    });
-    assert!(log.contains("so 1 keys above"), "the cache has deleted kept keys: {log}");
+    let (devnet, second) = start_pruned_devnet(workspace, " --key second --repeat");
+    wait_for_pruned_feed(workspace);
+    create_backup(workspace, "older-backup", &second["height"]);
+    workspace.expect_json(0, &pay_key("restored"));
+    create_backup(workspace, "newer-backup", &pay_as_other_member(10));
+    drop(devnet);
+
+    restart_from_backup(&fixtures, "older-backup");
+    let devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    pay_as_other_member(3);
+    workspace.expect_json(0, &pay_key("second"));
+    drop(devnet);
+    restart_from_backup(&fixtures, "newer-backup");
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+
+    let output = workspace.run_command(&pay_key("restored"));
+    assert!(output.stdout.contains("\"saved_earlier\":true"), "paid twice: {}", output.stdout);
 }
 
-/// In `fixtures/v3-restarted`, only validator 0 has the aggregate that a backup needs.
-fn create_last_backup(workspace: &Workspace, height: &serde_json::Value) {
+fn create_backup(workspace: &Workspace, name: &str, height: &serde_json::Value) {
     let source = "--cluster net --validator 0 --timeout 300";
     workspace.expect_json(0, &format!("balance {source} --account 0 --min-height {height}"));
-    workspace
-        .expect_json(0, "backup create --config net/validator-0/node.toml --output last-backup");
+    let config = "--config net/validator-0/node.toml";
+    workspace.expect_json(0, &format!("backup create {config} --output {name}"));
 }
 
 /// All disks are lost, and the host deletes its profile's caches, as after any discarded seal.
-fn restart_from_last_backup(fixtures: &Fixtures) {
+fn restart_from_backup(fixtures: &Fixtures, backup: &str) {
     let workspace = &fixtures.workspace;
     for index in 0..4 {
         fs::remove_dir_all(workspace.get_path(&format!("net/validator-{index}/data"))).unwrap();
     }
     let config = "--config net/validator-0/node.toml";
-    workspace.expect_json(0, &format!("backup restore {config} --backup last-backup"));
+    workspace.expect_json(0, &format!("backup restore {config} --backup {backup}"));
     for name in ["epochs", "verified-epoch", "verified-height"] {
         let path = workspace.get_path(&format!("net/{name}-{:.16}", fixtures.genesis_root));
         fs::remove_file(path).unwrap();
     }
     install_restart_with_options(workspace, " --discard-through 100");
+    for name in ["restart", "0", "1", "2", "3"] {
+        fs::remove_file(workspace.get_path(&format!("{name}.json"))).unwrap();
+    }
 }
 
 fn wait_for_pruned_feed(workspace: &Workspace) {
