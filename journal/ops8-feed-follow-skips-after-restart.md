@@ -4,7 +4,7 @@
 
 **Cause.** A cursor names no epoch, and the command carried it across the restart.
 
-**Fix.** `feed` and `statement` read every page through `read_next_page`, which fails once a restart discards the highest header that the command had verified. A page during which a restart
+**Fix.** `feed` and `statement` read every page through `PageReader`, which fails once a restart discards the highest header that the command had verified. A page during which a restart
 became known is read again. Gateways, payment indexes and `audit --follow` already had such a check.
 
 **Open.** A cursor that a consumer has stored is accepted once the ledger has passed it again. `HEIGHT-INDEX` from before a restart equals the cursor from after it, so no reader can refuse only the first.

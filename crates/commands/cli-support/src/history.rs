@@ -1,10 +1,14 @@
 //! The options of commands that read history, and retries of calls to one validator.
 
+use std::convert::Infallible;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use silverbrook_client::{CallError, Client, ClientError, HeightRecord, HistoryReader};
+use silverbrook_client::{
+    CallError, Client, ClientError, HeightRecord, HistoryReader, get_unix_time_ms,
+};
 use silverbrook_types::{Height, ValidatorIndex};
 
 use crate::arguments::parse_seconds;
@@ -12,7 +16,10 @@ use crate::error::InputError;
 use crate::session::{LedgerArguments, Session};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// No ledger halts, restarts and passes its discarded heights within this time.
+const REFRESH_LIFETIME_MS: u64 = 500;
+/// Applies while a read waits or most validators are down, when one refresh may take 2 s.
+const REFRESH_RETRY_INTERVAL_MS: u64 = 5000;
 
 #[derive(clap::Args)]
 pub struct HistoryArguments {
@@ -77,38 +84,95 @@ pub fn warn_if_pruned(pruned_height: Option<Height>) {
     }
 }
 
-/// Reads the next page of a listing through `client`. A cursor names no epoch, so this fails if a restart
-/// has discarded the highest header that `client` verified for the earlier pages.
-pub async fn read_next_page<T>(
-    client: &Client,
-    read_page: impl AsyncFn() -> Result<T, ClientError>,
-) -> anyhow::Result<T> {
-    loop {
-        let restart_count = client.epochs().list_restarts().len();
-        let verified = client.get_highest_header().as_ref().map(HeightRecord::from_header);
-        let mut read = std::pin::pin!(read_page());
-        let result = loop {
-            // The read may wait for a discarded height until its timeout.
-            let result = tokio::time::timeout(RESTART_CHECK_INTERVAL, &mut read).await;
-            if let Some(record) = verified
-                && let Some(height) = record.find_discarding_restart(client.epochs())
-            {
-                anyhow::bail!(
-                    "the ledger was restarted after height {height}, but this command had verified \
-                     height {}; drop every entry above height {height}, and read again from height {} \
-                     at the latest",
-                    record.height,
-                    height.next()
-                );
-            }
-            if let Ok(result) = result {
-                break result;
-            }
-        };
-        // Otherwise the page may be of heights that the new restart has discarded.
-        if client.epochs().list_restarts().len() == restart_count {
-            return Ok(result?);
+/// Reads the pages of one listing. A cursor names no epoch, so a read fails if a restart has discarded
+/// the highest height that `client` had verified for the earlier pages.
+pub struct PageReader<'a> {
+    client: &'a Client,
+    has_read_page: bool,
+    /// A page that ends in this range of Unix times needs no refresh of the epochs. A monotonic clock
+    /// would omit a suspension of the host.
+    checked_range_ms: Range<u64>,
+}
+
+impl<'a> PageReader<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        let now_ms = get_unix_time_ms();
+        Self {
+            client,
+            has_read_page: false,
+            checked_range_ms: now_ms..now_ms + REFRESH_LIFETIME_MS,
         }
+    }
+
+    pub async fn read_next_page<T>(
+        &mut self,
+        read_page: impl AsyncFn() -> Result<T, ClientError>,
+    ) -> anyhow::Result<T> {
+        let client = self.client;
+        loop {
+            let restart_count = client.epochs().list_restarts().len();
+            let header = client.get_highest_header();
+            // A listing that ends below the profile's stored height verifies no header.
+            let stored = client.get_persistent_height().filter(|record| {
+                self.has_read_page && record.find_discarding_restart(client.epochs()).is_none()
+            });
+            let verified = header.as_ref().map(HeightRecord::from_header).or(stored);
+            // The read may wait for a discarded height until its timeout.
+            let result = tokio::select! {
+                result = read_page() => result,
+                Err(error) = self.poll_for_restart(verified) => return Err(error),
+            };
+            // Without a new certificate, a page does not show its epoch.
+            let now_ms = get_unix_time_ms();
+            if client.get_highest_header() == header && !self.checked_range_ms.contains(&now_ms) {
+                let lifetime_ms = match self.refresh_epochs().await? {
+                    true => REFRESH_LIFETIME_MS,
+                    false => REFRESH_RETRY_INTERVAL_MS,
+                };
+                self.checked_range_ms = now_ms..now_ms + lifetime_ms;
+            }
+            self.check_height(verified)?;
+            // Otherwise the page may be of heights that the new restart has discarded.
+            if client.epochs().list_restarts().len() == restart_count {
+                self.has_read_page = true;
+                return Ok(result?);
+            }
+        }
+    }
+
+    async fn poll_for_restart(&self, verified: Option<HeightRecord>) -> anyhow::Result<Infallible> {
+        loop {
+            tokio::time::sleep(Duration::from_millis(REFRESH_RETRY_INTERVAL_MS)).await;
+            self.refresh_epochs().await?;
+            self.check_height(verified)?;
+        }
+    }
+
+    /// Returns whether most validators have answered. Fails if they contradict a known seal.
+    async fn refresh_epochs(&self) -> anyhow::Result<bool> {
+        let is_answered = self.client.refresh_epochs().await;
+        anyhow::ensure!(
+            !self.client.has_discarded_seal().await,
+            "a restart has discarded a seal that this command had verified. If the members confirm \
+             it, delete the files epochs-* and verified-* beside the profile, drop every entry above \
+             the restart's height, and read again from there"
+        );
+        Ok(is_answered)
+    }
+
+    fn check_height(&self, verified: Option<HeightRecord>) -> anyhow::Result<()> {
+        if let Some(record) = verified
+            && let Some(height) = record.find_discarding_restart(self.client.epochs())
+        {
+            anyhow::bail!(
+                "the ledger was restarted after height {height}, but this command had verified \
+                 height {}; drop every entry above height {height}, and read again from height {} \
+                 at the latest",
+                record.height,
+                height.next()
+            );
+        }
+        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ use silverbrook_types::{FinalityHeader, Height, MemberIndex, Reference};
 use crate::archive_replay::ArchiveReplay;
 use crate::arguments::ArchiveArguments;
 use crate::files::{StandardOutput, print_json};
-use crate::history::{HistoryArguments, read_next_page, warn_if_pruned};
+use crate::history::{HistoryArguments, PageReader, warn_if_pruned};
 use crate::session::Session;
 
 /// A validator that is silent or cut off is replaced about this long after a call starts.
@@ -76,8 +76,9 @@ impl Arguments {
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
         let mut pruned_height = None;
+        let mut pages = PageReader::new(&session.client);
         loop {
-            let page = read_next_page(&session.client, || reader.read_feed(member, &query)).await?;
+            let page = pages.read_next_page(|| reader.read_feed(member, &query)).await?;
             warn_if_pruned(page.pruned_height);
             pruned_height = pruned_height.or(page.pruned_height);
             print_entries(page.entries)?;

@@ -18,7 +18,7 @@ use crate::archive_replay::{ArchiveReplay, is_opened_in_archives};
 use crate::arguments::{ArchiveArguments, resolve_time_zone};
 use crate::error::{InputContext, InputError, ensure_input};
 use crate::files::{OutputFile, StandardOutput, print_json};
-use crate::history::{HistoryArguments, read_next_page, warn_if_pruned};
+use crate::history::{HistoryArguments, PageReader, warn_if_pruned};
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -205,10 +205,8 @@ impl Arguments {
             wait_ms: Some(self.history.timeout.as_millis() as u64),
             ..StatementQuery::default()
         };
-        let read_page = |query| {
-            read_next_page(&session.client, move || reader.read_statement(self.account, query))
-        };
-        let mut page = read_page(query).await?;
+        let mut pages = PageReader::new(&session.client);
+        let mut page = pages.read_next_page(|| reader.read_statement(self.account, query)).await?;
         let summary = Summary {
             from_height: page.from_height,
             to_height: heights.last,
@@ -221,7 +219,7 @@ impl Arguments {
         writer.write_entries(&page.entries)?;
         while page.next_cursor.is_some() {
             (query.from_height, query.cursor) = (Some(summary.from_height), page.next_cursor);
-            page = read_page(query).await?;
+            page = pages.read_next_page(|| reader.read_statement(self.account, query)).await?;
             writer.write_entries(&page.entries)?;
         }
         let balance = i128::from(summary.opening_balance.0) + writer.change;

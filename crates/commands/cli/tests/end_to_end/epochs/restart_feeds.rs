@@ -1,8 +1,10 @@
 //! A feed's cursor across a restart of the ledger.
 
+use std::io::Read;
+
 use super::restart::propose_restart;
 use super::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
-use super::submit_transfer;
+use super::{rotate_key, submit_transfer};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 
 const FEED: &str = "feed --cluster net --member 0 --timeout 300";
@@ -44,6 +46,50 @@ fn running_feed_continues_across_a_restart_unless_it_discards_a_verified_height(
             assert_eq!(feed.wait_for_exit(), Some(1));
             assert!(feed.read_log().contains(&format!("restarted after height {restart_height}")));
         }
+    }
+}
+
+#[test]
+fn running_feed_names_a_restart_that_discards_a_seal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let mut feed = workspace.start_command(&format!("{FEED} --follow"));
+    rotate_key(&workspace, 2, "transfer");
+    let height = submit_transfer(&workspace, 0, "");
+    wait_for_line_or_exit(&mut feed, height);
+    restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
+    wait_until("the feed exits", || !feed.is_running());
+    assert_eq!(feed.wait_for_exit(), Some(1));
+    assert!(feed.read_log().contains("restart has discarded a seal"), "{}", feed.read_log());
+}
+
+#[test]
+fn blocked_search_and_statement_fail_after_a_restart_that_discards_their_heights() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let rows: String = (0..1500).map(|index| format!("0,1,1,Fee,row-{index}\n")).collect();
+    workspace.write_file("rows.csv", format!("from,to,amount,reference,id\n{rows}"));
+    workspace.expect_json(0, "submit --cluster net --transfers rows.csv");
+    let height = submit_transfer(&workspace, 0, "");
+    let commands =
+        [format!("{FEED} --reference Fee"), "statement --cluster net --account 0".into()];
+    let listings = commands.map(|command| {
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        let process = workspace.start_command_with_output(&command, &writer);
+        // The first page exceeds the pipe's capacity, so the command blocks before the second.
+        reader.read_exact(&mut [0; 1024]).unwrap();
+        (process, reader)
+    });
+    let restart_height = restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
+    submit_transfers_past(&workspace, height + 10);
+    for (mut process, reader) in listings {
+        let output = std::io::read_to_string(reader).unwrap();
+        let last_line = output.lines().last().unwrap();
+        assert!(
+            output.contains(&format!("restarted after height {restart_height}")),
+            "{last_line}"
+        );
+        assert_eq!(process.wait_for_exit(), Some(1));
     }
 }
 
