@@ -9,6 +9,6 @@ stands for its heights. `import` names the heights that it omits.
 
 **Limits.** A restart still cannot keep a height that only an archive holds, because an archive has no proofs. Archives outside `archive_dir` are no evidence.
 
-**Cost.** Both commands read the header of every archive, which was not timed. They refuse if the directory exists but cannot be listed, and wait if its volume hangs; unset `archive_dir` then.
+**Cost.** Both commands read the header of every archive, which was not timed. They refuse if the directory cannot be listed, and wait if its volume hangs; unset `archive_dir` then.
 
 **Test:** `restart_below_an_archived_height_needs_consent_once`.

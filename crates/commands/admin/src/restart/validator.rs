@@ -10,7 +10,9 @@ use silverbrook_node::{NodeConfig, fetch_peer_epochs, read_genesis};
 use silverbrook_storage::{
     ApprovedRestart, LockedDirectory, StoredLedger, find_omitted_archive_height,
 };
-use silverbrook_types::{Epoch, EpochHistory, FinalityHeader, Height, ValidatorIndex};
+use silverbrook_types::{
+    ChangeProposal, Epoch, EpochHistory, FinalityHeader, Height, ValidatorIndex,
+};
 
 use super::proof::VerifiedRestart;
 use super::time_repair::compute_restart_timestamp_ms;
@@ -125,12 +127,7 @@ impl StoppedValidator {
         }
         let mut losses = self.list_losses(change, restart, evidence);
         if let Some(directory) = &self.config.storage.archive_dir {
-            let height =
-                find_omitted_archive_height(directory, &restart.kept_epochs, &change.proposal)
-                    .with_input_context(
-                        "archive_dir may hold later heights; repair it, or unset it in --config",
-                    )?;
-            losses.extend(height.map(|height| (height, format!("{} holds", directory.display()))));
+            losses.extend(self.list_archive_losses(directory, change, restart, evidence)?);
         }
         let signed_headers =
             self.directory.list_signed_headers(evidence.index).with_input_context("data_dir")?;
@@ -170,6 +167,48 @@ impl StoppedValidator {
         );
         tracing::warn!("restarting after height {}, although {reasons}", header.height);
         Ok(())
+    }
+
+    /// Like [`Self::list_losses`], for the archives in `directory`. An earlier restart that `restart`
+    /// keeps counts too, unless the member has approved or stored it.
+    fn list_archive_losses(
+        &self,
+        directory: &Path,
+        change: &ChangeFile,
+        restart: &VerifiedRestart,
+        evidence: &MemberEvidence,
+    ) -> Result<Vec<(Height, String)>, InputError> {
+        let (name, kept_epochs) = (directory.display(), &restart.kept_epochs);
+        directory.metadata().with_input_context(format_args!(
+            "archive_dir {name} may hold later heights; mount its volume, or, if it is lost or was \
+             never written, create it as an empty directory"
+        ))?;
+        let find_height = |epochs: &EpochHistory, proposal: &ChangeProposal| {
+            find_omitted_archive_height(directory, epochs, proposal).with_input_context(
+                "archive_dir may hold later heights; repair it, or unset it in --config",
+            )
+        };
+        let height = find_height(kept_epochs, &change.proposal)?;
+        let mut losses = Vec::from_iter(height.map(|height| (height, format!("{name} holds"))));
+        let stored_restarts = self.epochs.list_restarts();
+        let stored_changes = || stored_restarts.iter().flat_map(|link| &link.seal.changes);
+        for link in kept_epochs.list_restarts() {
+            for proposal in link.seal.changes.iter().map(|change| &change.proposal) {
+                let digest = proposal.get_signing_digest(kept_epochs.genesis_root());
+                if stored_changes().all(|stored| stored.proposal != *proposal)
+                    && evidence.approved_restarts.iter().all(|approved| approved.digest != digest)
+                    && proposal.find_restart().is_some()
+                    && let Some(height) =
+                        find_height(&kept_epochs.copy_through(link.seal.epoch), proposal)?
+                {
+                    let source = format!(
+                        "an earlier restart, of which the member has no record, omits what {name} holds at"
+                    );
+                    losses.push((height, source));
+                }
+            }
+        }
+        Ok(losses)
     }
 
     /// The last finalized height of a stored restart that `restart` supersedes.

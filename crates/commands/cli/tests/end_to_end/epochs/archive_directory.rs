@@ -75,6 +75,36 @@ fn restart_below_an_archived_height_needs_consent_once() {
 }
 
 #[test]
+fn restart_is_refused_while_archive_dir_is_absent() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, height) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    let directory = workspace.get_path(&configure_archive_directory(&workspace, 0));
+    fs::remove_dir(&directory).unwrap();
+    workspace.expect_error(2, &format_approval(0), "create it as an empty directory");
+    fs::create_dir(&directory).unwrap();
+    workspace.expect_json(0, &format_approval(0));
+}
+
+#[test]
+fn archived_height_needs_consent_if_only_other_members_accepted_its_loss() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    let saved_height = submit_transfer(&workspace, 0, "");
+    wait_for_height(&workspace, 3, saved_height);
+    let height = export_history(&workspace, 3, &configure_archive_directory(&workspace, 3));
+    halt_ledger(&workspace, &devnet, saved_height, &[0, 1, 2, 3]);
+    propose_restart(&workspace, 0);
+    (0..3).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    assert!(install_restart_with(&workspace, 0, "--without-validator 3"));
+    propose_restart(&workspace, 0);
+    let consent = format!("--discard-through {height}");
+    workspace.expect_error(2, &format_approval(3), &consent);
+    workspace.expect_json(0, &format!("{} {consent}", format_approval(3)));
+}
+
+#[test]
 fn blocked_archiver_delays_neither_a_key_rotation_nor_sigterm() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let devnet = workspace.start_devnet("--accounts 8");
