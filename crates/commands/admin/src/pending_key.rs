@@ -3,8 +3,8 @@
 //! A new key waits in `FILE.new`, where a validator and a client look for it too. So they switch at
 //! the seal, and an interrupted rotation loses nothing. Neither file is replaced before it is read.
 
-use std::fs::File;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -42,7 +42,11 @@ impl<'a> PendingKey<'a> {
         role: KeyRole,
         path: &Path,
     ) -> anyhow::Result<Self> {
-        let _lock = lock_file(&path.with_added_extension("lock"), "a key rotation")?;
+        let lock_path = path.with_added_extension("lock");
+        // The key's owner must be able to open a lock file of root, whatever the umask.
+        _ = File::create_new(&lock_path)
+            .and_then(|file| file.set_permissions(Permissions::from_mode(0o644)));
+        let _lock = lock_file(&lock_path, "a key rotation")?;
         let (pending_path, path) = (get_pending_key_path(path), path.to_owned());
         let key = Self { client, member, role, path, pending_path, _lock };
         key.check_replaceable()?;

@@ -179,6 +179,8 @@ pub fn restrict_stdout() -> anyhow::Result<()> {
 /// Excludes other runs of `command` until the returned file is closed.
 pub fn lock_file(path: &Path, command: &str) -> anyhow::Result<File> {
     let file = File::options().create(true).append(true).open(path);
+    // Another user, such as root, may have created the file. A lock needs no write access.
+    let file = file.or_else(|error| File::open(path).map_err(|_| error));
     let file = file.with_input_context(format_args!("cannot create {}", path.display()))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
@@ -199,6 +201,17 @@ mod tests {
 
     fn write_output(path: impl AsRef<Path>, text: &str) {
         OutputFile::create(path.as_ref(), |_| true).unwrap().commit_bytes(text.as_bytes()).unwrap();
+    }
+
+    #[test]
+    fn unwritable_lock_file_is_usable_and_exclusive() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::set_permissions(&file, Permissions::from_mode(0o444)).unwrap();
+        // Root ignores the mode, but cannot open a running executable for writing.
+        for path in [file.path(), &std::env::current_exe().unwrap()] {
+            let _lock = lock_file(path, "a test").unwrap();
+            assert!(lock_file(path, "a test").unwrap_err().to_string().contains("already running"));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use silverbrook_client::{Endpoint, get_unix_time_ms};
 use silverbrook_types::*;
 
 use super::{CLUSTER, apply_change, create_profile, rotate_key, submit_transfer};
-use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
+use crate::harness::{BINARY, Workspace, find_free_ports, lock_machine, wait_until};
 
 const KEY: &str = "net/validator-0/transfer.key";
 const PENDING_KEY: &str = "net/validator-0/transfer.key.new";
@@ -28,6 +28,17 @@ fn replacement_of_a_lost_key_belongs_to_the_owner_of_its_directory() {
         rotate_key(&workspace, 0, role);
         assert_eq!(path.metadata().unwrap().uid(), expected_id, "{role}");
     }
+}
+
+#[test]
+fn lock_file_of_a_rotation_is_readable_under_any_umask() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let _devnet = workspace.start_devnet("--accounts 8");
+    let script = format!("umask 077 && exec \"$0\" rotate-key {CLUSTER} --member 0 --key transfer");
+    let mut rotation = workspace.start_process(["sh", "-c", &script, &BINARY].into_iter());
+    assert_eq!(rotation.wait_for_exit(), Some(0), "{}", rotation.read_log());
+    let mode = workspace.get_path(&format!("{KEY}.lock")).metadata().unwrap().mode();
+    assert_eq!(mode & 0o777, 0o644);
 }
 
 #[test]
