@@ -306,6 +306,21 @@ fn key_that_a_restart_installs_voids_another_file_of_the_same_halt() {
     expect_refusal_after_restart(&workspace, &mut devnet);
 }
 
+// Known failure: the chain has the time of a restart's proposal, but not of its installation.
+#[test]
+#[should_panic(expected = "exit 0")]
+fn key_that_a_restart_installs_voids_a_file_from_after_its_proposal() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, height) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, height, &[]);
+    propose_with_new_keys(&workspace, &[1]);
+    let profile = create_profile(&workspace, &devnet, "new-host", 1);
+    let flags = format!("voided.json {profile} --key-file new-host/validator.key");
+    workspace.expect_json(0, &format!("{WRITE_KEY_FILE} {flags}"));
+    complete_restart(&workspace, &mut devnet, "");
+    expect_refusal_after_restart(&workspace, &mut devnet);
+}
+
 // Known failure: the member's later key change takes the file's sequence number again.
 #[test]
 #[should_panic(expected = "exit 0")]
