@@ -212,7 +212,9 @@ impl<'a> KeyAccess<'a> {
         let status = self.find_use(Some(call)).await?;
         let KeyStatus::Resolved(Resolution::Saved(record)) = &status else { return Ok(status) };
         let has_call = record.content_digest == call.compute_content_digest()
-            || self.find_release1_call()?.is_some_and(|(_, location)| location.has_call(call));
+            || self.find_release1_call()?.is_some_and(|(_, location)| {
+                location.request_id == record.request_id && location.has_call(call)
+            });
         Ok(if has_call {
             status
         } else {

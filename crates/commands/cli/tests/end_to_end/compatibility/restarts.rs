@@ -9,6 +9,7 @@ use silverbrook_types::{Epoch, Height, ValidatorIndex};
 
 use super::{Fixtures, SUBMIT, assert_contains, list_versions, open_storage};
 use crate::epochs::{CLUSTER, submit_transfer};
+use crate::gateway::tokens::add_token;
 use crate::gateway::{RESTART, start_gateway};
 use crate::harness::{Workspace, find_free_ports, lock_machine, wait_until};
 use crate::storage::{install_restart_with_options, save_transfers};
@@ -242,4 +243,22 @@ fn key_of_a_gateway_of_release_1_is_paid_once_after_a_restart_has_discarded_it()
     assert_eq!(first["results"][0]["status"], "applied", "{first}");
     assert_ne!(first["request_id"], expected["opened"]["request_id"]);
     assert_eq!(first, second);
+}
+
+/// The token may not open an account, so the gateway only looks the key up, as it does for a run.
+#[test]
+fn discarded_call_of_release_1_does_not_get_the_result_of_a_later_use_of_its_key() {
+    let (_machine, Fixtures { workspace, .. }) = (lock_machine(), Fixtures::copy());
+    discard_heights_of_release_1(&workspace);
+    let _devnet = workspace.start_devnet("--accounts-file accounts.csv");
+    let token = add_token(&workspace, "desk --accounts 0");
+    let (_process, mut caller) =
+        start_gateway(&workspace, &format!("{RESTART} --tokens tokens.toml"));
+    caller.wait_until_ready();
+    caller.token = token;
+    let body = json!({ "transfers": [{ "from": 0, "to": 1, "amount": "7" }] });
+    let transfer = caller.post_json("/v1/transfers", "open", body);
+    assert_eq!(transfer["results"][0]["status"], "applied", "{transfer}");
+    let repeat = caller.post_json("/v1/accounts", "open", "");
+    assert_eq!(repeat["code"], "request_conflict", "{repeat}");
 }

@@ -9,7 +9,7 @@ mod refusals;
 pub mod runs;
 mod system_faults;
 mod token_file;
-mod tokens;
+pub mod tokens;
 mod trading;
 
 use std::sync::LazyLock;
