@@ -100,6 +100,7 @@ impl CommandSubmitter {
             }
         };
         let client = session.get_member_client(member)?;
+        cache.clear_if_discarded(&client).await?;
         let submitter = Submitter::start(client, signer.clone(), cache, config)?;
         Ok(Self { submitter, _temporary_directory: temporary_directory, is_cache_locked })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use silverbrook_client::{EpochId, HeightRecord, find_fork_height};
+use silverbrook_client::{Client, EpochId, HeightRecord, find_fork_height};
 use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +47,21 @@ pub(crate) fn recover_cache(
         truncate_cache(cache, &mut cursor, height, epochs)?;
     }
     Ok((cursor, cache.read_verified_height()?))
+}
+
+impl KeyCache {
+    /// Empties the cache if a restart has discarded its epoch and the ledger has none of that number.
+    /// A submitter that finds this out itself fails, since it has adopted the cache's height.
+    pub async fn clear_if_discarded(&self, client: &Client) -> Result<()> {
+        let mut cursor = self.recover_cursor()?;
+        // The submitter repeats a confirmation that fails, and reports its error.
+        if let Some(stored) = cursor.epoch
+            && matches!(client.confirm_stored_epoch(stored).await, Ok(false))
+        {
+            truncate_cache(self, &mut cursor, Height(0), client.epochs())?;
+        }
+        Ok(())
+    }
 }
 
 fn truncate_cache(

@@ -114,3 +114,24 @@ fn validators_without_their_data_make_no_host_delete_its_payments() {
         workspace.run_command(&format!("{runs} --timeout 5")).stderr.contains("and no restart")
     });
 }
+
+#[test]
+fn first_keyed_transfer_pays_after_a_restart_that_discards_two_seals() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    (0..2).for_each(|_| drop(rotate_key(&workspace, 2, "transfer")));
+    (0..10).for_each(|_| _ = submit_transfer(&workspace, 1, ""));
+    let transfer = "transfer --cluster net --from 0 --to 7 --amount 2 --key invoice-1";
+    workspace.expect_json(0, transfer);
+    // The repeat stores a cursor at the payment's height.
+    let height = workspace.expect_json(0, transfer)["height"].as_u64().unwrap();
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    let paths = list_profile_caches(&workspace, &devnet);
+    paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    wait_until("the ledger has resumed", || {
+        workspace.run_command("balance --cluster net --account 0").code == 0
+    });
+    assert_eq!(workspace.expect_json(0, transfer)["saved_earlier"], false);
+}
