@@ -4,10 +4,10 @@
 
 **Cause.** A key cache or payment index whose epoch was not on the chain deleted everything above height 0, although it was the only record of pruned payments.
 
-**Fix.** The two histories part at a restart before that epoch, so both keep their data through the first such restart. The discarded history may have had a lower restart of its own,
-so they read again whatever the validators still have. The key cache also deletes records that are later than the restart's header.
+**Tried and undone.** Both kept their data through the first restart before that epoch. But a host may have read those heights on the history of a restart that was later replaced.
+It then skipped heights of the restored history, and paid [a key](cache10-second-restart-pays-key-twice.md) or [a run](cache10-second-restart-pays-run-twice.md) twice, which is worse than a refusal.
 
-**Open.** A cache stores only the id of its last epoch, so it cannot show which earlier restarts it has followed, and loses the pruned payments above the ledger's first restart.
-Cutting at the last restart would keep discarded payments on a host that has missed two. The ids of all epochs would decide it, but no existing cache has them.
+**Open.** A cache stores only the id of its last epoch, so it cannot show where its history left the ledger's. The ids of all epochs would decide it, but no existing cache has them.
+After `history import` on one validator, before the hosts started, paid keys and runs returned their first results, and discarded and new ones were paid.
 
-**Test:** `restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host`, and the known failure `restart_that_discards_a_seal_keeps_the_keys_above_an_earlier_restart`. No test covers a discarded history with a restart of its own.
+**Test:** the known failure `restart_that_discards_a_seal_keeps_the_pruned_payments_of_a_host`.

@@ -4,8 +4,8 @@
 
 **Cause.** A quorum that lacked the cache's epoch counted as evidence that a restart had discarded it.
 
-**Fix.** That also needs a verified restart before that epoch. Without one, a gateway waits and a command fails, and both name the missing epoch.
+**Fix.** That also needs a verified restart. Without one, a gateway waits and a command fails, and both name the missing epoch.
 
-**Limit.** If the host knows an old restart but not the latest epochs, such validators still make it [cut at that restart](ops8-discarded-seal-erases-pruned-payments.md).
+**Limit.** If the host knows an old restart but not the latest epochs, such validators still make it [erase its data](ops8-discarded-seal-erases-pruned-payments.md).
 
 **Test:** `validators_without_their_data_make_no_host_delete_its_payments`.
