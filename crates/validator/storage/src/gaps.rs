@@ -70,7 +70,7 @@ impl Storage {
 
     /// Adds the proof of a finalized height. The caller has verified it.
     pub fn install_proof(&self, height: Height, proof: &SignedProof) -> Result<()> {
-        self.create_log_directory(&self.store.proofs)?;
+        self.create_subdirectory(&self.store.proofs.directory)?;
         let mut copier = self.store.proofs.start_copy();
         copier.append(height.0, &encode(proof))?;
         copier.finish()
@@ -82,7 +82,7 @@ impl Storage {
     }
 
     pub fn stage_history(&self) -> Result<StagedHistory> {
-        self.create_log_directory(&self.store.history.log)?;
+        self.create_subdirectory(&self.store.history.log.directory)?;
         SegmentWriter::create(&self.store.history.log.directory).map(StagedHistory)
     }
 

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use silverbrook_types::Height;
 
+use crate::disk::Directory;
 use crate::height_log::HeightLog;
 use crate::pruning::DAY_MS;
 use crate::voting_log::VotingState;
@@ -45,13 +46,13 @@ impl Storage {
     }
 
     fn repair_log(&self, log: &HeightLog) -> Result<()> {
-        self.create_log_directory(log)?;
+        self.create_subdirectory(&log.directory)?;
         log.repair_active()
     }
 
     /// A deleted data directory is not created again, because it would lack its lock and its marker.
-    pub(crate) fn create_log_directory(&self, log: &HeightLog) -> Result<()> {
-        if self.store.root.path.is_dir() { log.directory.create() } else { Ok(()) }
+    pub(crate) fn create_subdirectory(&self, directory: &Directory) -> Result<()> {
+        if self.store.root.path.is_dir() { directory.create() } else { Ok(()) }
     }
 
     /// Reads without the lock, so that no vote waits. A concurrent append may then look like damage,

@@ -269,6 +269,7 @@ impl Storage {
         quotas: &[u32],
         accounts: impl ExactSizeIterator<Item = Account>,
     ) -> Result<()> {
+        self.create_subdirectory(&self.store.snapshots.0)?;
         self.store.snapshots.write(height, quotas, accounts)?;
         let _aggregate = self.store.aggregate.value.lock();
         let finalized = self.get_finalized_height();

@@ -88,6 +88,34 @@ fn scan_rewrites_a_damaged_aggregate_and_voting_log() {
     assert_eq!(get_voted_round(&recovered), Some(9));
 }
 
+// Known failure: only the scan copies a deleted active segment, and an append renames it.
+#[test]
+#[should_panic(expected = "cannot rename")]
+fn deleted_active_segment_is_sealed_before_a_scan() {
+    let ledger = Ledger::generate(30, 1);
+    let Validator { storage, directory, .. } = Validator::new(&ledger, 1..3, 1);
+    for name in ["history", "proofs"] {
+        fs::remove_dir_all(directory.path().join(name)).unwrap();
+    }
+    for height in 3..=30 {
+        let result = storage.append(&[ledger.create_finalized(height)]);
+        result.unwrap_or_else(|error| panic!("{error}"));
+    }
+    assert_eq!(&storage.read_batch(Height(30)).unwrap(), ledger.get_batch(30));
+}
+
+#[test]
+fn snapshot_is_written_after_its_directory_is_deleted() {
+    let ledger = Ledger::generate(3, 1);
+    let Validator { storage, directory, .. } = Validator::new(&ledger, 1..4, 1);
+    fs::remove_dir_all(directory.path().join("snapshots")).unwrap();
+    ledger.write_snapshot(&storage, 2).unwrap();
+    assert_eq!(storage.read_snapshot(Height(2)).unwrap().unwrap().accounts, ledger.states[2]);
+
+    fs::remove_dir_all(directory.path()).unwrap();
+    assert!(ledger.write_snapshot(&storage, 3).is_err() && !directory.path().exists());
+}
+
 #[test]
 fn active_segment_with_a_damaged_header_is_set_aside() {
     let ledger = Ledger::generate(30, 1);
