@@ -9,7 +9,7 @@ use silverbrook_types::Height;
 use super::{Fixtures, assert_contains, open_storage};
 use crate::epochs::CLUSTER;
 use crate::harness::{Devnet, Workspace, lock_machine, wait_until};
-use crate::storage::damage_batch;
+use crate::storage::{damage_batch, install_restart_with_options};
 
 /// Saves a transfer, stops validator 0, and leaves it the fixture's snapshot of height 1, which is far
 /// below the deduplication window. Returns the command that reads a balance there, and its result.
@@ -83,6 +83,44 @@ fn lost_proof_is_replaced_from_a_snapshot_whose_batch_is_damaged() {
         assert!(!log.contains("cannot replace a lost proof"), "{log}");
         log.contains("proved a height again")
     });
+}
+
+// Known failure: the aggregate cannot advance without the batch at its height, and an offer of state
+// sync needs that batch's certificate.
+#[test]
+#[should_panic(expected = "the aggregate cannot advance without batch 1")]
+fn peers_sync_from_a_validator_that_lost_the_batch_of_its_aggregate() {
+    let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
+    let (devnet, read, expected) = stop_with_first_snapshot(&workspace);
+    devnet.kill_validators(&[1, 2, 3]);
+    (1..4).for_each(|index| fs::remove_dir_all(devnet.get_field(index, "data_dir")).unwrap());
+
+    // While batch 2 is damaged, validator 0 resumes at height 1 and aggregates no further.
+    fs::remove_file(workspace.get_path("net/validator-0/data/aggregate")).unwrap();
+    damage_batch(&devnet, 0, 2);
+    let validator = devnet.start_validator(&workspace, 0, &[]);
+    let options = format!("--genesis-root {genesis_root} --url {}", devnet.get_field(0, "api_url"));
+    let audited =
+        workspace.expect_json(0, &format!("audit {options} --min-height 1 --timeout 300"));
+    assert_eq!(audited["height"], 1);
+    drop(validator);
+    // The second flip of the bit repairs batch 2.
+    damage_batch(&devnet, 0, 2);
+    damage_batch(&devnet, 0, 1);
+
+    install_restart_with_options(&workspace, "");
+    let validators = [0, 1, 2, 3].map(|index| devnet.start_validator(&workspace, index, &[]));
+    let peer_read = read.replace("--validator 0", "--validator 1");
+    let short_read = peer_read.replace(CLUSTER, "--cluster net --timeout 2");
+    wait_until("validator 1 serves the saved balance", || {
+        let log = validators[0].read_log();
+        let has_failed = log
+            .lines()
+            .any(|line| line.contains("an aggregation job failed") && line.contains("height 1 "));
+        assert!(!has_failed, "the aggregate cannot advance without batch 1: {log}");
+        workspace.run_command(&short_read).code == 0
+    });
+    assert_eq!(workspace.expect_json(0, &peer_read)["balance"], expected);
 }
 
 #[test]
