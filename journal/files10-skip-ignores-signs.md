@@ -4,7 +4,7 @@
 
 **Cause.** A spelling omits all punctuation. The comparison restored only the count of plus signs, and the record of a skip restored nothing.
 
-**Fix.** Only listed separators may differ: spaces, `/ \ _ : ; #`, quotes, a hyphen between letters or digits, and a point or comma that starts no number. Every other character must be equal,
+**Fix.** Only listed separators may differ: spaces, `/ \ _ : ; #`, straight quotes, a hyphen between letters or digits, and a point or comma that starts no number. Every other character must be equal,
 and in the same position. The record of a skip has those characters and the decimals of a reference, and the exact text of an id.
 
 **Cost.** `Fee - May` is refused after `Fee May`, and so is the id `FEE-1` after a skip of `fee-1`. Both were skipped.

@@ -4,8 +4,8 @@
 
 **Cause.** The second command paired with the uncounted payment, and hid it from every other `transfer`.
 
-**Fix.** The index records which payment was first counted for an invoice. A `transfer` that skips that invoice again returns this payment.
+**Tried and undone.** The index recorded which payment was first counted for an invoice, and a `transfer` that skipped that invoice again returned this payment. That [left a recurring payment unpaid](files12-recurring-transfer-skipped-forever.md), which is as bad and needs only plain use.
 
-**Limit.** If `transfer` has reported every equal payment without a reference, a `transfer` under another key is still a new payment, as `resemblance::transfer_that_was_skipped_is_skipped_again` requires.
+**Open.** A command with the same reference and another key is either a retry or the next payment, and the two look alike. For the same reason a keyless retry pays if a keyed one has skipped the only such payment.
 
-**Test:** `skips::transfer_for_a_counted_invoice_leaves_the_other_payment`.
+**Tests:** the known failures `transfer_for_a_counted_invoice_leaves_the_other_payment` and `keyless_retry_returns_the_payment_that_a_keyed_one_has_skipped`.

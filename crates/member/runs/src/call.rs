@@ -212,18 +212,9 @@ async fn find_payment(
     let Some(file) = file.filter(has_reference) else { return Ok(None) };
     index.synchronize_feed(ledger, checked.height).await?;
     let findings = index.read_snapshot(|| {
-        let search_payments = |counted_rows| {
-            let identity = Identity::Call { has_key, digest, counted_rows };
-            search_index(index, &file, &file.payments.iter().collect_vec(), identity)
-        };
-        let mut findings = search_payments(None)?;
-        if !findings.pairs.is_empty() {
-            // A skip hides its payment from other commands, so a counted invoice must not take a second one.
-            let counted = search_payments(Some(&file.rows))?;
-            if counted.pairs.len() == findings.pairs.len() {
-                findings.pairs = counted.pairs;
-            }
-        }
+        let identity = Identity::Call { has_key, digest };
+        let mut findings =
+            search_index(index, &file, &file.payments.iter().collect_vec(), identity)?;
         move_reused_pairs(index, &file, &mut findings)?;
         if !(findings.is_empty() || skips_paid && findings.is_paired()) {
             return Err(Doubt::from_similar_call(index, &findings)?.into());

@@ -80,6 +80,13 @@ impl ReferenceForms {
         }
     }
 
+    /// Ignores their positions, which a reordered date shifts. A number's sign is part of its value.
+    fn has_same_signs(&self, other: &Self) -> bool {
+        let [left, right] =
+            [self, other].map(|it| list_signs(&it.text).into_iter().map(|(_, sign)| sign));
+        left.eq(right) || [self, other].iter().all(|it| parse_decimal(&it.text).is_some())
+    }
+
     /// Whether both have the same words, and the same numbers in any order, apart from a time of midnight.
     fn has_same_tokens(&self, other: &Self) -> bool {
         let [left, right] = [self, other].map(|Self { text, .. }| {
@@ -164,6 +171,7 @@ pub(crate) fn is_rewritten_reference(left: &Reference, right: &Reference) -> boo
         left.has_same_tokens(&right)
             && left.has_common_value(&right)
             && !(left.spelling == right.spelling && left.is_other_number(&right))
+            && left.has_same_signs(&right)
             && list_separators(&left.text) != list_separators(&right.text)
             && [&left, &right].iter().all(|it| is_whole_value(&it.text))
             && [&left, &right].iter().all(|it| it.list_values().iter().all_equal())

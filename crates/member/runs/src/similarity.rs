@@ -16,8 +16,8 @@ use crate::name::RunId;
 use crate::pairing::{Candidates, pair_payments};
 use crate::payment::Payment;
 use crate::record::{Namespace, SavedTransfer, compute_position, compute_transfer_id};
-use crate::skipped_rows::{is_counted_for_rows, is_payment_counted};
-use crate::{Index, LedgerTime, PaymentFile, PaymentRow, RunSummary};
+use crate::skipped_rows::is_payment_counted;
+use crate::{Index, LedgerTime, PaymentFile, RunSummary};
 
 /// A search first reads this many more transfers than it has rows, since some have other amounts.
 const EXTRA_CANDIDATES: usize = 3;
@@ -42,8 +42,6 @@ pub(crate) enum Identity<'a> {
     Call {
         has_key: bool,
         digest: KeyDigest,
-        /// If given, an equal amount relates only the payments that `--skip-paid` has counted for these rows.
-        counted_rows: Option<&'a [PaymentRow]>,
     },
     Run(RunId),
     /// A file that is paid as one keyed call, with the transfers that its caller may know of.
@@ -230,13 +228,10 @@ fn list_candidates(
                 Identity::KeyedFile { is_visible, .. } => Ok(is_visible(&saved.transfer)
                     && (!is_by_amount_alone || saved.get_run().is_some())),
                 // No spreadsheet comes between two commands, so an equal amount alone suggests no retry.
-                Identity::Call { digest, counted_rows, .. }
+                Identity::Call { digest, .. }
                     if kind == FingerprintKind::Amount
                         && query.omission != Omission::MisreadReference =>
                 {
-                    if let Some(rows) = counted_rows {
-                        return is_counted_for_rows(index, rows, saved);
-                    }
                     let id = compute_transfer_id(saved.request_id, saved.index);
                     Ok(index.may_be_retried(&saved.request_id.0, digest)?
                         && index.may_be_retried(&id.0, digest)?)

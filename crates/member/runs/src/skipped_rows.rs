@@ -9,6 +9,7 @@ use crate::error::Result;
 use crate::payment::get_user_id;
 use crate::record::SavedTransfer;
 use crate::reference::list_decimals;
+use crate::row_id::is_integer;
 use crate::similarity::Findings;
 use crate::spelling::{Spelling, list_signs};
 use crate::{Index, PaymentFile, PaymentRow};
@@ -26,7 +27,6 @@ pub(crate) fn list_skip_markers(
         for [of_payment, of_row] in list_markers(row, saved) {
             // A row that was counted earlier leaves an uncounted payment to another.
             ids.extend((!is_counted || is_payment_counted(index, saved)?).then_some(of_payment));
-            ids.extend((!is_counted).then(|| compute_pair_marker([of_payment, of_row])));
             ids.push(of_row);
         }
     }
@@ -74,24 +74,6 @@ pub(crate) fn is_payment_counted(index: &Index, saved: &SavedTransfer) -> Result
     Ok(is_marked("id")? || is_marked("reference")?)
 }
 
-/// Whether `saved` is the payment that was first counted for one of `rows`.
-pub(crate) fn is_counted_for_rows(
-    index: &Index,
-    rows: &[PaymentRow],
-    saved: &SavedTransfer,
-) -> Result<bool> {
-    for markers in rows.iter().flat_map(|row| list_markers(row, saved)) {
-        if index.is_reported(&compute_pair_marker(markers).0)? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-fn compute_pair_marker(markers: [KeyDigest; 2]) -> KeyDigest {
-    KeyDigest::compute("skipped pair", &markers)
-}
-
 fn is_row_counted(index: &Index, row: &PaymentRow, saved: &SavedTransfer) -> Result<bool> {
     let Some([_, of_row]) = list_markers(row, saved).into_iter().next() else { return Ok(false) };
     index.is_reported(&of_row.0)
@@ -124,7 +106,10 @@ fn list_markers(row: &PaymentRow, saved: &SavedTransfer) -> Vec<[KeyDigest; 2]> 
     let has_own_reference =
         row.reference != Reference::default() && saved.get_reference() == Reference::default();
     let scope = (row.transfer.to, row.transfer.amount);
-    let of_id = id.map(|text| KeyDigest::compute("skipped id", &(text, scope)));
+    let of_id = id.map(|text| {
+        let text = if is_integer(text) { text.trim_start_matches('0') } else { text };
+        KeyDigest::compute("skipped id", &(text, scope))
+    });
     let of_reference = has_own_reference.then(|| {
         let text = row.reference.to_string();
         let signs = list_signs(&text).into_iter().map(|(index, sign)| (index, u32::from(sign)));
