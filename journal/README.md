@@ -111,6 +111,7 @@ time. The current rules and figures are in [docs/](../docs).
 
 ## Bugs
 
+- [Reading an archive gave a profile a discarded seal](archive-read-caches-discarded-seal.md)
 - [An archived statement that started after its end succeeded](archived-statement-starts-after-end.md)
 - [Archives of a discarded restart stood for the ledger](archives-of-repeated-restarts.md)
 - [An expiry chose the archives of a discarded restart](archives-ordered-by-expiry.md)
@@ -128,6 +129,9 @@ time. The current rules and figures are in [docs/](../docs).
 - [Scheduled pruning undid an import](backup-schedule-prunes-import-at-once.md)
 - [`backup verify` passed a damaged file of quotas](backup-verify-skips-quotas.md)
 - [A wiped validator was ready before it had its history](backup-wiped-validator-ready-before-refetch.md)
+- [A discarded call of release 1 got the result of another call](cache10-release-1-key-reports-other-payment.md)
+- [A key was paid twice after one restart had replaced another](cache10-second-restart-pays-key-twice.md)
+- [A run was paid twice after one restart had replaced another](cache10-second-restart-pays-run-twice.md)
 - [`audit --follow` ignored `--min-height`](client-audit-follow-ignores-min-height.md)
 - [A pause of the own validator hid kept history for two minutes](client-brief-pause-hides-kept-history.md)
 - [A dry run exited with 0 without its output](client-dry-run-exits-0-without-output.md)
@@ -235,6 +239,12 @@ time. The current rules and figures are in [docs/](../docs).
 - [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
 - [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
 - [A row that was corrected in the whole file was not compared with its run](files-whole-file-correction-not-compared.md)
+- [`--skip-paid` counted a reference with another sign as paid](files10-skip-ignores-signs.md)
+- [`transfer --skip-paid` for a counted invoice took the next invoice's payment](files10-transfer-skip-takes-second-payment.md)
+- [A counted invoice takes a second payment once its row has an id](files12-counted-invoice-with-id-takes-second-payment.md)
+- [A monthly `transfer --skip-paid` returned the first month's payment for good](files12-recurring-transfer-skipped-forever.md)
+- [A run that had skipped a row was refused after a spreadsheet saved its file](files12-resaved-run-refused-after-skip.md)
+- [`--skip-paid` ignored the sign of a date in another notation](files12-rewritten-date-ignores-sign.md)
 - [An invoice was paid again after a wrong code page](files2-code-page-pays-again.md)
 - [A retry reported an earlier payment as concurrent](files2-false-concurrent-payment.md)
 - [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
@@ -265,6 +275,9 @@ time. The current rules and figures are in [docs/](../docs).
 - [After an outage, `transfer --skip-paid` returned an older payment](files8-skip-paid-after-outage.md)
 - [`--skip-paid` took `aFRR- 2027-01` for the paid `aFRR+ 2027-01`](files8-skip-paid-drops-other-sign.md)
 - [`--skip-paid` counted one payment for a new invoice in every run](files8-skip-paid-reuses-one-payment.md)
+- [Payments that an earlier build adds to an upgraded index lack fingerprints](files9-index-shared-with-earlier-build.md)
+- [A refused `transfer --skip-paid` advised `--skip-paid`](files9-refused-skip-advises-skip.md)
+- [References that shared the fingerprint of a month made a check quadratic](files9-shared-fingerprint-stalls-runs.md)
 - [The guide blamed validators for a restart that `audit --follow` reported](follower-across-a-restart.md)
 - [A gateway that started on an idle ledger called a kept height discarded](gate6-idle-gateway-calls-kept-height-discarded.md)
 - [`/ready` stayed 200 while a full call log refused every token](gate6-ready-with-full-call-log.md)
@@ -313,6 +326,9 @@ time. The current rules and figures are in [docs/](../docs).
 - [A restart's key did not void another key file of the same halt](keys9-restart-voids-no-key-file-of-its-halt.md)
 - [Load during a large genesis proof stalled validators and exhausted memory](large-genesis-under-load.md)
 - [A few small requests starved a large one](large-request-starved.md)
+- [A slow validator made a listing refresh the epochs after every page](last12-slow-majority-refreshes-every-page.md)
+- [An empty directory at `archive_dir` hides the archives from a restart](last12-start-recreates-absent-archive-directory.md)
+- [A statement of kept heights failed after a restart](last12-statement-of-kept-heights-fails.md)
 - [A command that started before a restarted ledger waited for a discarded height](late-restart-blocks-command.md)
 - [A running validator did not restore a deleted `history/`](late8-running-validator-never-restores-history-directory.md)
 - [A light member waits for one request of each heavy member](light-member-behind-equal-requests.md)
@@ -390,6 +406,12 @@ time. The current rules and figures are in [docs/](../docs).
 - [Approving two restarts signed two headers of one height](restart-signs-two-headers.md)
 - [A validator that left a superseded restart logged a fatal error](restart-superseded-logs-fatal-error.md)
 - [Commands failed without a cause while a restarted ledger waited](restart-wait-fails-commands.md)
+- [An absent `archive_dir` counted as empty in a restart](restart10-absent-archive-directory-passes-restart.md)
+- [`feed --follow` reported an outage after a restart that discarded a seal](restart10-feed-misses-restart-that-discards-seal.md)
+- [The first keyed payment after a restart that discarded two seals timed out](restart10-first-payment-waits-after-discarded-seals.md)
+- [A rotation by root left a lock file that blocked the owner's rotations](restart10-root-rotation-leaves-unusable-lock.md)
+- [A search or statement joined pages from before and after a restart](restart10-search-and-statement-mix-histories.md)
+- [A second proposal cancelled the archive evidence of a member that refused the first](restart10-second-proposal-skips-archive-consent.md)
 - [An approver voted in the ended epoch once its volume was back](restart2-approver-votes-with-remounted-volume.md)
 - [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
 - [A replaced host approved a restart a second time](restart2-lost-host-approves-again.md)
@@ -426,5 +448,10 @@ time. The current rules and figures are in [docs/](../docs).
 - [Pruning passed heights that no archive held](store-prune-skips-unarchived-gap.md)
 - [Scattered damage halted the ledger with stale reads](store-scattered-damage-halts-with-stale-reads.md)
 - [The voting log grew across starts](store-voting-log-grows-across-restarts.md)
+- [A damaged batch at the aggregate's height blocks state sync](store11-damaged-aggregate-batch-blocks-state-sync.md)
+- [A validator exits if a deleted active segment fills before the scan](store11-deleted-active-segment-stops-validator.md)
+- [A restart does not void a key file from after its proposal](store11-key-file-after-proposal-stays-valid.md)
+- [A deleted `history/` stopped a validator that had a sealed segment](store9-deleted-history-directory-stops-validator.md)
+- [Other users of a snapshot still needed the batch at its height](store9-snapshot-without-its-batch.md)
 - [A repeated `transfer --skip-paid` paid again](transfer-skip-paid-twice-pays-again.md)
 - [One 500 under power loss was not reproduced](validator-500-under-power-loss.md)

@@ -8,6 +8,6 @@
 
 **Cost.** On a replacement host without archives, the operator must create the empty directory, as the refusal says.
 
-**Limit.** If `archive_dir` is itself the mount point, an unmounted volume looks like an empty one.
+**Limit.** [An empty directory](last12-start-recreates-absent-archive-directory.md) at that path still passes.
 
 **Test:** `restart_is_refused_while_archive_dir_is_absent`.

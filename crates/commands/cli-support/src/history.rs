@@ -18,6 +18,8 @@ use crate::session::{LedgerArguments, Session};
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// No ledger halts, restarts and passes its discarded heights within this time.
 const REFRESH_LIFETIME_MS: u64 = 500;
+/// A refresh is valid this many times its own duration longer, so slow validators delay a listing little.
+const REFRESH_DURATION_FACTOR: u64 = 10;
 /// Applies while a read waits or most validators are down, when one refresh may take 2 s.
 const REFRESH_RETRY_INTERVAL_MS: u64 = 5000;
 
@@ -85,9 +87,11 @@ pub fn warn_if_pruned(pruned_height: Option<Height>) {
 }
 
 /// Reads the pages of one listing. A cursor names no epoch, so a read fails if a restart has discarded
-/// the highest height that `client` had verified for the earlier pages.
+/// the highest height that `client` had verified for the earlier pages, unless the listing ends earlier.
 pub struct PageReader<'a> {
     client: &'a Client,
+    /// The last height of the listing, if it has one.
+    to_height: Option<Height>,
     has_read_page: bool,
     /// A page that ends in this range of Unix times needs no refresh of the epochs. A monotonic clock
     /// would omit a suspension of the host.
@@ -95,10 +99,11 @@ pub struct PageReader<'a> {
 }
 
 impl<'a> PageReader<'a> {
-    pub fn new(client: &'a Client) -> Self {
+    pub fn new(client: &'a Client, to_height: Option<Height>) -> Self {
         let now_ms = get_unix_time_ms();
         Self {
             client,
+            to_height,
             has_read_page: false,
             checked_range_ms: now_ms..now_ms + REFRESH_LIFETIME_MS,
         }
@@ -126,7 +131,7 @@ impl<'a> PageReader<'a> {
             let now_ms = get_unix_time_ms();
             if client.get_highest_header() == header && !self.checked_range_ms.contains(&now_ms) {
                 let lifetime_ms = match self.refresh_epochs().await? {
-                    true => REFRESH_LIFETIME_MS,
+                    true => compute_lifetime_ms(get_unix_time_ms().saturating_sub(now_ms)),
                     false => REFRESH_RETRY_INTERVAL_MS,
                 };
                 self.checked_range_ms = now_ms..now_ms + lifetime_ms;
@@ -163,6 +168,7 @@ impl<'a> PageReader<'a> {
     fn check_height(&self, verified: Option<HeightRecord>) -> anyhow::Result<()> {
         if let Some(record) = verified
             && let Some(height) = record.find_discarding_restart(self.client.epochs())
+            && self.to_height.is_none_or(|to_height| to_height > height)
         {
             anyhow::bail!(
                 "the ledger was restarted after height {height}, but this command had verified \
@@ -174,6 +180,11 @@ impl<'a> PageReader<'a> {
         }
         Ok(())
     }
+}
+
+/// Counts from the start of a refresh that most validators have answered within `duration_ms`.
+fn compute_lifetime_ms(duration_ms: u64) -> u64 {
+    (REFRESH_LIFETIME_MS + REFRESH_DURATION_FACTOR * duration_ms).min(REFRESH_RETRY_INTERVAL_MS)
 }
 
 /// Repeats `call` while the validator is unreachable or names a retry delay. A final refusal is
@@ -201,4 +212,20 @@ pub async fn retry_call<T>(
     };
     let result = tokio::time::timeout(timeout, repeat_call).await;
     result.unwrap_or_else(|_| Err(anyhow!("no result within {timeout:?}: {last_error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_refresh_takes_at_most_half_of_its_lifetime() {
+        for duration_ms in [0, 100, 550, 2000] {
+            let lifetime_ms = compute_lifetime_ms(duration_ms);
+            assert!(
+                (2 * duration_ms..=5000).contains(&lifetime_ms),
+                "{duration_ms}: {lifetime_ms}"
+            );
+        }
+    }
 }

@@ -76,7 +76,7 @@ impl Arguments {
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
         let mut pruned_height = None;
-        let mut pages = PageReader::new(&session.client);
+        let mut pages = PageReader::new(&session.client, query.to_height);
         loop {
             let page = pages.read_next_page(|| reader.read_feed(member, &query)).await?;
             warn_if_pruned(page.pruned_height);

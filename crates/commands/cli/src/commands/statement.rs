@@ -205,7 +205,7 @@ impl Arguments {
             wait_ms: Some(self.history.timeout.as_millis() as u64),
             ..StatementQuery::default()
         };
-        let mut pages = PageReader::new(&session.client);
+        let mut pages = PageReader::new(&session.client, query.to_height);
         let mut page = pages.read_next_page(|| reader.read_statement(self.account, query)).await?;
         let summary = Summary {
             from_height: page.from_height,

@@ -87,6 +87,23 @@ fn restart_is_refused_while_archive_dir_is_absent() {
     workspace.expect_json(0, &format_approval(0));
 }
 
+// Known failure: nothing outside `archive_dir` records that it had archives.
+#[test]
+#[should_panic(expected = "exit 0")]
+fn restart_is_refused_while_an_empty_directory_hides_the_archives() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (devnet, _) = start_with_backup(&workspace);
+    let saved_height = submit_transfer(&workspace, 0, "");
+    wait_for_height(&workspace, 0, saved_height);
+    let name = configure_archive_directory(&workspace, 0);
+    export_history(&workspace, 0, &name);
+    halt_ledger(&workspace, &devnet, saved_height, &[0, 1, 2, 3]);
+    fs::rename(workspace.get_path(&name), workspace.get_path("unmounted")).unwrap();
+    fs::create_dir(workspace.get_path(&name)).unwrap();
+    propose_restart(&workspace, 0);
+    workspace.expect_error(2, &format_approval(0), "archive_dir");
+}
+
 #[test]
 fn archived_height_needs_consent_if_only_other_members_accepted_its_loss() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());

@@ -1,8 +1,8 @@
 //! A feed's cursor across a restart of the ledger.
 
-use std::io::Read;
+use std::io::{PipeReader, Read};
 
-use super::restart::propose_restart;
+use super::restart::{propose_restart, wait_for_height};
 use super::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
 use super::{rotate_key, submit_transfer};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
@@ -63,23 +63,30 @@ fn running_feed_names_a_restart_that_discards_a_seal() {
     assert!(feed.read_log().contains("restart has discarded a seal"), "{}", feed.read_log());
 }
 
+/// Pays more rows than one page holds.
+fn submit_rows(workspace: &Workspace) {
+    let rows: String = (0..1500).map(|index| format!("0,1,1,Fee,row-{index}\n")).collect();
+    workspace.write_file("rows.csv", format!("from,to,amount,reference,id\n{rows}"));
+    workspace.expect_json(0, "submit --cluster net --transfers rows.csv");
+}
+
+fn start_blocked_listing(workspace: &Workspace, command: &str) -> (Process, PipeReader) {
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let process = workspace.start_command_with_output(command, &writer);
+    // The first page exceeds the pipe's capacity, so the command blocks before the second.
+    reader.read_exact(&mut [0; 1024]).unwrap();
+    (process, reader)
+}
+
 #[test]
 fn blocked_search_and_statement_fail_after_a_restart_that_discards_their_heights() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
-    let rows: String = (0..1500).map(|index| format!("0,1,1,Fee,row-{index}\n")).collect();
-    workspace.write_file("rows.csv", format!("from,to,amount,reference,id\n{rows}"));
-    workspace.expect_json(0, "submit --cluster net --transfers rows.csv");
+    submit_rows(&workspace);
     let height = submit_transfer(&workspace, 0, "");
     let commands =
         [format!("{FEED} --reference Fee"), "statement --cluster net --account 0".into()];
-    let listings = commands.map(|command| {
-        let (mut reader, writer) = std::io::pipe().unwrap();
-        let process = workspace.start_command_with_output(&command, &writer);
-        // The first page exceeds the pipe's capacity, so the command blocks before the second.
-        reader.read_exact(&mut [0; 1024]).unwrap();
-        (process, reader)
-    });
+    let listings = commands.map(|command| start_blocked_listing(&workspace, &command));
     let restart_height = restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
     submit_transfers_past(&workspace, height + 10);
     for (mut process, reader) in listings {
@@ -107,4 +114,22 @@ fn stored_cursor_of_a_discarded_height_is_refused() {
     submit_transfers_past(&workspace, height);
     let code = workspace.run_command(&format!("{FEED} --cursor {cursor}")).code;
     assert_ne!(code, 0, "the feed has accepted a cursor of discarded heights");
+}
+
+#[test]
+fn blocked_statement_completes_after_a_restart_that_keeps_its_heights() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    submit_rows(&workspace);
+    let kept_height = submit_transfer(&workspace, 0, "");
+    wait_for_height(&workspace, 0, kept_height);
+    workspace
+        .expect_json(0, "backup create --config net/validator-0/node.toml --output old-backup");
+    let height = submit_transfers_past(&workspace, kept_height + 3);
+    let statement = format!("statement --cluster net --account 0 --to-height {kept_height}");
+    let (mut process, reader) = start_blocked_listing(&workspace, &statement);
+    assert!(restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]) < height);
+    submit_transfers_past(&workspace, height);
+    let output = std::io::read_to_string(reader).unwrap();
+    assert_eq!(process.wait_for_exit(), Some(0), "{}", output.lines().last().unwrap());
 }
