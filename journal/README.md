@@ -278,7 +278,10 @@ time. The current rules and figures are in [docs/](../docs).
 - [Payments that an earlier build adds to an upgraded index lack fingerprints](files9-index-shared-with-earlier-build.md)
 - [A refused `transfer --skip-paid` advised `--skip-paid`](files9-refused-skip-advises-skip.md)
 - [References that shared the fingerprint of a month made a check quadratic](files9-shared-fingerprint-stalls-runs.md)
+- [A feed of kept heights waited for a discarded height](final13-feed-of-kept-heights-times-out.md)
 - [A gateway's CSV statement had rows of two histories](final13-gateway-csv-mixes-histories.md)
+- [A gateway that was paused during a restart paid a key twice](final13-paused-gateway-pays-key-twice.md)
+- [`--skip-paid` refused a date with an abbreviated month](final13-skip-paid-refuses-abbreviated-month.md)
 - [The guide blamed validators for a restart that `audit --follow` reported](follower-across-a-restart.md)
 - [A gateway that started on an idle ledger called a kept height discarded](gate6-idle-gateway-calls-kept-height-discarded.md)
 - [`/ready` stayed 200 while a full call log refused every token](gate6-ready-with-full-call-log.md)

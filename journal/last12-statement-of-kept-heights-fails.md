@@ -4,6 +4,6 @@
 
 **Cause.** It compared the restart with the profile's verified height, and not with its own last height.
 
-**Fix.** A listing that ends at or below the restart's height continues.
+**Fix.** A statement or search that ends at or below the restart's height continues.
 
 **Test:** `blocked_statement_completes_after_a_restart_that_keeps_its_heights`.

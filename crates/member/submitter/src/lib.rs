@@ -163,6 +163,8 @@ struct State {
     /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
     /// digest is that of the height's header.
     checked_history: Mutex<(Epoch, Height, Option<Digest>)>,
+    /// The Unix time of the last periodic check for a restart.
+    checked_at_ms: AtomicU64,
     /// The client's state store has at least this height.
     persisted_height: AtomicU64,
     /// The verified height at the start. Any record above it has a certificate in this process.
@@ -239,6 +241,7 @@ impl Submitter {
             start_height: height,
             start_epoch: epoch,
             checked_history: Mutex::new((epoch, height, digest)),
+            checked_at_ms: silverbrook_client::get_unix_time_ms().into(),
             client,
             signer,
             config,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use silverbrook_client::{Client, EpochId, HeightRecord, find_fork_height};
+use silverbrook_client::{Client, EpochId, HeightRecord, find_fork_height, get_unix_time_ms};
 use silverbrook_types::{Digest, Epoch, EpochHistory, Height};
 use tokio::time::{Instant, sleep};
 
@@ -16,6 +16,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the calls that a validator causes by reporting an epoch that does not exist.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
+/// A process that was paused for longer may have missed a restart.
+const MAX_PAUSE_MS: u64 = 1000;
+const MAX_REFRESH_ATTEMPTS: usize = 3;
 
 impl LaneCursor {
     pub(crate) fn get_epoch_number(&self) -> Epoch {
@@ -112,6 +115,18 @@ impl State {
         Ok(())
     }
 
+    /// A `checked_height` names no epoch, so a request under a discarded one could pay a key again.
+    pub(crate) async fn wait_for_recent_check(&self) {
+        while !self.is_check_recent() {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Uses the wall clock, because a monotonic one omits a suspension of the host.
+    fn is_check_recent(&self) -> bool {
+        get_unix_time_ms().abs_diff(self.checked_at_ms.load(Ordering::Acquire)) <= MAX_PAUSE_MS
+    }
+
     /// Fails the submitter unless `cursor` is on the history that the client knows.
     pub(crate) fn check_cursor(&self, cursor: &LaneCursor) -> Result<()> {
         self.check_history()?;
@@ -174,7 +189,13 @@ pub(crate) async fn follow_epochs(state: Arc<State>) -> Result<()> {
     };
     let check_history = async {
         loop {
+            let mut now_ms = get_unix_time_ms();
+            if !state.is_check_recent() {
+                refresh_after_pause(&state).await?;
+                now_ms = get_unix_time_ms();
+            }
             state.check_history()?;
+            state.checked_at_ms.store(now_ms, Ordering::Release);
             sleep(CHECK_INTERVAL).await;
         }
     };
@@ -185,19 +206,34 @@ pub(crate) async fn follow_epochs(state: Arc<State>) -> Result<()> {
     }
 }
 
+/// The first attempts may fail on the connections from before the pause.
+async fn refresh_after_pause(state: &State) -> Result<()> {
+    for _ in 0..MAX_REFRESH_ATTEMPTS {
+        if state.client.refresh_epochs().await {
+            break;
+        }
+    }
+    check_seals(state).await
+}
+
+async fn check_seals(state: &State) -> Result<()> {
+    if state.client.has_discarded_seal().await {
+        tracing::error!(
+            "a restart has discarded an epoch that this host had verified; delete the files \
+             epochs-* and verified-* beside the profile"
+        );
+        return Err(SubmitterError::DiscardedHeight(state.client.get_verified_height()));
+    }
+    Ok(())
+}
+
 /// Fails if a restart has discarded a seal that the client knows. That follows an outage, and keeps
 /// the lane from being read.
 async fn compare_chains(state: &State) -> Result<()> {
     loop {
         state.quorum.wait_for_quorum().await;
         state.client.refresh_epochs().await;
-        if state.client.has_discarded_seal().await {
-            tracing::error!(
-                "a restart has discarded an epoch that this host had verified; delete the files \
-                 epochs-* and verified-* beside the profile"
-            );
-            return Err(SubmitterError::DiscardedHeight(state.client.get_verified_height()));
-        }
+        check_seals(state).await?;
         let due_at = Instant::now() + MIN_COMPARISON_INTERVAL;
         while state.quorum.check_quorum().is_ok()
             && (state.follower_error.lock().is_none() || Instant::now() < due_at)

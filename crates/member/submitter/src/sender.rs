@@ -153,6 +153,7 @@ async fn send_request(
     let Some(expiry_ms) = calls.iter().map(|call| call.accepted().expiry_ms).min() else {
         return Ok(());
     };
+    state.wait_for_recent_check().await;
     let budget = get_budget(&calls[0]);
     let guard = budget.map(Budget::create_guard_call);
     let contents = calls.iter().flat_map(|call| call.submission().create_calls()).chain(guard);

@@ -76,7 +76,9 @@ impl Arguments {
             wait_ms: Some(FOLLOW_WAIT_MS),
         };
         let mut pruned_height = None;
-        let mut pages = PageReader::new(&session.client, query.to_height);
+        // Only a search needs no certificate of the verified height, and so can outlast its loss.
+        let to_height = query.to_height.filter(|_| query.reference.is_some());
+        let mut pages = PageReader::new(&session.client, to_height);
         loop {
             let page = pages.read_next_page(|| reader.read_feed(member, &query)).await?;
             warn_if_pruned(page.pruned_height);

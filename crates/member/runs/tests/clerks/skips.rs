@@ -47,6 +47,7 @@ async fn reference_with_another_sign_or_number_is_not_skipped() {
         (["Band 1.05 MW", "Band 1.5 MW"], RESEMBLES),
         (["Lot 17-1", "Lot171"], RESEMBLES),
         (["2027-01-09 +", "09.01.2027 -"], RESEMBLES),
+        (["09 janv. 2027", "09-janv.-2027"], Ok(0)),
         (["+4930123", "4930123"], Ok(0)),
         (["Fee 09.01.2027", "Fee 9.1.2027"], Ok(0)),
         (["Fee 01.2027", "FEE 1/2027"], Ok(0)),

@@ -1,7 +1,11 @@
-//! A gateway that starts while the ledger is halted, before any validator shows the restart.
+//! A gateway that starts while the ledger is halted, or that is paused throughout its restart.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::restart::{delete_data_directories, propose_restart};
@@ -9,7 +13,7 @@ use super::restart_evidence::{
     complete_restart, delete_certificates, halt_ledger, list_profile_caches, start_with_backup,
 };
 use super::{rotate_key, submit_transfer};
-use crate::gateway::{CREATE, Caller, RESTART, start_gateway};
+use crate::gateway::{CREATE, Caller, RESTART, start_gateway, start_gateway_in};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 fn pay_key(caller: &Caller, key: &str) -> u64 {
@@ -134,4 +138,65 @@ fn first_keyed_transfer_pays_after_a_restart_that_discards_two_seals() {
         workspace.run_command("balance --cluster net --account 0").code == 0
     });
     assert_eq!(workspace.expect_json(0, transfer)["saved_earlier"], false);
+}
+
+/// Sends a call to a gateway that may be paused, without reading the response.
+fn start_payment(caller: &Caller, key: &str) -> TcpStream {
+    let body = json!({ "transfers": [{ "from": 0, "to": 7, "amount": "2" }] }).to_string();
+    let address = caller.url.trim_start_matches("http://");
+    let mut socket = TcpStream::connect(address).unwrap();
+    let request = format!(
+        "POST /v1/transfers HTTP/1.1\r\nhost: {address}\r\nauthorization: Bearer {}\r\n\
+         idempotency-key: {key}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
+        caller.token,
+        body.len()
+    );
+    socket.write_all(request.as_bytes()).unwrap();
+    socket
+}
+
+/// Each gateway races with its detection of the restart, so there are several.
+#[test]
+fn gateway_that_is_paused_during_a_restart_pays_no_key_again() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    let height = (0..10).map(|_| submit_transfer(&workspace, 1, "")).last().unwrap();
+    let gateways = [0, 1, 2, 3].map(|index| {
+        let (mut gateway, caller) = start_gateway_in(&workspace, &format!("data-{index}"), CREATE);
+        caller.wait_until_ready();
+        assert_eq!(
+            caller.get_json("/v1/submissions/unused?wait_ms=60000")["code"],
+            "unknown_request"
+        );
+        gateway.send_signal(Signal::STOP);
+        (gateway, caller, [0, 1, 2, 3].map(|key_index| format!("invoice-{index}-{key_index}")))
+    });
+    // No real restart is shorter.
+    std::thread::sleep(Duration::from_secs(1));
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    let paths = list_profile_caches(&workspace, &devnet);
+    paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
+    propose_restart(&workspace, 0);
+    complete_restart(&workspace, &mut devnet, "");
+    let (_standby, standby) = start_gateway(&workspace, CREATE);
+    standby.wait_until_ready();
+    std::thread::scope(|scope| {
+        for key in gateways.iter().flat_map(|(_, _, keys)| keys) {
+            scope.spawn(|| pay_key(&standby, key));
+        }
+    });
+    while submit_transfer(&workspace, 1, "") <= height {}
+    let read_balance = || {
+        let height = submit_transfer(&workspace, 1, "");
+        let read = format!("balance --cluster net --account 0 --min-height {height}");
+        workspace.expect_json(0, &read)["balance"].take()
+    };
+    let expected = read_balance();
+
+    for (mut gateway, caller, keys) in gateways {
+        let _sockets = keys.map(|key| start_payment(&caller, &key));
+        gateway.send_signal(Signal::CONT);
+        assert_eq!(gateway.wait_for_exit(), Some(1));
+    }
+    assert_eq!(read_balance(), expected);
 }

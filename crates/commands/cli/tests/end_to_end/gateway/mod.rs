@@ -38,7 +38,7 @@ pub fn start_gateway(workspace: &Workspace, arguments: &str) -> (Process, Caller
     start_gateway_in(workspace, "data", arguments)
 }
 
-fn start_gateway_in(
+pub fn start_gateway_in(
     workspace: &Workspace,
     data_directory: &str,
     arguments: &str,
