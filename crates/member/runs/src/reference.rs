@@ -80,12 +80,10 @@ impl ReferenceForms {
         }
     }
 
-    /// Ignores their positions, which a reordered date shifts, and hyphens, which a date's notation adds.
-    /// A number's sign is part of its value.
+    /// Ignores their positions, which a reordered date shifts. A number's sign is part of its value.
     fn has_same_signs(&self, other: &Self) -> bool {
-        let [left, right] = [self, other].map(|it| {
-            list_signs(&it.text).into_iter().map(|(_, sign)| sign).filter(|&sign| sign != '-')
-        });
+        let [left, right] =
+            [self, other].map(|it| list_signs(&it.text).into_iter().map(|(_, sign)| sign));
         left.eq(right) || [self, other].iter().all(|it| parse_decimal(&it.text).is_some())
     }
 

@@ -142,7 +142,9 @@ pub(crate) fn list_signs(text: &str) -> Vec<(usize, char)> {
     for (left, character, right) in " ".chars().chain(text.chars()).chain([' ']).tuple_windows() {
         let is_separator = match character {
             '.' | ',' => is_in_token(left) || !right.is_numeric(),
-            '-' | '\u{2010}'..='\u{2015}' => is_in_token(left) && is_in_token(right),
+            '-' | '\u{2010}'..='\u{2015}' => {
+                (is_in_token(left) || left == '.') && is_in_token(right)
+            }
             _ => character.is_whitespace() || SEPARATORS.contains(character),
         };
         if !(is_separator || is_in_token(character)) {
