@@ -362,6 +362,7 @@ time. The current rules and figures are in [docs/](../docs).
 - [A gateway reported a discarded payment of release 1 as applied](ops8-release-1-gateway-reports-discarded-payment.md)
 - [`submit` counted release 1's discarded rows as paid](ops8-release-1-journal-counts-discarded-rows.md)
 - [A restart discarded archived heights without consent](ops8-restart-ignores-own-archives.md)
+- [A gateway that is cut off during a restart pays a key twice](pause14-isolated-gateway-pays-key-twice.md)
 - [Three kinds of id were misjudged](payments5-id-spellings-misjudged.md)
 - [A quoted, mistyped row above the header was dropped](payments5-quoted-row-above-header-dropped.md)
 - [A correction in the whole file was still paid twice](payments5-whole-file-correction-pays-twice.md)

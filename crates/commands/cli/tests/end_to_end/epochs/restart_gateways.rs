@@ -155,25 +155,48 @@ fn start_payment(caller: &Caller, key: &str) -> TcpStream {
     socket
 }
 
-/// Each gateway races with its detection of the restart, so there are several.
 #[test]
 fn gateway_that_is_paused_during_a_restart_pays_no_key_again() {
+    check_paused_gateways(false);
+}
+
+#[test]
+#[ignore = "known failure: a signed request names no epoch, and its resending races with the gateway's exit"]
+fn request_that_was_signed_before_a_restart_pays_no_key_again() {
+    check_paused_gateways(true);
+}
+
+/// Each gateway races with its detection of the restart, so there are several. With
+/// `has_signed_requests`, they have accepted the calls at the start of the halt.
+fn check_paused_gateways(has_signed_requests: bool) {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
-    let height = (0..10).map(|_| submit_transfer(&workspace, 1, "")).last().unwrap();
-    let gateways = [0, 1, 2, 3].map(|index| {
-        let (mut gateway, caller) = start_gateway_in(&workspace, &format!("data-{index}"), CREATE);
+    let height = (0..10).map(|_| submit_transfer(&workspace, 1, "")).max().unwrap();
+    let mut gateways = [0, 1, 2, 3].map(|index| {
+        let (gateway, caller) = start_gateway_in(&workspace, &format!("data-{index}"), CREATE);
         caller.wait_until_ready();
         assert_eq!(
             caller.get_json("/v1/submissions/unused?wait_ms=60000")["code"],
             "unknown_request"
         );
-        gateway.send_signal(Signal::STOP);
         (gateway, caller, [0, 1, 2, 3].map(|key_index| format!("invoice-{index}-{key_index}")))
     });
+    let halt = || halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    let mut early_sockets = Vec::new();
+    if has_signed_requests {
+        halt();
+        for (_, caller, keys) in &gateways {
+            early_sockets.extend(keys.iter().map(|key| start_payment(caller, key)));
+        }
+        // Nothing shows that a call is signed.
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    gateways.iter_mut().for_each(|(gateway, ..)| gateway.send_signal(Signal::STOP));
     // No real restart is shorter.
     std::thread::sleep(Duration::from_secs(1));
-    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    if !has_signed_requests {
+        halt();
+    }
     let paths = list_profile_caches(&workspace, &devnet);
     paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
     propose_restart(&workspace, 0);
