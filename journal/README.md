@@ -1,7 +1,7 @@
 # Journal
 
-Each entry records one [bug](#bugs), or one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
-time. The current rules and figures are in [docs/](../docs).
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
+time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/README.md) has an entry for each bug.
 
 ## Protocol
 
@@ -108,355 +108,3 @@ time. The current rules and figures are in [docs/](../docs).
 - [Review of the constraints](constraint-review.md)
 - [Review of the recursion of circuit 2](recursion-2-review.md)
 - [Review of library assumptions and style](library-review.md)
-
-## Bugs
-
-- [Reading an archive gave a profile a discarded seal](archive-read-caches-discarded-seal.md)
-- [An archived statement that started after its end succeeded](archived-statement-starts-after-end.md)
-- [Archives of a discarded restart stood for the ledger](archives-of-repeated-restarts.md)
-- [An expiry chose the archives of a discarded restart](archives-ordered-by-expiry.md)
-- [A backup with the aggregate of other heights passed](backup-aggregate-not-verified.md)
-- [A failed update ruined its backup](backup-failed-update-ruins-backup.md)
-- [The gateway paid a file of release 1 again](backup-gateway-run-repays-release-1-file.md)
-- [An interrupted restore could not be repeated](backup-interrupted-restore.md)
-- [A late payment of release 1 was paid again](backup-known-k5.md)
-- [A backup under load lacked its last proofs](backup-live-backup-lacks-proofs.md)
-- [An old copy of release 1's gateway data paid a key again](backup-old-release-1-gateway-data-pays-twice.md)
-- [A partial import stopped new gateways](backup-partial-import-stops-new-gateways.md)
-- [Archives of discarded heights stood for the new ones](backup-prune-trusts-abandoned-archive.md)
-- [A write-protected backup could not be read](backup-read-only-backup-not-restorable.md)
-- [A restore hid missing heights](backup-restore-hides-missing-heights.md)
-- [Scheduled pruning undid an import](backup-schedule-prunes-import-at-once.md)
-- [`backup verify` passed a damaged file of quotas](backup-verify-skips-quotas.md)
-- [A wiped validator was ready before it had its history](backup-wiped-validator-ready-before-refetch.md)
-- [A discarded call of release 1 got the result of another call](cache10-release-1-key-reports-other-payment.md)
-- [A key was paid twice after one restart had replaced another](cache10-second-restart-pays-key-twice.md)
-- [A run was paid twice after one restart had replaced another](cache10-second-restart-pays-run-twice.md)
-- [`audit --follow` ignored `--min-height`](client-audit-follow-ignores-min-height.md)
-- [A pause of the own validator hid kept history for two minutes](client-brief-pause-hides-kept-history.md)
-- [A dry run exited with 0 without its output](client-dry-run-exits-0-without-output.md)
-- [One validator's `first_height` decided where a read started](client-liar-cuts-search-and-statement.md)
-- [A key past its retention got 403 instead of 410](client-old-paid-key-gets-403.md)
-- [A receipt replaced that of another member](client-receipt-replaces-other-payment.md)
-- [A timeout of a search counted as pruned history](client-search-timeout-pays-again.md)
-- [A second renewal ended the token in use](client-second-renew-ends-token.md)
-- [A member's token could last almost 32 days](client-token-lasts-32-days.md)
-- [Routes without parameters accepted an unknown one](client-unknown-parameter-accepted.md)
-- [A fast clock made rejected amounts count against a daily limit](clients-daily-limit-counts-rejections.md)
-- [A flipped bit in the payment index paid a run again](clients-damaged-index-pays-twice.md)
-- [A frozen member's gateway stayed ready](clients-frozen-gateway-stays-ready.md)
-- [A gateway stayed ready for 5 s without a quorum](clients-gateway-ready-after-quorum-loss.md)
-- [A gateway's file of rejected rows could not be retried with `submit`](clients-gateway-rejected-file-not-retryable.md)
-- [Concurrent `transfer --key` commands refused new keys after pruning](clients-keyed-transfer-after-pruning.md)
-- [A hidden file stopped every read of an archive directory](clients-macos-file-stops-archives.md)
-- [Payments of the preview were paid again after the upgrade](clients-preview-payments-paid-again.md)
-- [A cut-off validator made an account and a request unknown](clients-reads-need-own-validator.md)
-- [One validator could omit calls from `request --id`](clients-request-id-omits-rejections.md)
-- [Caches from before a restart paid again, and reported discarded payments](clients-restart-stale-caches-pay-twice.md)
-- [A cut-off validator hid payments from `submit` and `transfer`](clients-stale-validator-pays-again.md)
-- [A malformed CSV of 1 MB took minutes to refuse](clients3-csv-parse-is-quadratic.md)
-- [Different ids counted as one](clients3-different-ids-count-as-one.md)
-- [Small runs starved a large one](clients3-large-run-starves.md)
-- [Misread UTF-8 without ASCII characters was paid again](clients3-misread-utf8-pays-again.md)
-- [A column such as `Source` got a file refused](clients3-ordinary-column-refused.md)
-- [A preempted run sent its rejected rows again](clients3-other-run-changes-outcomes.md)
-- [A refused retry left a payment without a result in the call log](clients3-refused-retry-drops-logged-result.md)
-- [`--skip-paid` took invoice 0004712 for 0004711](clients3-skip-paid-drops-new-invoice.md)
-- [A row with a corrected payer was not compared with its run](clients5-corrected-payer-pays-twice.md)
-- [References of one day made the comparison quadratic](clients5-dated-references-stall-runs.md)
-- [A gateway's row refused the later ids of its standing order](clients5-gateway-id-refuses-later-ids.md)
-- [The first row of a paid linked group was not recognized](clients5-linked-group-first-row-missed.md)
-- [`transfer --key` did not cache its own key](clients5-own-key-missing-after-pruning.md)
-- [A title with two dates was refused](clients5-period-title-refused.md)
-- [The retry of a file of rejected rows was refused](clients5-rejected-file-retry-refused.md)
-- [`--skip-paid` took one invoice of a day for another](clients5-skip-paid-drops-dated-reference.md)
-- [`--skip-paid` took `2027.020` for `2027.002`](clients5-skip-paid-drops-decimal-reference.md)
-- [A key with which release 1 opened an account opens another on a new gateway](clients8-release-1-open-account-key-opens-second-account.md)
-- [A backlog of concurrent requests was copied to a second validator](concurrent-backlog-is-copied.md)
-- [A validator that caught up across epochs muted the leader](core-catch-up-across-epochs-mutes-leader.md)
-- [Anonymous calls gave members and probes 429 behind a proxy](core-changes-route-drains-rate-limit.md)
-- [A heavy member's expired requests delayed a light member](core-expired-requests-delay-light-member.md)
-- [A validator with a fast clock counted as a voter](core-fast-clock-counted-as-voter.md)
-- [A frozen member that joined after genesis could not resolve its requests](core-frozen-new-member-never-resolves.md)
-- [After disks had hung, finality resumed late](core-hung-disks-inflate-leader-timeout.md)
-- [A validator that was killed at its key's seal lost its published addresses](core-kill-at-rotation-unpublishes-address.md)
-- [A leader with a slow clock banned every honest peer](core-notice-period-bans-honest-peers.md)
-- [A removal halted the ledger if only the removed validators had its seal](core-removal-drops-only-holders-of-seal.md)
-- [A rotation erased the old key while one validator had the seal](core-rotation-erases-key-before-seal-spreads.md)
-- [A leader with a slow clock dropped a valid request](core-slow-leader-clock-drops-request.md)
-- [Other callers kept `revoke-key` from working](core3-anonymous-waits-block-revocation.md)
-- [A validator whose disk hung during a seal banned the next leader](core3-hung-disk-at-seal-bans-leader.md)
-- [One member's waiting calls stopped every other member's payments](core3-one-member-takes-all-waiters.md)
-- [Two queued requests with one id both executed](core3-queued-reused-id-pays-twice.md)
-- [A reused request id made a validator refuse all requests](core5-dropped-reused-id-cuts-off-validator.md)
-- [A seal above 32 KiB was not offered](core5-large-seal-not-offered.md)
-- [A validator never found peers that had all moved and rotated their keys](core5-moved-rotated-peers-unreachable.md)
-- [A damaged batch at the newest snapshot's height prevented every start](core8-damaged-snapshot-batch-blocks-start.md)
-- [A hung archive volume stopped a validator at its next key rotation](core8-hung-archive-volume-stops-rotated-validator.md)
-- [Validators answered from the index of discarded heights](disk-restart-keeps-discarded-index.md)
-- [A reused request id executed again](disk-reused-request-id-pays-again.md)
-- [An unreadable sector was never repaired](disk-unreadable-sector-never-repaired.md)
-- [A repeated approval gave a second empty voting record](epochs-K17-second-empty-record.md)
-- [A frozen member could not revoke its stolen key](epochs-frozen-member-cannot-revoke.md)
-- [After a time repair, a running gateway paid nothing](epochs-gateway-stuck-after-time-repair.md)
-- [`init` commented out the addresses that it was given](epochs-init-comments-out-addresses.md)
-- [A repeated revocation voided no pending rotation](epochs-repeated-revocation-voids-nothing.md)
-- [A restart was approved away from its validator](epochs-restart-approved-without-data-dir.md)
-- [A restart named a height whose state nobody had](epochs-restart-at-height-without-state.md)
-- [A restart dropped a saved height that both intact validators had signed](epochs-restart-drops-signed-height.md)
-- [`change approve` ignored a running gateway's payments](epochs-restart-ignores-gateway-height.md)
-- [`change apply` installed a superseded restart](epochs-restart-installs-superseded.md)
-- [A validator of a discarded epoch halted the restarted ledger](epochs-restart-reuses-epoch-number.md)
-- [A restart undid a verified revocation](epochs-restart-undoes-revocation.md)
-- [A rotation destroyed another key](epochs-rotate-overwrites-other-key.md)
-- [A rotation put a revoked key back in force](epochs-rotate-reinstates-revoked-key.md)
-- [Clients kept calling a lost host](epochs-stale-address-after-recovery.md)
-- [Voters accepted a seal that installs a retired key](epochs-voters-accept-retired-key.md)
-- [Voters accepted a seal that removes too many validators](epochs-voters-accept-too-many-removals.md)
-- [Cached addresses hid a profile's updated URLs](epochs6-cached-addresses-hide-updated-urls.md)
-- [One refusing validator blocked a client that relied on published addresses](epochs6-one-refusing-validator-blocks-client.md)
-- [A restart installed the key of a voided rotation](epochs6-restart-installs-voided-key.md)
-- [A key replacement in a restart left the member's pending rotation valid](epochs6-restart-key-keeps-pending-rotation.md)
-- [`transfer --key` skipped its check after an expired attempt](files-expired-key-skips-check.md)
-- [A command marked its result as reported before it ended](files-interrupted-after-result.md)
-- [A row with the rewritten reference of a keyed payment was paid](files-keyed-rewritten-reference.md)
-- [A linked group kept only its first id](files-linked-row-id-ignored.md)
-- [A timeout above 24.8 days caused a panic](files-long-timeout-panics.md)
-- [Letters outside ASCII counted as punctuation](files-non-ascii-letters-ignored.md)
-- [An id with other letters than ASCII ones was new after the upgrade](files-old-non-ascii-id-paid-again.md)
-- [`open-account` advised a retry on any host](files-open-account-retry-other-host.md)
-- [A row counted as paid because an equal row with another id was](files-other-id-counted-as-paid.md)
-- [A repeated run paid a part without `--allow-partial`](files-partial-without-flag.md)
-- [A reference was paid again after exponent notation had rounded it](files-reference-in-exponent-notation-pays-again.md)
-- [A removed separator hid a paid reference](files-reference-punctuation.md)
-- [A file of rejected rows missed a payment made during its run](files-rejected-file-misses-payment.md)
-- [A repeated job issued a corrected row again](files-rejected-row-paid-twice.md)
-- [`request --resubmit` called a paid transfer expired](files-resubmit-says-expired.md)
-- [A retry did not report a concurrent payment](files-retry-hides-double-payment.md)
-- [Rows above the header were skipped as titles](files-rows-above-header-dropped.md)
-- [`--skip-paid` took a truncated search for absence](files-skip-paid-pays-again.md)
-- [A later payment hid an interrupted `--repeat`](files-unnamed-repeat-hidden.md)
-- [`transfer --key` skipped its check on a ledger from release 1](files-upgraded-ledger-skips-check.md)
-- [Two UUIDv7 names were one run](files-uuid-run-names-collide.md)
-- [A row that was corrected in the whole file was not compared with its run](files-whole-file-correction-not-compared.md)
-- [`--skip-paid` counted a reference with another sign as paid](files10-skip-ignores-signs.md)
-- [`transfer --skip-paid` for a counted invoice took the next invoice's payment](files10-transfer-skip-takes-second-payment.md)
-- [A counted invoice takes a second payment once its row has an id](files12-counted-invoice-with-id-takes-second-payment.md)
-- [A monthly `transfer --skip-paid` returned the first month's payment for good](files12-recurring-transfer-skipped-forever.md)
-- [A run that had skipped a row was refused after a spreadsheet saved its file](files12-resaved-run-refused-after-skip.md)
-- [`--skip-paid` ignored the sign of a date in another notation](files12-rewritten-date-ignores-sign.md)
-- [An invoice was paid again after a wrong code page](files2-code-page-pays-again.md)
-- [A retry reported an earlier payment as concurrent](files2-false-concurrent-payment.md)
-- [A Greek reference or id was paid again in upper case](files2-greek-upper-case-pays-again.md)
-- [A title line was taken for a mistyped row](files2-title-line-refused.md)
-- [A new id with an accent was refused](files4-accented-id-refused.md)
-- [Two spellings of an id in flight were both paid](files4-concurrent-id-spellings-pay-twice.md)
-- [A gateway's large files starved commands](files4-gateway-files-starve-commands.md)
-- [A mistyped row above the header was dropped](files4-mistyped-row-above-header-dropped.md)
-- [A command reported a refusal and still paid](files4-old-validators-paid-but-exit-2.md)
-- [A retyped id of mixed case was paid again](files4-retyped-mixed-case-id-pays-again.md)
-- [`--skip-paid` dropped the next long invoice number](files4-skip-paid-drops-next-long-invoice.md)
-- [Unrelated gateway runs starved a large linked group](files6-large-linked-group-starved.md)
-- [A timestamp with rewritten seconds was paid again](files6-rewritten-time-paid-twice.md)
-- [A rounded reference was paid again after a keyed payment](files6-rounded-reference-after-transfer.md)
-- [After one `transfer --skip-paid`, the other rows of that request were paid again](files6-second-skip-pays-twice.md)
-- [`--skip-paid` dropped `GEN Feb 2027` after `GEN Jan 2027`](files6-skip-paid-drops-month-words.md)
-- [The retry of an unpaid `transfer` returned an older payment](files6-skip-paid-returns-older-transfer.md)
-- [A misread id is paid again in another case, or from a later linked row](files7-misread-id-in-another-case.md)
-- [The first file of a member that had only received was refused after pruning](files7-receiving-member-refused-after-pruning.md)
-- [The next reference of a series was refused](files7-recurring-references-refused.md)
-- [A short row above the header was dropped](files7-short-row-above-header-dropped.md)
-- [A month was paid again after a spreadsheet had abbreviated it](files8-abbreviated-month-paid-twice.md)
-- [An upgrade gave a damaged payment index new checksums](files8-index-rewrite-hides-damage.md)
-- [A repeated `transfer --key --skip-paid` paid](files8-keyed-skip-repeated-pays.md)
-- [A large linked group and a gateway's row with one of its ids were both paid](files8-large-group-id-paid-twice.md)
-- [The retry of a killed run listed funded rows as rejected](files8-retry-predicts-false-rejections.md)
-- [Timestamps of one minute made a check quadratic](files8-same-minute-references-stall-runs.md)
-- [After an outage, `transfer --skip-paid` returned an older payment](files8-skip-paid-after-outage.md)
-- [`--skip-paid` took `aFRR- 2027-01` for the paid `aFRR+ 2027-01`](files8-skip-paid-drops-other-sign.md)
-- [`--skip-paid` counted one payment for a new invoice in every run](files8-skip-paid-reuses-one-payment.md)
-- [Payments that an earlier build adds to an upgraded index lack fingerprints](files9-index-shared-with-earlier-build.md)
-- [A refused `transfer --skip-paid` advised `--skip-paid`](files9-refused-skip-advises-skip.md)
-- [References that shared the fingerprint of a month made a check quadratic](files9-shared-fingerprint-stalls-runs.md)
-- [A feed of kept heights waited for a discarded height](final13-feed-of-kept-heights-times-out.md)
-- [A gateway's CSV statement had rows of two histories](final13-gateway-csv-mixes-histories.md)
-- [A gateway that was paused during a restart paid a key twice](final13-paused-gateway-pays-key-twice.md)
-- [`--skip-paid` refused a date with an abbreviated month](final13-skip-paid-refuses-abbreviated-month.md)
-- [The guide blamed validators for a restart that `audit --follow` reported](follower-across-a-restart.md)
-- [A gateway that started on an idle ledger called a kept height discarded](gate6-idle-gateway-calls-kept-height-discarded.md)
-- [`/ready` stayed 200 while a full call log refused every token](gate6-ready-with-full-call-log.md)
-- [Two slow exports still delay others' balances and runs](gate6-slow-exports-still-stall-runs.md)
-- [A list at a future height blocked every list of accounts](gateway-account-list-blocked.md)
-- [No alert fired when the call log refused one token](gateway-call-log-has-no-alert.md)
-- [The call log lacked the result of a caller that left](gateway-call-log-lacks-result.md)
-- [A confirmation that a key is unpaid could miss the newest height](gateway-confirmation-misses-height.md)
-- [A tokens file that was cut short lifted limits](gateway-cut-tokens-file-lifts-limits.md)
-- [A new daily limit ignored the day's earlier payments](gateway-daily-limit-omits-earlier-payments.md)
-- [A token with a daily limit starved on the slower gateway](gateway-daily-limit-starves-gateway.md)
-- [A restored or damaged key cache paid keys again](gateway-damaged-cache-pays-twice.md)
-- [An empty file in the key cache stopped every start](gateway-empty-cache-file-stops-gateway.md)
-- [Another token's UUID with another body was paid after its 409](gateway-foreign-uuid-paid-after-409.md)
-- [Two spellings of one key were two payments](gateway-key-spelling-pays-twice.md)
-- [An old UUIDv7 without hyphens was paid again beside the data of release 1](gateway-old-uuid-of-release-1-pays-twice.md)
-- [A paid call got 503 `overloaded`](gateway-overloaded-after-payment.md)
-- [A paid key got 403 after its token was restricted](gateway-paid-key-gets-403.md)
-- [A paying token could fill the call log for all tokens](gateway-paying-token-fills-call-log.md)
-- [A UUIDv7 that was dated ahead was paid again after pruning](gateway-postdated-key-pays-twice.md)
-- [A read-only token could fill the call log](gateway-read-only-token-fills-call-log.md)
-- [A gateway with a hung disk stayed ready](gateway-ready-with-hung-disk.md)
-- [A call executed after its 403](gateway-refused-call-executes.md)
-- [A damaged journal of release 1 could still pay a key again](gateway-release-1-journal-loses-keys.md)
-- [A retry could overtake a request of release 1](gateway-retry-overtakes-release-1.md)
-- [`POST /v1/runs` paid an id again under another reference](gateway-run-records-no-id.md)
-- [`POST /v1/runs` had a comparison of its own](gateway-run-repays-normalized-reference.md)
-- [A small run waited behind all dry runs of another token](gateway-run-waits-behind-dry-runs.md)
-- [Waiting runs exhausted the gateway's memory](gateway-runs-exhaust-memory.md)
-- [A gateway that started during a halt called a kept height discarded](gateway-start-in-halt-calls-kept-height-discarded.md)
-- [A gateway that started during a halt left a discarded height in its profile](gateway-start-in-halt-stores-discarded-height.md)
-- [A gateway went on with a search whose call had timed out](gateway-timed-out-search-continues.md)
-- [Concurrent runs were dropped once `wait_ms` had passed](gateway2-concurrent-runs-dropped.md)
-- [A UUID's URN paid twice, and two quoted keys count as one](gateway2-key-spellings.md)
-- [The last contributor to genesis can choose the first leaders](genesis-last-contributor-chooses-leaders.md)
-- [One member's address kept every other validator from starting](guards-advertised-address-stops-every-restart.md)
-- [A public history path revealed transfers](guards-public-history-path-reveals-transfers.md)
-- [`history verify` accepted batches that validators refuse](history-verify-ignores-row-guards.md)
-- [An interrupted `init` refused its repeat](init-interrupted-refuses-repeat.md)
-- [Junk provers made honest validators complain of an honest leader](junk-provers-cause-complaints.md)
-- [A quorum's pending rotation undid a revocation](keys-quorum-rotation-survives-revocation.md)
-- [A slightly fast clock gave a false `no_quorum`](keys2-fast-clock-false-no-quorum.md)
-- [A rotation installed a pending key that was stolen](keys2-rotation-installs-stolen-pending-key.md)
-- [A key file with a discarded sequence number survives a later key change](keys9-discarded-sequence-keeps-key-file-valid.md)
-- [An outdated validator made `--replace-key` refuse a valid file](keys9-outdated-voter-voids-new-key-file.md)
-- [A restart's key did not void another key file of the same halt](keys9-restart-voids-no-key-file-of-its-halt.md)
-- [Load during a large genesis proof stalled validators and exhausted memory](large-genesis-under-load.md)
-- [A few small requests starved a large one](large-request-starved.md)
-- [A slow validator made a listing refresh the epochs after every page](last12-slow-majority-refreshes-every-page.md)
-- [An empty directory at `archive_dir` hides the archives from a restart](last12-start-recreates-absent-archive-directory.md)
-- [A statement of kept heights failed after a restart](last12-statement-of-kept-heights-fails.md)
-- [A command that started before a restarted ledger waited for a discarded height](late-restart-blocks-command.md)
-- [A running validator did not restore a deleted `history/`](late8-running-validator-never-restores-history-directory.md)
-- [A light member waits for one request of each heavy member](light-member-behind-equal-requests.md)
-- [A closed data directory stayed locked](lock-inherited-by-child.md)
-- [A new leader proposed in a round that already had votes](new-leader-round-already-voted.md)
-- [A new leader was silent while it caught up](new-leader-silent-while-catching-up.md)
-- [Delays that remain, and the attempts at them](open-delays.md)
-- [A repeated contribution replaced an admin key that was offline](operator-contribute-replaces-offline-admin-key.md)
-- [A refused `change approve` stopped its validator from voting](operator-failed-approve-stops-voting.md)
-- [A restored validator did not find peers that had moved](operator-lost-disk-after-peers-moved.md)
-- [A proposer could replace a new member's keys unseen](operator-proposer-swaps-new-member-keys.md)
-- [`status --all` failed until a new member's validator had started](operator-status-all-fails-after-join.md)
-- [One switch of circuit in seven ended aggregation](operator-switch-circuit-ends-aggregation.md)
-- [A restart was approved below the height of a running peer](operator3-approve-ignores-running-peer.md)
-- [An offline rotation left the retired key in its `--key-file`](operator3-key-file-rotation-never-installed.md)
-- [A repeated rotation failed and left the key in force in a side file](operator3-repeated-rotation-fails-with-key-set-aside.md)
-- [A restart replaced a saved height with a losing branch](operator3-restart-replaces-verified-height.md)
-- [An archive's heights that a restart had certified counted as discarded](ops5-export-omits-heights-certified-by-restart.md)
-- [A gateway reported a height as discarded that a restart had kept](ops5-gateway-calls-kept-height-discarded.md)
-- [A gateway wrote a discarded height back to its profile](ops5-gateway-restores-discarded-height.md)
-- [A member that joined later could not generate its key for a restart](ops5-joined-member-cannot-replace-key-for-restart.md)
-- [Scheduled archiving gave a wiped validator a discarded seal](ops8-archiver-adopts-discarded-seal.md)
-- [A restart that discarded a seal erased the pruned payments of every host](ops8-discarded-seal-erases-pruned-payments.md)
-- [Validators without their data made a host erase its payments](ops8-empty-validators-erase-key-cache.md)
-- [`feed --follow` skipped transfers after a restart that discarded heights](ops8-feed-follow-skips-after-restart.md)
-- [A gateway of the preview refused every new key after pruning and an upgrade](ops8-pruned-preview-gateway-refuses-new-keys.md)
-- [A gateway reported a discarded payment of release 1 as applied](ops8-release-1-gateway-reports-discarded-payment.md)
-- [`submit` counted release 1's discarded rows as paid](ops8-release-1-journal-counts-discarded-rows.md)
-- [A restart discarded archived heights without consent](ops8-restart-ignores-own-archives.md)
-- [A gateway that is cut off during a restart pays a key twice](pause14-isolated-gateway-pays-key-twice.md)
-- [Three kinds of id were misjudged](payments5-id-spellings-misjudged.md)
-- [A quoted, mistyped row above the header was dropped](payments5-quoted-row-above-header-dropped.md)
-- [A correction in the whole file was still paid twice](payments5-whole-file-correction-pays-twice.md)
-- [One caller's queries excluded others from the peer port](peer-port-queries-exclude-peers.md)
-- [A prune broke a running validator of release 2](prune-beside-earlier-release.md)
-- [A prune made a read without a start fail](prune-overtakes-read-without-start.md)
-- [Complete archives were refused in three cases](reads-archive-reads-refused.md)
-- [A statement that started after the archives had a wrong opening balance](reads-archive-statement-after-end.md)
-- [`audit --follow` called an honest validator a liar](reads-audit-follow-false-header.md)
-- [All balances were unreadable once accounts exceeded the quotas of genesis](reads-balances-after-quota-increase.md)
-- [After `feed --follow`, a later command read an older state](reads-feed-follow-height.md)
-- [After a time repair, a running gateway gave a past balance that later changed](reads-gateway-figure-after-time-repair.md)
-- [A restarted gateway returned an older balance](reads-gateway-height-after-restart.md)
-- [`history verify` accepted a key that paid twice](reads-history-verify-repeated-key.md)
-- [A quorum's forged receipt passed `verify --url`](reads-known-k20-forged-receipt.md)
-- [Incomplete results had the exit code 0](reads-known-k23-incomplete-exit-0.md)
-- [A leader with a slow clock backdated every transfer](reads-known-k44-backdated-transfer.md)
-- [Three documented refusals of reads were missing](reads-missing-refusals.md)
-- [After pruning, a second change of a quota made past balances unreadable](reads-past-balances-after-quota-change.md)
-- [Reads waited for a dead own validator, and then omitted kept history](reads-pruned-reads-own-validator-down.md)
-- [A search missed a number that was sent as text](reads-search-misses-numeric-text.md)
-- [After pruning, a cut-off validator delayed reads with a proof](reads2-cut-off-validator-delays-pruned-reads.md)
-- [A balance proof of the genesis state needed a token for its path](reads2-genesis-state-proof-refused.md)
-- [Junk tokens gave members' new tokens 429 behind a proxy](reads2-invalid-tokens-drain-rate-limit.md)
-- [One stopped validator made every read without a start fail](reads2-other-validator-down-fails-reads.md)
-- [A gateway's cached result did not reach its profile](reads6-cached-result-not-in-profile.md)
-- [`--replace-key` accepted a voided key file when clocks differed](reads6-time-repair-installs-voided-key.md)
-- [A recovered validator recovered again after a missed seal](record-intact-validator-recovers-again-and-halts.md)
-- [A long pause multiplied the leader timeout](record-pause-inflates-leader-timeout.md)
-- [One stale peer made a validator with a valid key exit with code 2](record-stale-peer-makes-validator-exit-2.md)
-- [After an outage, the leader kept proposing a batch that was too old](record-stale-proposal-after-outage.md)
-- [A wiped validator served no reads while one of its three peers lied](recovery-with-one-liar.md)
-- [A refused update deleted a backup's restart](refused-backup-update-removes-restart.md)
-- [Files above a restart of release 2 stayed in use](release-2-restart-leaves-files.md)
-- [A voting log of release 2 names no validator](release-2-voting-log-has-no-owner.md)
-- [A proof that was made again after a key rotation was not served](remade-proof-is-not-served.md)
-- [One change could remove every validator that held the last heights](removal-of-a-quorum-strands-heights.md)
-- [The approver of an abandoned restart did not vote until the next seal](restart-abandoned-approver-never-votes.md)
-- [A member cannot approve a restart that discards the rotation of its admin key](restart-discards-admin-key-rotation.md)
-- [A proposer's false header halted the restarted ledger](restart-false-header-halts-again.md)
-- [A host that was restored from an image voted twice after a restart](restart-image-approves-twice.md)
-- [A member approved a restart with a validator key that its host lacks](restart-installs-key-that-host-lacks.md)
-- [A restart lost a height that only a non-approver held](restart-loses-height-of-non-approver.md)
-- [A member without its validator key could not take part in a restart](restart-needs-validator-key.md)
-- [A restart lost heights that only a later member held](restart-omits-later-member.md)
-- [Approving two restarts signed two headers of one height](restart-signs-two-headers.md)
-- [A validator that left a superseded restart logged a fatal error](restart-superseded-logs-fatal-error.md)
-- [Commands failed without a cause while a restarted ledger waited](restart-wait-fails-commands.md)
-- [An absent `archive_dir` counted as empty in a restart](restart10-absent-archive-directory-passes-restart.md)
-- [`feed --follow` reported an outage after a restart that discarded a seal](restart10-feed-misses-restart-that-discards-seal.md)
-- [The first keyed payment after a restart that discarded two seals timed out](restart10-first-payment-waits-after-discarded-seals.md)
-- [A rotation by root left a lock file that blocked the owner's rotations](restart10-root-rotation-leaves-unusable-lock.md)
-- [A search or statement joined pages from before and after a restart](restart10-search-and-statement-mix-histories.md)
-- [A second proposal cancelled the archive evidence of a member that refused the first](restart10-second-proposal-skips-archive-consent.md)
-- [An approver voted in the ended epoch once its volume was back](restart2-approver-votes-with-remounted-volume.md)
-- [A copied verified height was lowered to an earlier restart](restart2-copied-height-is-lowered.md)
-- [A replaced host approved a restart a second time](restart2-lost-host-approves-again.md)
-- [A second restart of one epoch discarded the first without consent](restart2-second-restart-needs-no-consent.md)
-- [A payment command waited for a discarded height](restart4-early-submit-waits-for-discarded-height.md)
-- [Gaps in the wait for absent validators](restart4-unconfirmed-restart.md)
-- [A backup from the wait of a superseded restart was unusable](restart5-backup-during-wait-becomes-unusable.md)
-- [A member without its host and validator key could not approve a restart](restart5-lost-host-cannot-use-replace-key.md)
-- [One member's consent published an unconfirmed restart](restart5-one-waiver-publishes-unconfirmed-restart.md)
-- [A used permit counted as an intact record in a second restart](restart5-used-permit-counts-as-intact-in-second-restart.md)
-- [Retired keys redirected a client's confirmations](retired-keys-redirect-confirmations.md)
-- [A client accepted the signatures of retired keys](retired-keys-sign-for-stale-client.md)
-- [A read with a revoked key failed only at its timeout](revoked-key-read-waits-for-timeout.md)
-- [A lost key's replacement was unreadable if root ran `rotate-key`](rotation-by-root-of-a-lost-key.md)
-- [A row in flight in `submit` and under a key was paid twice](row-in-flight-in-two-lanes.md)
-- [A test of the client raced with its route](silent-validator-test-race.md)
-- [A failed update invalidated a good backup](storage-failed-update-records-lost-heights.md)
-- [A history that had lost its end passed for a shorter one](storage-lost-history-tail-unnoticed.md)
-- [A damaged active segment shortened backups and exports](storage2-damaged-active-segment-shortens-backup.md)
-- [One member's import made another's validator unready](storage2-import-makes-peer-unready.md)
-- [A pruned validator did not resume after its repair](storage2-pruned-scattered-damage-halts.md)
-- [A restart from one pruned backup left the other validators unready](storage2-restart-from-one-pruned-backup-never-ready.md)
-- [A second restart at one height blocked the archives](storage2-second-restart-blocks-archives.md)
-- [A damaged active segment shortened the update of a backup](storage4-damaged-active-segment-shortens-update.md)
-- [After a long hang of its disk, a validator banned honest peers](storage4-hung-disk-backlog-bans-peers.md)
-- [A backup without an aggregate passed](store-backup-without-aggregate-ends-audits.md)
-- [A damaged aggregate was never repaired](store-damaged-aggregate-never-repaired.md)
-- [A damaged newest batch blocked every offline command](store-damaged-top-batch-blocks-backup.md)
-- [A failed `change apply` used up the empty voting record](store-failed-apply-uses-up-voting-record.md)
-- [Another ledger's data directory gave exit code 1](store-foreign-data-dir-exit-code.md)
-- [A validator voted from another validator's record](store-foreign-voting-record-forks.md)
-- [A hung disk queued every later height in memory](store-hung-disk-queues-without-bound.md)
-- [Pruning needed free space](store-prune-fails-on-full-disk.md)
-- [Pruning passed heights that no archive held](store-prune-skips-unarchived-gap.md)
-- [Scattered damage halted the ledger with stale reads](store-scattered-damage-halts-with-stale-reads.md)
-- [The voting log grew across starts](store-voting-log-grows-across-restarts.md)
-- [A damaged batch at the aggregate's height blocks state sync](store11-damaged-aggregate-batch-blocks-state-sync.md)
-- [A validator exits if a deleted active segment fills before the scan](store11-deleted-active-segment-stops-validator.md)
-- [A restart does not void a key file from after its proposal](store11-key-file-after-proposal-stays-valid.md)
-- [A deleted `history/` stopped a validator that had a sealed segment](store9-deleted-history-directory-stops-validator.md)
-- [Other users of a snapshot still needed the batch at its height](store9-snapshot-without-its-batch.md)
-- [A repeated `transfer --skip-paid` paid again](transfer-skip-paid-twice-pays-again.md)
-- [One 500 under power loss was not reproduced](validator-500-under-power-loss.md)

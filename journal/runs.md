@@ -59,7 +59,7 @@ UUIDv7 keys refused that were created after the prune. A key's time now bounds t
 
 ## A key and a row for one invoice
 
-The two are in different lanes, so at first no guard key excluded one by the other. [Row guards](row-in-flight-in-two-lanes.md) came later.
+The two are in different lanes, so at first no guard key excluded one by the other. [Row guards](bugs/row-in-flight-in-two-lanes.md) came later.
 
 | Order | Result | Why |
 | --- | --- | --- |
