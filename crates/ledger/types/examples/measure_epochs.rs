@@ -1,6 +1,6 @@
 //! Times the verification of 1,000 epochs of 400 members, of which a quorum approved every tenth.
 
-#[path = "../tests/epochs/chain.rs"]
+#[path = "../tests/types/epochs/chain.rs"]
 mod chain;
 
 use std::time::Instant;

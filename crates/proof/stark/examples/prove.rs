@@ -2,7 +2,7 @@
 //!
 //! Usage: `prove [log2 of the permutation count] [repeat count]`. Set `RAYON_NUM_THREADS`.
 
-#[path = "../tests/support/mod.rs"]
+#[path = "../tests/stark/support/mod.rs"]
 mod support;
 
 use std::error::Error;

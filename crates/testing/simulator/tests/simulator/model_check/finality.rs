@@ -9,7 +9,7 @@ use silverbrook_simulator::mocks::create_committee;
 use silverbrook_types::{Committee, FinalityCertificate, FinalityHeader, Height, SafetyRecord};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::model::create_rules;
+use crate::model_check::model::create_rules;
 
 const ONE_HEADER_PER_HEIGHT: &str = "at most one header of a height is certified";
 const ALL_FINALIZED: &str = "every validator finalizes every height";

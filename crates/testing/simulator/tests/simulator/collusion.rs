@@ -1,7 +1,5 @@
 //! Attacks that once broke a bound, each as a strategy of the colluders. All times are simulated.
 
-mod support;
-
 use clap::ValueEnum;
 use silverbrook_adversary::Kind;
 use silverbrook_simulator::{

@@ -1,7 +1,5 @@
 //! The leader's choice of provers, and the size of its batches. All times are simulated.
 
-mod support;
-
 use silverbrook_adversary::Kind;
 use silverbrook_simulator::{Case, CaseOptions, MachineKind};
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use silverbrook_types::{ChainBatch, Epoch, FinalityHeader, OrderedBranch, VotingEvidence};
 
-use crate::blocks::{BlockIndex, Tips};
-use crate::model::{DiskFault, Ordering, State, Validator, Variant};
-use crate::{LARGE_TREE, SIBLINGS, run_random_execution};
+use crate::model_check::blocks::{BlockIndex, Tips};
+use crate::model_check::model::{DiskFault, Ordering, State, Validator, Variant};
+use crate::model_check::{LARGE_TREE, SIBLINGS, run_random_execution};
 
 fn list_batches(model: &Ordering, block: BlockIndex) -> Vec<Arc<ChainBatch>> {
     let path = model.tree.batches.iterate_path(model.tree.get_block(block).tip);

@@ -2,8 +2,6 @@
 //! until its defect is fixed. A test named `control_*` is the same scenario without the one step
 //! that causes the failure, and passes. All times are simulated.
 
-mod support;
-
 use std::sync::Arc;
 
 use silverbrook_adversary::Kind;

@@ -3,8 +3,8 @@
 use silverbrook_simulator::mocks::certify_by_all;
 use silverbrook_types::{Block, Committee, Lock, QuorumCertificate, Round, Term, Verified};
 
-use crate::batches::{BatchIndex, BatchKind, BatchTree};
-use crate::model::Variant;
+use crate::model_check::batches::{BatchIndex, BatchKind, BatchTree};
+use crate::model_check::model::Variant;
 
 /// An index into a [`BlockTree`]. Genesis is 0.
 pub type BlockIndex = u16;

@@ -1,8 +1,6 @@
 //! Members offer more than the batches hold.
 
 #[expect(dead_code, reason = "these tests have no adversary")]
-mod support;
-
 use silverbrook_simulator::{Fault, Scenario, run_scenario};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 
@@ -55,7 +53,7 @@ fn light_guests_keep_their_latency_while_heavy_members_fail_over_to_every_valida
         scenario.faults = followers.take(4).map(|&machine| (1000, Fault::Crash(machine))).collect();
         scenario
     };
-    support::check_seeds(
+    crate::support::check_seeds(
         4,
         |seed| create_scenario(seed, 4),
         |scenario, report| {

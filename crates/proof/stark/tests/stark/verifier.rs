@@ -1,9 +1,8 @@
 //! No change to a valid proof or to its statement is accepted, and none causes a panic.
 
-mod support;
-
 use std::sync::LazyLock;
 
+use crate::support::{Circuit, TestTable};
 use p3_commit::Mmcs;
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use p3_matrix::Matrix;
@@ -14,7 +13,6 @@ use serde_json::Value;
 use silverbrook_stark::config::create_mmcs;
 use silverbrook_stark::mmcs::OpeningError;
 use silverbrook_stark::{Proof, Trace, Val, VerifyError, VerifyingKey};
-use support::{Circuit, TestTable};
 
 struct Fixture {
     circuit: Circuit,

@@ -1,8 +1,6 @@
 //! A faulty member tries to have an honest leader replaced, and a faulty leader tries to keep its
 //! term by filling its batches with other requests.
 
-mod support;
-
 use silverbrook_adversary::Kind;
 use silverbrook_consensus::ConsensusMessage;
 use silverbrook_replica::Message;

@@ -1,9 +1,8 @@
 //! Every implementation of Poseidon2 agrees with the published test vector and with the library.
 
-mod support;
-
 use std::array;
 
+use crate::support::Circuit;
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use p3_koala_bear::default_koalabear_poseidon2_16;
 use p3_symmetric::{
@@ -17,7 +16,6 @@ use silverbrook_stark::poseidon2::trace_permutation;
 use silverbrook_stark::testing::{TraceChecker, Violation, check_traces};
 use silverbrook_stark::{PackedVal, Val};
 use silverbrook_types::GenesisRoot;
-use support::Circuit;
 
 #[test]
 fn permutation_matches_the_known_answer() {

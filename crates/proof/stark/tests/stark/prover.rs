@@ -1,7 +1,6 @@
 //! The prover and the keys, checked against the library's unmodified prover and verifier.
 
-mod support;
-
+use crate::support::{Circuit, TestTable};
 use p3_batch_stark::{BatchProof, ProverData, StarkInstance, prove_batch, verify_batch};
 use p3_commit::ExtensionMmcs;
 use p3_dft::Radix2DitParallel;
@@ -12,7 +11,6 @@ use p3_uni_stark::StarkConfig;
 use silverbrook_stark::config::ProximityBound;
 use silverbrook_stark::mmcs::{LibraryMmcs, create_library_mmcs};
 use silverbrook_stark::{Challenge, Parameters, ProvingKey, Val, VerifyError, VerifyingKey};
-use support::{Circuit, TestTable};
 
 type LibraryChallenger = p3_challenger::DuplexChallenger<Val, Poseidon2KoalaBear<16>, 16, 8>;
 type LibraryPcs = TwoAdicFriPcs<

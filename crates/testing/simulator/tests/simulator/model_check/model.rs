@@ -15,7 +15,7 @@ use silverbrook_types::{
 };
 use stateright::{Model, Property};
 
-use crate::blocks::{BlockIndex, BlockTree, Tips};
+use crate::model_check::blocks::{BlockIndex, BlockTree, Tips};
 
 /// The production rules, or a planted bug.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,8 +1,6 @@
 //! Attacks on the reports of overdue requests (rules R3 to R5), and on the budgets of relays (B4).
 //! A test named `control_*` omits the one harmful step. All times are simulated.
 
-mod support;
-
 use std::sync::Arc;
 
 use silverbrook_adversary::Kind;

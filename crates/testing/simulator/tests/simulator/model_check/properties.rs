@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use silverbrook_consensus::safety::find_committed_tip;
 use stateright::Property;
 
-use crate::batches::{BatchIndex, BatchKind};
-use crate::blocks::{BlockIndex, ModelBlock, Tips};
-use crate::model::{Ordering, State, Variant};
+use crate::model_check::batches::{BatchIndex, BatchKind};
+use crate::model_check::blocks::{BlockIndex, ModelBlock, Tips};
+use crate::model_check::model::{Ordering, State, Variant};
 
 pub const NO_FORK: &str = "committed blocks form one chain";
 pub const NO_BATCH_FORK: &str = "committed and early finalized batches form one chain";

@@ -1,0 +1,5 @@
+//! The integration tests of the data model.
+
+mod epochs;
+mod lanes;
+mod verification;

@@ -1,0 +1,5 @@
+//! The integration tests of the submitter, against a mock ledger.
+
+mod calls;
+mod delays;
+mod known_failures;

@@ -1,0 +1,20 @@
+//! The simulated scenarios, and the model check.
+
+mod accusations;
+mod adversaries;
+mod aggregation;
+mod bounds;
+mod collusion;
+mod epochs;
+mod faults;
+mod fuzz;
+mod gates;
+mod model_check;
+mod overload;
+mod pipelining;
+mod planted_bugs;
+mod provers;
+mod reports;
+mod review;
+mod support;
+mod timestamps;
