@@ -1,6 +1,5 @@
 //! Members offer more than the batches hold.
 
-#[expect(dead_code, reason = "these tests have no adversary")]
 use silverbrook_simulator::{Fault, Scenario, run_scenario};
 use silverbrook_types::limits::MAX_REQUEST_OPERATIONS;
 
