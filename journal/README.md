@@ -45,6 +45,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 
 - [Threads of a validator](node-threads.md)
 - [Transport between validators](transport.md)
+- [Host names that get no answer](name-resolution.md)
 - [Submitting and reading over HTTP](http-api.md)
 - [Bounding what an HTTP caller holds](http-limits.md)
 - [TLS and access control without certificate work](api-access.md)

@@ -1,7 +1,11 @@
 //! TCP listeners and outgoing connections, for peer links and HTTP.
 //!
-//! Invariant: if any address of a name completes the handshake, the others delay the connection to
-//! it by at most one second, even if they drop packets or reach another server (RFC 8305).
+//! Invariants:
+//! - If any of a name's first 32 addresses completes the handshake, the others delay the connection
+//!   to it by at most one second, even if they drop packets or reach another server (RFC 8305).
+//! - A name that gets no answer delays no other name, and occupies no thread of a runtime.
+
+mod resolver;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -9,12 +13,11 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use itertools::Itertools;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-/// Lets the resolver time out on one name server, after 5 s, and ask the next.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
+use crate::resolver::SYSTEM_RESOLVER;
+
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_LAST_ATTEMPT_DELAY: Duration = Duration::from_secs(1);
 /// Covers the kernel's first retransmission of a SYN.
@@ -38,11 +41,9 @@ pub async fn connect_to_host<T, F: Future<Output = io::Result<T>>>(
     address: &str,
     perform_handshake: impl Fn(TcpStream) -> F,
 ) -> io::Result<T> {
-    let lookup = timeout(LOOKUP_TIMEOUT, lookup_host(address)).await;
-    let addresses =
-        lookup.map_err(|_| create_timeout_error("the name server", LOOKUP_TIMEOUT))??;
+    let addresses = SYSTEM_RESOLVER.resolve_address(address).await?;
     let connect = |address| connect_to_address(address).and_then(&perform_handshake);
-    race_attempts(addresses.collect(), connect).await
+    race_attempts(addresses, connect).await
 }
 
 /// The key of a limit for each address. One IPv6 host usually controls a whole /64 prefix.
@@ -55,16 +56,15 @@ pub fn get_address_prefix(address: IpAddr) -> IpAddr {
     }
 }
 
-/// Starts an attempt whenever one fails or an interval elapses, alternating address families.
+/// Starts an attempt whenever one fails or an interval elapses.
 async fn race_attempts<T, F: Future<Output = io::Result<T>>>(
     addresses: Vec<SocketAddr>,
     connect: impl Fn(SocketAddr) -> F,
 ) -> io::Result<T> {
-    let first = *addresses.first().ok_or_else(|| io::Error::other("the name has no address"))?;
-    let interval = MAX_ATTEMPT_INTERVAL.min(MAX_LAST_ATTEMPT_DELAY / addresses.len() as u32);
-    let (preferred, others): (Vec<_>, Vec<_>) =
-        addresses.into_iter().partition(|address| address.is_ipv4() == first.is_ipv4());
-    let mut remaining = preferred.into_iter().interleave(others).peekable();
+    let interval = (MAX_LAST_ATTEMPT_DELAY.checked_div(addresses.len() as u32))
+        .ok_or_else(|| io::Error::other("the name has no address"))?
+        .min(MAX_ATTEMPT_INTERVAL);
+    let mut remaining = addresses.into_iter().peekable();
     let mut attempts = FuturesUnordered::new();
     loop {
         attempts.extend(remaining.next().map(&connect));

@@ -27,6 +27,8 @@ pub struct Observations {
     pub is_awaiting_restart: bool,
     /// Whether a restart is in force, and no round has ended since.
     pub is_at_restart: bool,
+    /// Whether disk reads are queued while none starts. Peers are not told, since votes need none.
+    pub is_pool_blocked: bool,
     /// The names of the members that run a validator.
     pub names: BTreeMap<ValidatorIndex, String>,
     pub quorum: usize,

@@ -123,6 +123,10 @@ impl<'a> Diagnoser<'a> {
             let message = "Blocked: the replica thread makes no progress, so this validator cannot vote. \
                            Check this host's CPU and memory.";
             self.add_critical(DiagnosisKind::Blocked, message);
+        } else if self.assessment.observations.is_pool_blocked {
+            let message = "Blocked: no thread for disk reads makes progress, so this validator cannot serve \
+                           history. Check the disk.";
+            self.add_critical(DiagnosisKind::Blocked, message);
         }
         if self.has_own_fault(ValidatorFault::Banned) {
             let message = format!(

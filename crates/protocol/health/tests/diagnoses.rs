@@ -21,6 +21,7 @@ struct Validator {
     /// What it has observed of validator 0.
     suspicion: Suspicion,
     is_silent: bool,
+    is_pool_blocked: bool,
 }
 
 struct Cluster {
@@ -48,6 +49,7 @@ impl Cluster {
                 clock_offset_ms: 0,
                 suspicion: Suspicion::default(),
                 is_silent: false,
+                is_pool_blocked: false,
             }
         };
         Self { validators: (0..7).map(create_validator).collect(), monotonic_ms: 0, delay_ms: 30 }
@@ -104,6 +106,7 @@ impl Cluster {
             admin_key_notice: None,
             is_awaiting_restart: false,
             is_at_restart: false,
+            is_pool_blocked: self.validators[index].is_pool_blocked,
             names: (0..).map(ValidatorIndex).zip(NAMES.map(String::from)).collect(),
             quorum: 5,
             leader_timeout_ms: 1000,
@@ -145,6 +148,15 @@ fn assert_mentions(status: &NodeStatus, expected: &str) {
 fn slow_links_are_not_mistaken_for_wrong_clocks() {
     let mut cluster = Cluster { delay_ms: 4000, ..Cluster::new() };
     assert_eq!(cluster.expect_diagnoses(0, &[], &[]).validators.quorum_margin, 2);
+}
+
+#[test]
+fn validator_with_a_blocked_pool_is_not_ready_and_still_counts_as_a_voter() {
+    let mut cluster = Cluster::new();
+    cluster.validators[0].is_pool_blocked = true;
+    let status = cluster.expect_diagnoses(0, &[DiagnosisKind::Blocked], &[]);
+    assert!(status.find_critical_problem().is_some());
+    assert_eq!(cluster.expect_diagnoses(1, &[], &[]).validators.voting, 7);
 }
 
 #[test]

@@ -27,6 +27,7 @@ use crate::admission::StoredRequestIds;
 #[cfg(feature = "adversary")]
 use crate::adversary::{self, Kind, Participant, wrap_replica};
 use crate::aggregation::AggregationHandle;
+use crate::blocking_pool::BlockingPool;
 use crate::clock::get_replica_time;
 use crate::driver_handle::{DriverChannels, DriverHandle, Input, Watermark};
 use crate::epochs::{Membership, ReplicaFactory};
@@ -74,8 +75,8 @@ pub(crate) struct Workers {
     pub short_jobs: crossbeam_channel::Sender<WorkerTask>,
     pub prover: ProverHandle,
     pub state_sync: StateSyncHandle,
-    /// Its blocking pool runs the rare disk accesses.
-    pub runtime: tokio::runtime::Handle,
+    /// Runs the rare disk accesses.
+    pub disk_pool: BlockingPool,
 }
 
 /// Drives one replica.
@@ -417,9 +418,9 @@ impl<'a> Driver<'a> {
         &self,
         task: impl FnOnce(&Handles) -> Result<(), NodeError> + Send + 'static,
     ) {
-        let (handles, runtime) = (self.handles.clone(), &self.workers.runtime);
-        let task = runtime.spawn_blocking(move || task(&handles));
-        self.handles.supervisor.spawn_task("disk task", runtime, async move {
+        let (handles, pool) = (self.handles.clone(), &self.workers.disk_pool);
+        let task = pool.spawn_task(move || task(&handles));
+        self.handles.supervisor.spawn_task("disk task", pool.get_runtime(), async move {
             task.await.unwrap_or(Err(NodeError::Panic("disk task")))
         });
     }

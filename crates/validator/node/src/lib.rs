@@ -15,6 +15,7 @@ mod admission;
 #[cfg(feature = "adversary")]
 pub mod adversary;
 mod aggregation;
+mod blocking_pool;
 mod clock;
 mod config;
 mod driver;

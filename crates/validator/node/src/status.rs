@@ -14,6 +14,7 @@ use silverbrook_types::{Committee, Height, Round, ValidatorIndex};
 use tokio::sync::watch;
 
 use crate::NodeConfig;
+use crate::blocking_pool::BlockingPool;
 use crate::clock::get_time;
 use crate::epochs::get_max_rules_version;
 use crate::finalized::FinalizedHead;
@@ -22,7 +23,7 @@ use crate::metrics::Metrics;
 use crate::read_store::ReadStore;
 use crate::write_monitor::WriteMonitor;
 
-/// The replica thread or a disk write is blocked once it has made no progress for this long.
+/// The replica thread, a disk write or a thread pool is blocked once it has made no progress for this long.
 const BLOCKED_THRESHOLD: Duration = Duration::from_secs(5);
 const LOW_DISK_PERCENT: u64 = 10;
 
@@ -38,6 +39,7 @@ pub(crate) struct Handles {
     pub aggregated_height: watch::Receiver<Height>,
     pub report_exchange: Arc<Mutex<ReportExchange>>,
     pub write_monitor: Arc<WriteMonitor>,
+    pub blocking_pools: [BlockingPool; 2],
     pub started_at: Instant,
 }
 
@@ -157,7 +159,9 @@ pub(crate) fn collect_observations(handles: &Handles) -> Observations {
         (validator, latest.descriptor.members[validator.as_usize()].name.clone())
     };
     let muted = handles.network.list_muted_peers();
+    let mut pool_stalls = handles.blocking_pools.iter().filter_map(BlockingPool::get_stall_start);
     Observations {
+        is_pool_blocked: pool_stalls.any(is_blocked),
         is_awaiting_restart: view.is_awaiting_restart,
         is_at_restart: view.is_at_restart(&latest.committee),
         now: get_time(handles.started_at),

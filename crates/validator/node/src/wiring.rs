@@ -18,6 +18,7 @@ use tokio::sync::{broadcast, watch};
 use crate::admission::StoredRequestIds;
 use crate::admission::{self, create_request_filter};
 use crate::aggregation::{self, AggregationHandle, run_aggregation};
+use crate::blocking_pool::BlockingPool;
 use crate::driver::{self, NextReplica, Workers, run_replicas};
 use crate::driver_handle::DriverHandle;
 use crate::epochs::{self, Membership, ReplicaFactory, start_epoch_service};
@@ -77,6 +78,8 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
     let health = Arc::new(HealthHandle::default());
     let report_exchange = Arc::new(Mutex::new(ReportExchange::new(index_count)));
     let write_monitor = Arc::new(WriteMonitor::default());
+    let api_pool = BlockingPool::new(api_runtime.clone());
+    let peer_pool = BlockingPool::new(resources.peer_runtime.clone());
 
     let membership = resources.membership;
     let handles = Arc::new(epochs::Handles {
@@ -179,7 +182,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         short_jobs,
         prover,
         state_sync,
-        runtime: resources.peer_runtime,
+        disk_pool: peer_pool.clone(),
     };
     let drive =
         move || run_replicas(&handles, &workers, replica, &driver_channels, inboxes.replica);
@@ -214,6 +217,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         aggregated_height: aggregated_height.subscribe(),
         report_exchange: report_exchange.clone(),
         write_monitor: write_monitor.clone(),
+        blocking_pools: [api_pool.clone(), peer_pool],
         started_at,
     });
     let handles = Arc::new(health::Handles {
@@ -244,6 +248,7 @@ pub(crate) fn start_services(resources: Resources) -> Result<(), NodeError> {
         Ok(())
     })?;
     let handles = Arc::new(http::Handles {
+        blocking_pool: api_pool,
         config,
         identity,
         membership,

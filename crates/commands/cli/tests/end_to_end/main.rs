@@ -11,6 +11,7 @@ mod faults;
 mod gateway;
 mod harness;
 mod health;
+mod host_names;
 mod payments;
 mod reads;
 mod recovery;

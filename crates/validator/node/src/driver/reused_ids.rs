@@ -24,7 +24,7 @@ impl Driver<'_> {
         }
         let mut keys = Vec::from_iter(self.replica.iterate_unordered_keys().take(MAX_CHECKED_IDS));
         let handles = self.handles.clone();
-        let task = self.workers.runtime.spawn_blocking(move || {
+        let task = self.workers.disk_pool.spawn_task(move || {
             keys.retain(|&key| handles.saved_ids.is_reused(key));
             if !keys.is_empty() {
                 handles.driver.send(Input::ReusedIds(keys));

@@ -177,7 +177,7 @@ impl Api {
         read: impl FnOnce(&Handles) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (permit, handles) = (self.limits.history_reads.try_acquire()?, self.handles.clone());
-        let task = tokio::task::spawn_blocking(move || {
+        let task = self.handles.blocking_pool.spawn_task(move || {
             let _permit = permit;
             read(&handles)
         });

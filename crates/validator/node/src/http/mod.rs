@@ -37,6 +37,7 @@ pub(crate) use self::access::AccessControl;
 use self::limits::Limits;
 use crate::admission::run_admission;
 use crate::aggregation::AggregationHandle;
+use crate::blocking_pool::BlockingPool;
 use crate::driver_handle::DriverHandle;
 use crate::epochs::Membership;
 use crate::finalized::{FinalizedEvent, FinalizedHead};
@@ -60,6 +61,7 @@ pub(crate) struct Handles {
     pub supervisor: Supervisor,
     pub metrics: Arc<Metrics>,
     pub storage: Storage,
+    pub blocking_pool: BlockingPool,
     pub network: Network,
     pub driver: DriverHandle,
     pub read_store: Arc<ReadStore>,

@@ -158,6 +158,14 @@ impl Workspace {
         Process { child: child.spawn().unwrap(), log_path }
     }
 
+    /// Compiles the C code `source` to `{name}.so`, for `LD_PRELOAD`.
+    pub fn compile_preload_library(&self, name: &str, source: &str) {
+        self.write_file(&format!("{name}.c"), source);
+        let command = format!("cc -shared -fPIC -o {name}.so {name}.c");
+        let mut compiler = self.start_process(command.split(' '));
+        assert_eq!(compiler.wait_for_exit(), Some(0), "{}", compiler.read_log());
+    }
+
     fn create_command(&self, program: &str) -> Command {
         let mut command = Command::new(program);
         command.current_dir(self.0.path()).stdin(Stdio::null());

@@ -139,9 +139,7 @@ fn reused_id_does_not_stay_pending_on_a_validator_whose_disk_hung_during_its_fir
             return syscall(SYS_fdatasync, fd);
         }"#;
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    workspace.write_file("shim.c", SHIM_SOURCE);
-    let mut compiler = workspace.start_process("cc -shared -fPIC -o shim.so shim.c".split(' '));
-    assert_eq!(compiler.wait_for_exit(), Some(0));
+    workspace.compile_preload_library("shim", SHIM_SOURCE);
     let devnet = workspace.start_devnet("--accounts 8");
     let leader = workspace.get_status()["leader"].as_u64().unwrap() as usize;
     let (sender, follower) = (RequestSender::new(&workspace, &devnet, 0), (leader + 2) % 4);
