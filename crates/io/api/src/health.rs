@@ -9,6 +9,8 @@ use utoipa::ToSchema;
 
 /// Marks a submission that was sent before, to any validator, so that it is not timed again.
 pub const RETRY_HEADER: &str = "silverbrook-retry";
+/// In a gateway's response: a finalized height of at least that of the result.
+pub const HEIGHT_HEADER: &str = "silverbrook-height";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Diagnosis {

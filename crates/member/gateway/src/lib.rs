@@ -8,6 +8,7 @@
 mod bodies;
 mod call_log;
 mod data_directory;
+mod height_floor;
 mod keys;
 mod late_results;
 mod log_space;

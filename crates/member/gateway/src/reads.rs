@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use axum::Json;
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::Version;
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
+use axum::{Extension, Json};
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use silverbrook_api::server::{Path, ProblemResponse, Query, respond_with_statement};
@@ -21,13 +20,13 @@ use tokio::sync::Mutex;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::RETRY_AFTER_MS;
+use crate::height_floor::HeightFloor;
 use crate::state::Gateway;
 
 pub const READ_TIMEOUT: Duration = Duration::from_millis(silverbrook_api::DEFAULT_WAIT_MS);
 /// The least time that a read gets, even if its caller does not want to wait for a height.
 pub const MIN_READ_TIMEOUT: Duration = Duration::from_secs(2);
 pub const TABLE_TIMEOUT: Duration = Duration::from_secs(60);
-const HEIGHT_STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The member's accounts at the height that was listed last. It is locked during a download, so the
 /// gateway holds one table of all accounts at most.
@@ -37,9 +36,6 @@ pub type AccountListCache = Mutex<Option<(Height, Vec<AccountRecord>)>>;
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct BalanceQuery {
-    /// The response is for a finalized height of at least this value, unless it is for a past one.
-    #[param(value_type = Option<u64>)]
-    min_height: Height,
     /// Read the balance after this height.
     #[param(value_type = Option<u64>)]
     at_height: Option<Height>,
@@ -126,26 +122,28 @@ pub struct PeriodQuery {
 
 /// Read a balance
 ///
-/// Unless a past one is requested, the height is at least that of every result that this gateway has
-/// returned.
+/// Unless a past one is requested, the height is at least `min_height`. Without that parameter, it is at
+/// least that of every result that any gateway has returned.
 #[utoipa::path(get, path = paths::ACCOUNT,
     params(("account" = u32, Path, format = Int64), BalanceQuery),
     responses((status = OK, description = "The account", body = AccountRecord), ProblemResponse))]
 pub async fn get_account(
     State(gateway): State<Gateway>,
     Path(account): Path<AccountId>,
+    Extension(floor): Extension<HeightFloor>,
     Query(query): Query<BalanceQuery>,
 ) -> Result<Json<AccountRecord>, Problem> {
     let timeout = convert_wait(query.wait_ms).max(MIN_READ_TIMEOUT);
     let history = gateway.history.clone().with_timeout(timeout);
-    let required_height = query.min_height.max(query.at_height.unwrap_or_default());
+    let required_height = query.at_height.unwrap_or_default();
     history.require_height(required_height, query.wait_ms).await.map_err(describe_client_error)?;
     let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
     if point != LedgerPoint::Latest {
         let read = gateway.history.read_past_account(account, point);
         return read.await.map(Json).map_err(describe_client_error);
     }
-    let read = gateway.client.get_account(account, query.min_height, timeout);
+    floor.confirm_latest_height(&gateway).await?;
+    let read = gateway.client.get_account(account, Height(0), timeout);
     let current = read.await.map_err(describe_client_error)?;
     current.to_record().map(Json).map_err(describe_client_error)
 }
@@ -157,6 +155,7 @@ pub async fn get_account(
     responses((status = OK, description = "The page", body = AccountPage), ProblemResponse))]
 pub async fn list_accounts(
     State(gateway): State<Gateway>,
+    Extension(floor): Extension<HeightFloor>,
     Query(query): Query<AccountListQuery>,
 ) -> Result<Json<AccountPage>, Problem> {
     if query.cursor.is_some() && query.at_height.is_none() {
@@ -164,6 +163,9 @@ pub async fn list_accounts(
         return Err(Problem::new(ErrorCode::Malformed, detail));
     }
     let point = parse_point(query.at_height, query.at_time, query.at_date, &query.time_zone)?;
+    if point == LedgerPoint::Latest {
+        floor.confirm_latest_height(&gateway).await?;
+    }
     let height = gateway.history.find_height(point).await.map_err(describe_client_error)?;
     // Before the lock, so that a height that does not exist yet delays no other caller.
     gateway.history.require_height(height, None).await.map_err(describe_client_error)?;
@@ -197,6 +199,7 @@ pub async fn list_accounts(
 pub async fn get_statement(
     State(gateway): State<Gateway>,
     Path(account): Path<AccountId>,
+    Extension(floor): Extension<HeightFloor>,
     Query(query): Query<PeriodQuery>,
     version: Version,
 ) -> Result<Response, Problem> {
@@ -210,11 +213,19 @@ pub async fn get_statement(
         let time_zone = require_time_zone(&query.time_zone)?;
         let period = Period::new((from_height, query.from_date), (None, query.to_date), time_zone);
         let period = period.map_err(|error| Problem::new(ErrorCode::Malformed, error))?;
-        let heights = gateway.history.find_heights(period).await.map_err(describe_client_error)?;
+        let find_heights =
+            async || gateway.history.find_heights(period).await.map_err(describe_client_error);
+        let mut heights = find_heights().await?;
+        if !heights.is_final && to_height.is_none() {
+            floor.confirm_latest_height(&gateway).await?;
+            heights = find_heights().await?;
+        }
         range.from_height = from_height.or(query.from_date.map(|_| heights.first));
         let last_height = *range.to_height.get_or_insert(heights.last);
         is_final = (period.last != LedgerPoint::Latest)
             .then_some(heights.is_final && last_height == heights.last);
+    } else if to_height.is_none() {
+        floor.confirm_latest_height(&gateway).await?;
     }
     let epochs = gateway.client.epochs().clone();
     let read_page = move |range| {
@@ -233,33 +244,13 @@ pub async fn get_statement(
     responses((status = OK, description = "The page", body = FeedPage), ProblemResponse))]
 pub async fn get_feed(
     State(gateway): State<Gateway>,
+    Extension(floor): Extension<HeightFloor>,
     Query(query): Query<FeedQuery>,
 ) -> Result<Json<FeedPage>, Problem> {
-    gateway.history.read_feed(gateway.member, &query).await.map(Json).map_err(describe_client_error)
-}
-
-/// Middleware that delays a response until the verified height is durable, so that no read after a
-/// restart is older. A refusal may rest on a height too, but a server error claims nothing.
-pub async fn store_height_before_response(
-    State(gateway): State<Gateway>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_read = request.method().is_safe();
-    let response = next.run(request).await;
-    let store = gateway.submitter.record_height(gateway.client.get_verified_height());
-    if response.status().is_server_error()
-        || tokio::time::timeout(HEIGHT_STORE_TIMEOUT, store).await.is_ok()
-    {
-        return response;
+    if query.cursor.is_none() && query.to_height.is_none() {
+        floor.confirm_latest_height(&gateway).await?;
     }
-    // `not_ready` would claim that a submission changed nothing.
-    let code = if is_read { ErrorCode::NotReady } else { ErrorCode::ResultPending };
-    let detail = format!(
-        "the verified height was not stored within {HEIGHT_STORE_TIMEOUT:?}; check the gateway's \
-         disk, and repeat the call"
-    );
-    Problem::new(code, detail).with_retry_after(RETRY_AFTER_MS).into_response()
+    gateway.history.read_feed(gateway.member, &query).await.map(Json).map_err(describe_client_error)
 }
 
 pub fn describe_client_error(error: ClientError) -> Problem {

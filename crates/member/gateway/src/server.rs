@@ -28,7 +28,7 @@ use utoipa_axum::routes;
 use crate::startup::StartupServer;
 use crate::state::{Gateway, GatewayState};
 use crate::tls::{CertificateLoader, TlsFiles};
-use crate::{GatewayError, monitoring, open_calls, reads, runs, tokens, writes};
+use crate::{GatewayError, height_floor, monitoring, open_calls, reads, runs, tokens, writes};
 
 const MIN_TOKEN_LENGTH: usize = 32;
 /// Descriptors for the two databases and other files, beyond those of the connections.
@@ -133,9 +133,11 @@ fn build_router(gateway: Gateway) -> Router {
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    height_floor::describe_heights(&mut document);
     let document = Json(Arc::new(document));
     let router = router
-        .route_layer(from_fn_with_state(gateway.clone(), reads::store_height_before_response))
+        .route_layer(from_fn_with_state(gateway.clone(), height_floor::apply_min_height))
+        .route_layer(from_fn_with_state(gateway.clone(), height_floor::publish_height))
         .route_layer(from_fn_with_state(gateway.clone(), open_calls::run_submission))
         .route(paths::OPENAPI, get(move |_: Query<EmptyQuery>| async { document }))
         .route(paths::READY, get(monitoring::check_readiness))

@@ -196,7 +196,7 @@ impl State {
                 }
                 _ => u64::MAX,
             };
-            self.quorum.wait_for_confirmation().await;
+            self.wait_for_confirmation().await;
             state = match self.find_known_call(keys)? {
                 Some(newer) => newer,
                 None if get_unix_time_ms() >= final_until_ms => {

@@ -13,6 +13,7 @@
 //! confirmed that the cache holds every call that was saved before the question was asked.
 
 mod admission;
+mod barrier;
 mod cache;
 mod checkpoint;
 mod disk;
@@ -40,6 +41,7 @@ use silverbrook_types::{Amount, Call, Digest, Epoch, Height, KeyDigest, Operatio
 use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
+use self::barrier::HeightBarrier;
 use self::cache::LaneCursor;
 pub use self::cache::{KeyCache, MAX_CACHED_FILES};
 use self::checkpoint::Checkpoints;
@@ -160,6 +162,7 @@ struct State {
     /// Ends the follower's long poll.
     poll_requested: Notify,
     quorum: QuorumMonitor,
+    barrier: HeightBarrier,
     /// The client had verified this height, and knew no later epoch, at the last `check_history`. The
     /// digest is that of the height's header.
     checked_history: Mutex<(Epoch, Height, Option<Digest>)>,
@@ -222,42 +225,7 @@ impl Submitter {
         config: SubmitterConfig,
         hooks: SubmitterHooks,
     ) -> Result<Self> {
-        // Reports an invalid `config.expiry` before the first call does.
-        signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
-        let (cursor, stored_height) = restart::recover_cache(&cache, client.epochs())?;
-        let cached_height = stored_height.max(cursor.height).max(cursor.legacy_height);
-        client.raise_verified_height(cached_height);
-        let epoch = client.epochs().get_latest().epoch().max(cursor.get_epoch_number());
-        let height = client.get_verified_height();
-        // A restart may have discarded an epoch that the client does not know.
-        if client.epochs().get_epoch(epoch).is_ok() {
-            client.raise_persistent_height(cursor.create_height_record(cached_height, epoch));
-        }
-        let record = client.get_persistent_height().filter(|record| record.height == height);
-        let digest = cursor.find_header_digest(height).or(record.and_then(|it| it.header_digest));
-        let state = Arc::new(State {
-            window: SendWindow::new(&client),
-            persisted_height: AtomicU64::new(0),
-            start_height: height,
-            start_epoch: epoch,
-            checked_history: Mutex::new((epoch, height, digest)),
-            checked_at_ms: silverbrook_client::get_unix_time_ms().into(),
-            client,
-            signer,
-            config,
-            hooks,
-            cache,
-            disk: DiskMonitor::default(),
-            view: watch::Sender::new(LaneView { cursor, is_caught_up: false }),
-            pending: Mutex::default(),
-            store_lock: RwLock::default(),
-            height_waiters: watch::Sender::default(),
-            poll_requested: Notify::new(),
-            quorum: QuorumMonitor::default(),
-            checkpoints: Checkpoints::new(stored_height),
-            follower_error: Mutex::default(),
-            failure: SetOnce::new(),
-        });
+        let state = Arc::new(State::open(client, signer, cache, config, hooks)?);
         let (queue, calls) = mpsc::unbounded_channel();
         let mut resumed_origins = Vec::new();
         for call in state.recover_calls()? {
@@ -269,7 +237,7 @@ impl Submitter {
         tasks.spawn(state.clone().run_task(sender::send_calls(state.clone(), calls)));
         tasks.spawn(state.clone().run_task(checkpoint::write_checkpoints(state.clone())));
         tasks.spawn(state.clone().run_task(quorum::probe_validators(state.clone())));
-        tasks.spawn(state.clone().run_task(quorum::confirm_heights(state.clone())));
+        tasks.spawn(state.clone().run_task(barrier::run_barriers(state.clone())));
         tasks.spawn(state.clone().run_task(retention::prune_keys(state.clone())));
         tasks.spawn(state.clone().run_task(restart::follow_epochs(state.clone())));
         Ok(Self { state, queue, resumed_origins, _tasks: tasks })
@@ -339,7 +307,7 @@ impl Submitter {
         let keys = std::iter::once(digest).chain(key.compute_alias_digest());
         let mut found = state.find_known_call(keys.clone())?;
         if found.is_none() {
-            let confirmation = tokio::time::timeout(timeout, state.quorum.wait_for_confirmation());
+            let confirmation = tokio::time::timeout(timeout, state.wait_for_confirmation());
             confirmation.await.map_err(|_| self.describe_delay())?;
             let related = state.find_related_record(key.compute_related_digest())?;
             found = state.find_known_call(keys)?.or(related.map(CallState::from));
@@ -403,26 +371,21 @@ impl Submitter {
     /// Fails with the reason why a new call would not be saved now.
     pub fn check_readiness(&self) -> Result<()> {
         let (state, view) = (&self.state, *self.state.view.borrow());
-        state.signer.check_key()?;
-        let epoch = state.client.epochs().get_latest();
-        if epoch.descriptor.get_member(state.signer.member()).is_ok_and(|member| member.is_frozen) {
-            return Err(SubmitterError::Frozen);
-        }
+        state.check_signer()?;
         state.disk.check_progress()?;
-        state.quorum.check_clock(state.config.expiry)?;
         if !view.is_caught_up {
             let error = state.follower_error.lock().clone();
             return Err(error
                 .map_or(SubmitterError::CatchingUp(view.cursor.height), SubmitterError::NotReady));
         }
-        state.quorum.check_quorum()?;
-        if view.cursor.timestamp_ms
-            > state.client.compute_expiry_ms(state.config.expiry) + MAX_CLOCK_DRIFT_MS
-        {
-            let lead_ms = view.cursor.timestamp_ms.saturating_sub(state.client.get_timestamp_ms());
-            return Err(SubmitterError::LedgerTimeAhead { seconds: lead_ms / 1000 });
-        }
-        Ok(())
+        state.quorum.check_quorum()
+    }
+
+    /// Raises the client's verified height to at least that of every result that anyone was given before
+    /// this call began, and returns it. This needs a quorum.
+    pub async fn confirm_height(&self, timeout: Duration) -> Result<Height> {
+        let confirmation = tokio::time::timeout(timeout, self.state.barrier.confirm_height());
+        confirmation.await.map_err(|_| self.describe_delay())
     }
 
     /// Whether a request that this submitter has signed for `key` may still be ordered, even if it has
@@ -440,7 +403,7 @@ impl Submitter {
 
     /// The sum that counts against the daily limit of `owner` today.
     pub async fn read_spending(&self, owner: Owner, timeout: Duration) -> Result<Amount> {
-        let confirmation = tokio::time::timeout(timeout, self.state.quorum.wait_for_confirmation());
+        let confirmation = tokio::time::timeout(timeout, self.state.wait_for_confirmation());
         confirmation.await.map_err(|_| self.describe_delay())?;
         let budget = Budget::for_today(owner);
         if self.state.is_budget_pruned(budget) {
@@ -477,6 +440,68 @@ impl Submitter {
 }
 
 impl State {
+    fn open(
+        client: Client,
+        signer: RequestSigner,
+        cache: KeyCache,
+        config: SubmitterConfig,
+        hooks: SubmitterHooks,
+    ) -> Result<Self> {
+        // Reports an invalid `config.expiry` before the first call does.
+        signer.sign_request(vec![Operation::OpenAccount], config.expiry)?;
+        let (cursor, stored_height) = restart::recover_cache(&cache, client.epochs())?;
+        let cached_height = stored_height.max(cursor.height).max(cursor.legacy_height);
+        client.raise_verified_height(cached_height);
+        let epoch = client.epochs().get_latest().epoch().max(cursor.get_epoch_number());
+        let height = client.get_verified_height();
+        // A restart may have discarded an epoch that the client does not know.
+        if client.epochs().get_epoch(epoch).is_ok() {
+            client.raise_persistent_height(cursor.create_height_record(cached_height, epoch));
+        }
+        let record = client.get_persistent_height().filter(|record| record.height == height);
+        let digest = cursor.find_header_digest(height).or(record.and_then(|it| it.header_digest));
+        Ok(Self {
+            window: SendWindow::new(&client),
+            persisted_height: AtomicU64::new(0),
+            start_height: height,
+            start_epoch: epoch,
+            checked_history: Mutex::new((epoch, height, digest)),
+            checked_at_ms: silverbrook_client::get_unix_time_ms().into(),
+            client,
+            signer,
+            config,
+            hooks,
+            cache,
+            disk: DiskMonitor::default(),
+            view: watch::Sender::new(LaneView { cursor, is_caught_up: false }),
+            pending: Mutex::default(),
+            store_lock: RwLock::default(),
+            height_waiters: watch::Sender::default(),
+            poll_requested: Notify::new(),
+            quorum: QuorumMonitor::default(),
+            barrier: HeightBarrier::default(),
+            checkpoints: Checkpoints::new(stored_height),
+            follower_error: Mutex::default(),
+            failure: SetOnce::new(),
+        })
+    }
+
+    /// Fails if validators would not order a request that is signed now.
+    fn check_signer(&self) -> Result<()> {
+        self.signer.check_key()?;
+        let epoch = self.client.epochs().get_latest();
+        if epoch.descriptor.get_member(self.signer.member()).is_ok_and(|member| member.is_frozen) {
+            return Err(SubmitterError::Frozen);
+        }
+        self.quorum.check_clock(self.config.expiry)?;
+        let timestamp_ms = self.view.borrow().cursor.timestamp_ms;
+        if timestamp_ms > self.client.compute_expiry_ms(self.config.expiry) + MAX_CLOCK_DRIFT_MS {
+            let lead_ms = timestamp_ms.saturating_sub(self.client.get_timestamp_ms());
+            return Err(SubmitterError::LedgerTimeAhead { seconds: lead_ms / 1000 });
+        }
+        Ok(())
+    }
+
     fn is_permitted(&self, submission: &Submission) -> bool {
         self.hooks.policy.as_ref().is_none_or(|policy| policy.is_permitted(submission))
     }

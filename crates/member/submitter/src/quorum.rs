@@ -1,26 +1,21 @@
-//! What no certificate shows: that a height is the newest, and what time it is on an idle ledger.
-//!
-//! Both come from the validators' status reports. One report decides only whether the submitter is
-//! ready. A statement that a key is unused needs the reports of a quorum.
+//! Whether a quorum is connected, and what time it is on an idle ledger. No certificate shows either, so
+//! both come from the validators' status reports.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use silverbrook_api::{NodeStatus, paths};
 use silverbrook_client::{Client, Endpoint, get_unix_time_ms};
-use silverbrook_types::Height;
 use silverbrook_types::limits::{MAX_CLOCK_DRIFT_MS, MAX_EXPIRY_MS};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Result, State, SubmitterError};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Other validators are probed if the last usable one gives no usable report within this time.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const PROBE_SAMPLE_SIZE: usize = 16;
@@ -31,9 +26,6 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 const DENIED_REPORT_LIFETIME: Duration = Duration::from_millis(250);
 /// A validator whose work has waited this long cannot get a request saved.
 const MAX_STALL_MS: u64 = 10_000;
-/// The least time between two confirmations, per validator. Each calls every validator, so with one
-/// submitter per member a validator gets at most 1,000 calls a second.
-const CONFIRMATION_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct QuorumMonitor {
@@ -43,9 +35,6 @@ pub(crate) struct QuorumMonitor {
     last_error: Mutex<Option<String>>,
     /// A validator has reported an epoch that the client lacks.
     epoch_reported: Notify,
-    confirmation_requested: Notify,
-    /// The cache holds every call that was saved before this time. Only waiters subscribe.
-    confirmed_at: watch::Sender<Option<Instant>>,
 }
 
 /// A validator's clock, which it read between the two instants.
@@ -58,7 +47,7 @@ struct ClockReport {
     expires_at: Instant,
 }
 
-enum StatusError {
+pub(crate) enum StatusError {
     QuorumDenied,
     Unusable,
 }
@@ -91,13 +80,6 @@ impl QuorumMonitor {
         self.epoch_reported.notified().await;
     }
 
-    /// Completes once the cache holds every call that was saved before this one began.
-    pub async fn wait_for_confirmation(&self) {
-        let (start, mut confirmed_at) = (Some(Instant::now()), self.confirmed_at.subscribe());
-        self.confirmation_requested.notify_one();
-        _ = confirmed_at.wait_for(|&time| time > start).await;
-    }
-
     pub fn create_quorum_error(&self) -> SubmitterError {
         let cause = self.last_error.lock().clone();
         SubmitterError::NoQuorum(cause.unwrap_or_else(|| "the validators are slow".to_owned()))
@@ -126,7 +108,7 @@ impl QuorumMonitor {
     }
 
     /// Fails unless the validator is in contact with a quorum that finalizes batches.
-    async fn fetch_status(
+    pub async fn fetch_status(
         &self,
         client: &Client,
         endpoint: &Endpoint,
@@ -212,47 +194,6 @@ pub(crate) async fn probe_validators(state: Arc<State>) -> Result<()> {
             preferred = select_ok(probes).await.ok().map(|(endpoint, _)| endpoint);
         }
         sleep(PROBE_INTERVAL).await;
-    }
-}
-
-/// A quorum has voted for each saved height, and any two quorums share a correct validator. So the
-/// cache is complete once it has reached the ordered height of each validator of some quorum.
-pub(crate) async fn confirm_heights(state: Arc<State>) -> Result<()> {
-    let monitor = &state.quorum;
-    loop {
-        monitor.confirmation_requested.notified().await;
-        let (start, endpoints) = (Instant::now(), list_endpoints(&state));
-        let committee = state.client.committee();
-        // A profile that lists only some validators trusts half of those.
-        let required_count = (endpoints.len() + committee.quorum())
-            .saturating_sub(committee.size())
-            .max(endpoints.len().div_ceil(2));
-        let confirmations: FuturesUnordered<_> =
-            endpoints.iter().map(|endpoint| reach_ordered_height(&state, endpoint)).collect();
-        tokio::select! {
-            _ = confirmations.take(required_count).count() => {
-                monitor.confirmed_at.send_replace(Some(start));
-            }
-            () = monitor.confirmed_at.closed() => {}
-        }
-        sleep_until(start + CONFIRMATION_INTERVAL_PER_VALIDATOR * endpoints.len() as u32).await;
-    }
-}
-
-/// Asks again while it waits, because a change of leader may discard ordered batches.
-async fn reach_ordered_height(state: &State, endpoint: &Endpoint) {
-    let mut target = Height(u64::MAX);
-    loop {
-        let Ok(NodeStatus { heights, .. }) =
-            state.quorum.fetch_status(&state.client, endpoint).await
-        else {
-            sleep(CONFIRMATION_RETRY_DELAY).await;
-            continue;
-        };
-        target = target.min(heights.ordered.max(heights.finalized));
-        if timeout(2 * CONFIRMATION_RETRY_DELAY, state.wait_for_height(target)).await.is_ok() {
-            return;
-        }
     }
 }
 

@@ -98,7 +98,7 @@ pub(crate) async fn wait_for_current_index(state: &State, calls: &[PendingCall])
         && cursor.get_epoch_number() == Epoch(0)
         && calls.iter().any(|call| convert_to_release1(&call.submission().call).is_some());
     if may_be_keyless || calls.iter().any(|call| call.submission().extension.related.is_some()) {
-        state.quorum.wait_for_confirmation().await;
+        state.wait_for_confirmation().await;
     }
 }
 

@@ -143,7 +143,8 @@ impl HistoryReader {
             && matches!(timeout(wait, self.poll_until(height, wait)).await, Ok(Ok(()))))
     }
 
-    async fn poll_until(&self, height: Height, wait: Duration) -> Result<(), ClientError> {
+    /// Long-polls for each next height, for at most `wait`, until the client has verified `height`.
+    pub async fn poll_until(&self, height: Height, wait: Duration) -> Result<(), ClientError> {
         loop {
             let known_height = self.client.get_verified_height();
             if known_height >= height {

@@ -2,6 +2,7 @@
 
 mod access;
 mod exactly_once;
+mod heights;
 mod held_request;
 mod month_end;
 mod open_calls;
