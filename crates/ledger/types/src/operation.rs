@@ -66,6 +66,20 @@ pub struct Transition {
 }
 
 impl Operation {
+    /// Gives a request an operation without an effect. No ledger has its account, and its outcome is
+    /// always `Invalid`.
+    pub const PLACEHOLDER: Self = Self::Transfer(Transfer {
+        from: AccountId(u32::MAX),
+        to: AccountId(u32::MAX),
+        amount: Amount(0),
+        reference: 0,
+        linked: false,
+    });
+
+    pub fn is_placeholder(&self) -> bool {
+        *self == Self::PLACEHOLDER
+    }
+
     pub fn as_transfer(&self) -> Option<&Transfer> {
         match self {
             Self::Transfer(transfer) => Some(transfer),

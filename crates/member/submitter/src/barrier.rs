@@ -102,14 +102,7 @@ async fn run_barriers_with_limit(state: &State, max_polled_validators: usize) ->
 
 /// Returns whether a new request was saved. Its receipt raises the client's verified height.
 async fn save_placeholder(state: &State) -> bool {
-    let account = silverbrook_types::AccountId(u32::MAX);
-    let operations = vec![Operation::Transfer(silverbrook_types::Transfer {
-        from: account,
-        to: account,
-        amount: silverbrook_types::Amount(0),
-        reference: 0,
-        linked: false,
-    })];
+    let operations = vec![Operation::PLACEHOLDER];
     let Ok(request) = state.signer.sign_request(operations, state.config.expiry) else {
         return false;
     };
