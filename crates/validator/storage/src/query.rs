@@ -256,6 +256,7 @@ impl Storage {
             for transfer in transfers {
                 let position = Cursor { height, index: transfer.index };
                 if position < start
+                    || transfer.is_placeholder()
                     || reference.iter().any(|expected| *expected != transfer.get_reference())
                 {
                     continue;

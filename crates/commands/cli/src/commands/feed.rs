@@ -106,6 +106,7 @@ impl Arguments {
             let mut transfers = finalized.collect_feed(member, owners)?;
             transfers.retain(|transfer| {
                 Cursor { height, index: transfer.index } >= cursor
+                    && !transfer.is_placeholder()
                     && self.reference.iter().all(|expected| *expected == transfer.get_reference())
             });
             has_match |= !transfers.is_empty();

@@ -15,7 +15,7 @@ use silverbrook_state::State;
 use silverbrook_storage::{self as storage, TransferRecord};
 use silverbrook_types::{
     AccountId, Amount, Digest, EpochHistory, FinalityHeader, FinalizedBatch, GenesisDescriptor,
-    GenesisRoot, Height, MemberIndex, RequestId, StateRoot, decode_accounts_file,
+    GenesisRoot, Height, MemberIndex, Operation, RequestId, StateRoot, decode_accounts_file,
 };
 
 use crate::error::{InputContext, InputError, ensure_input};
@@ -132,7 +132,9 @@ impl Arguments {
             report.operation_count += batch.outcomes.len() as u64;
             progress.set_message(format!("verified height {height}"));
             let Some(writer) = &mut writer else { return Ok(()) };
-            let mut rows = storage::list_transfers(batch).map(TransferRow::from);
+            let mut rows = storage::list_transfers(batch)
+                .filter(|record| !Operation::Transfer(record.transfer).is_placeholder())
+                .map(TransferRow::from);
             rows.try_for_each(|row| writer.serialize(row)).context("cannot write --transfers")
         };
 

@@ -43,6 +43,11 @@ impl FeedTransfer {
         Reference::new(self.transfer.reference, self.text_reference.as_ref())
     }
 
+    /// The feed's chain holds such a transfer, but no reader lists it.
+    pub fn is_placeholder(&self) -> bool {
+        crate::Operation::Transfer(self.transfer).is_placeholder()
+    }
+
     /// The one or two members whose feeds hold the transfer.
     pub fn iterate_members(&self) -> impl Iterator<Item = MemberIndex> + use<> {
         let signer = self.request.member;

@@ -69,7 +69,7 @@ impl HistoryReader {
         let end = Cursor { height: header.height.min(height).next(), index: 0 }.max(cursor);
         let mut remaining = page.links.iter().flat_map(|link| {
             let get_cursor = |index| Cursor { height: link.height, index };
-            let transfers = link.entries.iter();
+            let transfers = link.entries.iter().filter(|transfer| !transfer.is_placeholder());
             let selected = transfers
                 .filter(move |transfer| (cursor..end).contains(&get_cursor(transfer.index)));
             selected
