@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use silverbrook_types::{
     AccountId, Amount, FeedTransfer, Height, MemberIndex, Reference, RequestId, Transfer,
 };
@@ -13,6 +13,7 @@ use crate::{Delimiter, ErrorCode, Problem};
 
 /// The entries in a page of a statement or feed, if the query has no `limit`.
 pub const DEFAULT_PAGE_ENTRIES: usize = 100;
+const ABSENT_REFERENCE: &str = "0";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountRecord {
@@ -48,7 +49,10 @@ pub struct TransferFields {
     pub to: AccountId,
     #[schema(value_type = String)]
     pub amount: Amount,
-    /// The caller's identifier: a 64-bit number in decimal, or a text of up to 35 characters.
+    /// The caller's identifier: a 64-bit number in decimal, or a text of up to 35 characters. Null
+    /// if there is none, which the ledger stores as the number 0.
+    #[serde(serialize_with = "serialize_reference", deserialize_with = "deserialize_reference")]
+    #[schema(value_type = Option<String>, required = true)]
     pub reference: String,
     pub linked: bool,
 }
@@ -313,6 +317,14 @@ impl FeedEntry {
         let (is_outgoing, is_incoming) = (record.member == member, transfer.payee == Some(member));
         Self { record, is_outgoing, is_incoming }
     }
+}
+
+fn serialize_reference<S: Serializer>(reference: &str, serializer: S) -> Result<S::Ok, S::Error> {
+    Some(reference).filter(|&text| text != ABSENT_REFERENCE).serialize(serializer)
+}
+
+fn deserialize_reference<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or_else(|| ABSENT_REFERENCE.to_owned()))
 }
 
 impl fmt::Display for Cursor {

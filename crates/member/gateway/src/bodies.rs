@@ -1,6 +1,9 @@
 //! JSON bodies. Every 64-bit value that a caller chooses is a decimal string.
 
+use axum::body::Bytes;
+use axum::extract::{FromRequest, Request};
 use serde::{Deserialize, Deserializer, Serialize};
+use silverbrook_api::{ErrorCode, Problem};
 use silverbrook_runs::PaymentRow;
 use silverbrook_submitter::CallRecord;
 use silverbrook_types::{AccountId, Amount, Call, Height, Outcome, Reference, RequestId, Transfer};
@@ -34,6 +37,9 @@ pub struct TransferBody {
     pub linked: bool,
 }
 
+/// The body of a call without parameters: nothing, or the `{}` or `null` that some libraries send.
+pub struct EmptyBody;
+
 /// A finalized submission, verified against the genesis root.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct SavedSubmission {
@@ -58,6 +64,22 @@ pub struct OperationResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>, format = Int64)]
     pub account: Option<AccountId>,
+}
+
+impl<S: Send + Sync> FromRequest<S> for EmptyBody {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let body = Bytes::from_request(request, state).await;
+        let body = body.map_err(|error| Problem::new(ErrorCode::Malformed, error.body_text()))?;
+        let text: Vec<_> =
+            body.iter().copied().filter(|byte| !byte.is_ascii_whitespace()).collect();
+        matches!(&text[..], b"" | b"{}" | b"null").then_some(Self).ok_or_else(|| {
+            let detail = "expected an empty body or `{}`, because this call has no parameters; \
+                it changed nothing";
+            Problem::new(ErrorCode::Malformed, detail)
+        })
+    }
 }
 
 impl From<&PaymentRow> for TransferBody {

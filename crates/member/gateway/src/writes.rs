@@ -14,7 +14,7 @@ use silverbrook_submitter::{CallRecord, IdempotencyKey, Resolution};
 use silverbrook_types::{Call, Operation};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::bodies::{SavedSubmission, TransferList};
+use crate::bodies::{EmptyBody, SavedSubmission, TransferList};
 use crate::call_log::{CallEvent, CallLog};
 use crate::keys::{KeyAccess, KeyStatus};
 use crate::late_results::log_result_later;
@@ -65,12 +65,15 @@ pub async fn submit_transfers(
 }
 
 /// Open an account
+///
+/// The body is empty, or `{}`.
 #[utoipa::path(post, path = "/v1/accounts", params(KeyHeader, WaitQuery),
     responses((status = OK, description = "Saved", body = SavedSubmission), ProblemResponse))]
 pub async fn open_account(
     State(gateway): State<Gateway>,
     caller: Caller,
     Query(query): Query<WaitQuery>,
+    _: EmptyBody,
 ) -> Saved {
     caller.log_call(&gateway, CallEvent::OpenAccount)?;
     let call = Call { operations: vec![Operation::OpenAccount], ..Call::default() };

@@ -1,6 +1,7 @@
 //! The gateway process, called over HTTP.
 
 mod access;
+mod bodies;
 mod exactly_once;
 mod heights;
 mod held_request;
