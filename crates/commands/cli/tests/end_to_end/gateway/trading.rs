@@ -75,9 +75,10 @@ fn statement_and_feed_pages_have_no_gap_or_repeat_while_the_ledger_grows() {
     post_references(&caller, 0..10);
     post_references(&caller, 10..23);
     let parse_references = |page: &Value| {
-        get_fields(&page["entries"], "reference")
-            .into_iter()
-            .map(|text| text.parse::<u32>().unwrap())
+        let references =
+            page["entries"].as_array().unwrap().iter().map(|entry| &entry["reference"]);
+        references
+            .map(|text| text.as_str().map_or(0, |text| text.parse::<u32>().unwrap()))
             .collect_vec()
     };
 
