@@ -63,6 +63,7 @@ time. The current rules and figures are in [docs/](../docs), and [bugs/](bugs/RE
 - [Storage: two logs, and segments that may overlap](storage.md)
 - [The history index](history-index.md)
 - [Backups, retention and output files](backups-and-retention.md)
+- [Absence is no evidence: manifests](manifests.md)
 - [Freezing the formats](format-freeze.md)
 - [Upgrading a ledger that release 1 left unfinalized](release-1-upgrade.md)
 

@@ -5,7 +5,6 @@
 **Cause.** That change copied the directory, but did not add it to the files that `verify` reads.
 
 **Fix.** `verify` reads it and names a damaged file. `create` repairs it, and fails like `verify` if the validator has no intact copy.
-A deleted file passes, because a validator that did not apply the seal never had one. Telling those apart needs a list of the files in the backup, which is a change of format.
-`deleted_quota_file_fails_the_verification_of_a_backup` is a known failure.
+A deleted file passed until [backups got a manifest](../manifests.md), because a validator that did not apply the seal never had one.
 
-**Test:** `damage_to_any_file_of_a_backup_is_found_and_then_repaired` and `update_names_a_file_of_quotas_that_it_cannot_repair`.
+**Test:** `deleted_quota_file_fails_the_verification_of_a_backup`, `damage_to_any_file_of_a_backup_is_found_and_then_repaired` and `update_names_a_file_of_quotas_that_it_cannot_repair`.

@@ -15,9 +15,9 @@ keeps the quotas that each seal replaces, when it applies it. That needs only th
 **Cost and limits.** One file of about 4 bytes a member, with an fsync, for each seal that sets a quota. A validator that did not apply the seal with this release, as after a state sync,
 still searches, and hashes all accounts for that. The client fails over to one that did.
 
-**Open.** If no validator or backup has the file, the search can still fail. The later seal has overwritten the quotas, an account does not record when it was opened, and a seal's header has no
+**Limit of the search.** If no validator or backup has the file, the search can fail. The later seal has overwritten the quotas, an account does not record when it was opened, and a seal's header has no
 account count. So without the pruned batches, only the state root depends on the missing counts, and finding them is a search for a hash's preimage. It has about m^k candidates for k grants
-with m openings each. A higher limit or another order would pass the test, and fail with one more grant. Archives hold the counts.
+with m openings each. A higher limit or another order would pass the test, and fail with one more grant. Archives hold the counts, and a validator [now reads them, or asks its peers](../manifests.md).
 
 **Test.** `past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pruned`, `past_balances_are_read_after_many_openings_before_two_pruned_grants` and
-`past_balances_are_read_after_many_openings_and_a_restore`. `past_balances_are_read_after_many_openings_without_the_replaced_quotas` is a known failure.
+`past_balances_are_read_after_many_openings_and_a_restore`, and `past_balances_are_read_after_many_openings_without_the_replaced_quotas`.

@@ -18,8 +18,8 @@ beside such a `ledger` file is a loss. The highest proof, snapshot, index file o
 reader waits up to 1 s for that batch. Tests: `loss_of_the_watermark_and_the_last_segment_fails_a_backup`, `lost_history_directory_fails_backups_and_exports_also_after_a_start`,
 `crash_between_a_proof_and_its_batch_does_not_fail_a_backup` and `backup_without_a_watermark_waits_for_the_batch_that_a_validator_is_writing`.
 
-**Limit.** A directory that only an earlier release has opened has no watermark. If it keeps some heights, a lost end leaves the same files as a crash between a group's proofs and its batches, which must not fail the backup before an upgrade.
-`lost_last_segment_of_an_earlier_release_fails_a_backup` is a known failure.
+**Earlier releases.** Their directories have no watermark, so a lost end leaves the same files as a crash between a group's proofs and its batches. [Both now fail a backup](../manifests.md).
+Test: `lost_last_segment_of_an_earlier_release_fails_a_backup`.
 
 **Requests below the watermark.** On 1 and on 4 validators that had all lost their batches, raw requests stayed `pending`, and every read of accounts, headers and feeds got 503. The voting record permits no other batch at a lost height.
 While the voting log still held the batches, the validators finalized the same ones again. Test: `validators_that_have_all_lost_their_history_save_no_request_at_a_lost_height`.

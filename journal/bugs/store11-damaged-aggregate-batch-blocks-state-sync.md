@@ -6,6 +6,6 @@ After the restart, the other validators stayed at height 0, and nothing was save
 **Cause.** An offer of state sync needs the certificate at the aggregate's height, and a snapshot at or below it. [The earlier fix](store9-snapshot-without-its-batch.md) writes a new snapshot, but the aggregate never reaches it:
 `get_checkpoint` reads the lost batch for the start of the next height. By reading, any lost batch above the aggregate does the same.
 
-**Open.** No fix was tried. Taking that checkpoint from the aggregate's own statement would cover the aggregate's height, but not a lost batch above it.
+**Fix.** That checkpoint comes from the aggregate's own statement if the batch is lost. Nothing replaces a lost batch above the aggregate, so a restart is proposed [below it](../manifests.md).
 
-**Test:** `peers_sync_from_a_validator_that_lost_the_batch_of_its_aggregate` is a known failure. It stops at the failed aggregation job. Without the damage, the peer syncs.
+**Test:** `peers_sync_from_a_validator_that_lost_the_batch_of_its_aggregate` and `usable_height_ends_below_a_lost_batch_that_the_aggregate_does_not_cover`.

@@ -7,6 +7,6 @@ A restart repairs both, and nothing is lost.
 
 **Fix.** `write_snapshot` creates `snapshots/`, unless the whole `data_dir` is deleted.
 
-**Open.** No fix of the segment was tried. The append would have to create the directory and copy the open file, including the entries that it has not yet synced, which changes the path that makes batches durable.
+An append that finds its segment deleted runs the scan's repair, and writes its entries again.
 
-**Test:** `snapshot_is_written_after_its_directory_is_deleted`. `deleted_active_segment_is_sealed_before_a_scan` is a known failure.
+**Test:** `snapshot_is_written_after_its_directory_is_deleted`, `deleted_active_segment_is_sealed_before_a_scan` and `append_to_a_deleted_active_segment_is_durable`.

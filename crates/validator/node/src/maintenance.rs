@@ -8,7 +8,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silverbrook_storage::{Storage, StorageError, extend_archives, prune_history};
+use silverbrook_storage::{
+    Storage, StorageError, extend_archives, find_archived_opening, prune_history,
+};
 
 use self::archive_worker::ArchiveWorker;
 use crate::driver_handle::DriverHandle;
@@ -62,7 +64,8 @@ pub(crate) fn start_maintenance(handles: &Arc<Handles>) -> Result<(), NodeError>
     let failures = handles.metrics.maintenance_failures.clone();
     let worker = ArchiveWorker::start(&handles.supervisor, ARCHIVE_STALL_TIMEOUT, failures)?;
     spawn_periodic_task(handles, "archiver", interval, move |_| {
-        archive_history(&shared, &worker, &directory)
+        let archived = archive_history(&shared, &worker, &directory);
+        archived.and(derive_archived_quotas(&shared, &worker, &directory))
     })
 }
 
@@ -142,6 +145,35 @@ fn archive_history(
     let (new_archives, pruned) = (exported?.archives.len(), pruned?);
     if new_archives > 0 || pruned.pruned_heights > 0 {
         tracing::info!(new_archives, first_height = %pruned.first_height, limited_by = ?pruned.limited_by, "archived the history");
+    }
+    Ok(())
+}
+
+/// Archives show the replaced quotas also if no validator has kept them.
+fn derive_archived_quotas(
+    handles: &Handles,
+    worker: &ArchiveWorker,
+    archive_directory: &Path,
+) -> Result<(), StorageError> {
+    let (Handles { storage, read_store, .. }, epochs) = (handles, &handles.identity.epochs);
+    let find_opening = |heights| {
+        let (archives, chain) =
+            (archive_directory.to_owned(), epochs.copy_through(epochs.get_latest().epoch()));
+        worker.run_task(move |progress| find_archived_opening(&archives, &chain, heights, progress))
+    };
+    for seal in storage.list_seals_without_quotas(epochs, read_store.get_applied_height())? {
+        let Some(current) = read_store.read().map(|current| current.create_snapshot()) else {
+            break;
+        };
+        match storage.derive_replaced_quotas(epochs, &current, &seal, find_opening) {
+            // State sync asks the peers, and logs a failure.
+            Err(
+                StorageError::Pruned { .. }
+                | StorageError::Missing { .. }
+                | StorageError::Indexing { .. },
+            ) => {}
+            result => result?,
+        }
     }
     Ok(())
 }

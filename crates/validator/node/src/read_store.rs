@@ -195,6 +195,11 @@ impl CertifiedState {
         self.certificate.statement.height
     }
 
+    pub fn create_snapshot(&self) -> Snapshot {
+        let (accounts, quotas) = (self.state.accounts().into(), self.state.quotas().into());
+        Snapshot { height: self.height(), accounts, quotas }
+    }
+
     /// Applies the stored batches up to `height`.
     pub fn replay_history(self, storage: &Storage, height: Height) -> Result<Self, NodeError> {
         let batches = read_batches(storage, self.height(), height);
@@ -398,7 +403,7 @@ fn start_snapshot_if_due(
     {
         return Ok(());
     }
-    let (accounts, quotas) = (current.state.accounts().to_vec(), current.state.quotas().to_vec());
+    let Snapshot { accounts, quotas, .. } = current.create_snapshot();
     drop(current);
     handles.read_store.update(|current| {
         Ok(CertifiedState { snapshot_header: header, operations_since_snapshot: 0, ..current })

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::Serialize;
-use silverbrook_types::{ChangeProposal, EpochHistory, FinalizedBatch, Height};
+use silverbrook_types::{AccountId, ChangeProposal, EpochHistory, FinalizedBatch, Height, Outcome};
 
 use crate::archive::{
     ArchiveFile, RestartOrder, compute_restart_order, report_progress, write_archive,
@@ -188,6 +188,37 @@ pub fn search_archives<T>(
         }
     }
     Ok(None)
+}
+
+/// The first account that was opened in `heights`. Fails unless `archives` hold every height before it.
+pub fn find_archived_opening(
+    archives: &Path,
+    epochs: &EpochHistory,
+    mut heights: Range<Height>,
+    progress: Progress,
+) -> Result<Option<AccountId>> {
+    for (path, archived) in list_archives(archives, epochs)? {
+        if heights.is_empty() || !archived.contains(&heights.start) {
+            continue;
+        }
+        let end = archived.end.min(heights.end);
+        let mut reader = ArchiveReader::open(&path, epochs)?;
+        reader.skip_below(heights.start)?;
+        for finalized in reader.take((end.0 - heights.start.0) as usize) {
+            let finalized = finalized?;
+            report_progress(progress, finalized.header().height)?;
+            for outcome in &finalized.outcomes {
+                if let Outcome::Opened(account) = outcome {
+                    return Ok(Some(*account));
+                }
+            }
+        }
+        heights.start = end;
+    }
+    match heights.is_empty() {
+        true => Ok(None),
+        false => Err(StorageError::Pruned { height: heights.start, first_height: heights.end }),
+    }
 }
 
 /// Adds the pruned and missing heights that `archives` hold to a stopped validator's history.

@@ -67,6 +67,11 @@ pub enum StorageError {
          another validator"
     )]
     LanePruned { height: Height, timestamp_ms: u64 },
+    #[error(
+        "this validator is still restoring the quotas of height {height}; retry later or use another \
+         validator. If none has them, import the archives of the pruned heights on one"
+    )]
+    MissingQuotas { height: Height },
     #[error(transparent)]
     Lane(#[from] LaneError),
     #[error("this validator is still indexing height {height}; retry later")]

@@ -12,7 +12,7 @@ use rangemap::{RangeMap, RangeSet};
 use silverbrook_types::Height;
 
 use crate::disk::{Directory, format_range_name, parse_range_name};
-use crate::error::tolerate_loss;
+use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{FILE_HEADER_BYTES, FrameReader, FrameWriter};
 use crate::segment::{self, EXTENSION, Layout, SegmentWriter};
 use crate::watermark::read_watermark;
@@ -101,8 +101,9 @@ impl HeightLog {
         })
     }
 
-    /// Makes `entries` durable with one fsync, unless a segment fills up.
-    pub fn append(&self, entries: impl Iterator<Item = (u64, Vec<u8>)>) -> Result<()> {
+    /// Makes `entries` durable with one fsync, unless a segment fills up. Fails with a loss of data if the
+    /// active segment is deleted, and may be repeated after [`Self::repair_active`].
+    pub fn append(&self, entries: impl Iterator<Item = (u64, impl AsRef<[u8]>)>) -> Result<()> {
         let mut active = self.writer.lock();
         for (height, payload) in entries {
             let must_seal = |writer: &mut SegmentWriter| {
@@ -118,10 +119,12 @@ impl HeightLog {
                 Some(writer) => writer,
                 None => active.insert(self.create_active(height)?),
             };
-            writer.append(height, &payload)?;
+            writer.append(height, payload.as_ref())?;
         }
         let Some(writer) = &mut *active else { return Ok(()) };
         writer.file.sync()?;
+        // Writes to a deleted file succeed, but are not durable.
+        writer.file.get_path().metadata().context("find", writer.file.get_path())?;
         let mut table = self.table.write();
         if let Some((_, layout)) = &mut table.active {
             layout.offsets.extend_from_slice(&writer.layout.offsets[layout.offsets.len()..]);
@@ -131,7 +134,8 @@ impl HeightLog {
     }
 
     /// Replaces an active segment that was deleted, or has a damaged file header or entry, with a sealed
-    /// copy, once all its heights are readable. Only the open file is readable without that header.
+    /// copy. Only the open file is readable without that header. A damaged file stays until all its
+    /// heights are readable.
     pub fn repair_active(&self) -> Result<()> {
         let header = FrameReader::open(&self.directory, ACTIVE_NAME);
         if !header.is_err_and(|error| error.is_data_loss())
@@ -140,16 +144,25 @@ impl HeightLog {
             return Ok(());
         }
         let mut writer = self.writer.lock();
-        let Some(active) = &*writer else { return Ok(()) };
+        let active = self.table.read().active.as_ref().map(|(_, layout)| layout.get_heights());
+        let Some(heights) = active else { return Ok(()) };
+        let is_deleted = !self.directory.path.join(ACTIVE_NAME).exists();
         let mut copy = SegmentWriter::create(&self.directory)?;
-        for height in active.layout.get_heights() {
-            let Some(payload) = self.read(height)? else { return Ok(()) };
-            copy.append(height, &payload)?;
+        for height in heights.clone() {
+            match self.read(height)? {
+                Some(payload) => copy.append(height, &payload)?,
+                None if is_deleted => self.install(std::mem::replace(
+                    &mut copy,
+                    SegmentWriter::create(&self.directory)?,
+                ))?,
+                None => return Ok(()),
+            }
         }
         self.install(copy)?;
         *writer = None;
         let mut table = self.table.write();
         (table.active, table.active_damage) = Default::default();
+        table.choose_sources(heights);
         drop(table);
         self.directory.remove(ACTIVE_NAME)
     }

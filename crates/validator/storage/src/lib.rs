@@ -29,6 +29,7 @@ mod lanes;
 mod log_copy;
 mod pruning;
 mod query;
+mod quotas;
 mod recovery;
 mod restart;
 mod retention;
@@ -48,7 +49,7 @@ pub use archive::{
     ArchiveDefect, ArchiveReader, ArchiveSummary, Progress, export_archive, verify_archive,
 };
 pub use archive_series::{
-    ExportSummary, ImportSummary, check_archive_checksums, extend_archives,
+    ExportSummary, ImportSummary, check_archive_checksums, extend_archives, find_archived_opening,
     find_omitted_archive_height, import_archives, list_archives, search_archives,
 };
 pub use backup::{BackupDefect, BackupSummary, create_backup, restore_backup, verify_backup};
@@ -60,12 +61,12 @@ pub use history::StagedHistory;
 pub use lanes::LaneQuery;
 pub use pruning::{DEFAULT_MIN_HISTORY_DAYS, PruneLimit, PrunePolicy, PruneSummary, prune_history};
 pub use query::*;
+pub use quotas::ReplacedQuotas;
 pub use recovery::Recovered;
 pub use restart::{
     ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger,
     VotingBan, VotingIdentity,
 };
-pub use rewind::ReplacedQuotas;
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};
 pub use verification::decode_certified_batch;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use silverbrook_types::limits::MAX_EXPIRY_MS;
 use silverbrook_types::{Account, AccountOwners, Height, RecoveredState};
 
+use crate::blobs::read_aggregate_height;
 use crate::history::History;
 use crate::{Result, Snapshot, Storage, StorageError};
 
@@ -33,10 +34,30 @@ impl Storage {
 /// snapshots, in increasing order.
 pub(crate) fn recover_history(
     history: &History,
+    candidates: Vec<Height>,
+    read_snapshot: impl Fn(Height) -> Result<Option<Snapshot>>,
+) -> Result<Recovered> {
+    recover_history_below(history, Height(u64::MAX), candidates, read_snapshot)
+}
+
+/// The first height above the aggregate whose batch is unreadable. The aggregate cannot pass it, and
+/// state sync ends at the aggregate, so no peer reaches that height from this directory alone.
+pub(crate) fn find_usable_end(history: &History) -> Result<Height> {
+    let mut end = read_aggregate_height(&history.root)?.unwrap_or_default().next();
+    while history.find_certificate(end)?.is_some() {
+        end = end.next();
+    }
+    Ok(end)
+}
+
+/// Like [`recover_history`], as if the history had no height from `end` on.
+pub(crate) fn recover_history_below(
+    history: &History,
+    end: Height,
     mut candidates: Vec<Height>,
     read_snapshot: impl Fn(Height) -> Result<Option<Snapshot>>,
 ) -> Result<Recovered> {
-    let mut height = history.find_stored_below(Height(u64::MAX));
+    let mut height = history.find_stored_below(end);
     let mut snapshot: Option<Snapshot> = None;
     loop {
         snapshot = snapshot.filter(|snapshot| snapshot.height <= height);

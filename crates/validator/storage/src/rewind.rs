@@ -2,56 +2,31 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use silverbrook_state::State;
 use silverbrook_types::{
-    Account, AccountId, Amount, CertifiedSeal, Digest, EpochHistory, FinalityHeader,
-    FinalizedBatch, Height, MemberIndex, Outcome, StateRoot,
+    AccountId, Amount, CertifiedSeal, EpochHistory, FinalizedBatch, Height, MemberIndex, Outcome,
 };
 
-use crate::disk::Directory;
-use crate::error::tolerate_loss;
-use crate::frame::{read_value, write_value};
 use crate::index::{ACCOUNT_COUNT_KEY, get_account_key};
 use crate::{Result, Snapshot, Storage};
 
-/// Each costs one hash of all quotas.
-const MAX_QUOTA_CANDIDATES: usize = 100_000;
-
-pub(crate) const QUOTAS_NAME: &str = "quotas";
-
-/// The state before a seal that sets quotas. Once older history is pruned, no batch tells these values.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct ReplacedQuotas {
-    account_count: u32,
-    quotas: Vec<u32>,
-}
-
 /// A quota as genesis or a seal set it.
-struct QuotaGrant {
+pub(crate) struct QuotaGrant {
     member: MemberIndex,
-    quota: u32,
+    pub quota: u32,
     /// The accounts that `member` has opened since genesis, in increasing order.
-    opened_ids: Vec<usize>,
+    pub opened_ids: Vec<usize>,
 }
 
 impl QuotaGrant {
-    fn count_opened(&self, first_id: usize) -> u32 {
+    pub fn count_opened(&self, first_id: usize) -> u32 {
         (self.opened_ids.len() - self.opened_ids.partition_point(|&id| id < first_id)) as u32
     }
 
     /// The accounts from `first_id` on were opened after the grant.
-    fn restore_quota(&self, quotas: &mut [u32], first_id: usize) {
+    pub fn restore_quota(&self, quotas: &mut [u32], first_id: usize) {
         quotas[self.member.as_usize()] = self.quota - self.count_opened(first_id);
     }
-}
-
-/// Omits the temporary files of a running validator.
-pub(crate) fn list_quota_files(directory: &Directory) -> Result<Vec<String>> {
-    let mut names = directory.list()?;
-    names.retain(|name| name.parse::<Digest>().is_ok());
-    Ok(names)
 }
 
 impl Storage {
@@ -110,36 +85,6 @@ impl Storage {
         Ok(())
     }
 
-    /// Keeps the `quotas` and the number of `accounts` that precede the seal with `header`.
-    pub fn write_replaced_quotas(
-        &self,
-        header: &FinalityHeader,
-        accounts: &[Account],
-        quotas: &[u32],
-    ) -> Result<()> {
-        let directory = self.store.root.get_child(QUOTAS_NAME);
-        directory.create()?;
-        let replaced =
-            ReplacedQuotas { account_count: accounts.len() as u32, quotas: quotas.into() };
-        // A restart may reuse the height, but not the digest.
-        write_value(&directory, &header.parent.to_string(), &replaced).map(drop)
-    }
-
-    /// Those of the first seal above `height` that sets a quota, if this validator has applied it.
-    pub fn read_replaced_quotas(
-        &self,
-        epochs: &EpochHistory,
-        height: Height,
-    ) -> Result<Option<ReplacedQuotas>> {
-        let Some(link) = epochs.list_all_seals().into_iter().find(|link| {
-            link.header().height > height && !link.seal.list_quota_changes().is_empty()
-        }) else {
-            return Ok(None);
-        };
-        let directory = self.store.root.get_child(QUOTAS_NAME);
-        tolerate_loss(read_value(&directory, &link.header().parent.to_string()))
-    }
-
     /// The number of accounts that were opened above `after`, through `last`.
     pub fn count_opened_accounts(&self, after: Height, last: Height) -> Result<usize> {
         if after == last {
@@ -169,49 +114,9 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Like [`Self::undo_seals`], if the opened accounts cannot be counted because heights are pruned.
-    /// Returns false if `later_accounts` are from before `replaced`.
-    pub fn restore_quotas(&mut self, replaced: ReplacedQuotas, later_accounts: &[Account]) -> bool {
-        let ReplacedQuotas { account_count, mut quotas } = replaced;
-        let Some(opened) = later_accounts.get(self.accounts.len()..account_count as usize) else {
-            return false;
-        };
-        opened.iter().for_each(|account| quotas[account.owner.as_usize()] += 1);
-        quotas.truncate(self.quotas.len());
-        self.quotas = quotas;
-        true
-    }
-
-    /// Like [`Self::restore_quotas`], for a validator that has not kept the replaced quotas.
-    /// It searches for the counts that give `state_root`, and returns whether it found them.
-    pub fn undo_seals_to_root(
-        &mut self,
-        epochs: &EpochHistory,
-        start_height: Height,
-        state_root: StateRoot,
-    ) -> bool {
-        let groups = self.undo_grants(epochs, start_height);
-        let Ok(state) = State::new(self.accounts.clone(), vec![0; self.quotas.len()]) else {
-            return false;
-        };
-        // Each earlier seal has one unknown: the id of the first account that was opened after it.
-        let candidates = groups.iter().map(|(grant_height, grants)| {
-            let ids = grants.iter().flat_map(|grant| &grant.opened_ids).map(|id| id + 1);
-            let ids = std::iter::once(0).chain(ids.filter(|_| grant_height.is_some()).sorted());
-            ids.filter(|&id| grants.iter().all(|grant| grant.count_opened(id) <= grant.quota))
-                .collect_vec()
-        });
-        candidates.multi_cartesian_product().take(MAX_QUOTA_CANDIDATES).any(|first_ids| {
-            for (grants, first_id) in groups.values().zip(first_ids) {
-                grants.iter().for_each(|grant| grant.restore_quota(&mut self.quotas, first_id));
-            }
-            state.compute_root_with_quotas(&self.quotas) == state_root
-        })
-    }
-
     /// Removes the members that joined above the snapshot's height. Returns the grants that seals
     /// have replaced since, by the height of their own seal, or `None` for genesis.
-    fn undo_grants(
+    pub(crate) fn undo_grants(
         &mut self,
         epochs: &EpochHistory,
         start_height: Height,
@@ -269,7 +174,7 @@ impl Snapshot {
         balance.0 = balance.0.wrapping_sub(change as u64);
     }
 
-    fn undo_openings(&mut self, opened_count: usize) {
+    pub(crate) fn undo_openings(&mut self, opened_count: usize) {
         for account in self.accounts.drain(self.accounts.len() - opened_count..) {
             self.quotas[account.owner.as_usize()] += 1;
         }

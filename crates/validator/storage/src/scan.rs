@@ -33,6 +33,7 @@ impl Storage {
             self.read_aggregate().map(|found| found.map_or(0, |(_, bytes)| bytes.len()));
         let mut result = self
             .repair_voting_log()
+            .and(self.remove_damaged_quotas())
             .and(self.repair_log(&history.log))
             .and(self.repair_log(&self.store.proofs));
         for size in itertools::chain!([aggregate_size], snapshot_sizes, proof_sizes, batch_sizes) {
@@ -48,6 +49,22 @@ impl Storage {
     fn repair_log(&self, log: &HeightLog) -> Result<()> {
         self.create_subdirectory(&log.directory)?;
         log.repair_active()
+    }
+
+    /// Makes `entries` durable, also if the log's active segment or its directory was deleted.
+    pub(crate) fn append_or_repair(
+        &self,
+        log: &HeightLog,
+        entries: &[(u64, Vec<u8>)],
+    ) -> Result<()> {
+        let append = || log.append(entries.iter().map(|(height, payload)| (*height, payload)));
+        match append() {
+            Err(error) if error.is_data_loss() => {
+                tracing::warn!(%error, "writing a deleted segment again");
+                self.repair_log(log).and_then(|()| append())
+            }
+            result => result,
+        }
     }
 
     /// A deleted data directory is not created again, because it would lack its lock and its marker.

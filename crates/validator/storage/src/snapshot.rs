@@ -12,7 +12,7 @@ use crate::{Result, StorageError};
 pub const SNAPSHOT_CHUNK_ACCOUNTS: usize = 1 << 16;
 pub(crate) const SNAPSHOTS_NAME: &str = "snapshots";
 const SUFFIX: &str = ".snapshot";
-const DAMAGED_SUFFIX: &str = ".damaged";
+pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
 /// A full chunk's frame: a length prefix and 10 bytes per account.
 const CHUNK_BYTES: u64 = FRAME_HEADER_BYTES + 4 + 10 * SNAPSHOT_CHUNK_ACCOUNTS as u64;
 

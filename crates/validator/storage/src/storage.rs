@@ -378,8 +378,8 @@ impl Storage {
         }
         // Proofs go first, so that a height that survives a crash has its proof.
         let proofs = records.iter().map(|(batch, proof)| (batch.header().height.0, encode(proof)));
-        self.store.proofs.append(proofs)?;
-        self.store.history.log.append(batches.into_iter())?;
+        self.append_or_repair(&self.store.proofs, &Vec::from_iter(proofs))?;
+        self.append_or_repair(&self.store.history.log, &batches)?;
         watermark.raise_height(last.header().height)?;
         self.store.history.set_finalized(Some(*last.header()));
         Ok(())

@@ -4,21 +4,18 @@
 //! The file is overwritten after the batches are synced, and is not synced itself, so it may lag after a
 //! power loss but is never ahead. Only a restart of the ledger lowers it.
 //!
-//! If the file is lost, the highest height of the other files replaces it. That height is finalized too,
-//! but its batch may not have been written: the proof precedes it.
+//! Without the file, which formats 1 to 3 lack, the highest height of the other files replaces it. That
+//! height is finalized too, but its batch may not have been written: the proof precedes it.
 
 use silverbrook_types::{Height, encode};
 
 use crate::Result;
 use crate::disk::Directory;
 use crate::error::tolerate_loss;
-use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
+use crate::frame::{FrameWriter, read_value, write_value};
 use crate::history::HISTORY_NAME;
-use crate::storage::MARKER_NAME;
 
 const WATERMARK_NAME: &str = "watermark";
-/// The format version from which every start writes the file.
-const FIRST_VERSION: u16 = 4;
 
 pub(crate) struct HistoryWatermark {
     file: FrameWriter,
@@ -45,10 +42,8 @@ pub(crate) fn read_watermark(directory: &Directory) -> Result<Height> {
     Ok(tolerate_loss(read_value(directory, WATERMARK_NAME))?.unwrap_or_default())
 }
 
-/// Whether the data directory `root` has no readable watermark, and is not of an earlier release.
+/// Whether the data directory `root` has no readable watermark.
 pub(crate) fn is_watermark_lost(root: &Directory) -> Result<bool> {
-    let marker = tolerate_loss(FrameReader::open(root, MARKER_NAME))?;
     let watermark = read_value::<Height>(&root.get_child(HISTORY_NAME), WATERMARK_NAME);
-    Ok(marker.is_none_or(|marker| marker.version >= FIRST_VERSION)
-        && tolerate_loss(watermark)?.is_none())
+    Ok(tolerate_loss(watermark)?.is_none())
 }

@@ -116,7 +116,10 @@ impl History {
                 .circuits
                 .create_checkpoint(&self.circuits.epochs().get_genesis_certificate().statement, 0),
             Some(height) => {
-                let finalized = self.get_storage()?.read_batch(height)?;
+                let finalized = match self.get_storage()?.read_batch(height) {
+                    Ok(finalized) => finalized,
+                    Err(error) => return self.read_aggregate_end(height)?.ok_or(error.into()),
+                };
                 let member_count =
                     finalized.history.as_ref().map_or(0, |entry| entry.leaf.member_count);
                 self.circuits.create_checkpoint(finalized.header(), member_count.into())
@@ -127,6 +130,14 @@ impl History {
             }
             None => return Err(format!("position {position} is inside a genesis unit").into()),
         })
+    }
+
+    /// The checkpoint at `height` if the stored aggregate ends there, which needs no batch.
+    fn read_aggregate_end(&self, height: Height) -> Result<Option<Checkpoint>> {
+        let stored = self.get_storage()?.read_aggregate()?;
+        let Some((_, bytes)) = stored.filter(|stored| stored.0 == height) else { return Ok(None) };
+        // It was verified before it was stored.
+        Ok(decode_proofs(&bytes)?.last().map(|proof| proof.statement.end))
     }
 
     fn get_unit_starts(&self) -> Result<&[Checkpoint]> {

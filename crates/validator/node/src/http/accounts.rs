@@ -142,9 +142,7 @@ impl Api {
             let past = height.map(|height| read_certificate(handles, height)).transpose()?;
             let current = read_state(handles)?;
             let certificate = past.unwrap_or_else(|| current.certificate.clone());
-            let (accounts, quotas) =
-                (current.state.accounts().into(), current.state.quotas().into());
-            let mut snapshot = Snapshot { height: current.height(), accounts, quotas };
+            let mut snapshot = current.create_snapshot();
             drop(current);
             // The snapshot of genesis outlasts pruning.
             if height == Some(Height(0)) {
@@ -158,15 +156,10 @@ impl Api {
                 handles.storage.rewind_snapshot(&mut snapshot, height)?;
             }
             let count_opened = |after| handles.storage.count_opened_accounts(after, height);
-            let (epochs, state_root) = (&handles.identity.epochs, certificate.statement.state_root);
+            let epochs = &handles.identity.epochs;
             if let Err(error) = snapshot.undo_seals(epochs, start_height, count_opened) {
-                let is_restored = match handles.storage.read_replaced_quotas(epochs, height)? {
-                    Some(replaced) => {
-                        snapshot.restore_quotas(replaced, read_state(handles)?.state.accounts())
-                    }
-                    None => false,
-                };
-                if !is_restored && !snapshot.undo_seals_to_root(epochs, start_height, state_root) {
+                let replaced = handles.storage.read_replaced_quotas(epochs, height)?;
+                if !snapshot.restore_quotas(replaced, read_state(handles)?.state.accounts()) {
                     return Err(error.into());
                 }
             }

@@ -80,7 +80,9 @@ impl From<StorageError> for ApiError {
                 let problem = Problem::new(ErrorCode::HistoryPruned, error);
                 Self(Problem { min_since_ms: Some(timestamp_ms + 1), ..problem })
             }
-            StorageError::Missing { .. } | StorageError::Indexing { .. } => {
+            StorageError::Missing { .. }
+            | StorageError::MissingQuotas { .. }
+            | StorageError::Indexing { .. } => {
                 Self::new_retryable(ErrorCode::HistoryIncomplete, error)
             }
             StorageError::InvalidQuery(_) => Self::new(ErrorCode::Malformed, error),

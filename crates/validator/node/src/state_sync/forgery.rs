@@ -16,6 +16,7 @@ pub(super) fn forge_answer(storage: &Storage, epochs: &EpochHistory, request: Re
         Response::Batches { batches, .. } => {
             batches.iter_mut().for_each(|batch| flip_last_bit(batch))
         }
+        Response::Quotas(quotas) => quotas.iter_mut().for_each(|quota| *quota ^= 1),
         _ => {}
     }
     forge_chunk(storage, request).unwrap_or(response)

@@ -12,6 +12,7 @@ mod client;
 mod forgery;
 mod proofs;
 mod protocol;
+mod quotas;
 mod seals;
 mod server;
 mod snapshots;
@@ -29,12 +30,13 @@ use silverbrook_network::{Event, Inbox, Lane, Network};
 use silverbrook_peers::PeerTable;
 use silverbrook_replica::ProofSystem;
 use silverbrook_storage::Storage;
-use silverbrook_types::{FinalityCertificate, Height, ValidatorIndex, encode};
+use silverbrook_types::{FinalityCertificate, FinalityHeader, Height, ValidatorIndex, encode};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::client::Client;
 use self::protocol::{MAX_REQUEST_BYTES, Message, Request, Response, SyncError, Transport};
+use self::quotas::QuotaRepair;
 use self::server::{RequestQueue, answer_request};
 #[cfg(feature = "adversary")]
 use crate::adversary::{Kind, is_active};
@@ -181,6 +183,7 @@ impl Shared {
         let (mut last_round_at, mut last_absent) = (Instant::now(), [Vec::new(), Vec::new()]);
         // The gaps that the last round of backfill found, and since when they are unchanged.
         let (mut last_gaps, mut gaps_changed_at) = (Vec::new(), Instant::now());
+        let mut quota_repair = QuotaRepair::default();
         loop {
             let is_sync_requested = select_biased! {
                 recv(self.handles.supervisor.get_stop_receiver()) -> _ => return Ok(()),
@@ -201,6 +204,8 @@ impl Shared {
                     if result.is_ok() { 1 } else { MAX_RETRY_FACTOR.min(2 * retry_factor) };
                 delay = Duration::ZERO;
                 result
+            } else if quota_repair.is_due(self.list_seals_without_quotas()) {
+                self.repair_quotas(&mut quota_repair, sync_signals)
             } else {
                 let storage = &self.handles.storage;
                 let list_absent = || [storage.list_absent(), storage.list_missing_proofs()];
@@ -356,6 +361,25 @@ impl Shared {
             tracing::info!("backfill finished: the history is whole");
         }
         Ok(())
+    }
+
+    /// A directory that cannot be listed shows in the scan of the files.
+    fn list_seals_without_quotas(&self) -> Vec<FinalityHeader> {
+        let Handles { storage, identity, read_store, .. } = &*self.handles;
+        let last_height = read_store.get_applied_height();
+        storage.list_seals_without_quotas(&identity.epochs, last_height).unwrap_or_default()
+    }
+
+    /// Runs one round, which a request for a state sync interrupts.
+    fn repair_quotas(
+        &self,
+        repair: &mut QuotaRepair,
+        sync_signals: &Receiver<()>,
+    ) -> Result<(), SyncError> {
+        let Handles { read_store, supervisor, .. } = &*self.handles;
+        let current = read_store.read().ok_or(SyncError::Stopped)?.create_snapshot();
+        let is_interrupted = || !sync_signals.is_empty() || supervisor.is_stopping();
+        self.run_with_client(1, |client| repair.run_round(client, &current, &is_interrupted))
     }
 
     fn run_with_client<T>(

@@ -28,6 +28,7 @@ pub(super) enum Request {
     Batches { first_height: Height, count: u64 },
     Inventory,
     Proof { height: Height },
+    Quotas { height: Height },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -47,6 +48,8 @@ pub(super) enum Response {
     Refusal(Request),
     Inventory(Inventory),
     Proof(Arc<SignedProof>),
+    /// Those that the first seal above the requested height has replaced.
+    Quotas(Vec<u32>),
 }
 
 /// A peer's unverified account of its history.

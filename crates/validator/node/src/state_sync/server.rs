@@ -72,6 +72,9 @@ pub(super) fn answer_request(
         Request::Proof { height } => {
             storage.read_proof(height).map(|proof| proof.map(Response::Proof))
         }
+        Request::Quotas { height } => storage
+            .read_replaced_quotas(epochs, height)
+            .map(|replaced| Some(Response::Quotas(replaced.quotas))),
         Request::Inventory => Ok(Some(build_inventory(storage))),
     };
     let response = response.inspect_err(|error| tracing::debug!(%error, ?request, "refusing"));

@@ -453,3 +453,23 @@ fn snapshot_with_the_certified_root_and_another_quota_count_is_refused() {
     };
     assert!(matches!(source.sync(&storage, &[append_zero_quota]), Err(SyncError::Unavailable(_))));
 }
+
+#[test]
+fn offered_quotas_are_accepted_only_with_the_certified_state_root() {
+    let source = Source::generate(AGGREGATE_HEIGHT, None);
+    let current = source.storage.read_snapshot(Height(AGGREGATE_HEIGHT)).unwrap().unwrap();
+    source.storage.record_owners(&current.accounts);
+    // Each height opens one account.
+    let (seal, quota) = (source.get_certificate(201).statement, 1000 - 200);
+    let is_accepted = |offered: &[&[u32]]| loop {
+        let sources = (offered.iter().map(|quotas| quotas.to_vec()).collect(), false);
+        let progress = |_| std::ops::ControlFlow::Continue(());
+        let Source { storage, epochs, .. } = &source;
+        match storage.select_replaced_quotas(epochs, current.clone(), &seal, sources, &progress) {
+            Err(StorageError::Indexing { .. }) => std::thread::yield_now(),
+            result => break result.unwrap(),
+        }
+    };
+    assert!(!is_accepted(&[&[], &[quota + 1], &[quota, 0], &[u32::MAX]]));
+    assert!(is_accepted(&[&[quota - 1], &[quota]]));
+}

@@ -17,14 +17,14 @@ use crate::epochs::{ADDRESSES_NAME, EPOCHS_NAME};
 use crate::frame::is_value_intact;
 use crate::height_log::HeightLog;
 use crate::history::{History, count_heights, get_last_height};
-use crate::recovery::recover_history;
+use crate::quotas::{QUOTAS_NAME, list_quota_files};
+use crate::recovery::{find_usable_end, recover_history};
 use crate::retention::{PRUNED_GAPS_NAME, RETENTION_NAME};
-use crate::rewind::{QUOTAS_NAME, list_quota_files};
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
 use crate::{Progress, Result, Snapshot, StorageError, decode_certified_batch, segment};
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum BackupDefect {
     #[error("heights {} to {} are missing or damaged", .0.start, .0.end - 1)]
     MissingHeights(Range<u64>),
@@ -36,6 +36,12 @@ pub enum BackupDefect {
     MissingSeal(Epoch),
     #[error("{0} is damaged")]
     DamagedFile(PathBuf),
+    #[error("{0} is missing")]
+    MissingFile(PathBuf),
+    #[error(
+        "no peer can sync from it beyond height {0}, which neither its history nor its aggregate has"
+    )]
+    UnusableHeight(Height),
 }
 
 pub(super) struct Inspection {
@@ -119,16 +125,25 @@ impl Inspection {
     }
 
     /// Only the heights that an interrupted update has added may rely on being proved again.
-    pub fn check_backup(&self, epochs: &EpochHistory) -> Result<()> {
+    pub fn check_backup(
+        &self,
+        epochs: &EpochHistory,
+        file_defects: Vec<BackupDefect>,
+    ) -> Result<()> {
         let root = &self.history.root;
-        match self.list_defects(epochs, get_last_height(&read_recorded_heights(root)?))? {
+        let proved_height = get_last_height(&read_recorded_heights(root)?);
+        match self.list_defects(epochs, proved_height, file_defects)? {
             defects if defects.is_empty() => Ok(()),
             defects => Err(StorageError::Backup { path: root.path.clone(), defects }),
         }
     }
 
-    pub fn check_restored(&self, epochs: &EpochHistory) -> Result<()> {
-        let mut defects = self.list_defects(epochs, Height(0))?;
+    pub fn check_restored(
+        &self,
+        epochs: &EpochHistory,
+        file_defects: Vec<BackupDefect>,
+    ) -> Result<()> {
+        let mut defects = self.list_defects(epochs, Height(0), file_defects)?;
         defects.extend(
             self.find_uncertified_snapshot(epochs.ledger())?.map(BackupDefect::DamagedFile),
         );
@@ -159,20 +174,24 @@ impl Inspection {
         &self,
         epochs: &EpochHistory,
         proved_height: Height,
+        file_defects: Vec<BackupDefect>,
     ) -> Result<Vec<BackupDefect>> {
         let last =
             self.history.read_certificate_below(Height(u64::MAX))?.map(|last| last.statement);
         let unreachable = last.filter(|last| self.height < last.height);
+        let unusable = Some(find_usable_end(&self.history)?).filter(|&end| end < self.height);
         let latest_epoch = epochs.get_latest().epoch();
         let defects = itertools::chain!(
             self.list_missing().into_iter().map(BackupDefect::MissingHeights),
             unreachable.map(|last| BackupDefect::UnreachableHeight(last.height)),
             self.list_unproved(proved_height)?.into_iter().map(BackupDefect::MissingProofs),
+            unusable.map(BackupDefect::UnusableHeight),
             last.filter(|last| last.epoch > latest_epoch)
                 .map(|_| BackupDefect::MissingSeal(latest_epoch)),
             self.damaged_files.iter().cloned().map(BackupDefect::DamagedFile),
+            file_defects,
         );
-        Ok(defects.collect())
+        Ok(defects.unique().collect())
     }
 
     fn list_unproved(&self, proved_height: Height) -> Result<Vec<Range<u64>>> {

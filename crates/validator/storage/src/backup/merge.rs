@@ -21,8 +21,8 @@ use crate::error::{IoContext, tolerate_loss};
 use crate::frame::{is_value_intact, write_value};
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History, get_last_height};
+use crate::quotas::{QUOTAS_NAME, list_quota_files};
 use crate::retention::write_pruned_heights;
-use crate::rewind::{QUOTAS_NAME, list_quota_files};
 use crate::snapshot::{self, SNAPSHOTS_NAME, Snapshots};
 use crate::storage::{MARKER_NAME, PROOFS_NAME};
 

@@ -8,11 +8,13 @@
 //! that fails at any point leaves the backup usable.
 
 mod inspection;
+mod manifest;
 mod merge;
 
 use std::ops::Range;
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use rangemap::RangeSet;
 use serde::Serialize;
@@ -20,6 +22,7 @@ use silverbrook_types::{EpochHistory, Height, SealError};
 
 pub use self::inspection::BackupDefect;
 use self::inspection::Inspection;
+use self::manifest::{Manifest, list_file_defects, start_update};
 use self::merge::{merge_state, remove_state_above};
 use crate::blobs::read_aggregate_height;
 use crate::disk::{Directory, DirectoryLock};
@@ -32,12 +35,21 @@ use crate::restart::remove_superseded_restart;
 use crate::storage::{MARKER_NAME, check_unused};
 use crate::{Progress, Result, StorageError, voting_log};
 
-/// Marks a backup directory, and holds whether a backup to it has completed.
+/// Marks a backup directory, and holds its [`BackupState`].
 const BACKUP_NAME: &str = "backup";
 /// Lists every height that the backup has held, so that a deleted segment shows.
 const HEIGHTS_NAME: &str = "heights";
 /// Marks a data directory from the first write of a restore to the last.
 const PENDING_RESTORE_NAME: &str = "restore.pending";
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum BackupState {
+    /// The first copy has not finished.
+    Incomplete,
+    /// As formats 1 to 4 leave a backup.
+    WithoutManifest,
+    WithManifest,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct BackupSummary {
@@ -68,12 +80,14 @@ pub fn create_backup(
         if target.list()?.iter().any(|name| name != "lost+found") {
             return Err(StorageError::OutputExists { path: target.path });
         }
-        write_value(&target, BACKUP_NAME, &false)?;
+        write_value(&target, BACKUP_NAME, &BackupState::Incomplete)?;
     }
     // Refuses the backup of another ledger.
-    let is_update = read_completion(&target)? != Some(false);
+    let is_update = read_backup_state(&target)? != Some(BackupState::Incomplete);
     let _lock = target.lock()?;
-    prepare_update(&history, &target, epochs)?;
+    start_update(&target, || prepare_update(&history, &target, epochs))?;
+    let irreplaceable =
+        Manifest::read(&target)?.unwrap_or_default().prepare_repair(&source, &target)?;
 
     let merged = merge_state(&source, &target, epochs, History::open_read_only)?;
     let held = list_held_heights(&merged.target)?;
@@ -87,12 +101,11 @@ pub fn create_backup(
     write_value(&target, HEIGHTS_NAME, &recorded.iter().collect_vec())?;
     let inspection = Inspection::new(merged.target, expected)?;
     inspection.remove_obsolete_snapshots()?;
-    write_value(&target, BACKUP_NAME, &true)?;
-    inspection.check_backup(epochs)?;
+    inspection.check_backup(epochs, irreplaceable.write_with_current_files(&target)?)?;
     merged.source.log.check_tail().map(|()| inspection.summarize(merged.copied_bytes))
 }
 
-/// Checks every file of a backup, each batch against its certificate, and the snapshot from which
+/// Checks every file of a backup against its manifest, each batch against its certificate, and the snapshot from which
 /// a validator would start against its certified root. It changes nothing.
 pub fn verify_backup(
     backup_directory: &Path,
@@ -104,7 +117,7 @@ pub fn verify_backup(
     history.load_epochs(epochs)?;
     let held = list_expected_heights(&history)?;
     let inspection = Inspection::verify_contents(history, held, epochs, progress)?;
-    inspection.check_backup(epochs).map(|()| inspection.summarize(0))
+    inspection.check_backup(epochs, list_file_defects(&backup)?).map(|()| inspection.summarize(0))
 }
 
 /// Copies what is intact in a backup to `data_directory`, which must hold no state but that of an
@@ -121,7 +134,8 @@ pub fn restore_backup(
     let merged = merge_state(&source, &target, epochs, open_usable_history)?;
     defer_pruning(&target)?;
     let inspection = Inspection::new(merged.target, list_expected_heights(&merged.source)?)?;
-    let result = inspection.check_restored(epochs);
+    let lost_files = Manifest::read(&source)?.unwrap_or_default().compare_permanent_files(&source);
+    let result = inspection.check_restored(epochs, lost_files);
     target.remove(PENDING_RESTORE_NAME)?;
     target.sync()?;
     result.map(|()| inspection.summarize(merged.copied_bytes))
@@ -178,7 +192,7 @@ pub(crate) fn check_restore_finished(root: &Directory) -> Result<()> {
 /// The returned lock keeps updates out.
 fn open_backup(path: &Path, epochs: &EpochHistory) -> Result<(Directory, Option<DirectoryLock>)> {
     let backup = Directory::new(path, epochs.genesis_root());
-    if read_completion(&backup)? == Some(false) || !is_backup(&backup) {
+    if read_backup_state(&backup)? == Some(BackupState::Incomplete) || !is_backup(&backup) {
         return Err(StorageError::IncompleteBackup { path: backup.path });
     }
     backup.lock_shared().map(|lock| (backup, lock))
@@ -257,6 +271,6 @@ fn is_backup(root: &Directory) -> bool {
         && (is_container(BACKUP_NAME) || is_container(MARKER_NAME))
 }
 
-fn read_completion(backup: &Directory) -> Result<Option<bool>> {
+fn read_backup_state(backup: &Directory) -> Result<Option<BackupState>> {
     tolerate_loss(read_value(backup, BACKUP_NAME))
 }

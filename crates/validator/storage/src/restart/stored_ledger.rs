@@ -11,7 +11,7 @@ use crate::backup::check_restore_finished;
 use crate::disk::Directory;
 use crate::height_log::HeightLog;
 use crate::history::{HISTORY_NAME, History};
-use crate::recovery::recover_history;
+use crate::recovery::{find_usable_end, recover_history_below};
 use crate::snapshot::{SNAPSHOTS_NAME, Snapshots};
 use crate::voting_log::VotingState;
 use crate::{Recovered, Result};
@@ -33,6 +33,31 @@ pub struct StoredLedger {
 impl StoredLedger {
     /// `directory` may be empty or missing. Appends its seals to `epochs`.
     pub fn read(directory: &Path, epochs: &EpochHistory) -> Result<Self> {
+        Self::read_below(directory, epochs, |_| Ok(Height(u64::MAX)))
+    }
+
+    /// Like [`Self::read`], up to the highest height that validators without data can reach from
+    /// `directory` alone.
+    pub fn read_usable(directory: &Path, epochs: &EpochHistory) -> Result<Self> {
+        Self::read_below(directory, epochs, |history| {
+            let end = find_usable_end(history)?;
+            if history.find_stored_below(Height(u64::MAX)) > end {
+                tracing::warn!(
+                    "the later heights of {} are not usable, because it has neither the batch at height \
+                     {end} nor an aggregate that covers it. To keep them, use another validator or \
+                     backup, or import an archive of that height",
+                    directory.display()
+                );
+            }
+            Ok(end)
+        })
+    }
+
+    fn read_below(
+        directory: &Path,
+        epochs: &EpochHistory,
+        find_end: impl FnOnce(&History) -> Result<Height>,
+    ) -> Result<Self> {
         let root = Directory::new(directory, epochs.genesis_root());
         check_restore_finished(&root)?;
         // It comes first, because a running validator evicts from it what the history has gained.
@@ -41,7 +66,8 @@ impl StoredLedger {
             History::new(&root, HeightLog::open_read_only(root.get_child(HISTORY_NAME))?)?;
         history.load_epochs(epochs)?;
         let snapshots = Snapshots(root.get_child(SNAPSHOTS_NAME));
-        let recovered = recover_history(&history, snapshots.list()?, |height| {
+        let end = find_end(&history)?;
+        let recovered = recover_history_below(&history, end, snapshots.list()?, |height| {
             snapshots.read_if_intact(height)
         })?;
         Ok(Self {

@@ -1,6 +1,7 @@
 //! Creating, repairing and restoring backups.
 
 mod faults;
+mod manifests;
 
 use std::fs;
 use std::path::Path;
@@ -12,11 +13,17 @@ use super::faults::run_with_fault;
 use super::fixture::*;
 use super::validator::{PRUNE_ALL, Validator};
 use crate::frame::write_value;
-use crate::rewind::QUOTAS_NAME;
+use crate::quotas::QUOTAS_NAME;
 use crate::*;
 
 pub fn update_backup(ledger: &Ledger, source: &Validator, backup: &Path) -> Result<BackupSummary> {
     create_backup(source.directory.path(), &ledger.epochs, backup)
+}
+
+/// Formats 1 to 4 have no manifest.
+pub fn convert_backup_to_format_4(ledger: &Ledger, backup: &Path) {
+    fs::remove_file(backup.join("manifest")).unwrap();
+    write_value(&disk::Directory::new(backup, ledger.get_root()), "backup", &true).unwrap();
 }
 
 /// Restores `backup`. Returns the height at which the validator starts, and its readable heights.

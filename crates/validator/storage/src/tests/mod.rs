@@ -3,6 +3,7 @@
 mod archives;
 mod backups;
 mod crashes;
+mod damage;
 pub(crate) mod faults;
 mod fixture;
 mod fuzz;

@@ -31,13 +31,22 @@ fn get_anchor(ledger: &Ledger, account: u32, height: u64) -> BalanceAnchor {
     BalanceAnchor { height: Height(height), balance }
 }
 
-fn create_query(account: u32, from_height: u64, to_height: u64, limit: usize) -> StatementQuery {
+pub fn create_query(
+    account: u32,
+    from_height: u64,
+    to_height: u64,
+    limit: usize,
+) -> StatementQuery {
     let (from_height, to_height) = (Height(from_height), Height(to_height));
     StatementQuery { account: AccountId(account), from_height, to_height, cursor: None, limit }
 }
 
 /// Reads all pages of `query`, and compares them with the ledger.
-fn check_statement(ledger: &Ledger, storage: &Storage, mut query: StatementQuery) -> Result<()> {
+pub fn check_statement(
+    ledger: &Ledger,
+    storage: &Storage,
+    mut query: StatementQuery,
+) -> Result<()> {
     let (account, heights) = (query.account, query.from_height.0.max(1)..=query.to_height.0);
     let opening = get_anchor(ledger, account.0, heights.start() - 1).balance;
     let closing = get_anchor(ledger, account.0, *heights.end()).balance;

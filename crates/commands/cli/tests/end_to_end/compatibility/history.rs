@@ -85,10 +85,7 @@ fn lost_proof_is_replaced_from_a_snapshot_whose_batch_is_damaged() {
     });
 }
 
-// Known failure: the aggregate cannot advance without the batch at its height, and an offer of state
-// sync needs that batch's certificate.
 #[test]
-#[should_panic(expected = "the aggregate cannot advance without batch 1")]
 fn peers_sync_from_a_validator_that_lost_the_batch_of_its_aggregate() {
     let (_machine, Fixtures { workspace, genesis_root, .. }) = (lock_machine(), Fixtures::copy());
     let (devnet, read, expected) = stop_with_first_snapshot(&workspace);

@@ -6,7 +6,7 @@ use silverbrook_types::{Call, MemberIndex, Operation};
 
 use super::requests::{RequestSender, create_request};
 use crate::epochs::CLUSTER;
-use crate::harness::{BINARY, Devnet, Workspace, lock_machine, wait_until};
+use crate::harness::{BINARY, Devnet, Process, Workspace, lock_machine, wait_until};
 use crate::system_faults::start_wrapped_validators;
 
 const LATER: &str = "env LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1 FAKETIME=+2d \
@@ -66,7 +66,7 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
     open_account("env", 3, "after");
     open_account("env", 0, "last");
 
-    let _validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
+    let mut validators = start_wrapped_validators(&workspace, &devnet, |_| LATER.to_owned());
     let height = open_account(LATER, 2, "kept");
     set_quotas(LATER, "--set-quota 2=100 --set-quota 3=100");
     let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
@@ -82,6 +82,11 @@ fn past_balances_are_read_although_the_seal_that_granted_a_replaced_quota_is_pru
     run_wrapped(&workspace, LATER, &format!("balance {CLUSTER} --validator 0 --account 0"));
     std::fs::remove_dir_all(format!("{}/quotas", devnet.get_field(0, "data_dir"))).unwrap();
     assert_eq!(run_wrapped(&workspace, LATER, &balances)["accounts"], 14);
+    // As on a ledger that an earlier release has pruned, where only the search finds the quotas.
+    (1..4).for_each(|index| wait_until_pruned(&devnet, index, &pruned_height));
+    delete_archives(&workspace);
+    delete_all_replaced_quotas(&workspace, &mut validators);
+    assert_eq!(run_wrapped(&workspace, LATER, &balances)["accounts"], 14);
 }
 
 #[test]
@@ -96,12 +101,48 @@ fn past_balances_are_read_after_many_openings_and_a_restore() {
     check_balances_after_many_openings(ReplacedQuotas::Restored);
 }
 
-// Known failure: the true counts are at about the 160,000th candidate, and the search ends at 100,000.
 #[test]
 #[ignore = "needs the Debian package libfaketime"]
-#[should_panic(expected = "the balances of a kept height are reported as pruned")]
 fn past_balances_are_read_after_many_openings_without_the_replaced_quotas() {
     check_balances_after_many_openings(ReplacedQuotas::Lost);
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn replaced_quotas_are_fetched_from_a_peer() {
+    check_balances_after_many_openings(ReplacedQuotas::LostWithArchives);
+}
+
+#[test]
+#[ignore = "needs the Debian package libfaketime"]
+fn replaced_quotas_that_no_validator_has_are_derived_from_archives() {
+    check_balances_after_many_openings(ReplacedQuotas::LostEverywhere);
+}
+
+/// Pauses the validators meanwhile, so that none supplies another.
+fn delete_all_replaced_quotas(workspace: &Workspace, validators: &mut [Process; 4]) {
+    for index in 0..4 {
+        // The read waits until the validator has applied the last seal.
+        run_wrapped(
+            workspace,
+            LATER,
+            &format!("balance {CLUSTER} --validator {index} --account 0"),
+        );
+    }
+    validators.iter_mut().for_each(|validator| validator.send_signal(Signal::STOP));
+    for index in 0..4 {
+        let path = workspace.get_path(&format!("net/validator-{index}/data/quotas"));
+        std::fs::remove_dir_all(path).unwrap();
+    }
+    validators.iter_mut().for_each(|validator| validator.send_signal(Signal::CONT));
+}
+
+/// Those of validator 0.
+fn delete_archives(workspace: &Workspace) {
+    let entries = workspace.get_path("net/validator-0/archives").read_dir().unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let archives = paths.filter(|path| path.extension() == Some("archive".as_ref()));
+    archives.for_each(|path| std::fs::remove_file(path).unwrap());
 }
 
 /// What happens to `quotas/` of the validator that is read.
@@ -109,6 +150,8 @@ enum ReplacedQuotas {
     Kept,
     Restored,
     Lost,
+    LostWithArchives,
+    LostEverywhere,
 }
 
 fn check_balances_after_many_openings(replaced_quotas: ReplacedQuotas) {
@@ -159,8 +202,15 @@ fn check_balances_after_many_openings(replaced_quotas: ReplacedQuotas) {
                 devnet.start_validator(&workspace, 0, &Vec::from_iter(LATER.split(' ')));
             wait_until_pruned(&devnet, 0, &pruned_height);
         }
-        ReplacedQuotas::Lost => {
+        ReplacedQuotas::LostEverywhere => {
+            (1..4).for_each(|index| wait_until_pruned(&devnet, index, &pruned_height));
+            delete_all_replaced_quotas(&workspace, &mut validators);
+        }
+        ReplacedQuotas::Lost | ReplacedQuotas::LostWithArchives => {
             run_wrapped(&workspace, LATER, &read);
+            if matches!(replaced_quotas, ReplacedQuotas::LostWithArchives) {
+                delete_archives(&workspace);
+            }
             std::fs::remove_dir_all(format!("{data_directory}/quotas")).unwrap();
         }
     }

@@ -287,9 +287,16 @@ fn damaged_active_segment_fails_the_update_of_copies_that_have_its_first_heights
     drop(storage);
     convert_to_release_2(&ledger, data);
     edit_file(&data.join("history/active.log"), |bytes| bytes[48] ^= 1);
+    // Only the proofs show how many heights the segment has held.
+    let [proofs, moved] = ["proofs", "moved"].map(|name| data.join(name));
+    fs::rename(&proofs, &moved).unwrap();
     for error in update_copies() {
         assert!(matches!(error, Some(StorageError::DamagedTail { height: 1, .. })), "{error:?}");
     }
+    fs::rename(moved, proofs).unwrap();
+    let [copied, exported] = update_copies();
+    assert!(copied.unwrap().to_string().contains("heights 2 to 3 are missing"));
+    assert!(matches!(exported, Some(StorageError::Missing { height: Height(2) })));
     assert_eq!(import_archives(data, epochs, &whole, IGNORE_PROGRESS).unwrap().imported_heights, 3);
     drop(ledger.open(data));
     assert!(matches!(update_copies(), [None, None]));
@@ -369,9 +376,7 @@ fn backfill_creates_the_deleted_directories_before_a_scan() {
     assert!(storage.stage_history().is_err() && !directory.path().exists());
 }
 
-// Known failure: a backup does not record its quota files, and a validator may never have had one.
 #[test]
-#[should_panic(expected = "the backup lacks a quota file")]
 fn deleted_quota_file_fails_the_verification_of_a_backup() {
     let ledger = Ledger::generate(2, 1);
     let (backup, source) = (TempDir::new().unwrap(), Validator::new(&ledger, 1..3, 1));
@@ -458,21 +463,29 @@ fn create_interrupted_append(ledger: &Ledger) -> Validator<'_> {
 #[test]
 fn crash_between_a_proof_and_its_batch_does_not_fail_a_backup() {
     let ledger = Ledger::generate(2, 1);
-    for is_earlier_release in [false, true] {
-        let Validator { storage, directory, .. } = create_interrupted_append(&ledger);
-        let (data, backup) = (directory.path(), TempDir::new().unwrap());
-        drop(storage);
-        if is_earlier_release {
-            convert_to_release_2(&ledger, data);
-        }
-        assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(1));
-        assert_eq!(ledger.open(data).0.find_lost_tail(), None);
-    }
+    let Validator { storage, directory, .. } = create_interrupted_append(&ledger);
+    let (data, backup) = (directory.path(), TempDir::new().unwrap());
+    drop(storage);
+    assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(1));
+    assert_eq!(ledger.open(data).0.find_lost_tail(), None);
 }
 
-// Known failure: the files equal those after a crash between a proof and its batch.
+/// Without a watermark, the files equal those after the loss of the last segment.
 #[test]
-#[should_panic(expected = "the backup omits height 2")]
+fn same_crash_of_an_earlier_release_fails_a_backup_until_the_height_is_finalized() {
+    let ledger = Ledger::generate(2, 1);
+    let Validator { storage, directory, .. } = create_interrupted_append(&ledger);
+    let (data, backup) = (directory.path(), TempDir::new().unwrap());
+    drop(storage);
+    convert_to_release_2(&ledger, data);
+    let message = create_backup(data, &ledger.epochs, backup.path()).unwrap_err().to_string();
+    assert!(message.contains("heights 2 to 2 are missing"), "{message}");
+    assert_eq!(restore_defective(&ledger, backup.path(), "heights 2 to 2"), (1, vec![1]));
+    ledger.finalize(&ledger.open(data).0, 2..=2);
+    assert_eq!(create_backup(data, &ledger.epochs, backup.path()).unwrap().height, Height(2));
+}
+
+#[test]
 fn lost_last_segment_of_an_earlier_release_fails_a_backup() {
     let ledger = Ledger::generate(2, 1);
     let Validator { storage, directory, .. } = Validator::new(&ledger, 1..2, 1);
@@ -493,4 +506,20 @@ fn backup_without_a_watermark_waits_for_the_batch_that_a_validator_is_writing() 
     let root = Directory::new(data, ledger.get_root());
     let history = History::open_with_retry(&root, || ledger.finalize(&source.storage, 2..=2));
     assert_eq!(history.unwrap().get_finalized_height(), Height(2));
+}
+
+#[test]
+fn usable_height_ends_below_a_lost_batch_that_the_aggregate_does_not_cover() {
+    let ledger = Ledger::generate(60, 1);
+    for (lost_height, expected) in [(10, 60), (20, 60), (21, 20), (30, 29)] {
+        let source = Validator::new(&ledger, 1..61, 20);
+        ledger.write_snapshot(&source.storage, 55).unwrap();
+        let (data, epochs) = (source.directory.path(), &ledger.epochs);
+        damage_height(data, &ledger, lost_height);
+        let heights = [StoredLedger::read(data, epochs), StoredLedger::read_usable(data, epochs)]
+            .map(|stored| stored.unwrap().get_last_certificate(epochs).statement.height.0);
+        assert_eq!(heights, [60, expected]);
+        let error = update_backup(&ledger, &source, TempDir::new().unwrap().path()).unwrap_err();
+        assert_eq!(error.to_string().contains("no peer can sync"), expected < 60, "{error}");
+    }
 }

@@ -88,9 +88,7 @@ fn scan_rewrites_a_damaged_aggregate_and_voting_log() {
     assert_eq!(get_voted_round(&recovered), Some(9));
 }
 
-// Known failure: only the scan copies a deleted active segment, and an append renames it.
 #[test]
-#[should_panic(expected = "cannot rename")]
 fn deleted_active_segment_is_sealed_before_a_scan() {
     let ledger = Ledger::generate(30, 1);
     let Validator { storage, directory, .. } = Validator::new(&ledger, 1..3, 1);
@@ -102,6 +100,27 @@ fn deleted_active_segment_is_sealed_before_a_scan() {
         result.unwrap_or_else(|error| panic!("{error}"));
     }
     assert_eq!(&storage.read_batch(Height(30)).unwrap(), ledger.get_batch(30));
+}
+
+#[test]
+fn append_to_a_deleted_active_segment_is_durable() {
+    let ledger = Ledger::generate(3, 1);
+    for is_damaged in [false, true] {
+        let Validator { storage, directory, .. } = Validator::new(&ledger, 1..3, 1);
+        if is_damaged {
+            damage_height(directory.path(), &ledger, 1);
+        }
+        for name in ["history/active.log", "proofs/active.log"] {
+            fs::remove_file(directory.path().join(name)).unwrap();
+        }
+        ledger.finalize(&storage, 3..=3);
+        let stored = [Height(1 + u64::from(is_damaged))..Height(4)];
+        assert_eq!(storage.list_stored(), stored);
+        drop(storage);
+        let (storage, _) = ledger.open(directory.path());
+        assert_eq!(storage.list_stored(), stored);
+        assert_eq!(storage.read_proof(Height(3)).unwrap(), Some(ledger.create_proof(3)));
+    }
 }
 
 #[test]
