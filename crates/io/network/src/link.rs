@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silverbrook_tcp::{connect_to_host, get_address_prefix};
+use silverbrook_tcp::{connect_to_host, get_address_prefix, limit_unsent_bytes};
 use silverbrook_types::ValidatorIndex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -196,9 +196,7 @@ async fn perform_handshake(
     dialed_peer: Option<ValidatorIndex>,
 ) -> io::Result<(ValidatorIndex, Box<Stream>)> {
     socket.set_nodelay(true)?;
-    // Otherwise the kernel accepts megabytes of bulk data, behind which a vote would wait.
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(32 << 10)?;
+    limit_unsent_bytes(&socket)?;
     let (started_at, address) = (Instant::now(), socket.peer_addr()?);
     let handshake = async {
         let (peer, mut stream) = match dialed_peer {

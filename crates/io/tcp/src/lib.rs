@@ -46,6 +46,14 @@ pub async fn connect_to_host<T, F: Future<Output = io::Result<T>>>(
     race_attempts(addresses, connect).await
 }
 
+/// Otherwise the kernel accepts megabytes of bulk data, behind which a short message would wait.
+pub fn limit_unsent_bytes(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(32 << 10)?;
+    _ = socket;
+    Ok(())
+}
+
 /// The key of a limit for each address. One IPv6 host usually controls a whole /64 prefix.
 pub fn get_address_prefix(address: IpAddr) -> IpAddr {
     match address {

@@ -13,6 +13,7 @@ use silverbrook_types::ValidatorIndex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::backlog::BacklogEntry;
+use crate::downloads::{COMPARISON_INTERVAL, Download, compare_downloads};
 use crate::routing::Fault;
 use crate::{CallError, Client, ClientError};
 
@@ -35,6 +36,8 @@ pub(crate) type LastError = Arc<Mutex<Option<(ValidatorIndex, CallError)>>>;
 #[derive(Clone, Copy)]
 pub(crate) struct Schedule<'a> {
     pub(crate) timeout: Duration,
+    /// `timeout` pauses for up to this long while a long response arrives.
+    pub(crate) max_download_time: Duration,
     pub(crate) first_hedge_delay: Duration,
     /// A call that is outstanding for this long makes the route prefer the next validator.
     pub(crate) slow_threshold: Duration,
@@ -49,7 +52,7 @@ pub(crate) struct Schedule<'a> {
 }
 
 /// The attempts of one call that are in progress, oldest first.
-struct Attempts<F>(Vec<(ValidatorIndex, Pin<Box<F>>)>);
+struct Attempts<F>(Vec<(ValidatorIndex, Pin<Box<F>>, Download)>);
 
 /// The validators on which a call has failed, each with its refusal if it has pruned the answer.
 #[derive(Default)]
@@ -100,6 +103,7 @@ impl Schedule<'_> {
     pub(crate) fn new(timeout: Duration, hedge_delay: Duration) -> Self {
         Self {
             timeout,
+            max_download_time: Duration::ZERO,
             first_hedge_delay: hedge_delay,
             slow_threshold: hedge_delay,
             skip_delay: None,
@@ -143,6 +147,8 @@ impl Client {
         // The first hedge and the move of the route are timed from this.
         let mut timed_from = start;
         let mut hedge_permit = None;
+        let mut download_time = Duration::ZERO;
+        let mut compare_at = start + COMPARISON_INTERVAL;
         let has_route_moved = |attempts: &Attempts<_>| {
             let first_choice = route.select_validator(suspensions, |_| false);
             first_choice.is_some_and(|validator| !attempts.contains(validator))
@@ -188,7 +194,12 @@ impl Client {
                     watched = Some((validator, Instant::now()));
                     let attempt =
                         self.clone().call_validator(validator, last_error.clone(), call.clone());
-                    attempts.0.push((validator, Box::pin(attempt)));
+                    let download = Download::default();
+                    attempts.0.push((
+                        validator,
+                        Box::pin(download.observe_attempt(attempt)),
+                        download,
+                    ));
                 }
                 let interval = match hedge_count {
                     0 => schedule.first_hedge_delay,
@@ -234,6 +245,18 @@ impl Client {
                     return Err(ClientError::Timeout { timeout: schedule.timeout, last_error });
                 }
                 () = sleep_until(launch_at) => {}
+                () = sleep_until(compare_at) => {
+                    compare_at = Instant::now() + COMPARISON_INTERVAL;
+                    if compare_downloads(attempts.0.iter_mut().map(|attempt| &mut attempt.2)) {
+                        download_time += COMPARISON_INTERVAL;
+                        if download_time <= schedule.max_download_time {
+                            let postponed = deadline.deadline() + COMPARISON_INTERVAL;
+                            deadline.as_mut().reset(postponed);
+                        }
+                        let redundant = attempts.0.extract_if(.., |attempt| attempt.2.is_redundant);
+                        failed.extend(redundant.map(|(validator, ..)| validator));
+                    }
+                }
                 Some(responsive) = async move {
                     let (validator, started_at) = watched?;
                     Some(self.find_substitute(validator, started_at).await)
@@ -242,7 +265,7 @@ impl Client {
                     // A queued request's timers are first moved on.
                     if queued_entry.or(head_entry).is_none()
                         && skip_at.take().is_some()
-                        && let Some((oldest, _)) = attempts.0.first()
+                        && let Some((oldest, ..)) = attempts.0.first()
                     {
                         route.skip_validator(*oldest, suspensions);
                     }
@@ -266,6 +289,7 @@ impl Client {
     ) -> Result<T, CallError> {
         loop {
             let rotation_count = self.shared.keyring.read().rotation_count;
+            let reconnection_count = self.get_endpoint(validator).count_reconnections();
             let error = match call(self.clone(), validator).await {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => {
@@ -276,6 +300,11 @@ impl Client {
             };
             tracing::debug!(%validator, %error, "call failed");
             *last_error.lock() = Some((validator, error.clone()));
+            if matches!(error, CallError::Transport(_))
+                && self.get_endpoint(validator).count_reconnections() > reconnection_count
+            {
+                continue;
+            }
             if let CallError::Transport(_)
             | CallError::Refused(Problem { code: ErrorCode::HeightNotReached, .. }) = error
             {
@@ -321,12 +350,12 @@ impl Client {
         tokio::spawn(async move {
             if let Some(skip_at) = skip_at.filter(|&instant| instant < grace_end)
                 && timeout_at(skip_at, attempts.wait_for_all()).await.is_err()
-                && let Some((oldest, _)) = attempts.0.first()
+                && let Some((oldest, ..)) = attempts.0.first()
             {
                 route.skip_validator(*oldest, &shared.suspensions);
             }
             if timeout_at(grace_end, attempts.wait_for_all()).await.is_err() {
-                for (validator, _) in attempts.0 {
+                for (validator, ..) in attempts.0 {
                     shared.suspensions.suspend_validator(validator, Fault::Silent);
                 }
             }
@@ -336,7 +365,7 @@ impl Client {
 
 impl<F: Future> Attempts<F> {
     fn contains(&self, validator: ValidatorIndex) -> bool {
-        self.0.iter().any(|(other, _)| *other == validator)
+        self.0.iter().any(|(other, ..)| *other == validator)
     }
 
     async fn wait_for_all(&mut self) {

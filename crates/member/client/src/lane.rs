@@ -13,8 +13,9 @@ use crate::failover::{LastError, MIN_HEDGE_DELAY, Schedule};
 use crate::history::append_query;
 use crate::{Client, ClientError, ProofError};
 
-/// Enough for the largest page at 15 Mbit/s.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// Enough for a page of 2 MiB at 256 kbit/s.
+const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(70);
 /// A validator that ends a page early with fewer entries is not asked first again.
 const MIN_ENTRIES_PER_PAGE: usize = 1_000;
 
@@ -115,7 +116,11 @@ impl LaneReader {
             }
         };
         let last_error = LastError::default();
-        let schedule = Schedule::new(self.timeout, wait + MIN_HEDGE_DELAY);
+        let create_schedule = |hedge_delay| Schedule {
+            max_download_time: MAX_DOWNLOAD_TIME,
+            ..Schedule::new(self.timeout, hedge_delay)
+        };
+        let schedule = create_schedule(wait + MIN_HEDGE_DELAY);
         let verified =
             self.client.call_with_failover(schedule, &last_error, create_call(query)).await?;
         if !verified.page.is_caught_up || !self.client.find_newer_height(&verified.header).await {
@@ -123,7 +128,7 @@ impl LaneReader {
         }
         let min_height = self.client.get_verified_height();
         let call = create_call(LaneQuery { min_height, wait_ms: Some(0), ..query });
-        let schedule = Schedule::new(self.timeout, MIN_HEDGE_DELAY);
+        let schedule = create_schedule(MIN_HEDGE_DELAY);
         self.client.call_with_failover(schedule, &last_error, call).await
     }
 }

@@ -46,6 +46,7 @@ mod certificates;
 mod client;
 mod confirmation;
 mod discarded_epoch;
+mod downloads;
 mod epochs;
 mod error;
 mod failover;

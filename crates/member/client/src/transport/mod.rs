@@ -1,5 +1,6 @@
 //! HTTP calls to one validator. Nothing that they return is verified.
 
+mod activity;
 mod credentials;
 mod pool;
 mod url;
@@ -7,11 +8,12 @@ mod url;
 use std::error::Error;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use ::url::Url;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::http::request::Builder;
@@ -30,6 +32,7 @@ use self::pool::ConnectionPool;
 use self::url::upgrade_url;
 pub use self::url::{is_proxy_url, parse_api_url};
 use crate::confirmation::AddressKind;
+use crate::downloads::record_received;
 use crate::{CallError, Client, ClientError, ProofError, get_unix_time_ms};
 
 /// Bound on a receipt, an account proof or a problem. A receipt of 1,024 outcomes has under 7 kB.
@@ -52,6 +55,7 @@ struct EndpointState {
     /// Created on first use, and again when the identity key that it checks is replaced.
     pool: Mutex<Option<(ExpectedServer, Arc<ConnectionPool>)>>,
     last_received_at: Mutex<Instant>,
+    reconnection_count: AtomicU64,
 }
 
 /// Each is `None` if the client has no such URL for the validator.
@@ -123,6 +127,7 @@ impl Endpoint {
             identity,
             pool: Mutex::default(),
             last_received_at: Mutex::new(Instant::now()),
+            reconnection_count: AtomicU64::new(0),
         }))
     }
 
@@ -234,6 +239,11 @@ impl Endpoint {
         *self.0.last_received_at.lock()
     }
 
+    /// Grows with each call that fails because a new connection has replaced its dead one.
+    pub(crate) fn count_reconnections(&self) -> u64 {
+        self.0.reconnection_count.load(Ordering::Relaxed)
+    }
+
     async fn send_call(
         &self,
         mut call: Builder,
@@ -256,7 +266,24 @@ impl Endpoint {
             }
         }
         let request = call.body(body.into()).map_err(|error| self.convert_error(&error))?;
-        let response = self.get_pool(identity_key).send_request(request).await;
+        let pool = self.get_pool(identity_key);
+        tokio::select! {
+            biased;
+            result = self.exchange_messages(&pool, request, max_bytes) => result,
+            () = pool.wait_for_replacement(|| self.url()) => {
+                self.0.reconnection_count.fetch_add(1, Ordering::Relaxed);
+                Err(CallError::Transport(format!("the connection to {} was dropped", self.url())))
+            }
+        }
+    }
+
+    async fn exchange_messages(
+        &self,
+        pool: &ConnectionPool,
+        request: Request<Full<Bytes>>,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, CallError> {
+        let response = pool.send_request(request).await;
         let mut response = response.map_err(|error| self.convert_error(&error))?;
         *self.0.last_received_at.lock() = Instant::now();
         let status = response.status();
@@ -267,6 +294,9 @@ impl Endpoint {
             *self.0.last_received_at.lock() = Instant::now();
             if body.len() + chunk.len() > max_bytes {
                 return Err(ProofError::TooLarge(max_bytes).into());
+            }
+            if status.is_success() {
+                record_received(chunk.len());
             }
             body.extend_from_slice(&chunk);
         }
@@ -290,7 +320,11 @@ impl Endpoint {
         };
         let mut pool = self.0.pool.lock();
         pool.take_if(|(previous, _)| *previous != server);
-        pool.get_or_insert_with(|| (server, Arc::new(ConnectionPool::new(server)))).1.clone()
+        let (_, pool) = pool.get_or_insert_with(|| (server, Arc::new(ConnectionPool::new(server))));
+        if let Some(replacement) = pool.get_replacement() {
+            *pool = replacement;
+        }
+        pool.clone()
     }
 
     fn convert_error(&self, error: &dyn Error) -> CallError {

@@ -1,4 +1,7 @@
 //! The connections to one URL.
+//!
+//! A firewall that loses its state drops the packets of old connections, and admits new ones. So a
+//! silent connection is replaced if the validator answers on another, and kept if it does not.
 
 use std::error::Error;
 use std::io;
@@ -14,19 +17,26 @@ use hyper::{Request, Response, Uri};
 use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use silverbrook_access::{ExpectedServer, create_client_config};
+use silverbrook_api::paths;
 use silverbrook_tcp::connect_to_host;
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tower_service::Service;
 
+use super::activity::MonitoredSocket;
+
 type BoxError = Box<dyn Error + Send + Sync>;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Pings detect a connection whose peer lost power, so that later calls open a new one.
-const PING_INTERVAL: Duration = Duration::from_secs(3);
+/// While a call is outstanding, pings keep a working connection from being silent.
+const PING_INTERVAL: Duration = Duration::from_millis(400);
+/// After this long, a second connection is tried.
+const MAX_SILENCE: Duration = Duration::from_millis(800);
+/// Closes a connection whose peer lost power.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Below a validator's, so that no call races the closing of its connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,17 +44,26 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A validator is called over one HTTP/2 connection. Whatever may be a proxy is called over
 /// HTTP/1.1, with a connection for each concurrent call: a proxy limits the streams of an HTTP/2
 /// connection, typically to 100, and waiting reads would then queue payments behind them.
-pub(super) struct ConnectionPool(Client<Connector, Full<Bytes>>);
+pub(super) struct ConnectionPool {
+    client: Client<Connector, Full<Bytes>>,
+    connector: Connector,
+    /// When the last probe ended. Locked during one.
+    probed_at: tokio::sync::Mutex<Instant>,
+    replacement: SetOnce<Arc<Self>>,
+}
 
 #[derive(Clone)]
 struct Connector {
     expected_server: ExpectedServer,
     is_http2: bool,
+    last_active_at: Arc<Mutex<Instant>>,
 }
 
 impl ConnectionPool {
     pub fn new(expected_server: ExpectedServer) -> Self {
         let is_http2 = matches!(expected_server, ExpectedServer::Validator(_));
+        let last_active_at = Arc::new(Mutex::new(Instant::now()));
+        let connector = Connector { expected_server, is_http2, last_active_at };
         let client = Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .pool_timer(TokioTimer::new())
@@ -52,28 +71,75 @@ impl ConnectionPool {
             .http2_only(is_http2)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
-            .build(Connector { expected_server, is_http2 });
-        Self(client)
+            .build(connector.clone());
+        Self { client, connector, probed_at: Instant::now().into(), replacement: SetOnce::new() }
     }
 
     pub async fn send_request(
         &self,
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, legacy::Error> {
-        self.0.request(request).await
+        self.client.request(request).await
+    }
+
+    pub fn get_replacement(&self) -> Option<Arc<Self>> {
+        self.replacement.get().cloned()
+    }
+
+    /// Runs beside a call. Completes only once the connection has proved dead, so that the call must be
+    /// repeated on [`Self::get_replacement`]. `get_url` returns the validator's URL.
+    pub async fn wait_for_replacement(&self, get_url: impl Fn() -> String) {
+        tokio::select! {
+            _ = self.replacement.wait() => {}
+            // HTTP/1.1 has no pings, so its silence shows nothing.
+            () = self.replace_if_dead(get_url), if self.connector.is_http2 => {}
+        }
+    }
+
+    async fn replace_if_dead(&self, get_url: impl Fn() -> String) {
+        let get_last_active_at = || *self.connector.last_active_at.lock();
+        let mut silent_since = Instant::now();
+        loop {
+            sleep_until(silent_since + MAX_SILENCE).await;
+            let mut probed_at = self.probed_at.lock().await;
+            let latest = get_last_active_at().max(*probed_at);
+            if latest > silent_since {
+                silent_since = latest;
+                continue;
+            }
+            let other = Arc::new(Self::new(self.connector.expected_server));
+            let is_answered = Box::pin(other.check_health(get_url())).await;
+            *probed_at = Instant::now();
+            if is_answered && get_last_active_at() <= silent_since {
+                _ = self.replacement.set(other);
+                return;
+            }
+        }
+    }
+
+    /// Any response counts.
+    async fn check_health(&self, url: String) -> bool {
+        let Ok(request) = Request::get(url + paths::HEALTH).body(Full::default()) else {
+            return false;
+        };
+        matches!(timeout(HANDSHAKE_TIMEOUT, self.send_request(request)).await, Ok(Ok(_)))
     }
 }
 
 impl Connector {
-    async fn connect(self, uri: Uri) -> Result<MaybeHttpsStream<TokioIo<TcpStream>>, BoxError> {
+    async fn connect(
+        self,
+        uri: Uri,
+    ) -> Result<MaybeHttpsStream<TokioIo<MonitoredSocket>>, BoxError> {
         let is_tls = uri.scheme_str() == Some("https");
         let port = uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 });
         let host = uri.host().unwrap_or_default();
         let mut config = create_client_config(self.expected_server);
         config.alpn_protocols.push(if self.is_http2 { "h2" } else { "http/1.1" }.into());
         let tls = &TlsConnector::from(Arc::new(config));
+        let last_active_at = &self.last_active_at;
         let perform_handshake = |socket| async move {
-            let socket = TokioIo::new(socket);
+            let socket = TokioIo::new(MonitoredSocket::new(socket, last_active_at.clone())?);
             if !is_tls {
                 return Ok(MaybeHttpsStream::Http(socket));
             }
@@ -86,7 +152,7 @@ impl Connector {
 }
 
 impl Service<Uri> for Connector {
-    type Response = MaybeHttpsStream<TokioIo<TcpStream>>;
+    type Response = MaybeHttpsStream<TokioIo<MonitoredSocket>>;
     type Error = BoxError;
     type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
 

@@ -1,0 +1,103 @@
+//! Tells a slow link from a slow validator, while several attempts of one call receive a long response.
+//!
+//! A hedge is the test: if it receives much faster than the attempt that is ahead, that validator was
+//! slow, and both continue. Otherwise the two only share the client's link, and the hedge is cancelled.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+/// The time between two calls of [`compare_downloads`].
+pub(crate) const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+/// 256 kbit/s. A slower response counts as no progress.
+const MIN_BYTES_PER_INTERVAL: u64 = 16_000;
+/// A validator can slow a download by up to this factor without being overtaken.
+const MIN_SPEEDUP: u64 = 2;
+
+tokio::task_local! {
+    static RECEIVED_BYTES: Arc<AtomicU64>;
+}
+
+/// The bytes of successful responses that one attempt has received.
+#[derive(Default)]
+pub(crate) struct Download {
+    received_bytes: Arc<AtomicU64>,
+    /// The value of `received_bytes` at the last comparison.
+    compared_bytes: u64,
+    /// Whether the attempt only takes bandwidth from another.
+    pub is_redundant: bool,
+}
+
+impl Download {
+    /// Counts what `attempt` receives.
+    pub fn observe_attempt<F: Future>(
+        &self,
+        attempt: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        RECEIVED_BYTES.scope(self.received_bytes.clone(), attempt)
+    }
+}
+
+/// Adds to the download of the current attempt, if there is one.
+pub(crate) fn record_received(byte_count: usize) {
+    _ = RECEIVED_BYTES.try_with(|bytes| bytes.fetch_add(byte_count as u64, Ordering::Relaxed));
+}
+
+/// Ends an interval, and marks the redundant downloads. Returns whether the one that is ahead has made
+/// progress. An attempt is judged only after a whole interval of its response.
+pub(crate) fn compare_downloads<'a>(downloads: impl Iterator<Item = &'a mut Download>) -> bool {
+    let end_interval = |download: &'a mut Download| {
+        let total_bytes = download.received_bytes.load(Ordering::Relaxed);
+        let earlier_bytes = std::mem::replace(&mut download.compared_bytes, total_bytes);
+        (download, total_bytes - earlier_bytes)
+    };
+    let mut downloads = Vec::from_iter(downloads.map(end_interval));
+    downloads.retain(|&(_, new_bytes)| new_bytes >= MIN_BYTES_PER_INTERVAL);
+    downloads.sort_by_key(|(download, _)| download.compared_bytes);
+    let Some((_, leading_bytes)) = downloads.pop() else { return false };
+    for (download, new_bytes) in downloads {
+        download.is_redundant =
+            download.compared_bytes > new_bytes && new_bytes < MIN_SPEEDUP * leading_bytes;
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// Each interval has the kilobytes of two attempts. Returns the last result, and which are redundant.
+    fn compare_intervals(intervals: &[[usize; 2]]) -> (bool, [bool; 2]) {
+        let (mut downloads, mut has_progress) = (<[Download; 2]>::default(), false);
+        for interval in intervals {
+            for (download, kilobytes) in downloads.iter().zip(interval) {
+                download
+                    .observe_attempt(async { record_received(kilobytes * 1000) })
+                    .now_or_never();
+            }
+            has_progress = compare_downloads(downloads.iter_mut());
+        }
+        (has_progress, downloads.map(|download| download.is_redundant))
+    }
+
+    #[test]
+    fn hedge_that_shares_the_link_is_cancelled_after_a_whole_interval() {
+        assert_eq!(compare_intervals(&[[160, 0], [120, 40]]), (true, [false, false]));
+        assert_eq!(compare_intervals(&[[160, 0], [120, 40], [70, 90]]), (true, [false, true]));
+    }
+
+    #[test]
+    fn validator_that_is_ahead_and_then_slow_or_silent_cancels_no_hedge() {
+        for kilobytes in [0, 1, 50] {
+            let intervals = [[9000, 0], [kilobytes, 100], [kilobytes, 100]];
+            assert_eq!(compare_intervals(&intervals), (true, [false, false]));
+        }
+    }
+
+    #[test]
+    fn trickle_is_no_progress() {
+        assert_eq!(compare_intervals(&[[9000, 0], [15, 15]]), (false, [false, false]));
+    }
+}
