@@ -59,12 +59,10 @@ impl ChangeFile {
         let descriptor = &latest.descriptor;
         let genesis_root = latest.committee.genesis_root();
         let create_proposal = || {
-            actions.iter().try_for_each(|action| {
-                descriptor.verify_possession(action, authority, genesis_root)
-            })?;
             let sequence = descriptor.get_sequence(authority)?;
             let expiry_ms = now_ms + u64::from(validity.valid_hours) * HOUR_MS;
             let proposal = ChangeProposal { authority, sequence, expiry_ms, actions };
+            descriptor.verify_new_keys(&proposal, genesis_root)?;
             descriptor.apply_proposal(&proposal, now_ms)?;
             descriptor.check_removals(&proposal).map(|()| proposal)
         };

@@ -2,10 +2,11 @@
 
 use std::fmt::Write;
 
+use itertools::Itertools;
 use silverbrook_types::limits::ADMIN_KEY_NOTICE_MS;
 use silverbrook_types::{
     Action, Authority, EpochDescriptor, MemberIndex, NewMember, NewValidatorKey, QuotaChange,
-    TimeRepair,
+    TimeRepair, ValidatorIndex, decode_kept_seals,
 };
 
 use crate::change_file::ChangeFile;
@@ -33,7 +34,7 @@ pub(crate) fn describe_change(
             vec![format!("Leave {member} without a transfer key.")]
         }
         ref actions => Vec::from_iter(
-            actions.iter().map(|action| describe_action(action, proposal.authority, name_member)),
+            actions.iter().map(|action| describe_action(action, proposal.authority, &name_member)),
         ),
     };
     descriptions.iter().for_each(|description| _ = writeln!(text, "  - {description}"));
@@ -63,7 +64,7 @@ pub(crate) fn describe_notice(descriptor: &EpochDescriptor, member: MemberIndex)
 fn describe_action(
     action: &Action,
     authority: Authority,
-    name_member: impl Fn(MemberIndex) -> String,
+    name_member: &dyn Fn(MemberIndex) -> String,
 ) -> String {
     let member = action.get_member().map(name_member).unwrap_or_default();
     match action {
@@ -133,12 +134,44 @@ fn describe_action(
             "Certify the last {} of those heights, which are ordered but have no certificate.",
             header_digests.len()
         ),
+        Action::KeepMembership { seals, validators } => {
+            describe_membership(seals, validators.as_deref(), name_member)
+        }
         Action::Restart { height, header_digest, time_repair } => format!(
             "Restart the halted ledger after height {height}, whose header is {header_digest}. Any \
              transfer that was saved at a greater height is lost.{}",
             time_repair.map(describe_time_repair).unwrap_or_default()
         ),
     }
+}
+
+fn describe_membership(
+    encoded_seals: &[u8],
+    validators: Option<&[ValidatorIndex]>,
+    name_member: &dyn Fn(MemberIndex) -> String,
+) -> String {
+    let mut text = match validators {
+        Some(validators) => format!(
+            "Declare that the ledger halted with exactly these {} validators: {}. Compare them with your \
+             own records, because a height that only another one holds is lost.",
+            validators.len(),
+            validators.iter().join(", ")
+        ),
+        None => {
+            "Declare no validators, so more than a third must approve with intact voting records."
+                .into()
+        }
+    };
+    for link in decode_kept_seals(encoded_seals).unwrap_or_default() {
+        let members = link.seal.iterate_actions().filter_map(Action::get_member).unique();
+        _ = write!(
+            text,
+            "\n  - Keep the changes of keys and status in the discarded seal at height {}, for [{}].",
+            link.header().height,
+            members.map(name_member).join(", ")
+        );
+    }
+    text
 }
 
 /// Nothing binds these keys together, so the proposer could have replaced any that is not shown.

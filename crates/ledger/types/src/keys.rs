@@ -242,6 +242,7 @@ impl RequestScheme for EpochKeys {
         let check_change = |change: &ApprovedChange| {
             if change.proposal.find_restart().is_some()
                 || change.proposal.find_restart_time_ms().is_some()
+                || change.proposal.keeps_membership()
                 || !change.proposal.list_certified_headers().is_empty()
             {
                 return Err(ChangeError::Restart);

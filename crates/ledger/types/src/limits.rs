@@ -33,6 +33,10 @@ pub const ADMIN_KEY_NOTICE_MS: u64 = 7 * 24 * 3_600_000;
 pub const MAX_SEAL_CHAIN_BYTES: usize = 63 << 20;
 /// Bound on a page of the epoch chain that has more than one seal.
 pub const MAX_SEAL_PAGE_BYTES: usize = 1 << 20;
+/// Bound on the discarded seals that one restart keeps: about 1,200 key rotations.
+pub const MAX_KEPT_SEAL_BYTES: usize = 1 << 20;
+/// Bound on the nesting of restarts in the seals that a restart keeps.
+pub const MAX_KEPT_RESTART_DEPTH: usize = 8;
 /// Bound on the genesis account count plus the sum of all quotas.
 pub const MAX_ACCOUNTS: u32 = 1 << 28;
 pub const MAX_SUPPLY: u64 = (1 << 63) - 1;

@@ -31,10 +31,7 @@ impl EpochDescriptor {
         for approval in approvals {
             self.verify_approval(approval, proposal, digest)?;
         }
-        proposal
-            .actions
-            .iter()
-            .try_for_each(|action| self.verify_possession(action, proposal.authority, genesis_root))
+        self.verify_new_keys(proposal, genesis_root)
     }
 
     /// The admin key with which the member of `record` approves `proposal`, if it has one.
@@ -77,10 +74,24 @@ impl EpochDescriptor {
         is_valid.then_some(()).ok_or(ChangeError::Approval(member))
     }
 
-    pub fn verify_possession(
+    /// Checks the proof of possession of each key that `proposal` installs.
+    pub fn verify_new_keys(
+        &self,
+        proposal: &ChangeProposal,
+        genesis_root: GenesisRoot,
+    ) -> Result<(), ChangeError> {
+        let draft_digest =
+            proposal.keeps_membership().then(|| proposal.compute_draft_digest(genesis_root));
+        proposal.actions.iter().try_for_each(|action| {
+            self.verify_possession(action, proposal.authority, draft_digest, genesis_root)
+        })
+    }
+
+    fn verify_possession(
         &self,
         action: &Action,
         authority: Authority,
+        draft_digest: Option<Digest>,
         genesis_root: GenesisRoot,
     ) -> Result<(), ChangeError> {
         let name = match (action, action.get_member()) {
@@ -96,6 +107,10 @@ impl EpochDescriptor {
             Action::SetTransferKey { key, .. } | Action::SetAdminKey { key, .. } => {
                 key.verify_possession(message)
             }
+            Action::SetValidatorKey { member, key } if let Some(digest) = draft_digest => key
+                .verify_possession(compute_message(&KeyPurpose::format_draft_name(
+                    *member, digest,
+                ))),
             Action::SetValidatorKey { member, key } => {
                 key.verify_possession(message)
                     || authority == Authority::Quorum

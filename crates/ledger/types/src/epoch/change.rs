@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_CHANGE_ACTIONS, MAX_MEMBERS};
 use crate::{
     BlsPublicKey, BlsSignature, Digest, Ed25519PublicKey, Ed25519Signature, GenesisRoot, Height,
-    MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorKeys, ValidatorSigner,
-    read_vector,
+    MemberIndex, SigningDomain, TimeRepair, TransferKey, ValidatorIndex, ValidatorKeys,
+    ValidatorSigner, read_vector,
 };
 
 /// Actions that take effect together or not at all.
@@ -121,6 +121,15 @@ pub enum Action {
     UseSequence {
         member: MemberIndex,
         sequence: u32,
+    },
+    /// Follows a restart, whose epoch then has the keys of the seals that it discards (rule D8). The
+    /// restarts of releases 2 and 3 lack it.
+    KeepMembership {
+        /// An encoded [`SealChain`](crate::SealChain), from the seal of the epoch that the restart ends.
+        #[serde(with = "hex")]
+        seals: Vec<u8>,
+        /// The validators at the halt, by the cooperative's own records, in increasing order (rule D9).
+        validators: Option<Vec<ValidatorIndex>>,
     },
 }
 
@@ -252,6 +261,7 @@ impl Action {
             | Self::SwitchCircuit
             | Self::BindSignatures { .. }
             | Self::CertifyHeights { .. }
+            | Self::KeepMembership { .. }
             | Self::Restart { .. } => None,
         }
     }
@@ -308,8 +318,13 @@ impl NewValidatorKey {
 }
 
 impl KeyPurpose<'_> {
-    /// Replaces `member_name` for a validator key that a quorum installs. A new host cannot read that
-    /// name from a halted ledger. No member's name has a control character.
+    /// Replaces `member_name` for a validator key that a restart installs, which binds the key to the
+    /// draft of that restart. No member's name has a control character.
+    pub fn format_draft_name(member: MemberIndex, draft_digest: Digest) -> String {
+        format!("\0{member}\0{draft_digest}")
+    }
+
+    /// The same in release 3, which had no drafts.
     pub fn format_index_name(member: MemberIndex) -> String {
         format!("\0{member}")
     }

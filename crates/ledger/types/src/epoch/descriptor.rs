@@ -299,7 +299,9 @@ impl EpochDescriptor {
             Action::Restart { time_repair, .. } => {
                 time_repair.into_iter().for_each(|repair| self.clock.add_repair(repair))
             }
-            Action::BindSignatures { .. } | Action::CertifyHeights { .. } => {}
+            Action::BindSignatures { .. }
+            | Action::CertifyHeights { .. }
+            | Action::KeepMembership { .. } => {}
         }
         Ok(())
     }

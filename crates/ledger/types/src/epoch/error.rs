@@ -1,4 +1,7 @@
-use crate::limits::{MAX_ACCOUNTS, MAX_CHANGE_ACTIONS, MAX_MEMBERS, MAX_NAME_BYTES, MIN_EPOCH_MS};
+use crate::limits::{
+    MAX_ACCOUNTS, MAX_CHANGE_ACTIONS, MAX_KEPT_RESTART_DEPTH, MAX_KEPT_SEAL_BYTES, MAX_MEMBERS,
+    MAX_NAME_BYTES, MIN_EPOCH_MS,
+};
 use crate::{Authority, Epoch, Height, MemberIndex, Setting, VerificationError};
 
 /// The next step while a restarted ledger waits for absent validators (rule D5).
@@ -150,6 +153,11 @@ pub enum SealError {
     TooEarly(u64),
     #[error(transparent)]
     Change(#[from] ChangeError),
+    #[error(
+        "expected the kept seals of a restart to be a chain of at most {MAX_KEPT_SEAL_BYTES} bytes, \
+         with at most {MAX_KEPT_RESTART_DEPTH} nested restarts"
+    )]
+    KeptSeals,
     #[error("the header of height {0} does not belong to the seal")]
     Header(Height),
     #[error(transparent)]

@@ -273,17 +273,19 @@ impl EpochState {
     }
 
     /// Checks everything but signatures.
-    fn derive_next(&self, link: &CertifiedSeal) -> Result<Self, SealError> {
+    pub(super) fn derive_next(&self, link: &CertifiedSeal) -> Result<Self, SealError> {
         link.seal.check_form(self.epoch(), self.descriptor.members.len())?;
         link.check_header()?;
+        let membership = self.derive_membership(&link.decode_kept_seals()?, |_, _| Ok(()))?;
         let mut descriptor =
-            EpochDescriptor { epoch: self.epoch().next(), ..(*self.descriptor).clone() };
+            EpochDescriptor { epoch: self.epoch().next(), ..(*membership.descriptor).clone() };
         for change in &link.seal.changes {
             descriptor = descriptor.apply_proposal(&change.proposal, link.header().timestamp_ms)?;
         }
         let descriptor = Arc::new(descriptor);
         let genesis_root = self.committee.genesis_root();
-        let keys = Arc::new(EpochKeys::new(genesis_root, descriptor.clone(), Some(&self.keys)));
+        let keys =
+            Arc::new(EpochKeys::new(genesis_root, descriptor.clone(), Some(&membership.keys)));
         let validators = descriptor.iterate_validators().map(|(validator, _)| validator);
         // A restart can end an epoch that has no height.
         let certificate = match link.header() == self.committee.start_header() {
@@ -299,10 +301,11 @@ impl EpochState {
     }
 
     /// Because this checks the approvals too, retired voting keys alone cannot invent a committee.
-    fn verify_seal(&self, link: &CertifiedSeal) -> Result<(), SealError> {
+    pub(super) fn verify_seal(&self, link: &CertifiedSeal) -> Result<(), SealError> {
         link.certificate.clone().verify(&self.committee)?;
+        let descriptor = self.verify_membership(&link.decode_kept_seals()?)?.descriptor;
         let mut changes = link.seal.changes.iter();
         let genesis_root = self.committee.genesis_root();
-        Ok(changes.try_for_each(|change| self.descriptor.verify_change(change, genesis_root))?)
+        Ok(changes.try_for_each(|change| descriptor.verify_change(change, genesis_root))?)
     }
 }

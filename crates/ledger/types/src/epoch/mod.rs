@@ -12,6 +12,7 @@ mod descriptor;
 mod error;
 mod history;
 mod key_history;
+mod membership;
 mod seal;
 mod unfinalized;
 
@@ -22,5 +23,6 @@ pub use descriptor::*;
 pub use error::*;
 pub use history::*;
 pub(crate) use key_history::KeyHistory;
+pub use membership::*;
 pub use seal::*;
 pub use unfinalized::*;

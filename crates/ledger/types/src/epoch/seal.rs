@@ -84,6 +84,7 @@ impl Seal {
             | Action::SwitchCircuit
             | Action::BindSignatures { .. }
             | Action::CertifyHeights { .. }
+            | Action::KeepMembership { .. }
             | Action::Restart { .. } => false,
         })
     }
@@ -186,7 +187,8 @@ impl ChangeProposal {
         })
     }
 
-    /// Such a restart may also replace validator keys, without which no later seal could be finalized.
+    /// Such a restart may also replace validator keys, without which no later seal could be finalized,
+    /// and stop transfer keys that a discarded seal has retired.
     pub fn is_binding_restart(&self) -> bool {
         let [Action::Restart { .. }, Action::BindSignatures { .. }, others @ ..] =
             &self.actions[..]
@@ -197,6 +199,9 @@ impl ChangeProposal {
             matches!(
                 action,
                 Action::CertifyHeights { .. }
+                    | Action::KeepMembership { .. }
+                    | Action::RevokeTransferKey { .. }
+                    | Action::SetFrozen { is_frozen: true, .. }
                     | Action::SetValidatorKey { .. }
                     | Action::UseSequence { .. }
             )
@@ -246,7 +251,7 @@ impl CertifiedSeal {
     }
 
     /// Whether both lead to the same epoch. Their signers may differ.
-    pub(super) fn is_equivalent_to(&self, other: &Self) -> bool {
+    pub fn is_equivalent_to(&self, other: &Self) -> bool {
         let [own, others] =
             [self, other].map(|link| link.seal.changes.iter().map(|change| &change.proposal));
         self.header() == other.header() && own.eq(others)

@@ -1,6 +1,7 @@
 //! Who may change what, and what a reader accepts from the genesis root alone.
 
 mod chain;
+mod membership;
 
 use std::sync::Arc;
 

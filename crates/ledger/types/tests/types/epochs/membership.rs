@@ -1,0 +1,104 @@
+//! What a reader accepts as the kept seals of a restart.
+
+use std::sync::Arc;
+
+use silverbrook_types::limits::MAX_KEPT_RESTART_DEPTH;
+use silverbrook_types::*;
+
+use super::chain::{TestChain, derive_key};
+use super::{FIRST, OWN};
+
+impl TestChain {
+    /// A restart from genesis that keeps `seals`. The first of its three approvals is by `first_key`.
+    fn create_restart(&self, seals: Vec<CertifiedSeal>, first_key: &AdminKey) -> CertifiedSeal {
+        let certificate = self.epochs.get_genesis_certificate().into_inner();
+        let header_digest = certificate.statement.compute_digest();
+        let actions = vec![
+            Action::Restart { height: Height(0), header_digest, time_repair: None },
+            Action::BindSignatures { proposed_at_ms: 0 },
+            Action::KeepMembership { seals: encode(&SealChain(seals)), validators: None },
+        ];
+        let change =
+            self.sign_again(self.approve_change(Authority::Quorum, actions, 0..3), first_key);
+        CertifiedSeal {
+            certificate,
+            seal: Arc::new(Seal { changes: vec![change], ..Seal::default() }),
+        }
+    }
+
+    fn verify_restart(
+        &self,
+        seals: Vec<CertifiedSeal>,
+        first_key: &AdminKey,
+    ) -> Result<EpochHistory, SealError> {
+        let reader = self.create_reader();
+        reader.append_seals(&[self.create_restart(seals, first_key)]).map(|()| reader)
+    }
+}
+
+#[test]
+fn restart_has_only_an_admin_key_that_its_member_has_signed() {
+    let mut chain = TestChain::new(4, true);
+    let [old_key, new_key] = ["admin", "new admin"].map(|role| derive_key(role, 0));
+    let key = NewKey::new(&new_key, chain.create_purpose("m0", OWN));
+    let rotation = chain.approve_change(OWN, vec![Action::SetAdminKey { member: FIRST, key }], [0]);
+    let forged = chain.certify_seal(chain.sign_again(rotation.clone(), &new_key));
+    let expected = Some(ChangeError::Approval(FIRST).into());
+    assert_eq!(chain.verify_restart(vec![forged], &new_key).err(), expected);
+
+    chain.seal_change(rotation);
+    let seals = chain.epochs.list_all_seals();
+    assert_eq!(chain.verify_restart(seals.clone(), &old_key).err(), expected);
+    assert_eq!(chain.verify_restart(Vec::new(), &new_key).err(), expected);
+    let latest = chain.verify_restart(seals, &new_key).unwrap().get_latest();
+    assert_eq!(latest.descriptor.members, chain.epochs.get_latest().descriptor.members);
+}
+
+#[test]
+fn key_that_only_a_kept_seal_had_in_force_is_not_installed_again() {
+    let mut chain = TestChain::new(4, true);
+    ["second", "third"].into_iter().for_each(|role| chain.rotate_key(role));
+    let reader =
+        chain.verify_restart(chain.epochs.list_all_seals(), &derive_key("admin", 0)).unwrap();
+    let change = chain.approve_change(OWN, vec![chain.create_rotation(0, "second")], [0]);
+    assert_eq!(reader.check_new_proposal(&change.proposal), Err(ChangeError::RetiredKey(FIRST)));
+}
+
+#[test]
+fn restart_drops_an_admitted_member_unless_too_few_validators_would_remain() {
+    let mut chain = TestChain::new(4, true);
+    let count_validators = |chain: &TestChain| {
+        let sealed = chain.create_reader().get_latest();
+        let membership = sealed.verify_membership(&chain.epochs.list_all_seals())?;
+        Ok::<_, SealError>(membership.descriptor.iterate_validators().count())
+    };
+    for (removed, approvers) in [(3, [0, 1, 2, 4]), (2, [0, 1, 4, 5])] {
+        let admission = chain.create_new_member();
+        chain.seal_change(chain.approve_change(Authority::Quorum, vec![admission], 0..3));
+        assert_eq!(count_validators(&chain), Ok(usize::from(removed) + 1));
+        let removal = Action::RemoveMember { member: MemberIndex(removed) };
+        chain.seal_change(chain.approve_change(Authority::Quorum, vec![removal], approvers));
+    }
+    assert!(matches!(
+        count_validators(&chain),
+        Err(SealError::Change(ChangeError::NoQuorum { .. }))
+    ));
+}
+
+#[test]
+fn nesting_of_restarts_is_bounded() {
+    let (mut chain, key) = (TestChain::new(4, true), derive_key("admin", 0));
+    for _ in 0..=MAX_KEPT_RESTART_DEPTH {
+        chain.epochs = chain.verify_restart(chain.epochs.list_all_seals(), &key).unwrap();
+    }
+    assert_eq!(
+        chain.verify_restart(chain.epochs.list_all_seals(), &key).err(),
+        Some(SealError::KeptSeals)
+    );
+}
+
+#[test]
+fn running_ledger_orders_no_kept_seals() {
+    let action = Action::KeepMembership { seals: Vec::new(), validators: None };
+    assert_eq!(TestChain::new(4, true).check_by_quorum(vec![action]), Err(ChangeError::Restart));
+}
