@@ -1,18 +1,17 @@
 //! Signs approvals, and selects the valid ones.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use silverbrook_cli_support::error::InputError;
 use silverbrook_cli_support::keys::{KeyKind, read_key_file};
 use silverbrook_types::{
     AdminKey, Approval, ApprovalSignature, ApprovedChange, Authority, BlsSignature, Digest,
-    Ed25519PublicKey, EpochDescriptor, FormatVersion, TransferKey, ValidatorIndex, ValidatorKeys,
+    Ed25519PublicKey, EpochDescriptor, FormatVersion, MemberIndex, TransferKey, ValidatorKeys,
     ValidatorSigner,
 };
 
-use crate::admission_log::AdmissionLog;
 use crate::change_file::ChangeFile;
 
 #[derive(Serialize, Deserialize)]
@@ -26,46 +25,79 @@ pub(crate) struct ApprovalFile {
     /// For a restart: the votes of the member's validator for the unfinalized heights, lowest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub finality_votes: Vec<BlsSignature>,
+    /// For a restart: the member's statement that its validator's voting record is intact (rule D9).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub intact_record: Option<ApprovalSignature>,
 }
 
-pub(crate) type FinalityVotes = BTreeMap<ValidatorIndex, Vec<BlsSignature>>;
+/// The files whose approval is valid. Their other fields are unverified.
+pub(crate) type ValidFiles<'a> = BTreeMap<MemberIndex, &'a ApprovalFile>;
 
-impl ApprovalFile {
-    pub fn sign_with_admin_key(change: &ChangeFile, path: &Path) -> Result<Self, InputError> {
+/// The secret keys with which a member approves.
+pub(crate) struct Approver {
+    /// The admin key, or the transfer key of a member that has none.
+    key: AdminKey,
+    pub key_path: PathBuf,
+    /// Only for a member without an admin key.
+    validator_keys: Option<ValidatorKeys>,
+}
+
+impl Approver {
+    pub fn load_admin_key(path: &Path) -> Result<Self, InputError> {
         let key = AdminKey::from_seed(&read_key_file(path, KeyKind::Admin)?);
-        Ok(Self::new(change, &key, path, |digest| {
-            ApprovalSignature::Admin(key.sign_digest(digest))
-        }))
+        Ok(Self { key, key_path: path.to_owned(), validator_keys: None })
     }
 
-    pub fn sign_with_online_keys(
-        change: &ChangeFile,
+    pub fn load_online_keys(
         transfer_path: &Path,
         validator_path: &Path,
     ) -> Result<Self, InputError> {
         let key = TransferKey::from_seed(&read_key_file(transfer_path, KeyKind::Transfer)?);
         let keys = ValidatorKeys::from_seed(&read_key_file(validator_path, KeyKind::Validator)?);
-        Ok(Self::new(change, &key, transfer_path, |digest| ApprovalSignature::OnlineKeys {
-            transfer: key.sign_digest(digest),
-            identity: keys.sign_identity(digest),
-        }))
+        Ok(Self { key, key_path: transfer_path.to_owned(), validator_keys: Some(keys) })
     }
 
-    fn new(
-        change: &ChangeFile,
-        key: &AdminKey,
-        key_path: &Path,
-        sign: impl FnOnce(Digest) -> ApprovalSignature,
-    ) -> Self {
-        AdmissionLog::record_change(change, key_path);
-        let (change_digest, public_key) = (change.compute_digest(), key.get_public_key());
-        Self {
+    pub fn sign_change(&self, change: &ChangeFile) -> ApprovalFile {
+        let change_digest = change.compute_digest();
+        ApprovalFile {
             format_version: FormatVersion,
             change_digest,
-            public_key,
-            signature: sign(change_digest),
+            public_key: self.key.get_public_key(),
+            signature: self.sign_digest(change_digest),
             finality_votes: Vec::new(),
+            intact_record: None,
         }
+    }
+
+    pub fn sign_intact_record(&self, change: &ChangeFile) -> ApprovalSignature {
+        self.sign_digest(compute_intact_record_digest(change))
+    }
+
+    fn sign_digest(&self, digest: Digest) -> ApprovalSignature {
+        let signature = self.key.sign_digest(digest);
+        match &self.validator_keys {
+            None => ApprovalSignature::Admin(signature),
+            Some(keys) => ApprovalSignature::OnlineKeys {
+                transfer: signature,
+                identity: keys.sign_identity(digest),
+            },
+        }
+    }
+}
+
+impl ApprovalFile {
+    /// Whether `member` has signed that its voting record was intact when it approved `change`.
+    pub fn has_intact_record(
+        &self,
+        change: &ChangeFile,
+        descriptor: &EpochDescriptor,
+        member: MemberIndex,
+    ) -> bool {
+        self.intact_record.is_some_and(|signature| {
+            let (approval, digest) =
+                (Approval { member, signature }, compute_intact_record_digest(change));
+            descriptor.verify_approval(&approval, &change.proposal, digest).is_ok()
+        })
     }
 
     pub fn verify(
@@ -112,14 +144,17 @@ pub(crate) fn select_approvals(
     }
 }
 
-/// The votes in the valid approvals. The votes themselves are unverified.
-pub(crate) fn select_finality_votes(
+pub(crate) fn select_valid_files<'a>(
     change: &ChangeFile,
     descriptor: &EpochDescriptor,
-    files: &[(String, ApprovalFile)],
-) -> FinalityVotes {
-    let votes = files.iter().filter_map(|(_, file)| {
-        Some((file.verify(change, descriptor).ok()?.member.into(), file.finality_votes.clone()))
-    });
-    votes.collect()
+    files: &'a [(String, ApprovalFile)],
+) -> ValidFiles<'a> {
+    let valid = files
+        .iter()
+        .filter_map(|(_, file)| Some((file.verify(change, descriptor).ok()?.member, file)));
+    valid.collect()
+}
+
+fn compute_intact_record_digest(change: &ChangeFile) -> Digest {
+    Digest::compute("intact voting record", &change.compute_digest())
 }

@@ -9,13 +9,14 @@ use silverbrook_cli_support::files::{list_json_files, print_json, read_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_types::{Action, Authority, EpochDescriptor, ValidatorIndex};
 
-use crate::approval::{ApprovalFile, select_approvals};
-use crate::change_file::{ChangeFile, JsonOutput};
+use crate::approval::{ApprovalFile, Approver, select_approvals};
+use crate::change_file::{ChangeFile, JsonOutput, open_optional_session};
 use crate::description::{describe_change, describe_notice};
 use crate::key_files::MemberKeyFiles;
 use crate::pending_key::PendingKey;
 use crate::proposal::{JoinArguments, ProposeArguments};
 use crate::restart::RestartArguments;
+use crate::seal_files::record_sealed_change;
 use crate::submission::{AppliedChange, SubmissionArguments};
 
 #[derive(clap::Subcommand)]
@@ -54,7 +55,7 @@ pub struct ApproveArguments {
     online_keys: Vec<PathBuf>,
     #[command(flatten)]
     restart: RestartArguments,
-    /// For a restart that is older than this host's `init --recover`: assert that the lost host neither approved nor installed it
+    /// For a restart on a host from `init --recover`: assert that the lost host neither approved nor installed it
     #[arg(long, requires = "config")]
     first_approval: bool,
     /// The approval, to send to the member that applies the change
@@ -95,8 +96,7 @@ impl FileArguments {
     /// The session is `None` on a machine without a profile.
     fn open_change(&self) -> Result<(ChangeFile, Option<Session>), InputError> {
         let change: ChangeFile = read_json(&self.change)?;
-        let has_ledger = self.ledger.cluster.is_some() || self.ledger.profile.is_some();
-        let session = has_ledger.then(|| self.ledger.open_offline_session()).transpose()?;
+        let session = open_optional_session(&self.ledger)?;
         session
             .iter()
             .try_for_each(|session| change.check_ledger(session.client.epochs().genesis_root()))?;
@@ -116,20 +116,17 @@ impl ApproveArguments {
     async fn run(self) -> anyhow::Result<()> {
         let (change, session) = self.file.open_change()?;
         eprintln!("{}", fetch_description(&change, session.as_ref()));
-        let mut approval = match &self.admin_key {
-            Some(path) => ApprovalFile::sign_with_admin_key(&change, path)?,
-            None => ApprovalFile::sign_with_online_keys(
-                &change,
-                &self.online_keys[0],
-                &self.online_keys[1],
-            )?,
+        let approver = match &self.admin_key {
+            Some(path) => Approver::load_admin_key(path)?,
+            None => Approver::load_online_keys(&self.online_keys[0], &self.online_keys[1])?,
         };
         // A recorded approval of a restart is final, so every input is checked before it.
         let output = JsonOutput::create(&self.output)?;
-        if let Some(step) = self.restart.select_step(&change, session.as_ref())? {
-            let key_path = self.admin_key.as_ref().unwrap_or_else(|| &self.online_keys[0]);
-            step.prepare_restart(&mut approval, key_path, self.first_approval).await?;
-        }
+        let approval =
+            match self.restart.select_step(&change, &self.file.change, session.as_ref())? {
+                Some(step) => step.approve_restart(&approver, self.first_approval).await?,
+                None => approver.sign_change(&change),
+            };
         output.commit_value(&approval)?;
         print_json(&json!({ "approval": self.output, "digest": change.compute_digest() }))
     }
@@ -144,7 +141,9 @@ impl ApplyArguments {
             }
             _ => self.read_approvals(),
         };
-        if let Some(step) = self.restart.select_step(&change, session.as_ref())? {
+        if let Some(step) =
+            self.restart.select_step(&change, &self.file.change, session.as_ref())?
+        {
             return print_json(
                 &step.install_restart(&self.without_validator, read_approvals).await?,
             );
@@ -165,6 +164,8 @@ impl ApplyArguments {
                     .await?
             }
         };
+        let key_paths = pending_keys.iter().map(PendingKey::get_path).collect_vec();
+        record_sealed_change(session, &change.proposal, &key_paths);
         for key in pending_keys {
             key.install_key(self.submission).await?;
         }

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::OutputFile;
+use silverbrook_cli_support::session::{LedgerArguments, Session};
 use silverbrook_client::get_unix_time_ms;
 use silverbrook_types::{
     Action, Authority, ChangeProposal, Digest, EpochState, FormatVersion, GenesisRoot,
@@ -20,10 +21,6 @@ pub(crate) struct ChangeFile {
     pub format_version: FormatVersion,
     pub genesis_root: GenesisRoot,
     pub proposal: ChangeProposal,
-    /// The Unix time of a quorum's rotation of a validator key, if no voting quorum has confirmed the
-    /// member's sequence number.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub created_at_ms: Option<u64>,
     /// For a restart: the epoch chain, and the certificate of the height that it names.
     #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
     pub restart_proof: Vec<u8>,
@@ -36,6 +33,12 @@ pub(crate) struct ValidityArguments {
     valid_hours: u16,
 }
 
+impl ValidityArguments {
+    pub fn get_duration_ms(self) -> u64 {
+        u64::from(self.valid_hours) * HOUR_MS
+    }
+}
+
 impl ChangeFile {
     /// Fails if `latest` would refuse the change whatever its approvals.
     pub fn new(
@@ -45,22 +48,11 @@ impl ChangeFile {
         validity: ValidityArguments,
     ) -> Result<Self, InputError> {
         let now_ms = latest.descriptor.clock.to_timestamp_ms(get_unix_time_ms());
-        Self::with_start_time(latest, authority, actions, validity, now_ms)
-    }
-
-    /// Like [`Self::new`], and counts `validity` from the timestamp `now_ms`.
-    pub fn with_start_time(
-        latest: &EpochState,
-        authority: Authority,
-        actions: Vec<Action>,
-        validity: ValidityArguments,
-        now_ms: u64,
-    ) -> Result<Self, InputError> {
         let descriptor = &latest.descriptor;
         let genesis_root = latest.committee.genesis_root();
         let create_proposal = || {
             let sequence = descriptor.get_sequence(authority)?;
-            let expiry_ms = now_ms + u64::from(validity.valid_hours) * HOUR_MS;
+            let expiry_ms = now_ms + validity.get_duration_ms();
             let proposal = ChangeProposal { authority, sequence, expiry_ms, actions };
             descriptor.verify_new_keys(&proposal, genesis_root)?;
             descriptor.apply_proposal(&proposal, now_ms)?;
@@ -69,7 +61,6 @@ impl ChangeFile {
         let proposal =
             create_proposal().with_input_context("the ledger would refuse this change")?;
         Ok(Self {
-            created_at_ms: None,
             format_version: FormatVersion,
             genesis_root,
             proposal,
@@ -115,4 +106,12 @@ pub(crate) fn write_output<T: Serialize + DeserializeOwned>(
     value: &T,
 ) -> anyhow::Result<()> {
     JsonOutput::create(path)?.commit_value(value)
+}
+
+/// Returns `None` on a machine without a profile.
+pub(crate) fn open_optional_session(
+    ledger: &LedgerArguments,
+) -> Result<Option<Session>, InputError> {
+    let has_ledger = ledger.cluster.is_some() || ledger.profile.is_some();
+    has_ledger.then(|| ledger.open_offline_session()).transpose()
 }

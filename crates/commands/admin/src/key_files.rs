@@ -12,7 +12,7 @@ use silverbrook_types::{
     NewValidatorKey, TransferKey, ValidatorKeys,
 };
 
-use crate::approval::ApprovalFile;
+use crate::approval::{ApprovalFile, Approver};
 use crate::change_file::ChangeFile;
 use crate::pending_key::find_pending_path;
 
@@ -60,24 +60,24 @@ impl MemberKeyFiles {
         descriptor: &EpochDescriptor,
         record: &MemberRecord,
     ) -> Result<(String, ApprovalFile), InputError> {
-        let approval = if descriptor.find_claimed_notice(&change.proposal).is_some() {
-            ApprovalFile::sign_with_admin_key(change, &get_pending_key_path(&self.admin))
+        let approver = if descriptor.find_claimed_notice(&change.proposal).is_some() {
+            Approver::load_admin_key(&get_pending_key_path(&self.admin))
         } else if let Some(path) =
             find_pending_path(&self.admin, KeyRole::Admin, |key| Some(key) == record.admin_key)
         {
             // Its rotation took effect after the command had ended.
-            ApprovalFile::sign_with_admin_key(change, &path)
+            Approver::load_admin_key(&path)
         } else if record.admin_key.is_some() {
             ensure_input!(
                 self.admin.exists(),
                 "{} does not exist; give --admin-key FILE, or --output FILE to approve the change offline",
                 self.admin.display()
             );
-            ApprovalFile::sign_with_admin_key(change, &self.admin)
+            Approver::load_admin_key(&self.admin)
         } else {
-            ApprovalFile::sign_with_online_keys(change, &self.transfer, &self.validator)
+            Approver::load_online_keys(&self.transfer, &self.validator)
         };
-        Ok((format!("the approval of {:?}", record.name), approval?))
+        Ok((format!("the approval of {:?}", record.name), approver?.sign_change(change)))
     }
 }
 

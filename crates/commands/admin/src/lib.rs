@@ -4,7 +4,6 @@
 //! its public key leaves; an old secret is replaced only after more than a third of the validators
 //! have stored the seal that retires it; a retired key is never installed again.
 
-mod admission_log;
 mod approval;
 pub mod change;
 mod change_file;
@@ -14,4 +13,5 @@ mod pending_key;
 mod proposal;
 mod restart;
 pub mod rotation;
+mod seal_files;
 mod submission;

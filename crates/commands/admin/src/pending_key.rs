@@ -84,6 +84,10 @@ impl<'a> PendingKey<'a> {
         keys.collect()
     }
 
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     /// Generates the new key. That of an earlier attempt may have been stolen with the old key, so it is
     /// set aside. Only the claim of an admin key under notice takes an existing one.
     pub fn prepare_seed(&self, authority: Authority) -> anyhow::Result<Seed> {

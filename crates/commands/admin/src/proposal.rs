@@ -19,9 +19,9 @@ use silverbrook_types::{
     ValidatorKeys, is_valid_member_name,
 };
 
-use crate::change_file::{ChangeFile, ValidityArguments, write_output};
+use crate::change_file::{ChangeFile, ValidityArguments, open_optional_session, write_output};
 use crate::description::{describe_change, describe_new_member};
-use crate::restart::propose_restart;
+use crate::restart::DraftArguments;
 
 #[derive(clap::Args)]
 pub struct ProposeArguments {
@@ -29,15 +29,8 @@ pub struct ProposeArguments {
     ledger: LedgerArguments,
     #[command(flatten)]
     actions: ActionArguments,
-    /// Restart a halted ledger from the last height of the validator with this node.toml
-    #[arg(long, value_name = "FILE", conflicts_with = "ActionArguments")]
-    restart_from: Option<PathBuf>,
-    /// Leave out the heights that are ordered but have no certificate, although they may be saved
-    #[arg(long, requires = "restart_from")]
-    finalized_only: bool,
-    /// With the restart, install the key of this change from `rotate-key --key validator --by-quorum`
-    #[arg(long, value_name = "FILE", requires = "restart_from")]
-    replace_key: Vec<PathBuf>,
+    #[command(flatten)]
+    restart: DraftArguments,
     #[command(flatten)]
     validity: ValidityArguments,
     /// The change file, to send to the members
@@ -98,16 +91,15 @@ struct MemberFile {
 
 impl ProposeArguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let (change, latest) = match &self.restart_from {
-            Some(config_path) => {
-                propose_restart(config_path, self.finalized_only, &self.replace_key, self.validity)?
-            }
-            None => {
-                let actions = self.actions.list_actions()?;
-                let latest = self.ledger.open_session()?.fetch_latest_epoch();
-                (ChangeFile::new(&latest, Authority::Quorum, actions, self.validity)?, latest)
-            }
-        };
+        if let Some(config_path) = &self.restart.restart_from {
+            let session = open_optional_session(&self.ledger)?;
+            let (change, restart) =
+                self.restart.propose_restart(config_path, session.as_ref(), self.validity)?;
+            return publish_proposal(&change, &restart.membership.descriptor, &self.output);
+        }
+        let actions = self.actions.list_actions()?;
+        let latest = self.ledger.open_session()?.fetch_latest_epoch();
+        let change = ChangeFile::new(&latest, Authority::Quorum, actions, self.validity)?;
         publish_proposal(&change, &latest.descriptor, &self.output)
     }
 }

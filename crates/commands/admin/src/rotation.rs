@@ -1,11 +1,11 @@
 //! `rotate-key` and `revoke-key`: the changes that a member makes alone.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use silverbrook_cli_support::error::ensure_input;
-use silverbrook_cli_support::files::{print_json, write_json};
+use silverbrook_cli_support::files::{print_json, read_json, write_json};
 use silverbrook_cli_support::session::{LedgerArguments, Session};
-use silverbrook_client::{ClientError, get_unix_time_ms};
+use silverbrook_client::ClientError;
 use silverbrook_types::{Action, Authority, KeyPurpose, MemberIndex};
 
 use crate::approval::select_approvals;
@@ -13,8 +13,9 @@ use crate::change_file::{ChangeFile, ValidityArguments};
 use crate::key_files::{KeyRole, MemberKeyFiles};
 use crate::pending_key::PendingKey;
 use crate::proposal::publish_proposal;
-use crate::restart::write_key_replacement;
-use crate::submission::{AppliedChange, SubmissionArguments, is_latest_epoch_active};
+use crate::restart::Draft;
+use crate::seal_files::record_sealed_change;
+use crate::submission::{AppliedChange, SubmissionArguments};
 
 #[derive(clap::Args)]
 pub struct RotateArguments {
@@ -29,6 +30,9 @@ pub struct RotateArguments {
     /// Ask a quorum for approval, because the member's admin key is lost or stolen. For a new admin key, run the command again without this flag 7 days after the change is applied
     #[arg(long, requires = "output")]
     by_quorum: bool,
+    /// Generate a validator key that only this proposed restart of a halted ledger can install
+    #[arg(long, value_name = "FILE", requires = "by_quorum")]
+    draft: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -58,8 +62,14 @@ struct OwnChangeArguments {
 
 impl RotateArguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let may_be_for_restart = self.by_quorum && self.key == KeyRole::Validator;
-        let (session, member, mut files) = self.own.open_session(may_be_for_restart)?;
+        let (session, member, mut files) = self.own.open_session(self.draft.is_some())?;
+        let draft = self.draft.as_deref().map(|path| {
+            ensure_input!(self.key == KeyRole::Validator, "--draft needs --key validator");
+            let change: ChangeFile = read_json(path)?;
+            change.check_ledger(session.client.epochs().genesis_root())?;
+            Draft::new(&change)
+        });
+        let draft = draft.transpose()?;
         let path = &self.key_file.as_deref().unwrap_or(files.get_path(self.key)).to_owned();
         ensure_input!(
             self.key != KeyRole::Validator
@@ -71,9 +81,12 @@ impl RotateArguments {
         );
         let latest = session.fetch_latest_epoch();
         let pending_key = PendingKey::open(&session.client, member, self.key, path)?;
-        if let (Err(_), Some(output)) = (latest.descriptor.get_member(member), &self.own.output) {
-            let seed = pending_key.prepare_seed(Authority::Quorum)?;
-            return write_key_replacement(latest.committee.genesis_root(), member, &seed, output);
+        if let (Some(draft), Some(output)) = (draft, &self.own.output) {
+            return draft.write_key_replacement(
+                member,
+                &pending_key.prepare_seed(Authority::Quorum)?,
+                output,
+            );
         }
         if pending_key.install_key(self.own.submission).await? {
             tracing::info!("finished an earlier rotation; starting the new one");
@@ -99,7 +112,7 @@ impl RotateArguments {
         if self.by_quorum && self.key != KeyRole::Admin {
             actions.push(Action::UseSequence { member, sequence: record.sequence });
         }
-        let result = self.own.request_change(&session, &files, authority, actions).await;
+        let result = self.own.request_change(&session, &files, path, authority, actions).await;
         let is_unused =
             session.client.epochs().find_key_holder(self.key.derive_public_key(&seed)).is_none();
         if result.is_err() && is_unused && pending_key.install_key(self.own.submission).await? {
@@ -127,7 +140,8 @@ impl RevokeArguments {
             let purpose = KeyPurpose { genesis_root, member_name, authority };
             actions.insert(0, KeyRole::Transfer.create_action(&rand::random(), member, purpose));
         }
-        let result = self.own.request_change(&session, &files, authority, actions).await;
+        let key_path = files.get_path(KeyRole::Transfer);
+        let result = self.own.request_change(&session, &files, key_path, authority, actions).await;
         let applied = result.inspect_err(|_| {
             if is_revoked {
                 tracing::warn!(
@@ -158,24 +172,19 @@ impl OwnChangeArguments {
         Ok((session, member, files))
     }
 
-    /// Returns `None` if it only wrote the change to `--output`.
+    /// `key_path` is the file of the key that changes. Returns `None` if it only wrote the change to `--output`.
     async fn request_change(
         &self,
         session: &Session,
         files: &MemberKeyFiles,
+        key_path: &Path,
         authority: Authority,
         actions: Vec<Action>,
     ) -> anyhow::Result<Option<AppliedChange>> {
         let (latest, member) =
             (session.fetch_latest_epoch(), actions[0].get_member().unwrap_or_default());
-        let mut change = ChangeFile::new(&latest, authority, actions, self.validity)?;
+        let change = ChangeFile::new(&latest, authority, actions, self.validity)?;
         if let Some(output) = &self.output {
-            if let [Action::SetValidatorKey { .. }, Action::UseSequence { .. }] =
-                change.proposal.actions[..]
-                && !(session.refresh_epochs() && is_latest_epoch_active(&session.client).await)
-            {
-                change.created_at_ms = Some(get_unix_time_ms());
-            }
             return publish_proposal(&change, &latest.descriptor, output).map(|()| None);
         }
         let approval = files.approve_change(
@@ -184,6 +193,8 @@ impl OwnChangeArguments {
             latest.descriptor.get_member(member)?,
         )?;
         let approved = select_approvals(&change, &latest.descriptor, &[approval]);
-        self.submission.submit_change(&session.client, &approved).await.map(Some)
+        let result = self.submission.submit_change(&session.client, &approved).await;
+        record_sealed_change(session, &change.proposal, &[&files.admin, key_path]);
+        result.map(Some)
     }
 }

@@ -172,14 +172,6 @@ fn check_working_quorum(
     Ok(())
 }
 
-/// Whether a quorum votes in the client's latest epoch. Fewer validators may all have missed a seal.
-pub(crate) async fn is_latest_epoch_active(client: &Client) -> bool {
-    let latest = client.epochs().get_latest();
-    let statuses = fetch_statuses(client, latest.committee.validators()).await;
-    let is_active = |status: &&NodeStatus| status.can_vote && status.epoch >= latest.epoch().0;
-    statuses.values().filter(is_active).count() >= latest.committee.quorum()
-}
-
 async fn wait_for_status(
     client: &Client,
     validator: ValidatorIndex,

@@ -3,8 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use silverbrook_cli_support::error::{InputError, ensure_input};
-use silverbrook_cli_support::files::{read_file, read_json, sync_parent, write_file, write_json};
-use silverbrook_client::get_unix_time_ms;
+use silverbrook_cli_support::files::{read_file, sync_parent, write_file};
 use silverbrook_types::Digest;
 
 const MARKER_FILE: &str = "validator.unused";
@@ -57,13 +56,15 @@ impl RecoveryMarker {
         Self(validator_key_path.with_file_name("validator.recovered"))
     }
 
-    pub fn write_time(&self) -> anyhow::Result<()> {
-        write_json(&self.0, &get_unix_time_ms())
+    pub fn create(&self) -> anyhow::Result<()> {
+        write_file(
+            &self.0,
+            "This host has replaced one that may have approved a restart of the ledger.\n",
+        )
     }
 
-    /// The Unix time before which this host knows nothing of what its member has signed.
-    pub fn read_time_ms(&self) -> Result<Option<u64>, InputError> {
-        self.0.exists().then(|| read_json(&self.0)).transpose()
+    pub fn exists(&self) -> bool {
+        self.0.exists()
     }
 }
 

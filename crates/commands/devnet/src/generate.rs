@@ -110,7 +110,7 @@ impl ClusterSettings {
             self.check_resumed(directory, &genesis)?;
             tracing::info!("resuming the ledger in {}", directory.0.display());
         }
-        let count = genesis.members.len() as u16;
+        let (count, genesis_root) = (genesis.members.len() as u16, genesis.compute_root());
         let is_scalar_build = silverbrook_stark::get_packing_width() == 1;
         if is_scalar_build {
             tracing::warn!(
@@ -124,11 +124,18 @@ impl ClusterSettings {
             let path = directory.get_member_path(index, CONFIG_FILE);
             let mut config: NodeConfig = read_toml(&path)?;
             let stored_text = config.to_toml()?;
+            let stored_archive_dir = config.storage.archive_dir.clone().filter(|_| is_resumed);
             config.threads.allow_scalar_prover |= is_scalar_build;
             if self.base_port.is_some() || !self.hosts.is_empty() {
                 self.assign_addresses(&mut config, index, count)?;
             }
             self.sizing.override_config(&mut config).with_input_context("sizing flags")?;
+            if let Some(archive_dir) = &config.storage.archive_dir
+                && config.storage.archive_dir != stored_archive_dir
+            {
+                let archive_dir = directory.get_member_path(index, "").join(archive_dir);
+                silverbrook_storage::initialize_archive_directory(&archive_dir, genesis_root)?;
+            }
             if config.to_toml()? != stored_text {
                 write_file(&path, config.to_toml()?)?;
             }

@@ -59,7 +59,7 @@ pub use predecessor::{check_resources, wait_for_resources};
 pub use proof_system::verify_evidence;
 pub use restart::{
     UnfinalizedHeights, create_unsigned_certificate, load_validator_keys, prepare_voting,
-    read_identity_keys,
+    prove_archived_heights, read_identity_keys,
 };
 pub use silverbrook_replica::{Config as ReplicaConfig, Evidence};
 pub use storage_config::StorageConfig;

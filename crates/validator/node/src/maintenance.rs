@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silverbrook_storage::{
-    Storage, StorageError, extend_archives, find_archived_opening, prune_history,
+    Storage, StorageError, adopt_archive_directory, extend_archives, find_archived_opening,
+    prune_history,
 };
 
 use self::archive_worker::ArchiveWorker;
@@ -124,6 +125,8 @@ fn archive_history(
             archive_directory.to_owned(),
         )
     };
+    let (genesis_root, path) = (epochs.genesis_root(), archive_directory.to_owned());
+    worker.run_task(move |_| adopt_archive_directory(&path, genesis_root))?;
     // What earlier runs archived may be pruned even if this export fails.
     let (data_dir, chain, archives) = copy_inputs();
     let exported =

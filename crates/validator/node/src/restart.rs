@@ -1,6 +1,8 @@
 //! Proves, checks and finalizes the heights that a halted ledger has ordered, but of which no
 //! certificate has survived (rules D1 and D2 of `docs/epochs.md`).
 
+mod archive_import;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +18,7 @@ use silverbrook_types::{
     Record, SafetyRecord, Signed, SignedProof, ValidatorKeys,
 };
 
+pub use self::archive_import::prove_archived_heights;
 use crate::identity::{Identity, read_genesis_accounts, read_validator_keys};
 use crate::metrics::Metrics;
 use crate::proof_system::{StarkProofSystem, select_circuits};

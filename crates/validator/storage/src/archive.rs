@@ -71,7 +71,7 @@ pub(crate) struct ArchiveFile {
     frames: FrameReader,
     first_frame_offset: u64,
     heights: Range<u64>,
-    seals: Vec<CertifiedSeal>,
+    pub seals: Vec<CertifiedSeal>,
 }
 
 /// Writes the heights from `first_height` to `last_height`, by default all that are kept, to the new

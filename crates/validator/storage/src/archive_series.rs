@@ -100,7 +100,7 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
         return Ok(vec![(path.to_owned(), ArchiveReader::open(path, epochs)?.get_heights())]);
     }
     let mut files = Vec::new();
-    for path in list_archive_paths(path, epochs)? {
+    for path in list_archive_paths(&Directory::new(path, epochs.genesis_root()))? {
         files.push((Reverse(ArchiveFile::open(&path, epochs)?.get_restart_order()), path));
     }
     // All restarts must be known before an archive of the heights that they discarded is read.
@@ -117,10 +117,10 @@ pub fn list_archives(path: &Path, epochs: &EpochHistory) -> Result<Vec<(PathBuf,
     Ok(archives)
 }
 
-fn list_archive_paths(directory: &Path, epochs: &EpochHistory) -> Result<Vec<PathBuf>> {
-    let names = Directory::new(directory, epochs.genesis_root()).list()?.into_iter();
+pub(crate) fn list_archive_paths(directory: &Directory) -> Result<Vec<PathBuf>> {
+    let names = directory.list()?.into_iter();
     // As in a shell, the pattern matches no hidden file, such as the metadata that macOS leaves.
-    let paths = names.filter(|name| !name.starts_with('.')).map(|name| directory.join(name));
+    let paths = names.filter(|name| !name.starts_with('.')).map(|name| directory.path.join(name));
     Ok(paths.filter(|path| path.extension().is_some_and(|found| found == EXTENSION)).collect())
 }
 
@@ -131,7 +131,8 @@ pub fn find_omitted_archive_height(
     kept_epochs: &EpochHistory,
     restart: &ChangeProposal,
 ) -> Result<Option<Height>> {
-    let heights = list_archive_paths(archive_directory, kept_epochs)?.into_iter().map(|path| {
+    let directory = Directory::new(archive_directory, kept_epochs.genesis_root());
+    let heights = list_archive_paths(&directory)?.into_iter().map(|path| {
         let file = ArchiveFile::open(&path, kept_epochs);
         file.and_then(|file| file.find_omitted_height(kept_epochs, restart)).unwrap_or_else(
             |error| {
@@ -223,7 +224,8 @@ pub fn find_archived_opening(
 
 /// Adds the pruned and missing heights that `archives` hold to a stopped validator's history.
 ///
-/// It adds none above that history, because a certificate without a proof finalizes nothing.
+/// It adds none above that history, because a certificate without a proof finalizes nothing, and this
+/// crate cannot prove.
 pub fn import_archives(
     data_directory: &Path,
     epochs: &EpochHistory,
@@ -268,7 +270,7 @@ pub fn import_archives(
     {
         tracing::warn!(
             "heights {held_end} to {} are not imported, because they are above the history of \
-             data_dir; only a peer or a later backup can supply them",
+             data_dir. Peers supply them; before a restart of the ledger, give --prove-later-heights",
             end.previous()
         );
     }

@@ -112,6 +112,11 @@ pub enum StorageError {
     )]
     OtherHistory { path: PathBuf },
     #[error(
+        "archive_dir {path} has neither archives nor a marker; mount its volume. If it is new or its \
+         archives are lost, run `history init-archive`"
+    )]
+    UninitializedArchiveDirectory { path: PathBuf },
+    #[error(
         "{path} continues after height {last_height} with a restart that was proposed later than the \
          known one. If the ledger runs under the later restart, delete the file epochs-* beside the \
          profile, or omit the archives of the earlier one. Otherwise move this file away"

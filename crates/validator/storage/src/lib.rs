@@ -12,6 +12,7 @@
 //! `docs/formats.md` describes the files.
 
 mod archive;
+mod archive_directory;
 mod archive_series;
 mod backup;
 mod batch_cache;
@@ -48,6 +49,10 @@ mod workers;
 pub use archive::{
     ArchiveDefect, ArchiveReader, ArchiveSummary, Progress, export_archive, verify_archive,
 };
+pub use archive_directory::{
+    adopt_archive_directory, check_archive_directory, initialize_archive_directory,
+    read_archive_chains,
+};
 pub use archive_series::{
     ExportSummary, ImportSummary, check_archive_checksums, extend_archives, find_archived_opening,
     find_omitted_archive_height, import_archives, list_archives, search_archives,
@@ -64,8 +69,7 @@ pub use query::*;
 pub use quotas::ReplacedQuotas;
 pub use recovery::Recovered;
 pub use restart::{
-    ApprovalEvidence, ApprovalLog, ApprovalTerms, ApprovedRestart, LockedDirectory, StoredLedger,
-    VotingBan, VotingIdentity,
+    ApprovalEvidence, ApprovalLog, LockedDirectory, StoredLedger, VotingBan, VotingIdentity,
 };
 pub use snapshot::{SNAPSHOT_CHUNK_ACCOUNTS, Snapshot, SnapshotChunk, is_snapshot_due};
 pub use storage::{Options, Storage, Usage};

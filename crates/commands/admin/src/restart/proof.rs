@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
+use silverbrook_cli_support::error::{InputContext, InputError};
 use silverbrook_node::{UnfinalizedHeights, create_unsigned_certificate};
+use silverbrook_recovery::{KeptHistory, Refusal, Restart};
 use silverbrook_types::{
-    ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Digest, Epoch, EpochHistory,
-    FinalityCertificate, FinalityHeader, FinalizedBatch, Height, Seal, Signable, ValidatorKeys,
-    ValidatorSigner,
+    ApprovedChange, BlsSignature, Certificate, CertifiedSeal, Epoch, EpochHistory,
+    FinalityCertificate, FinalityHeader, FinalizedBatch, Record, Seal, Signable, ValidatorIndex,
+    ValidatorKeys, ValidatorSigner,
 };
 
-use crate::approval::FinalityVotes;
+use super::convert_refusal;
+use crate::approval::ValidFiles;
 use crate::change_file::ChangeFile;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,101 +25,75 @@ pub(super) struct RestartProof {
     pub unfinalized: Option<UnfinalizedHeights>,
 }
 
-pub(super) struct VerifiedRestart {
+pub(super) struct VerifiedProof {
     pub proof: RestartProof,
     /// The unfinalized heights, with unsigned certificates.
-    pub batches: Vec<FinalizedBatch>,
-    /// The chain of the proof's seals.
-    pub finalized_epochs: EpochHistory,
-    /// The same, and the seal among the unfinalized heights. The restart ends its latest epoch.
-    pub kept_epochs: EpochHistory,
+    batches: Vec<FinalizedBatch>,
 }
 
-impl VerifiedRestart {
+impl VerifiedProof {
     /// `ledger` is any epoch chain of the ledger.
-    pub fn new(proof: RestartProof, ledger: &EpochHistory) -> Result<Self, InputError> {
+    pub fn new(
+        proof: RestartProof,
+        ledger: &EpochHistory,
+    ) -> Result<(Self, KeptHistory), InputError> {
         let epochs = ledger.copy_through(Epoch(0));
         epochs.append_seals(&proof.seals).with_input_context("restart_proof")?;
         let latest = epochs.get_latest();
         let certificate = proof.certificate.clone().verify(&latest.committee);
         let certificate = certificate.with_input_context("restart_proof")?.into_inner();
-        let batches = (proof.unfinalized.as_ref())
-            .map(|unfinalized| unfinalized.verify_batches(&epochs, certificate.statement));
-        let restart = Self {
-            batches: batches.transpose().with_input_context("restart_proof")?.unwrap_or_default(),
-            proof: RestartProof { certificate, ..proof },
+        let unfinalized = proof.unfinalized.as_ref();
+        let batches =
+            unfinalized.map(|heights| heights.verify_batches(&epochs, certificate.statement));
+        let batches = batches.transpose().with_input_context("restart_proof")?.unwrap_or_default();
+        let history = KeptHistory {
             kept_epochs: epochs.copy_through(latest.epoch()),
             finalized_epochs: epochs,
+            base: certificate.statement,
+            branch: unfinalized.map(|heights| heights.branch.clone()),
+            unfinalized_headers: batches.iter().map(|batch| *batch.header()).collect(),
         };
+        let verified = Self { batches, proof: RestartProof { certificate, ..proof } };
         let seal =
-            restart.find_unfinalized_seal(&create_unsigned_certificate(restart.get_header()));
-        (restart.kept_epochs.append_trusted_seals(seal.as_slice()))
+            verified.find_unfinalized_seal(&create_unsigned_certificate(history.get_last_header()));
+        (history.kept_epochs.append_trusted_seals(seal.as_slice()))
             .with_input_context("restart_proof")?;
-        Ok(restart)
+        Ok((verified, history))
     }
 
-    pub fn from_change(change: &ChangeFile, ledger: &EpochHistory) -> Result<Self, InputError> {
+    pub fn from_change(
+        change: &ChangeFile,
+        ledger: &EpochHistory,
+    ) -> Result<(Self, Restart), InputError> {
         change.check_ledger(ledger.genesis_root())?;
-        ensure_input!(
-            change.proposal.is_binding_restart(),
-            "expected the actions restart and bind_signatures; propose the restart again with this release"
-        );
+        if !change.proposal.is_binding_restart() {
+            return Err(convert_refusal(Refusal::EarlierRelease));
+        }
         let proof = borsh::from_slice(&change.restart_proof).with_input_context("restart_proof")?;
-        let restart = Self::new(proof, ledger)?;
-        let header = restart.get_header();
-        ensure_input!(
-            change.proposal.find_restart() == Some((header.height, header.compute_digest()))
-                && change.proposal.list_certified_headers() == restart.list_header_digests(),
-            "restart_proof is of another header than the change names"
-        );
-        Ok(restart)
+        let (proof, history) = Self::new(proof, ledger)?;
+        Ok((proof, Restart::new(history, change.proposal.clone()).map_err(convert_refusal)?))
     }
 
-    /// The last header that the restart keeps.
-    pub fn get_header(&self) -> FinalityHeader {
-        *self.get_unfinalized_headers().last().unwrap_or(&self.proof.certificate.statement)
-    }
-
-    pub fn get_unfinalized_headers(&self) -> &[FinalityHeader] {
-        self.proof.unfinalized.as_ref().map_or(&[], |unfinalized| &unfinalized.headers)
-    }
-
-    pub fn list_header_digests(&self) -> Vec<Digest> {
-        self.get_unfinalized_headers().iter().map(FinalityHeader::compute_digest).collect()
-    }
-
-    /// The greatest unfinalized height whose header differs from one of `signed_headers`.
-    pub fn find_replaced_height(&self, signed_headers: &[FinalityHeader]) -> Option<Height> {
-        let replacement = self.get_unfinalized_headers().iter().rfind(|&header| {
-            signed_headers.iter().any(|signed| signed.height == header.height && signed != header)
-        });
-        replacement.map(|header| header.height)
-    }
-
-    pub fn keeps_change(&self, digest: Digest) -> bool {
-        let (seals, genesis_root) =
-            (self.kept_epochs.list_all_seals(), self.kept_epochs.genesis_root());
-        let mut changes = seals.iter().flat_map(|link| &link.seal.changes);
-        changes.any(|change| change.proposal.get_signing_digest(genesis_root) == digest)
-    }
-
-    pub fn sign_votes(&self, keys: &ValidatorKeys) -> Vec<BlsSignature> {
-        let domain = self.finalized_epochs.get_latest().committee.domain();
-        let headers = self.get_unfinalized_headers().iter();
+    pub fn sign_votes(&self, history: &KeptHistory, keys: &ValidatorKeys) -> Vec<BlsSignature> {
+        let domain = history.finalized_epochs.get_latest().committee.domain();
+        let headers = self.batches.iter().map(FinalizedBatch::header);
         headers.map(|header| keys.sign_vote(header.get_signing_digest(domain))).collect()
     }
 
-    /// Forms the certificate of each unfinalized height from the valid ones of `votes`.
+    /// Forms the certificate of each unfinalized height from the valid votes in `approvals`.
     pub fn aggregate_votes(
         &self,
-        votes: &FinalityVotes,
+        history: &KeptHistory,
+        approvals: &ValidFiles,
     ) -> Result<Vec<FinalityCertificate>, InputError> {
-        let committee = &self.finalized_epochs.get_latest().committee;
+        let committee = &history.finalized_epochs.get_latest().committee;
         let aggregate = |(index, &statement): (usize, &FinalityHeader)| {
             let (scheme, message) =
                 (committee.scheme(), statement.get_signing_digest(committee.domain()));
-            let (signers, signatures): (Vec<_>, Vec<_>) = (votes.iter())
-                .filter_map(|(&voter, votes)| Some((voter, *votes.get(index)?)))
+            let (signers, signatures): (Vec<_>, Vec<_>) = (approvals.iter())
+                .filter_map(|(&member, file)| {
+                    Some((ValidatorIndex::from(member), *file.finality_votes.get(index)?))
+                })
                 .filter(|(voter, vote)| scheme.verify_votes(&[(message, vec![*voter])], vote))
                 .unzip();
             let signature = scheme.aggregate_votes(&signatures).unwrap_or_default();
@@ -126,23 +102,41 @@ impl VerifiedRestart {
             let context = format!("the approvals' votes for height {}", statement.height);
             Ok(certificate.verify(committee).with_input_context(context)?.into_inner())
         };
-        self.get_unfinalized_headers().iter().enumerate().map(aggregate).collect()
+        self.batches.iter().map(FinalizedBatch::header).enumerate().map(aggregate).collect()
     }
 
     /// The chain that ends with the restart. `certificates` are those of the unfinalized heights.
     pub fn create_chain(
         &self,
+        history: &KeptHistory,
         change: ApprovedChange,
         certificates: &[FinalityCertificate],
     ) -> Result<EpochHistory, InputError> {
         let certificate = certificates.last().unwrap_or(&self.proof.certificate).clone();
-        let epoch = self.kept_epochs.get_latest().epoch();
+        let epoch = history.kept_epochs.get_latest().epoch();
         let seal = Arc::new(Seal { epoch, changes: vec![change], ..Seal::default() });
         let mut seals = Vec::from_iter(self.find_unfinalized_seal(&certificate));
         seals.push(CertifiedSeal { certificate, seal });
-        let epochs = self.finalized_epochs.copy_through(epoch);
+        let epochs = history.finalized_epochs.copy_through(epoch);
         epochs.append_seals(&seals).with_input_context("the restart is invalid")?;
         Ok(epochs)
+    }
+
+    /// The unfinalized heights from the child of `parent` on. `certificates` are those of all.
+    pub fn create_records(
+        &self,
+        parent: &FinalityHeader,
+        certificates: Vec<FinalityCertificate>,
+    ) -> Vec<Record> {
+        let parent = parent.compute_digest();
+        let proofs = self.proof.unfinalized.iter().flat_map(|heights| heights.proofs.clone());
+        let parts = itertools::izip!(certificates, proofs, self.batches.clone());
+        let parts = parts.skip_while(|(certificate, ..)| certificate.statement.parent != parent);
+        let records = parts.map(|(certificate, proof, batch)| Record::Finalized {
+            batch: Arc::new(FinalizedBatch { certificate, ..batch }),
+            proof,
+        });
+        records.collect()
     }
 
     /// `certificate` is that of the last height, because no batch follows a seal.

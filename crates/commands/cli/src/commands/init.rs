@@ -108,7 +108,7 @@ const COMMENTS: &[(&str, &str)] = &[
     ("snapshot_interval_heights", "History is pruned only below a snapshot."),
     (
         "archive_interval_seconds",
-        "Set `archive_dir` to archive the new history this often, and `max_history_days` to prune it.",
+        "Set `archive_dir` and run `history init-archive` to archive the new history this often, and `max_history_days` to prune it.",
     ),
 ];
 
@@ -242,7 +242,7 @@ impl Arguments {
         let config_text = add_comments(&toml::to_string_pretty(&config)?);
         write_profile(&profile_path, &profile)?;
         if self.recover {
-            RecoveryMarker::new(&key_path).write_time()?;
+            RecoveryMarker::new(&key_path).create()?;
         } else {
             init_data_dir(&NodeConfig {
                 data_dir: self.dir.join(&config.data_dir),

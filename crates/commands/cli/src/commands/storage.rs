@@ -7,7 +7,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish};
 use serde::Serialize;
 use silverbrook_audit::Bundle;
-use silverbrook_node::NodeConfig;
+use silverbrook_node::{NodeConfig, prove_archived_heights};
 use silverbrook_storage::{self as storage, PrunePolicy, StorageError};
 use silverbrook_types::{EpochHistory, GenesisDescriptor, Height};
 
@@ -50,7 +50,12 @@ pub enum HistoryArguments {
         validator: Validator,
         #[arg(long, value_name = "FILE|DIR")]
         archive: PathBuf,
+        /// Also execute and prove the archived heights above that history, so that a restart of the ledger can keep them
+        #[arg(long)]
+        prove_later_heights: bool,
     },
+    /// Create the archive_dir of node.toml, and mark it as having no archives yet. Mount its volume first
+    InitArchive(Validator),
 }
 
 #[derive(clap::Subcommand)]
@@ -89,7 +94,7 @@ impl HistoryArguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Export { validator, output, from_height, to_height } => {
-                let (NodeConfig { data_dir, .. }, epochs) = validator.load()?;
+                let (NodeConfig { data_dir, storage: settings, .. }, epochs) = validator.load()?;
                 let heights = (from_height, to_height);
                 if !output.is_dir() && !output.to_string_lossy().ends_with('/') {
                     return run_operation(|progress| {
@@ -101,6 +106,9 @@ impl HistoryArguments {
                     "--from-height and --to-height need a file as --output, not a directory"
                 );
                 run_operation(|progress| {
+                    if settings.archive_dir.is_some_and(|path| is_same_path(&path, &output)) {
+                        storage::adopt_archive_directory(&output, epochs.genesis_root())?;
+                    }
                     let summary = storage::extend_archives(&data_dir, &epochs, &output, progress)?;
                     storage::check_archive_checksums(&output, &epochs, progress).map(|()| summary)
                 })
@@ -117,15 +125,27 @@ impl HistoryArguments {
                     storage::prune_history(&config.data_dir, &epochs, &archive, policy, progress)
                 })
             }
-            Self::Import { validator, archive } => {
+            Self::Import { validator, archive, prove_later_heights } => {
                 let (config, epochs) = validator.load()?;
+                let proved_count = match prove_later_heights {
+                    true => prove_heights(&config, &epochs, &archive)?,
+                    false => 0,
+                };
                 run_operation(|progress| {
-                    let summary =
+                    let mut summary =
                         storage::import_archives(&config.data_dir, &epochs, &archive, progress)?;
+                    summary.imported_heights += proved_count;
                     summary.pruned_gap.map_or(Ok(summary), |(first_height, last_height)| {
                         Err(StorageError::IncompleteImport { first_height, last_height })
                     })
                 })
+            }
+            Self::InitArchive(validator) => {
+                let (config, epochs) = validator.load()?;
+                let path = (config.storage.archive_dir.ok_or("[storage] has no archive_dir"))
+                    .with_input_context("--config")?;
+                storage::initialize_archive_directory(&path, epochs.genesis_root())?;
+                print_json(&serde_json::json!({ "archive_dir": path }))
             }
             Self::Verify(arguments) => arguments.run(),
         }
@@ -149,6 +169,25 @@ impl BackupArguments {
         verify_aggregate(backup, &epochs, summary.height)?;
         print_json(&summary)
     }
+}
+
+/// Returns the number of heights that it has added.
+fn prove_heights(
+    config: &NodeConfig,
+    epochs: &EpochHistory,
+    archives: &Path,
+) -> anyhow::Result<u64> {
+    let prove = |progress: storage::Progress| {
+        Ok(prove_archived_heights(config, epochs, archives, progress))
+    };
+    let (height_count, last_height) = run_with_progress(prove)??;
+    tracing::info!("proved {height_count} heights; the history now ends at height {last_height}");
+    Ok(height_count)
+}
+
+fn is_same_path(left: &Path, right: &Path) -> bool {
+    let resolve = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path)).ok();
+    resolve(left) == resolve(right)
 }
 
 /// A checksum does not show that the aggregate proves this history. One above `last_height` is unused.
@@ -215,6 +254,7 @@ fn run_with_progress<T>(
             | ArchiveExists { .. }
             | InsideDataDirectory { .. }
             | BackupAsDataDirectory { .. }
+            | UninitializedArchiveDirectory { .. }
             | UnfinishedRestore { .. }
             | AlreadyInitialized { .. }
             | NotDataDirectory { .. }

@@ -2,6 +2,7 @@
 //! member has approved, an empty one or a permit for it (rules D4 and D5).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use silverbrook_recovery::ApprovedRestart;
 use silverbrook_types::{
     Digest, Ed25519PublicKey, Epoch, EpochHistory, FinalityHeader, Height, Record, RestartPermit,
     SafetyRecord, ValidatorIndex, deserialize_or_default,
@@ -16,26 +17,6 @@ use crate::{Result, Storage};
 const RESTART_NAME: &str = "restart";
 /// The next contents of that file. It has no effect, because the approval has not left yet.
 const PENDING_NAME: &str = "restart.pending";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ApprovedRestart {
-    /// Of the change.
-    pub digest: Digest,
-    /// The epoch that the restart begins.
-    pub epoch: Epoch,
-    /// The last height that it keeps.
-    pub height: Height,
-    /// `None` if the member has only installed the restart.
-    pub approval: Option<ApprovalTerms>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ApprovalTerms {
-    /// The epoch after all that the member knew. If the others reach it, they have abandoned the restart.
-    pub min_voting_epoch: Epoch,
-    /// The last height whose loss the member has accepted.
-    pub discard_through: Option<Height>,
-}
 
 /// What only the data directory records of an approval.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -73,19 +54,19 @@ pub struct VotingIdentity {
     pub other_keys: Vec<Ed25519PublicKey>,
 }
 
-impl ApprovedRestart {
-    /// The first restart of `epochs` that begins this one's epoch or a later one.
-    fn find_restart_in_force(&self, epochs: &EpochHistory) -> Option<Digest> {
-        let mut links = epochs.list_binding_restarts().into_iter();
-        let link = links.find(|link| link.seal.epoch.next() >= self.epoch)?;
-        Some(link.seal.find_binding_restart()?.get_signing_digest(epochs.genesis_root()))
-    }
+/// The digest of the first restart of `epochs` that begins the epoch of `restart` or a later one.
+fn find_restart_in_force(restart: &ApprovedRestart, epochs: &EpochHistory) -> Option<Digest> {
+    let mut links = epochs.list_binding_restarts().into_iter();
+    let link = links.find(|link| link.seal.epoch.next() >= restart.epoch)?;
+    Some(link.seal.find_binding_restart()?.get_signing_digest(epochs.genesis_root()))
+}
 
-    fn get_voting_ban(&self) -> VotingBan {
-        let discard_through = self.approval.and_then(|terms| terms.discard_through);
-        VotingBan {
-            end_epoch: self.approval.map_or(self.epoch, |terms| terms.min_voting_epoch),
-            last_height: self.height.max(discard_through.unwrap_or_default()),
+impl From<&ApprovedRestart> for VotingBan {
+    fn from(restart: &ApprovedRestart) -> Self {
+        let discard_through = restart.approval.and_then(|terms| terms.discard_through);
+        Self {
+            end_epoch: restart.approval.map_or(restart.epoch, |terms| terms.min_voting_epoch),
+            last_height: restart.height.max(discard_through.unwrap_or_default()),
         }
     }
 }
@@ -136,15 +117,11 @@ impl LockedDirectory {
         Ok(details.map(|details| details.evidence.signed_headers).unwrap_or_default())
     }
 
-    /// Whether the member's approval of `restart` was made, or begun, with this directory.
-    pub fn has_approval(
-        &self,
-        validator: ValidatorIndex,
-        restart: &ApprovedRestart,
-    ) -> Result<bool> {
+    /// The digests of the last approval that was made with this directory, and of an interrupted one.
+    pub fn list_approval_digests(&self, validator: ValidatorIndex) -> Result<Vec<Digest>> {
         let pending = read_restarts(&self.root, PENDING_NAME, validator)?.pop();
         let recorded = self.list_approved_restarts(validator)?.pop();
-        Ok(pending.into_iter().chain(recorded).any(|last| last.digest == restart.digest))
+        Ok(pending.into_iter().chain(recorded).map(|last| last.digest).collect())
     }
 
     /// Call it before the member's approval of the last of `restarts` leaves. `epochs` is the stored
@@ -197,8 +174,8 @@ impl Storage {
         {
             let record_epoch =
                 self.store.voting_log.lock().state.safety.as_ref().map(|record| record.epoch);
-            if last.find_restart_in_force(epochs).is_none() {
-                let latest = last.get_voting_ban();
+            if find_restart_in_force(last, epochs).is_none() {
+                let latest = VotingBan::from(last);
                 ban = VotingBan { end_epoch: ban.end_epoch.max(latest.end_epoch), ..latest };
             } else if record_epoch.is_some_and(|epoch| epoch < last.epoch) {
                 self.discard_safety_record("another data_dir has approved the restart")?;
@@ -274,8 +251,8 @@ impl Storage {
             return Ok(VotingBan::before_epoch(approval.epoch));
         };
         let has_restarted = epochs.get_latest().get_restart_digest() != details.restart_digest;
-        match last.find_restart_in_force(epochs).filter(|_| has_restarted) {
-            None => return Ok(last.get_voting_ban()),
+        match find_restart_in_force(last, epochs).filter(|_| has_restarted) {
+            None => return Ok(VotingBan::from(last)),
             Some(digest) if digest == last.digest => {
                 let record =
                     create_first_record(approval.epoch, details.evidence.has_intact_record);

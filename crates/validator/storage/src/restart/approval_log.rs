@@ -4,9 +4,9 @@
 use std::path::Path;
 
 use itertools::Itertools;
+use silverbrook_recovery::ApprovedRestart;
 use silverbrook_types::{EpochHistory, GenesisRoot, ValidatorIndex};
 
-use super::ApprovedRestart;
 use crate::Result;
 use crate::disk::Directory;
 use crate::frame::{read_value, write_value};

@@ -11,9 +11,7 @@ use std::path::Path;
 
 use silverbrook_types::{AddressBook, GenesisRoot};
 
-pub use self::approval::{
-    ApprovalEvidence, ApprovalTerms, ApprovedRestart, VotingBan, VotingIdentity,
-};
+pub use self::approval::{ApprovalEvidence, VotingBan, VotingIdentity};
 pub use self::approval_log::ApprovalLog;
 pub(crate) use self::discard::find_highest_stored_height;
 pub use self::stored_ledger::StoredLedger;

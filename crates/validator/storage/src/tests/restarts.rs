@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use silverbrook_recovery::{ApprovalTerms, ApprovedRestart};
 use silverbrook_types::*;
 
 use super::faults::run_with_fault;
@@ -14,9 +15,8 @@ use crate::epochs::EPOCHS_NAME;
 use crate::frame::{FrameWriter, write_value};
 use crate::voting_log::LOG_NAME;
 use crate::{
-    ApprovalEvidence, ApprovalTerms, ApprovedRestart, LockedDirectory, Result, StorageError,
-    StoredLedger, VotingBan, VotingIdentity, create_backup, extend_archives, list_archives,
-    verify_archive,
+    ApprovalEvidence, LockedDirectory, Result, StorageError, StoredLedger, VotingBan,
+    VotingIdentity, create_backup, extend_archives, list_archives, verify_archive,
 };
 
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);

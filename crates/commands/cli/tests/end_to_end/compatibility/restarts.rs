@@ -115,7 +115,7 @@ fn approved_restart_with_an_unfinalized_height_is_installed() {
 
         let Fixtures { workspace, .. } = Fixtures::copy_version(version);
         let marker = RecoveryMarker::new(&workspace.get_path("member-0/validator.key"));
-        assert!(marker.read_time_ms().unwrap().is_some());
+        assert!(marker.exists());
     }
 }
 

@@ -10,16 +10,23 @@ use super::restart::{
     install_restart_with, propose_restart, wait_for_height,
 };
 use super::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
-use super::{rotate_key, submit_transfer, wait_until_voting};
+use super::{audit_ledger, rotate_key, submit_transfer, wait_until_voting};
 use crate::harness::{Workspace, lock_machine, wait_until};
 
 /// Sets `archive_dir` of validator `index`, and returns that directory's path in `workspace`.
-fn configure_archive_directory(workspace: &Workspace, index: usize) -> String {
+fn set_archive_directory(workspace: &Workspace, index: usize) -> String {
     let (path, directory) = (format_config_path(index), format!("net/validator-{index}/archives"));
     let mut config: toml::Table = workspace.read_file(&path).parse().unwrap();
     config.insert("storage".into(), toml::toml! { archive_dir = "archives" }.into());
     workspace.write_file(&path, config.to_string());
-    fs::create_dir(workspace.get_path(&directory)).unwrap();
+    directory
+}
+
+/// Also initializes the directory.
+fn configure_archive_directory(workspace: &Workspace, index: usize) -> String {
+    let directory = set_archive_directory(workspace, index);
+    workspace
+        .expect_json(0, &format!("history init-archive --config {}", format_config_path(index)));
     directory
 }
 
@@ -40,8 +47,9 @@ fn restart_below_an_archived_height_needs_consent_once() {
         export_history(&workspace, index, &directories[index])
     });
     // Only the name of this archive shows its heights.
-    let damaged = fs::read_dir(workspace.get_path(&directories[1])).unwrap().next().unwrap();
-    let damaged = damaged.unwrap().path();
+    let paths = fs::read_dir(workspace.get_path(&directories[1])).unwrap();
+    let damaged = paths.map(|entry| entry.unwrap().path()).find(|path| path.extension().is_some());
+    let damaged = damaged.unwrap();
     fs::write(&damaged, "").unwrap();
     workspace.write_file(&format!("{}/notes.archive", directories[2]), "no archive");
     halt_ledger(&workspace, &devnet, saved_height, &[0, 1, 2, 3]);
@@ -57,7 +65,7 @@ fn restart_below_an_archived_height_needs_consent_once() {
     fs::remove_file(damaged).unwrap();
     let consent = format!("--discard-through {}", archived_heights.iter().max().unwrap());
     complete_restart(&workspace, &mut devnet, &consent);
-    workspace.expect_error(2, &format_installation(3), "archives holds height");
+    workspace.expect_error(2, &format_installation(3), "archive_dir holds height");
     install_restart_with(&workspace, 3, &consent);
     devnet.restart_validator(&workspace, 3);
 
@@ -80,16 +88,69 @@ fn restart_is_refused_while_archive_dir_is_absent() {
     let (devnet, height) = start_with_backup(&workspace);
     halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
     propose_restart(&workspace, 0);
-    let directory = workspace.get_path(&configure_archive_directory(&workspace, 0));
-    fs::remove_dir(&directory).unwrap();
-    workspace.expect_error(2, &format_approval(0), "create it as an empty directory");
+    let directory = workspace.get_path(&set_archive_directory(&workspace, 0));
+    workspace.expect_error(2, &format_approval(0), "history init-archive");
     fs::create_dir(&directory).unwrap();
+    workspace.expect_error(2, &format_approval(0), "history init-archive");
+    configure_archive_directory(&workspace, 0);
     workspace.expect_json(0, &format_approval(0));
 }
 
-// Known failure: nothing outside `archive_dir` records that it had archives.
 #[test]
-#[should_panic(expected = "exit 0")]
+fn archiver_writes_nothing_to_an_empty_mount_point_and_adopts_a_directory_with_archives() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let devnet = workspace.start_devnet("--accounts 8");
+    wait_for_height(&workspace, 3, submit_transfer(&workspace, 0, ""));
+    export_history(&workspace, 3, "volume/");
+    devnet.kill_validators(&[3]);
+    let name = set_archive_directory(&workspace, 3);
+    let directory = workspace.get_path(&name);
+    fs::create_dir(&directory).unwrap();
+    let validator = devnet.start_validator(&workspace, 3, &[]);
+    wait_until("the archiver fails", || validator.read_log().contains("history init-archive"));
+    drop(validator);
+    let export = format!("history export --config {} --output {name}", format_config_path(3));
+    workspace.expect_error(2, &export, "history init-archive");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+
+    fs::rename(workspace.get_path("volume"), &directory).unwrap();
+    let _validator = devnet.start_validator(&workspace, 3, &[]);
+    wait_until("the archiver adopts the directory", || directory.join(".initialized").exists());
+}
+
+/// The archives have a key rotation and a transfer, which every `data_dir` and backup lacks.
+#[test]
+fn restart_keeps_the_heights_that_only_an_archive_holds() {
+    let (_machine, workspace) = (lock_machine(), Workspace::new());
+    let (mut devnet, _) = start_with_backup(&workspace);
+    rotate_key(&workspace, 2, "transfer");
+    let saved_height = submit_transfer(&workspace, 2, "--receipt last.receipt");
+    let expected = wait_for_height(&workspace, 0, saved_height);
+    let directory = configure_archive_directory(&workspace, 0);
+    let height = export_history(&workspace, 0, &directory);
+    halt_ledger(&workspace, &devnet, saved_height, &[0, 1, 2, 3]);
+    assert!(propose_restart(&workspace, 0) < saved_height);
+    workspace.expect_error(2, &format_approval(0), "history import --prove-later-heights");
+
+    // Validator 1 has no backup, and validator 0 repeats the command.
+    delete_data_directories(&devnet, &[1]);
+    let import = |index| {
+        let flags = format!("--archive {directory} --prove-later-heights");
+        let command = format!("history import --config {} {flags}", format_config_path(index));
+        workspace.expect_json(0, &command)["imported_heights"].as_u64().unwrap()
+    };
+    let [from_backup, repeated, from_genesis] = [0, 0, 1].map(import);
+    assert!(from_backup >= 2);
+    assert_eq!((repeated, from_genesis), (0, height));
+    assert_eq!(propose_restart(&workspace, 0), height);
+    complete_restart(&workspace, &mut devnet, "");
+    assert_eq!(wait_for_height(&workspace, 2, height)["balance"], expected["balance"]);
+    let root = devnet.get_genesis_root();
+    workspace.expect_json(0, &format!("verify --genesis-root {root} last.receipt"));
+    audit_ledger(&workspace, &devnet, 2);
+}
+
+#[test]
 fn restart_is_refused_while_an_empty_directory_hides_the_archives() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (devnet, _) = start_with_backup(&workspace);

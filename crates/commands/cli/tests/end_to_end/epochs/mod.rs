@@ -15,6 +15,7 @@ mod restart_consent;
 mod restart_evidence;
 mod restart_feeds;
 mod restart_gateways;
+mod restart_key_changes;
 mod restart_keys;
 mod restart_proposals;
 mod revocation;

@@ -9,8 +9,14 @@ pub(super) fn format_config_path(index: usize) -> String {
     format!("net/validator-{index}/node.toml")
 }
 
-pub(super) fn format_proposal(index: usize) -> String {
+/// Declares no validators.
+pub(super) fn format_undeclared_proposal(index: usize) -> String {
     format!("change propose --restart-from {} --output restart.json", format_config_path(index))
+}
+
+/// For a ledger with the validators of genesis.
+pub(super) fn format_proposal(index: usize) -> String {
+    format!("{} --validators 0-3", format_undeclared_proposal(index))
 }
 
 pub(super) fn format_approval(index: usize) -> String {
@@ -32,7 +38,12 @@ pub(super) fn wait_for_height(
 
 /// Returns the height of the restart that validator `index` proposes.
 pub(super) fn propose_restart(workspace: &Workspace, index: usize) -> u64 {
-    workspace.expect_json(0, &format_proposal(index));
+    submit_proposal(workspace, &format_proposal(index))
+}
+
+/// Runs the command `proposal`, and returns the height of its restart.
+pub(super) fn submit_proposal(workspace: &Workspace, proposal: &str) -> u64 {
+    workspace.expect_json(0, proposal);
     let change: serde_json::Value = workspace.read_file("restart.json").parse().unwrap();
     change["proposal"]["actions"][0]["restart"]["height"].as_u64().unwrap()
 }

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 
 use super::restart::{
-    delete_data_directories, format_approval, format_config_path, propose_restart, wait_for_height,
+    delete_data_directories, format_config_path, propose_restart, wait_for_height,
 };
 use super::restart_consent::{restart_from_holder, start_with_one_consent};
 use super::restart_evidence::{halt_ledger, start_with_backup};
@@ -83,19 +83,4 @@ fn check_backup_of_superseded_restart(has_unfinalized_heights: bool) {
 fn restore_backup(workspace: &Workspace, index: usize) {
     let config = format_config_path(index);
     workspace.expect_json(0, &format!("backup restore --config {config} --backup old-backup"));
-}
-
-/// A known failure: the kept history does not have the new key, and the rotation has replaced the old one.
-#[test]
-#[should_panic(expected = "the member cannot approve")]
-fn member_approves_a_restart_that_discards_the_rotation_of_its_admin_key() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (devnet, _) = start_with_backup(&workspace);
-    rotate_key(&workspace, 1, "admin");
-    halt_ledger(&workspace, &devnet, submit_transfer(&workspace, 0, ""), &[0, 1, 2, 3]);
-    propose_restart(&workspace, 0);
-    let approve = |index| format!("{} --discard-through 1000", format_approval(index));
-    workspace.expect_json(0, &approve(0));
-    let output = workspace.run_command(&approve(1));
-    assert_eq!(output.code, 0, "the member cannot approve: {}", output.stderr);
 }

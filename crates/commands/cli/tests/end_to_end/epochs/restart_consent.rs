@@ -4,8 +4,8 @@ use serde_json::Value;
 
 use super::members::move_validator;
 use super::restart::{
-    delete_data_directories, format_approval, format_installation, install_restart,
-    install_restart_with, propose_restart, wait_for_height,
+    delete_data_directories, format_approval, format_installation, format_undeclared_proposal,
+    install_restart, install_restart_with, propose_restart, submit_proposal, wait_for_height,
 };
 use super::restart_evidence::{delete_certificates, halt_ledger, start_with_backup};
 use super::voting_records::{check_ledger_waits, wait_for_status};
@@ -13,7 +13,6 @@ use super::{apply_change, create_profile, rotate_key, submit_transfer, wait_unti
 use crate::harness::{Devnet, Process, Workspace, find_free_ports, lock_machine};
 
 const START_NEWCOMER: &str = "node --config net/validator-4/node.toml";
-const ADMISSION_REFUSAL: &str = "the member has approved a further validator";
 
 fn approve_restored_height(workspace: &Workspace) {
     propose_restart(workspace, 0);
@@ -167,8 +166,7 @@ pub(super) fn restart_with_newcomer(workspace: &Workspace, devnet: &mut Devnet) 
     workspace.start_command(START_NEWCOMER)
 }
 
-/// A fifth member joins. The first four then restore a backup from before that, from which validator 0
-/// proposes a restart. Returns the last balance, which only validator 4 holds.
+/// A fifth member joins. The first four then restore a backup from before that. Returns the last balance, which only validator 4 holds.
 fn lose_admission(workspace: &Workspace, devnet: &Devnet) -> Value {
     apply_change(workspace, create_member(workspace, devnet));
     let url = move_validator(workspace, 0, 4, find_free_ports(2).unwrap());
@@ -178,54 +176,50 @@ fn lose_admission(workspace: &Workspace, devnet: &Devnet) -> Value {
     let balance = wait_for_height(workspace, 4, height);
     halt_ledger(workspace, devnet, height, &[0, 1, 2, 3]);
     drop(newcomer);
-    propose_restart(workspace, 0);
     balance
 }
 
 #[test]
-fn restart_from_before_a_member_joined_waits_for_its_validator() {
+fn restart_from_before_a_member_joined_is_refused_and_its_validator_proposes() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
     let (mut devnet, _) = start_with_backup(&workspace);
     let expected = lose_admission(&workspace, &devnet);
-    (0..4).for_each(|index| workspace.expect_error(2, &format_approval(index), ADMISSION_REFUSAL));
+    // Nothing that the first four members hold differs from a ledger that nobody joined.
+    let proposal = format_undeclared_proposal(0);
+    workspace.expect_error(
+        2,
+        &format!("{proposal} --validators 0-4"),
+        "have it propose the restart",
+    );
+    submit_proposal(&workspace, &proposal);
+    (0..4).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    for index in 0..4 {
+        let installation = format!("{} 3.json", format_installation(index));
+        workspace.expect_error(2, &installation, "propose again with `--validators LIST`");
+    }
 
-    propose_restart(&workspace, 4);
+    submit_proposal(&workspace, &format!("{} --validators 0-4", format_undeclared_proposal(4)));
     let _newcomer = restart_with_newcomer(&workspace, &mut devnet);
     let height = expected["height"].as_u64().unwrap();
     assert_eq!(wait_for_height(&workspace, 0, height)["balance"], expected["balance"]);
     assert!(submit_transfer(&workspace, 0, "") > height);
 }
 
-// Known failure: nothing that the first four members hold differs from a ledger that nobody joined.
 #[test]
-#[should_panic(expected = "exit 0")]
-fn restart_from_before_a_member_joined_is_refused_without_the_list_of_admissions() {
+fn signed_statements_of_two_intact_records_replace_the_declaration() {
     let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let (devnet, _) = start_with_backup(&workspace);
-    lose_admission(&workspace, &devnet);
-    let path = format!("net/validator-0/approved-admissions-{:.16}", devnet.get_genesis_root());
-    std::fs::remove_file(workspace.get_path(&path)).unwrap();
-    workspace.expect_error(2, &format_approval(0), "--discard-through");
-}
-
-#[test]
-fn admission_that_was_never_applied_needs_consent_only_after_a_lost_disk() {
-    let (_machine, workspace) = (lock_machine(), Workspace::new());
-    let devnet = workspace.start_devnet("--accounts 8");
-    let flag = create_member(&workspace, &devnet);
-    workspace.expect_json(0, &format!("change propose --cluster net --output change.json {flag}"));
-    for index in 0..2 {
-        let key = format!("--admin-key net/validator-{index}/admin.key");
-        workspace.expect_json(0, &format!("change approve change.json {key} --output unused.json"));
-    }
-    devnet.kill_validators(&[0, 1, 2, 3]);
-    delete_data_directories(&devnet, &[1]);
-    let consent = format!("--discard-through {}", propose_restart(&workspace, 0) + 1);
-    workspace.expect_json(0, &format_approval(0));
-    workspace.expect_error(2, &format_approval(1), &consent);
-    // A damaged list may have held an admission.
-    let root = devnet.get_genesis_root();
-    workspace.write_file(&format!("net/validator-1/approved-admissions-{root:.16}"), "");
-    workspace.expect_error(2, &format_approval(1), &consent);
-    workspace.expect_json(0, &format!("{} {consent}", format_approval(1)));
+    let (devnet, height) = start_with_backup(&workspace);
+    halt_ledger(&workspace, &devnet, height, &[1, 2]);
+    let propose = |index| submit_proposal(&workspace, &format_undeclared_proposal(index));
+    propose([0, 3].into_iter().max_by_key(|&index| propose(index)).unwrap());
+    (0..4).for_each(|index| drop(workspace.expect_json(0, &format_approval(index))));
+    let mut forged: Value = workspace.read_file("1.json").parse().unwrap();
+    forged["intact_record"] = forged["signature"].clone();
+    workspace.write_file("1.json", forged.to_string());
+    workspace.expect_error(
+        2,
+        &format!("{} 0.json", format_installation(1)),
+        "1 approvals are from",
+    );
+    assert!(install_restart_with(&workspace, 1, "3.json"));
 }

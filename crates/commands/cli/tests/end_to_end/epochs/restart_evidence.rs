@@ -42,6 +42,13 @@ pub(super) fn complete_restart(workspace: &Workspace, devnet: &mut Devnet, appro
     }
 }
 
+/// Like [`complete_restart`], for a restart from validator 0 that discards key changes of member 2.
+pub(super) fn restart_without_seals(workspace: &Workspace, devnet: &mut Devnet) {
+    let record = format!("net/validator-2/key-changes-{:.16}", devnet.get_genesis_root());
+    workspace.expect_json(0, &format!("{} --key-changes {record}", format_proposal(0)));
+    complete_restart(workspace, devnet, "--discard-through 1000");
+}
+
 /// Leaves only the voting log, as if no finality certificate had ever arrived.
 pub(super) fn delete_certificates(devnet: &Devnet, index: usize) {
     let entries = fs::read_dir(devnet.get_field(index, "data_dir")).unwrap().map(Result::unwrap);
@@ -219,8 +226,7 @@ fn gateway_does_not_store_the_height_of_a_discarded_epoch_in_its_profile() {
     let height = caller.post_json("/v1/transfers", "invoice-1", body)["height"].as_u64().unwrap();
     drop(gateway);
     halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
-    propose_restart(&workspace, 0);
-    complete_restart(&workspace, &mut devnet, "");
+    restart_without_seals(&workspace, &mut devnet);
     let paths = list_profile_caches(&workspace, &devnet);
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
 
@@ -275,7 +281,7 @@ fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
     // Validator 0 has fetched the seal from a peer, but not its height.
     fs::write(&chain_path, chain).unwrap();
     assert!(propose_restart(&workspace, 0) < seal_height);
-    workspace.expect_error(2, &format_approval(0), "data has verified a seal");
+    workspace.expect_error(2, &format_approval(0), "data_dir has verified a seal");
     let approval =
         format!("{} --cluster net --discard-through {}", format_approval(1), seal_height - 1);
     workspace.expect_error(2, &approval, "this profile has verified a seal");
@@ -287,8 +293,10 @@ fn seal_whose_height_nobody_has_is_discarded_only_with_consent() {
     for name in ["epochs", "verified-epoch", "verified-height"] {
         fs::remove_file(workspace.get_path(&cache.replace("epochs", name))).unwrap();
     }
+    let members = workspace.expect_json(0, "change members --cluster net")["members"].take();
+    assert!(members[2]["transfer_key"].is_null());
+    rotate_key(&workspace, 2, "transfer");
     submit_transfer(&workspace, 2, "");
-    revoke_key(&workspace);
 }
 
 #[test]
@@ -350,8 +358,7 @@ fn running_gateway_exits_once_a_restart_has_discarded_a_seal_that_it_knows() {
     let (mut gateway, caller) = start_gateway(&workspace, CREATE);
     caller.wait_until_ready();
     halt_ledger(&workspace, &devnet, seal_height, &[0, 1, 2, 3]);
-    propose_restart(&workspace, 0);
-    complete_restart(&workspace, &mut devnet, "");
+    restart_without_seals(&workspace, &mut devnet);
     assert_ne!(gateway.wait_for_exit(), Some(0));
     assert!(gateway.read_log().contains("discarded an epoch"), "{}", gateway.read_log());
 }

@@ -3,7 +3,9 @@
 use std::io::{PipeReader, Read};
 
 use super::restart::{propose_restart, wait_for_height};
-use super::restart_evidence::{complete_restart, halt_ledger, start_with_backup};
+use super::restart_evidence::{
+    complete_restart, halt_ledger, restart_without_seals, start_with_backup,
+};
 use super::{rotate_key, submit_transfer};
 use crate::harness::{Devnet, Process, Workspace, lock_machine, wait_until};
 
@@ -57,7 +59,8 @@ fn running_feed_names_a_restart_that_discards_a_seal() {
     rotate_key(&workspace, 2, "transfer");
     let height = submit_transfer(&workspace, 0, "");
     wait_for_line_or_exit(&mut feed, height);
-    restart_ledger(&workspace, &mut devnet, height, &[0, 1, 2, 3]);
+    halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
+    restart_without_seals(&workspace, &mut devnet);
     wait_until("the feed exits", || !feed.is_running());
     assert_eq!(feed.wait_for_exit(), Some(1));
     assert!(feed.read_log().contains("restart has discarded a seal"), "{}", feed.read_log());

@@ -10,7 +10,8 @@ use serde_json::json;
 
 use super::restart::{delete_data_directories, propose_restart};
 use super::restart_evidence::{
-    complete_restart, delete_certificates, halt_ledger, list_profile_caches, start_with_backup,
+    complete_restart, delete_certificates, halt_ledger, list_profile_caches, restart_without_seals,
+    start_with_backup,
 };
 use super::{rotate_key, submit_transfer};
 use crate::gateway::{CREATE, Caller, RESTART, start_gateway, start_gateway_in};
@@ -41,8 +42,12 @@ fn check_profile_drops_discarded_height(discarded_seal_count: usize) {
 
     let (mut gateway, caller) = start_gateway(&workspace, RESTART);
     assert_eq!(pay_key(&caller, "invoice-1"), height);
-    propose_restart(&workspace, 0);
-    complete_restart(&workspace, &mut devnet, "");
+    if discarded_seal_count > 0 {
+        restart_without_seals(&workspace, &mut devnet);
+    } else {
+        propose_restart(&workspace, 0);
+        complete_restart(&workspace, &mut devnet, "");
+    }
     assert_eq!(gateway.wait_for_exit(), Some(1));
     wait_until("the ledger has resumed", || {
         let output = workspace.run_command("change members --cluster net");
@@ -132,8 +137,7 @@ fn first_keyed_transfer_pays_after_a_restart_that_discards_two_seals() {
     halt_ledger(&workspace, &devnet, height, &[0, 1, 2, 3]);
     let paths = list_profile_caches(&workspace, &devnet);
     paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_file(path).unwrap());
-    propose_restart(&workspace, 0);
-    complete_restart(&workspace, &mut devnet, "");
+    restart_without_seals(&workspace, &mut devnet);
     wait_until("the ledger has resumed", || {
         workspace.run_command("balance --cluster net --account 0").code == 0
     });

@@ -102,11 +102,18 @@ fn replaced_host_approves_only_a_restart_that_the_lost_one_cannot_have_approved(
         );
     };
     replace_host();
-    propose_restart(&workspace, 0);
-    workspace.expect_json(0, &format_approval(0));
-    replace_host();
-    workspace.expect_error(2, &format_approval(0), "before `init --recover` replaced this host");
-    workspace.expect_json(0, &format!("{} --first-approval", format_approval(0)));
+    workspace.expect_json(0, &super::restart::format_undeclared_proposal(0));
+    // No clock shows whether the proposal is older than the host, so both orders need the flag.
+    for _ in 0..2 {
+        workspace.expect_error(
+            2,
+            &format_approval(0),
+            "before `init --recover` replaced this host",
+        );
+        workspace.expect_json(0, &format!("{} --first-approval", format_approval(0)));
+        workspace.expect_json(0, &format_approval(0));
+        replace_host();
+    }
 }
 
 #[test]

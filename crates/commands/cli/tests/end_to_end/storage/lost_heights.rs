@@ -112,6 +112,9 @@ fn archive_with_a_discarded_seal_does_not_block_the_profile_that_has_read_it() {
     let saved = workspace.expect_json(0, &format!("transfer {CLUSTER} --from 0 --to 1 --amount 1"));
     save_transfers(&workspace, 1);
     workspace.expect_json(0, &format!("history export {CONFIG} --output discarded.archive"));
+    // Only the archive then shows the seal.
+    let record = format!("net/validator-1/key-changes-{:.16}", devnet.get_genesis_root());
+    fs::remove_file(workspace.get_path(&record)).unwrap();
     restart_from_backup(&workspace, &mut devnet);
     for index in 0..4 {
         let status = format!("status --url {} --timeout 1", devnet.get_field(index, "api_url"));

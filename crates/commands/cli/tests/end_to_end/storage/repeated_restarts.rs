@@ -23,10 +23,18 @@ fn save_and_export(workspace: &Workspace, height: u64, file_name: &str) {
 
 /// All members approve and install the restart that validator 0 proposes, with `options` in both steps.
 pub fn install_restart_with_options(workspace: &Workspace, options: &str) {
-    workspace.expect_json(
-        0,
-        "change propose --restart-from net/validator-0/node.toml --output restart.json",
-    );
+    let mut proposal = "change propose --restart-from net/validator-0/node.toml --validators 0-3 \
+        --output restart.json"
+        .to_owned();
+    for index in 0..4 {
+        for entry in workspace.get_path(&format!("net/validator-{index}")).read_dir().unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            if name.starts_with("key-changes-") {
+                proposal += &format!(" --key-changes net/validator-{index}/{name}");
+            }
+        }
+    }
+    workspace.expect_json(0, &proposal);
     let format_options =
         |index| format!("restart.json --config net/validator-{index}/node.toml{options}");
     for index in 0..4 {

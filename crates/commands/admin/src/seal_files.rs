@@ -1,0 +1,106 @@
+//! Files of epoch chains, from which a restart takes the key changes that every `data_dir` has lost.
+
+use std::path::{Path, PathBuf};
+
+use itertools::Itertools;
+use silverbrook_cli_support::epoch_cache::EpochCache;
+use silverbrook_cli_support::error::{InputContext, InputError};
+use silverbrook_cli_support::files::{read_file, write_file};
+use silverbrook_cli_support::session::Session;
+use silverbrook_recovery::{KnownChain, Source};
+use silverbrook_types::{Action, BinaryFormat, CertifiedSeal, ChangeProposal, Epoch, EpochHistory};
+
+use crate::submission::AppliedChange;
+
+/// Holds a vector of chains from genesis. There are several only after a restart has discarded a seal.
+const FORMAT: BinaryFormat =
+    BinaryFormat { name: "a file of seals", magic: b"silverbrook seals\n" };
+
+/// If the applied `proposal` changes a member, stores the chain through its seal in that member's
+/// directory, and beside each of `key_paths`. Only warns of a failure, because the change is in force.
+pub(crate) fn record_sealed_change(
+    session: &Session,
+    proposal: &ChangeProposal,
+    key_paths: &[&Path],
+) {
+    let Some(applied) = AppliedChange::find(session.client.epochs(), proposal) else { return };
+    let epochs = session.client.epochs().copy_through(applied.epoch);
+    let members = proposal.actions.iter().filter_map(Action::get_member);
+    let key_paths = key_paths.iter().filter(|path| path.is_file());
+    let directories = (members.map(|member| session.get_member_directory(member)))
+        .chain(key_paths.map(|path| get_parent(path)));
+    for directory in directories.unique().filter(|directory| directory.join(".").is_dir()) {
+        let path = get_record_path(&directory, &epochs);
+        let write_record = || {
+            let stored = path.exists().then(|| read_chains(&path, &epochs)).transpose()?;
+            let stored = stored.into_iter().flatten().map(|chain| chain.epochs);
+            write_chains(&path, stored.chain([epochs.clone()]))
+        };
+        if let Err(error) = write_record() {
+            tracing::warn!("cannot record the change for a later restart of the ledger: {error:#}");
+        }
+    }
+}
+
+/// The records and epoch caches in `directories`. `ledger` is any chain of the ledger.
+pub(crate) fn read_directory_chains(
+    directories: impl IntoIterator<Item = PathBuf>,
+    ledger: &EpochHistory,
+) -> Result<Vec<KnownChain>, InputError> {
+    let mut chains = Vec::new();
+    for directory in directories.into_iter().unique() {
+        let path = get_record_path(&directory, ledger);
+        if path.exists() {
+            chains.extend(read_chains(&path, ledger).with_input_context(
+                "a record of key changes is unusable; restore it from a backup, or move it away",
+            )?);
+        }
+        let epochs = ledger.copy_through(Epoch(0));
+        EpochCache::load(&directory, &epochs);
+        chains.push(KnownChain {
+            source: Source::File(EpochCache::get_path(&directory, ledger)),
+            epochs,
+        });
+    }
+    Ok(chains)
+}
+
+/// Verifies the chains in the file `path`.
+pub(crate) fn read_chains(
+    path: &Path,
+    ledger: &EpochHistory,
+) -> Result<Vec<KnownChain>, InputError> {
+    let chains: Vec<Vec<CertifiedSeal>> =
+        FORMAT.decode_file(&read_file(path)?).with_input_context(path.display())?;
+    let verify_chain = |seals: Vec<_>| {
+        let epochs = ledger.copy_through(Epoch(0));
+        epochs.append_seals(&seals).with_input_context(path.display())?;
+        Ok(KnownChain { source: Source::File(path.to_owned()), epochs })
+    };
+    chains.into_iter().map(verify_chain).collect()
+}
+
+/// Leaves out each chain that another one continues.
+pub(crate) fn write_chains(
+    path: &Path,
+    chains: impl Iterator<Item = EpochHistory>,
+) -> anyhow::Result<()> {
+    let mut longest: Vec<EpochHistory> = Vec::new();
+    for chain in chains.sorted_by_key(|chain| chain.get_latest().epoch()).rev() {
+        if longest.iter().all(|other| chain.find_seal_absent_from(other).is_some()) {
+            longest.push(chain);
+        }
+    }
+    write_file(
+        path,
+        FORMAT.encode_file(&longest.iter().map(EpochHistory::list_all_seals).collect_vec()),
+    )
+}
+
+pub(crate) fn get_parent(path: &Path) -> PathBuf {
+    path.parent().unwrap_or(path).to_owned()
+}
+
+fn get_record_path(directory: &Path, ledger: &EpochHistory) -> PathBuf {
+    directory.join(format!("key-changes-{:.16}", ledger.genesis_root().to_string()))
+}
