@@ -7,6 +7,7 @@ mod blocks;
 mod finality;
 mod model;
 mod properties;
+mod recovery;
 mod restart;
 mod resumption;
 
