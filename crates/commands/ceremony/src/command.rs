@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use indicatif::HumanBytes;
 use itertools::Itertools;
+use serde::de::DeserializeOwned;
 use serde_json::json;
-use silverbrook_cli_support::error::{InputContext, ensure_input};
+use silverbrook_cli_support::error::{InputContext, InputError, ensure_input};
 use silverbrook_cli_support::files::{list_json_files, print_json, read_json, write_json};
 use silverbrook_cli_support::genesis_directory::GenesisDirectory;
 use silverbrook_cli_support::keys::{
@@ -13,11 +14,15 @@ use silverbrook_cli_support::keys::{
     load_or_generate_key,
 };
 use silverbrook_cli_support::table::accounts::read_accounts;
-use silverbrook_types::{AdminKey, Digest, Member, MemberIndex, TransferKey, ValidatorKeys};
+use silverbrook_types::limits::MAX_MEMBERS;
+use silverbrook_types::{
+    AdminKey, Digest, GenesisRoot, Member, MemberIndex, TransferKey, ValidatorKeys,
+};
 
 use crate::assembly::{
     DEFAULT_ACCOUNT_QUOTA, assemble_descriptor, check_total_quota, describe_largest_quotas,
 };
+use crate::commitment::{Commitment, check_commitments, compute_accounts_digest};
 use crate::contribution::{Contribution, Declaration, check_contributions};
 use crate::first_start::FirstStartMarker;
 
@@ -28,6 +33,8 @@ const MEMORY_BYTES_PER_ACCOUNT: u64 = 64;
 pub enum Arguments {
     /// Generate a member's keys, unless they exist, and sign its public contribution.json for one launch
     Contribute(ContributeArguments),
+    /// Print a commitment to a member's contribution and the accounts, to exchange before the contributions
+    Commit(CommitArguments),
     /// Check all contributions and the accounts, and compute the genesis root
     Assemble(AssembleArguments),
 }
@@ -55,10 +62,26 @@ pub struct ContributeArguments {
 }
 
 #[derive(clap::Args)]
+pub struct CommitArguments {
+    /// The member's contribution.json
+    #[arg(long, value_name = "FILE")]
+    contribution: PathBuf,
+    /// Genesis accounts, with the columns account,member,balance
+    #[arg(long, value_name = "CSV")]
+    accounts_file: PathBuf,
+}
+
+#[derive(clap::Args)]
 pub struct AssembleArguments {
     /// Every member's contribution file, or directories whose *.json files are contributions
     #[arg(long, value_name = "PATH", required = true, num_args = 1..)]
     contributions: Vec<PathBuf>,
+    /// Every member's output of `genesis commit`, or directories of such *.json files. Needed from 10 members on
+    #[arg(long, value_name = "PATH", num_args = 1..)]
+    commitments: Vec<PathBuf>,
+    /// Rebuild the genesis of a launched ledger, which has this root, without commitments
+    #[arg(long, value_name = "HEX", conflicts_with = "commitments")]
+    genesis_root: Option<GenesisRoot>,
     /// Genesis accounts, with the columns account,member,balance
     #[arg(long, value_name = "CSV")]
     accounts_file: PathBuf,
@@ -74,6 +97,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Contribute(arguments) => arguments.run(),
+            Self::Commit(arguments) => arguments.run(),
             Self::Assemble(arguments) => arguments.run(),
         }
     }
@@ -117,7 +141,7 @@ impl ContributeArguments {
         FirstStartMarker::new(&dir).add_launch(launch_nonce)?;
         write_json(&path, &contribution)?;
         tracing::info!(
-            "publish {}; back up the three key files, keep them secret, and move {ADMIN_KEY_FILE} offline",
+            "publish {} once you hold every member's `genesis commit` output; back up the three key files, keep them secret, and move {ADMIN_KEY_FILE} offline",
             path.display()
         );
         print_json(
@@ -126,16 +150,22 @@ impl ContributeArguments {
     }
 }
 
+impl CommitArguments {
+    fn run(self) -> anyhow::Result<()> {
+        let contribution: Contribution = read_json(&self.contribution)?;
+        contribution.verify()?;
+        let digest = compute_accounts_digest(&read_accounts(&self.accounts_file, MAX_MEMBERS)?);
+        print_json(&Commitment::new(&contribution.declaration, digest))
+    }
+}
+
 impl AssembleArguments {
     fn run(self) -> anyhow::Result<()> {
-        let paths = self.contributions.iter().map(|path| list_json_files(path));
-        let paths: Vec<_> = paths.flatten_ok().try_collect()?;
-        let contributions =
-            check_contributions(paths.iter().map(|path| read_json(path)).try_collect()?)?;
+        let contributions = check_contributions(read_json_files(&self.contributions)?)?;
         let declarations =
             contributions.iter().map(|signed| signed.declaration.clone()).collect_vec();
         let total_quota = check_total_quota(&declarations, self.max_total_quota)?;
-        let accounts = read_accounts(&self.accounts_file, silverbrook_types::limits::MAX_MEMBERS)?;
+        let accounts = read_accounts(&self.accounts_file, MAX_MEMBERS)?;
         let owners = accounts.iter().map(|account| account.owner);
         let absent = owners
             .filter(|owner| owner.as_usize() >= contributions.len())
@@ -149,6 +179,17 @@ impl AssembleArguments {
             self.accounts_file.display()
         );
         let genesis = assemble_descriptor(&declarations, &accounts)?;
+        let actual = genesis.compute_root();
+        if let Some(expected) = self.genesis_root {
+            ensure_input!(actual == expected, "the genesis root is {actual}, expected {expected}");
+        } else {
+            let commitments = read_json_files(&self.commitments)?;
+            ensure_input!(
+                commitments.is_empty() == self.commitments.is_empty(),
+                "--commitments names no *.json file"
+            );
+            check_commitments(&declarations, &accounts, &commitments)?;
+        }
         tracing::info!(
             "the members may open {total_quota} accounts, which would take {} of each validator's \
              memory; the largest quotas are {}",
@@ -166,7 +207,7 @@ impl AssembleArguments {
         write_json(&output.get_contributions_path(), &contributions)?;
         output.write_genesis(&genesis, &accounts)?;
         print_json(&json!({
-            "genesis_root": genesis.compute_root(),
+            "genesis_root": actual,
             "members": genesis.members.len(),
             "accounts": genesis.account_count,
             "total_supply": genesis.total_supply,
@@ -174,4 +215,10 @@ impl AssembleArguments {
             "account_quotas": genesis.get_quotas(),
         }))
     }
+}
+
+/// Reads each of `paths` that is a file, and the *.json files of each that is a directory.
+fn read_json_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>, InputError> {
+    let files = paths.iter().map(|path| list_json_files(path)).flatten_ok();
+    files.map(|file| read_json(&file?)).collect()
 }

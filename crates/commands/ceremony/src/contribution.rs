@@ -155,7 +155,7 @@ impl Contribution {
 }
 
 impl Declaration {
-    fn compute_digest(&self) -> Digest {
+    pub(crate) fn compute_digest(&self) -> Digest {
         const DOMAIN: &str = "genesis contribution";
         match self.launch_nonce {
             nonce if let Some(key) = self.admin_key => {
@@ -177,6 +177,7 @@ mod tests {
 
     use super::*;
     use crate::assembly::assemble_descriptor;
+    use crate::commitment::{Commitment, check_commitments, compute_accounts_digest};
 
     fn create_contribution(
         index: u16,
@@ -210,15 +211,20 @@ mod tests {
         assert_eq!(checked[0].declaration.member.name, "m00");
     }
 
-    // Known failure: the leader order follows from the genesis root, and no member commits to its nonce.
     #[test]
-    #[should_panic(expected = "the accomplices lead first")]
     fn last_contributor_cannot_choose_the_first_leaders() {
         const FIRST_ACCOMPLICE: usize = 7;
         let mut declarations = Vec::from_iter(
             (0..10).map(|i| create_contribution(i.into(), i, i, |_| {}).declaration),
         );
         let accounts = [Account { owner: MemberIndex(0), balance: Amount(1) }];
+        let digest = compute_accounts_digest(&accounts);
+        let commitments = Vec::from_iter(declarations.iter().map(|it| Commitment::new(it, digest)));
+        assert!(check_commitments(&declarations, &accounts, &commitments).is_ok());
+        let other_accounts = [Account { balance: Amount(2), ..accounts[0] }];
+        assert!(check_commitments(&declarations, &other_accounts, &commitments).is_err());
+        assert!(check_commitments(&declarations[..9], &accounts, &commitments).is_err());
+
         // One order in 120 starts with the last three members.
         let is_found = (0..3_000_u32).any(|attempt| {
             declarations[9].launch_nonce = Some(Digest::compute("attempt", &attempt));
@@ -226,7 +232,18 @@ mod tests {
             let leaders = Committee::new(&genesis).unwrap().compute_leader_order();
             leaders[..3].iter().all(|leader| leader.as_usize() >= FIRST_ACCOMPLICE)
         });
-        assert!(!is_found, "the accomplices lead first");
+        assert!(is_found);
+        let repeated = [&commitments[..], &[Commitment::new(&declarations[9], digest)]].concat();
+        for (commitments, expected) in [
+            (&commitments[..], "committed to another contribution"),
+            (&commitments[..9], "has 0 commitments"),
+            (&repeated, "has 2 commitments"),
+            (&[], "needs --commitments"),
+        ] {
+            let result = check_commitments(&declarations, &accounts, commitments);
+            let message = result.expect_err("the accomplices lead first").0;
+            assert!(message.contains(expected), "{message}");
+        }
     }
 
     #[test]

@@ -32,6 +32,19 @@ fn members_launch_a_ledger_and_trade_with_their_profiles() {
         workspace.expect_json(0, &format!("{assemble} --output again --contributions m3 m1 m0 m2")),
         genesis
     );
+    for index in 0..4 {
+        let files =
+            format!("--contribution m{index}/contribution.json --accounts-file accounts.csv");
+        let commitment = workspace.expect_json(0, &format!("genesis commit {files}"));
+        workspace.write_file(&format!("c{index}.json"), commitment.to_string());
+    }
+    let again = format!("{assemble} --output again --contributions m0 m1 m2 m3");
+    let commitments = "--commitments c0.json c1.json c2.json";
+    workspace.expect_error(2, &format!("{again} {commitments}"), "has 0 commitments");
+    workspace.expect_json(0, &format!("{again} {commitments} c3.json"));
+    let root = genesis["genesis_root"].as_str().unwrap();
+    workspace.expect_json(0, &format!("{again} --genesis-root {root}"));
+    workspace.expect_error(2, &format!("{again} --genesis-root {:064}", 0), "the genesis root is");
     workspace.expect_error(
         2,
         &format!("{assemble} --output genesis --contributions m0 m1 m2"),
