@@ -31,7 +31,7 @@ pub fn create_keys(index: ValidatorIndex) -> Arc<ValidatorKeys> {
 }
 
 impl Cluster {
-    /// The first leader has ended round 1 with a timeout certificate.
+    /// The first leader has timed out round 1, and certified a block without a batch in round 2.
     pub fn new() -> Self {
         let create_member = |index| {
             Member::new(
@@ -49,6 +49,7 @@ impl Cluster {
             Self { committee, nodes, now: Time { monotonic_ms: 0, unix_ms: 4000 }, start_count: 0 };
         (0..4).for_each(|node| cluster.send_reports(node));
         cluster.deliver_messages();
+        cluster.propose_tip(0, cluster.committee.start_header().batch_id, false);
         cluster
     }
 

@@ -17,7 +17,7 @@ fn s5_wiped_validator_neither_signs_nor_locks_for_two_rounds() {
     let mut cluster = Cluster::new();
     cluster.propose_tip(0, TIPS[0], false);
     cluster.restart_node(3, None);
-    let header = cluster.create_header(TIPS[0], Round(2));
+    let header = cluster.create_header(TIPS[0], Round(3));
     for tip in [TIPS[1], TIPS[2]] {
         assert_eq!(
             cluster.nodes[3].consensus.sign_finality_vote(header, Height(0)),
@@ -28,7 +28,7 @@ fn s5_wiped_validator_neither_signs_nor_locks_for_two_rounds() {
     }
     cluster.nodes[1].is_connected = false;
     (0..2).for_each(|_| cluster.propose_tip(0, TIPS[2], true));
-    assert_eq!(cluster.nodes[3].consensus.get_lock(), Some(Lock { round: Round(5), tip: TIPS[2] }));
+    assert_eq!(cluster.nodes[3].consensus.get_lock(), Some(Lock { round: Round(6), tip: TIPS[2] }));
 }
 
 #[test]
@@ -99,10 +99,9 @@ fn ledger_resumes_from_a_timeout_certificate_of_format_2_with_too_many_groups() 
     cluster.nodes.iter_mut().for_each(|node| node.is_connected = true);
     (0..4).for_each(|node| cluster.send_reports(node));
     cluster.deliver_messages();
-    cluster.propose_tip(0, TIPS[0], false);
-    assert_eq!(cluster.nodes[0].consensus.get_lock(), None);
-    cluster.send_complaints(&[2, 3]);
-    (0..2).for_each(|_| cluster.propose_tip(1, TIPS[1], false));
+    // Round 2 has votes from before the restart, so it times out too.
+    assert_eq!(cluster.nodes[0].consensus.get_certified().round, Round(3));
+    (0..2).for_each(|_| cluster.propose_tip(0, TIPS[1], false));
     assert_eq!(
         cluster.map_nodes(Consensus::get_lock),
         [Some(Lock { round: Round(4), tip: TIPS[1] }); 4]

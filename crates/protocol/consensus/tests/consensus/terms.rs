@@ -12,7 +12,7 @@ fn s3_new_leader_learns_a_locked_block_from_the_timeouts() {
     cluster.send_complaints(&[2, 3]);
     let leader = &cluster.nodes[1].consensus;
     assert!(leader.is_established_leader());
-    assert_eq!((leader.get_round(), leader.get_certified().tip), (Round(5), TIPS[0]));
+    assert_eq!((leader.get_round(), leader.get_certified().tip), (Round(6), TIPS[0]));
     assert_eq!(cluster.nodes[2].consensus.get_lock().map(|lock| lock.tip), Some(TIPS[0]));
 }
 
@@ -46,6 +46,16 @@ fn l5_new_leader_proposes_in_a_round_without_earlier_votes() {
     (cluster.nodes[0].is_connected, cluster.nodes[3].is_connected) = (false, true);
     cluster.propose_tip(1, TIPS[2], false);
     assert_eq!(cluster.nodes[1].consensus.get_certified().tip, TIPS[2]);
+}
+
+#[test]
+fn l5_new_leader_needs_one_timeout_certificate_if_no_voter_is_ahead() {
+    let mut cluster = Cluster::new();
+    cluster.nodes[0].is_connected = false;
+    cluster.send_complaints(&[2, 3]);
+    let leader = &cluster.nodes[1].consensus;
+    assert!(leader.is_established_leader());
+    assert_eq!(leader.get_certified().round, Round(4));
 }
 
 #[test]
