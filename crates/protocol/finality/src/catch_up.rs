@@ -12,6 +12,8 @@ use crate::{HistoryResponse, VerifiedHistory};
 
 /// Heights that are requested at once.
 const REQUEST_WINDOW: u64 = 12;
+/// The random peers that get a repeated request.
+const REPEATED_TARGET_COUNT: usize = 2;
 /// Beyond this lag a snapshot is faster than verifying every proof.
 const STATE_SYNC_LAG: u64 = 2000;
 /// The request repeats, because an attempt fails while the peers are unreachable. After this long
@@ -43,8 +45,8 @@ pub enum CatchUpAction {
 struct Request {
     asked: BTreeSet<ValidatorIndex>,
     retry: Throttle,
-    /// A repeated request goes to a random peer, since the usual sources may lack the height, and
-    /// to the last source, since the random peer may be silent too and later heights wait.
+    /// A repeated request goes to the last source and to several random peers, since that source may
+    /// have used up its budget, a third of the others may be silent, and later heights wait.
     is_repeated: bool,
     is_verifying: bool,
     verified: Option<(ValidatorIndex, VerifiedHistory)>,
@@ -115,11 +117,14 @@ impl CatchUp {
                 && !request.is_verifying
                 && request.verified.is_none()
                 && request.retry.try_acquire(now, RETRY_INTERVAL_MS)
-                && let source = self.sources.pop_front_if(|_| !request.is_repeated)
-                && let Some(from) = source.or_else(|| peers.sample(rng, 1).pop())
             {
-                let second = self.last_source.filter(|&last| request.is_repeated && last != from);
-                for from in second.into_iter().chain([from]) {
+                let (source, random_count) = match request.is_repeated {
+                    true => (self.last_source, REPEATED_TARGET_COUNT),
+                    false => (self.sources.pop_front(), 0),
+                };
+                let mut targets = peers.sample(rng, random_count.max(source.is_none().into()));
+                targets.extend(source.filter(|source| !targets.contains(source)));
+                for from in targets {
                     request.asked.insert(from);
                     actions.push(CatchUpAction::RequestHistory { from, height });
                 }
